@@ -1,0 +1,89 @@
+"""What a round saves: results, and the conclusions that planners draw from them.
+
+A shard saves one batch after another, and a conclusion never precedes its results, so the saved
+batches are all that a successor or the map builder needs. Rows may repeat.
+
+Paths are held in three parts. A vantage's *approaches* lead back from an interface to hop 1. A
+*tree* holds the `onward` steps toward one prefix, whose id it bears, and serves all its `members`.
+A *crossing* is the interface where one vantage passes from the first to the second. A tree with a
+`base` has crossings for a few vantages only: the others follow their path in the base up to its
+first interface that is in the tree.
+"""
+
+from enum import IntEnum
+from typing import TypeAlias
+
+import pyarrow as pa
+
+Findings: TypeAlias = dict[str, pa.Table]  # by the names in SCHEMAS; empty tables are left out
+
+ADDRESS = pa.binary(16)
+NO_PREFIX = 0xFFFFFFFF
+
+
+class Purpose(IntEnum):
+    MAP = 0
+    ALIAS = 1
+    SAMPLE = 2  # full traces that test the inference, and so stay out of it
+
+
+class Ending(IntEnum):
+    """How a prefix's trace ended. From NO_REPLY on, it is unfinished."""
+
+    DARK = 0
+    REACHED = 1
+    UNREACHABLE = 2
+    PACKET_TOO_BIG = 3
+    LOOP = 4
+    NO_REPLY = 5
+    HOP_LIMIT = 6
+    BLOCKED = 7
+    NO_VANTAGE = 8
+
+
+def _schema(**columns: pa.DataType) -> pa.Schema:
+    return pa.schema(columns.items())
+
+
+_U8, _U16, _U32 = pa.uint8(), pa.uint16(), pa.uint32()
+
+# `gap` counts the confirmed silent hops between `near` and `far`.
+SCHEMAS: dict[str, pa.Schema] = {
+    # Every packet sent. `id` tells repeated rows apart; the rest follows `Result`.
+    "hops": _schema(
+        vantage=_U16,
+        prefix=_U32,  # NO_PREFIX for alias probes, and for results that outlived their planner
+        purpose=_U8,
+        id=pa.int64(),
+        method=_U8,
+        target=ADDRESS,
+        flow=_U16,
+        hop_limit=_U8,
+        outcome=_U8,
+        responder=ADDRESS,
+        rtt_ms=pa.float32(),
+        code=_U8,
+        mpls_labels=pa.list_(_U32),
+    ),
+    # Where a prefix's path ends, seen from one vantage. The last row of a prefix stands.
+    "ends": _schema(prefix=_U32, ending=_U8, code=_U8, vantage=_U16, hop=_U8, last_hop=ADDRESS),
+    # Confirmed adjacencies. `per_packet` marks those where one flow took several paths.
+    "links": _schema(near=ADDRESS, far=ADDRESS, gap=_U8, per_packet=pa.bool_()),
+    # `far` answered at `hop`. `near` is null at the vantage. The first row of a key stands.
+    "approaches": _schema(vantage=_U16, hop=_U8, far=ADDRESS, near=ADDRESS, gap=_U8),
+    # `far` is null where the path ends. The first row of a (tree, near) stands.
+    "onward": _schema(tree=_U32, near=ADDRESS, far=ADDRESS, gap=_U8),
+    # The last row of a (tree, vantage) stands.
+    "crossings": _schema(tree=_U32, vantage=_U16, hop=_U8, address=ADDRESS),
+    # Finished trees. `base` is null or a tree without a base.
+    "trees": _schema(tree=_U32, base=_U32),
+    # The last row of a prefix stands.
+    "members": _schema(prefix=_U32, tree=_U32),
+    # Two branches of a balancer: one vantage saw both at one hop toward one prefix. When
+    # `terminal`, both were that prefix's last hop, and may come from different vantages.
+    "siblings": _schema(a=ADDRESS, b=ADDRESS, terminal=pa.bool_()),
+    # Interfaces whose balancer branches have been enumerated.
+    "explored": _schema(address=ADDRESS),
+    # What alias probes showed. `alias` is a confirmed alias, or null.
+    "aliases": _schema(address=ADDRESS, signals=_U8, alias=ADDRESS),
+}

@@ -1,0 +1,71 @@
+"""What a round is asked to do."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from hopfleet.core.addresses import Address
+
+
+class Budget(msgspec.Struct, frozen=True):
+    """A router's limit on ICMPv6 errors: `rate` in any second, from a bucket of `burst`."""
+
+    rate: float = 100.0
+    burst: int = 10
+
+
+class Vantage(msgspec.Struct, frozen=True):
+    name: str
+    address: Address
+    gateway: str | None = None  # the tunnel's host:port; None means raw sockets
+
+
+class Router(msgspec.Struct, frozen=True):
+    """A router of the operator's inventory."""
+
+    name: str
+    addresses: tuple[Address, ...]
+    budget: Budget
+
+
+class Prefix(msgspec.Struct, frozen=True):
+    network: Address
+    length: int
+
+
+class Settings(msgspec.Struct, frozen=True, kw_only=True):
+    budget: Budget = Budget()  # of routers outside the inventory
+    share: float = 0.5  # of each budget, the most that the fleet may use
+    protocol: Literal["udp", "icmp", "tcp"] = "udp"
+    shards: int = 1
+    seed: int = 0
+
+
+@dataclass(frozen=True)
+class Targets:
+    """Distinct prefixes in address order. A prefix's row number is its id within a round."""
+
+    network: NDArray[np.uint8]  # (n, 16)
+    length: NDArray[np.uint8]
+    address: NDArray[np.uint8]  # (n, 16), the one to probe
+    # Low bits of `address` that a flow may vary and stay in this prefix, outside more specific
+    # and blocked ones. At most 16, and 0 when the user named the address.
+    free_bits: NDArray[np.uint8]
+    asn: NDArray[np.uint32]  # 0 when unknown
+
+    def __len__(self) -> int:
+        return len(self.length)
+
+
+@dataclass(frozen=True)
+class Job:
+    """One round's inputs. A vantage's position is its id within the round."""
+
+    targets: Targets
+    vantages: tuple[Vantage, ...]
+    inventory: tuple[Router, ...] = ()
+    blocklist: tuple[Prefix, ...] = ()
+    settings: Settings = field(default_factory=Settings)

@@ -1,0 +1,58 @@
+"""What shards and the budget keeper tell each other, and what they tell operators."""
+
+import msgspec
+
+from hopfleet.core.addresses import Address
+
+
+class Report(msgspec.Struct):
+    """Shard to keeper."""
+
+    shard: int
+    epoch: int
+    keeper_epoch: int  # that `cursor` refers to
+    cursor: int  # how much of the keeper's news this shard has
+    news: list[bytes]  # saved findings that other shards follow
+    demand: dict[Address, float]  # by identity: the part of its budget that this shard wants
+    held: dict[Address, float]  # the parts that it may still be using
+    traced: bool  # its own targets are done
+
+
+class Advice(msgspec.Struct):
+    """Keeper to shard."""
+
+    epoch: int
+    cursor: int
+    news: list[bytes]
+    shares: dict[Address, float]
+    term_s: float  # of the shares, from when the Report was sent
+    current: bool  # no more news is waiting
+    all_traced: bool
+
+
+class RouterLoad(msgspec.Struct):
+    """One budget identity, as one shard sees it."""
+
+    identity: str  # one of its addresses
+    name: str | None  # in the inventory
+    interfaces: int
+    rate: float  # its budget
+    replies: int  # in this round
+    replies_per_s: float
+    waiting: int  # probes deferred for it
+    backed_off: bool  # it seems tighter than configured
+    known_s: float  # how long it has been known
+
+
+class ShardStatus(msgspec.Struct):
+    shard: int
+    done: bool
+    targets: int
+    targets_done: int
+    progress: float  # 0 to 1, an estimate over all kinds of work
+    probes: int
+    probes_per_s: float
+    waiting: int
+    agents: list[str]  # that are alive
+    counters: dict[str, int]
+    hottest: list[RouterLoad]

@@ -1,0 +1,79 @@
+"""Coroutines without a clock or an event loop, so that a trace reads as straight-line code.
+
+asyncio would tie planners to real time, and costs several times more for each step.
+"""
+
+from collections import deque
+from collections.abc import Callable, Coroutine, Generator, Iterable
+from typing import Any, Generic, TypeAlias, TypeVar
+
+T = TypeVar("T")
+Work: TypeAlias = Coroutine[Any, Any, T]
+
+
+class Future(Generic[T]):
+    """A value that tasks can await."""
+
+    __slots__ = ("done", "value", "waiters")
+    value: T
+
+    def __init__(self) -> None:
+        self.done = False
+        self.waiters: list[Task[Any]] = []
+
+    def __await__(self) -> Generator["Future[T]", None, T]:
+        if not self.done:
+            yield self
+        return self.value
+
+
+class Task(Future[T]):
+    __slots__ = ("work",)
+
+    def __init__(self, work: Work[T]) -> None:
+        super().__init__()
+        self.work = work
+
+
+class Tasks:
+    """Runs tasks in the order in which they became ready. An exception in one is fatal."""
+
+    def __init__(self) -> None:
+        self.ready: deque[Task[Any]] = deque()
+        self.live = 0
+
+    def spawn(self, work: Work[T]) -> Task[T]:
+        task = Task(work)
+        self.live += 1
+        self.ready.append(task)
+        return task
+
+    def resolve(self, future: Future[T], value: T) -> None:
+        future.done, future.value = True, value
+        self.ready.extend(future.waiters)
+        future.waiters.clear()
+
+    def run(self, steps: int) -> None:
+        """Resume at most `steps` tasks, so that the caller can keep its own deadlines."""
+        ready = self.ready
+        while ready and steps:
+            steps -= 1
+            task = ready.popleft()
+            try:
+                task.work.send(None).waiters.append(task)
+            except StopIteration as end:
+                self.live -= 1
+                self.resolve(task, end.value)
+
+    async def gather(self, works: Iterable[Work[T]]) -> list[T]:
+        return [await task for task in [self.spawn(work) for work in works]]
+
+    async def each(self, items: Iterable[T], do: Callable[[T], Work[object]], width: int) -> None:
+        """Call `do` on every item, `width` at a time."""
+        remaining = iter(items)
+
+        async def worker() -> None:
+            for item in remaining:
+                await do(item)
+
+        await self.gather(worker() for _ in range(width))
