@@ -8,7 +8,7 @@ from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Result
 from hopfleet.core.reports import Advice, Report, ShardStatus
-from hopfleet.planner.tasks import Future
+from hopfleet.core.tasks import Future
 
 TICK_S = 0.02
 REPORT_S = 0.25
