@@ -1,0 +1,1 @@
+"""Which addresses are one router: generously for budgets, strictly for the map. No I/O."""
