@@ -1,0 +1,18 @@
+"""How an agent finds the shards of the current round."""
+
+import msgspec
+
+# Names of the remote calls that agents make.
+LOOK_UP = "look_up"  # to any coordinator: Lookup -> Directory
+EXCHANGE = "exchange"  # to a shard: Ask -> Grant
+
+
+class Lookup(msgspec.Struct):
+    vantage: str
+
+
+class Directory(msgspec.Struct, frozen=True):
+    """A hint that may be stale: it is a shard's own authority that keeps its grants safe."""
+
+    round: int  # 0 while no round is probing
+    shards: tuple[str | None, ...]  # each one's host:port, or None while it has no owner
