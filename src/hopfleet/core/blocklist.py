@@ -1,0 +1,39 @@
+"""Address space that no probe may be sent to."""
+
+from bisect import bisect_right
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.job import Prefix
+
+
+class Blocklist:
+    """The union of some prefixes, as disjoint ranges in address order."""
+
+    def __init__(self, prefixes: Iterable[Prefix] = ()) -> None:
+        self._firsts: list[Address] = []
+        self._lasts: list[Address] = []
+        for prefix in sorted(prefixes, key=lambda p: (p.network, p.length)):
+            # Prefixes nest or are disjoint, and the outer one sorts first.
+            if not self._lasts or prefix.network > self._lasts[-1]:
+                host_bits = (1 << 128 - prefix.length) - 1
+                self._firsts.append(prefix.network)
+                self._lasts.append((int.from_bytes(prefix.network) | host_bits).to_bytes(16))
+
+    def __bool__(self) -> bool:
+        return bool(self._firsts)
+
+    def __contains__(self, address: Address) -> bool:
+        after = bisect_right(self._firsts, address)
+        return after > 0 and address <= self._lasts[after - 1]
+
+    def covers(self, addresses: NDArray[np.uint8]) -> NDArray[np.bool_]:
+        """Which rows of an (n, 16) array are blocked."""
+        if not self:
+            return np.zeros(len(addresses), bool)
+        keys = np.ascontiguousarray(addresses).view("S16").ravel()
+        after = np.array(self._firsts, "S16").searchsorted(keys, side="right")
+        return (after > 0) & (keys <= np.array(self._lasts, "S16")[after - 1])
