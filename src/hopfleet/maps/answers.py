@@ -1,0 +1,152 @@
+"""What a map's questions return. These are also the JSON of the CLI and the HTTP API."""
+
+from typing import Literal, TypeAlias
+
+import msgspec
+
+Evidence: TypeAlias = Literal["measured", "inferred", "silent", "unknown"]
+
+
+class Hop(msgspec.Struct, frozen=True, gc=False):
+    hop: int
+    addresses: tuple[str, ...]
+    evidence: Evidence
+
+
+class Route(msgspec.Struct, gc=False):
+    """One line of `hopfleet path --pairs`."""
+
+    vantage: str
+    prefix: str
+    hops: list[Hop]
+
+
+class Interface(msgspec.Struct):
+    address: str
+    router: str  # its inventory name, or else its lowest address
+    name: str | None  # in the inventory
+    asn: int | None  # the origin of the longest target prefix that holds the address
+
+
+class Measurement(msgspec.Struct):
+    """One reply of this round."""
+
+    vantage: str
+    prefix: str
+    hop: int
+    address: str
+    rtt_ms: float
+
+
+class DetailedHop(msgspec.Struct):
+    hop: int
+    addresses: tuple[str, ...]
+    evidence: Evidence
+    interfaces: list[Interface]  # one for each address
+    rtt_ms: float | None  # from this vantage to the first address, toward any prefix
+    likely: list[str]  # other branches of the balancer, seen toward other prefixes
+    because: list[Measurement]  # only when an explanation is asked for
+
+
+class DetailedRoute(msgspec.Struct):
+    vantage: str
+    prefix: str
+    asn: int | None
+    status: Literal["traced", "unfinished"]
+    ending: str
+    like: str | None  # the prefix whose traces stand for this one
+    hops: list[DetailedHop]
+
+
+class Link(msgspec.Struct):
+    near: Interface
+    far: Interface
+    gap: int
+    doubt: str | None = None  # why it is not in links.parquet
+
+
+class Neighbourhood(msgspec.Struct):
+    router: str
+    name: str | None
+    interfaces: list[Interface]
+    replies: int
+    last_hop_of: int  # prefixes
+    incoming: list[Link]
+    outgoing: list[Link]
+
+
+class Share(msgspec.Struct):
+    name: str  # of a vantage or a prefix
+    pairs: int
+
+
+class Traffic(msgspec.Struct):
+    """The (vantage, prefix) pairs whose paths cross a router or a link."""
+
+    subject: str
+    pairs: int
+    share: float  # of all pairs
+    vantage_count: int
+    prefix_count: int
+    vantages: list[Share]  # busiest first
+    prefixes: list[Share]
+
+
+class UnfinishedTarget(msgspec.Struct):
+    prefix: str
+    reason: str
+    last_hop: str | None
+    vantage: str | None
+
+
+class Unfinished(msgspec.Struct):
+    count: int
+    reasons: dict[str, int]
+    targets: list[UnfinishedTarget]
+
+
+class UnseenRouter(msgspec.Struct):
+    name: str
+    addresses: list[str]
+
+
+class LinkChanges(msgspec.Struct):
+    count: int
+    links: list[Link]
+
+
+class Move(msgspec.Struct):
+    prefix: str
+    before: Interface
+    after: Interface
+
+
+class Reroute(msgspec.Struct):
+    """Pairs whose paths now part after `at`, or at the vantage when it is null."""
+
+    at: Interface | None
+    before: Interface
+    after: Interface
+    pairs: int  # among those compared
+    vantage: str  # an example
+    prefix: str
+
+
+class Diff(msgspec.Struct):
+    """Lists are cut to a limit; counts are not."""
+
+    old: int
+    new: int
+    appeared: LinkChanges  # the old map looked there, and saw something else
+    first_seen: LinkChanges  # the old map did not look
+    gone: LinkChanges
+    not_looked_at: LinkChanges
+    moved_count: int
+    moved: list[Move]  # prefixes with another last router
+    targets_added: int
+    targets_removed: int
+    newly_unfinished: int
+    newly_traced: int
+    pairs_compared: int
+    pairs_rerouted: int
+    reroutes: list[Reroute]

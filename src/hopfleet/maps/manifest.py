@@ -1,0 +1,63 @@
+"""The manifest: what a map is, readable without opening anything else."""
+
+from pathlib import Path
+
+import msgspec
+
+from hopfleet.core.errors import InputError
+
+FORMAT = 1
+MANIFEST = "manifest.json"
+
+
+class Interval(msgspec.Struct, frozen=True):
+    """A share, and its 95% confidence interval."""
+
+    value: float
+    low: float
+    high: float
+
+
+class Estimate(msgspec.Struct, frozen=True):
+    """How the map fares against `pairs` full traces that took no part in making it."""
+
+    pairs: int
+    path_accuracy: Interval
+    link_coverage: Interval
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+    format: int
+    version: int
+    started: float  # Unix time
+    finished: float
+    probes: int
+    partial: bool  # the round stopped before every target had an outcome
+    vantages: int
+    targets: int
+    traced: int
+    links: int
+    interfaces: int
+    routers: int
+    estimate: Estimate | None = None
+
+
+class _Stamp(msgspec.Struct):
+    format: int
+
+
+def read_manifest(map_dir: Path) -> Manifest:
+    path = map_dir / MANIFEST
+    try:
+        content = path.read_bytes()
+        if (found := msgspec.json.decode(content, type=_Stamp).format) != FORMAT:
+            raise InputError(f"{path}: map format {found}, but this hopfleet reads {FORMAT}")
+        return msgspec.json.decode(content, type=Manifest)
+    except OSError as error:
+        raise InputError(f"{map_dir} is not a map: {MANIFEST}: {error.strerror}") from None
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path}: {error}") from None
+
+
+def write_manifest(map_dir: Path, manifest: Manifest) -> None:
+    (map_dir / MANIFEST).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)) + b"\n")
