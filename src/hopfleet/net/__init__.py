@@ -1,0 +1,40 @@
+"""Typed calls between the fleet's processes, over mutual TLS.
+
+    ASK = Method("shard.ask", Ask, Grant, callers={Role.AGENT})
+
+    server = Server(TlsNetwork(coordinator_file(directory)))
+    server.handle(ASK, lambda ask, peer: shard.answer(ask))
+    address = await server.listen()
+
+    client = Client(TlsNetwork(agent_file(directory, "oslo")), address)
+    grant = await client.call(ASK, ask, timeout_s=1)
+
+Agents import this package, so only `hopfleet.net.authority`, which issues the credentials, may
+need more than msgspec.
+"""
+
+from hopfleet.net.client import Client
+from hopfleet.net.identity import Peer, Role, agent_file, coordinator_file, operator_file
+from hopfleet.net.network import Network, TlsNetwork, free_addresses, join_address, split_address
+from hopfleet.net.server import Server
+from hopfleet.net.wire import Denied, Method, Refused, RpcError, Unavailable
+
+__all__ = [
+    "Client",
+    "Denied",
+    "Method",
+    "Network",
+    "Peer",
+    "Refused",
+    "Role",
+    "RpcError",
+    "Server",
+    "TlsNetwork",
+    "Unavailable",
+    "agent_file",
+    "coordinator_file",
+    "free_addresses",
+    "join_address",
+    "operator_file",
+    "split_address",
+]

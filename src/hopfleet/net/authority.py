@@ -1,0 +1,138 @@
+"""Issues a fleet's credentials."""
+
+import ipaddress
+import re
+from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from hopfleet.core.errors import InputError
+from hopfleet.net.identity import (
+    SERVER_NAME,
+    Peer,
+    Role,
+    agent_file,
+    coordinator_file,
+    etcd_file,
+    operator_file,
+)
+from hopfleet.net.network import LOOPBACK
+
+# Wide, so that a stepped wall clock cannot shut a machine out.
+NOT_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
+LIFETIME = timedelta(days=20 * 365)
+
+_PEM = serialization.Encoding.PEM
+
+
+def make_credentials(
+    directory: Path, agents: Iterable[str] = (), hosts: Sequence[str] = ()
+) -> None:
+    """Write whichever credentials `directory` lacks, so that a second call can add agents.
+
+    etcd checks host names, so its certificate is issued anew when its members' `hosts` are given.
+    """
+    for folder in directory, directory / "agents", directory / "authority":
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    holders = {
+        coordinator_file(directory): Peer(Role.COORDINATOR),
+        operator_file(directory): Peer(Role.OPERATOR),
+        **{agent_file(directory, name): Peer(Role.AGENT, name) for name in agents},
+    }
+    fleet_path = directory / "authority" / "fleet.pem"
+    missing = {path: peer for path, peer in holders.items() if not path.exists()}
+    if missing:
+        fleet = _Authority(fleet_path, issued=coordinator_file(directory))
+        for path, peer in missing.items():
+            serves = peer.role is Role.COORDINATOR
+            names: list[x509.GeneralName] = [x509.UniformResourceIdentifier(peer.uri)]
+            if serves:
+                names.append(x509.DNSName(SERVER_NAME))
+            _write(path, fleet.issue(peer.role, names, serves=serves))
+    if hosts or not etcd_file(directory).exists():
+        etcd = _Authority(fleet_path.with_stem("etcd"), issued=etcd_file(directory))
+        names = [_host_name(host) for host in dict.fromkeys([LOOPBACK, *hosts])]
+        _write(etcd_file(directory), etcd.issue("member", names, serves=True))
+
+
+class _Authority:
+    def __init__(self, path: Path, issued: Path) -> None:
+        if not path.exists():
+            if issued.exists():
+                raise InputError(f"{path} is missing: only the authority of {issued} can add to it")
+            key = ec.generate_private_key(ec.SECP256R1())
+            subject = _subject(f"{path.stem} authority")
+            signs = x509.KeyUsage(False, False, False, False, False, True, True, False, False)
+            certificate = (
+                _certificate(subject, key, subject)
+                .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+                .add_extension(signs, critical=True)
+                .sign(key, hashes.SHA256())
+            )
+            _write(path, _key_text(key) + certificate.public_bytes(_PEM))
+        try:
+            text = path.read_bytes()
+            loaded = serialization.load_pem_private_key(text, password=None)
+            self._certificate = x509.load_pem_x509_certificate(text)
+        except ValueError:
+            raise InputError(f"{path}: not an authority's key and certificate") from None
+        assert isinstance(loaded, ec.EllipticCurvePrivateKey)
+        self._key = loaded
+
+    def issue(self, holder: str, names: list[x509.GeneralName], *, serves: bool) -> bytes:
+        key = ec.generate_private_key(ec.SECP256R1())
+        uses = [ExtendedKeyUsageOID.CLIENT_AUTH] + [ExtendedKeyUsageOID.SERVER_AUTH] * serves
+        issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
+        certificate = (
+            _certificate(_subject(holder), key, self._certificate.subject)
+            .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+            .add_extension(x509.SubjectAlternativeName(names), critical=False)
+            .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+            .add_extension(issuer, critical=False)
+            .sign(self._key, hashes.SHA256())
+        )
+        return (
+            _key_text(key) + certificate.public_bytes(_PEM) + self._certificate.public_bytes(_PEM)
+        )
+
+
+def _certificate(
+    subject: x509.Name, key: ec.EllipticCurvePrivateKey, issuer: x509.Name
+) -> x509.CertificateBuilder:
+    return x509.CertificateBuilder(
+        issuer_name=issuer,
+        subject_name=subject,
+        public_key=key.public_key(),
+        serial_number=x509.random_serial_number(),
+        not_valid_before=NOT_BEFORE,
+        not_valid_after=datetime.now(UTC) + LIFETIME,
+    ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+
+
+def _subject(holder: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"hopfleet {holder}")])
+
+
+def _host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        if not re.fullmatch(r"[A-Za-z0-9_.-]+", host):
+            raise InputError(f"{host!r} is not a host name or an address") from None
+        return x509.DNSName(host)
+
+
+def _key_text(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+
+
+def _write(path: Path, text: bytes) -> None:
+    partial = path.with_suffix(".partial")
+    partial.touch(mode=0o600)
+    partial.write_bytes(text)
+    partial.replace(path)

@@ -1,0 +1,159 @@
+"""The calling end."""
+
+import asyncio
+from typing import Any
+
+import msgspec
+
+from hopfleet.net.network import Network, split_address
+from hopfleet.net.wire import (
+    MAX_CALLS,
+    MAX_MESSAGE_BYTES,
+    MAX_UNSENT_BYTES,
+    Denied,
+    Framer,
+    Method,
+    Refused,
+    Reply,
+    Request,
+    RpcError,
+    Status,
+    Unavailable,
+    frame,
+)
+
+RECONNECT_S = 0.1  # between attempts, so that a caller's retry loop cannot spin
+
+_ERRORS: dict[int, type[RpcError]] = {Status.REFUSED: Refused, Status.DENIED: Denied}
+
+
+class Client:
+    """Concurrent calls to one server, over a connection that is made when needed.
+
+    A request is sent at most once: whether to repeat it is the caller's decision.
+    """
+
+    def __init__(self, network: Network, address: str) -> None:
+        split_address(address)
+        self.address = address
+        self._network = network
+        self._connection: _Connection | None = None
+        self._connecting: asyncio.Task[None] | None = None
+        self._next_attempt = float("-inf")
+        self._number = 0
+
+    async def call(
+        self, method: Method[Request, Reply], request: Request, timeout_s: float = 5.0
+    ) -> Reply:
+        """Raise Unavailable, Refused or Denied. The timeout includes connecting."""
+        loop = asyncio.get_running_loop()
+        self._number = number = (self._number + 1) & 0xFFFFFFFF
+        data = frame(number, method.tag, request, method.max_bytes)
+        connection = self._connection
+        if connection is None or connection.ended:
+            # Connecting outlives the call, or short timeouts would never let a busy server
+            # finish a handshake.
+            self._connection = connection = _Connection(self.address)
+            self._connecting = loop.create_task(self._connect(connection))
+        future: asyncio.Future[Reply] = loop.create_future()
+        connection.begin(number, method, future, data)
+        timer = loop.call_later(timeout_s, connection.fail, number, "no answer in time")
+        try:
+            return await future
+        finally:
+            timer.cancel()
+            connection.forget(number)
+
+    def close(self) -> None:
+        """Fail the calls in flight and hang up."""
+        if self._connecting is not None:
+            self._connecting.cancel()
+        if self._connection is not None:
+            self._connection.end("the client was closed")
+
+    async def _connect(self, connection: "_Connection") -> None:
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep(max(0.0, self._next_attempt - loop.time()))
+        self._next_attempt = loop.time() + RECONNECT_S
+        try:
+            await self._network.connect(self.address, connection)
+        except OSError as error:
+            connection.end(f"cannot connect: {str(error) or 'timed out'}")
+
+
+class _Connection(Framer):
+    def __init__(self, address: str) -> None:
+        super().__init__()
+        self.ended = False
+        self._address = address
+        self._connected = False
+        self._calls: dict[int, tuple[Method[Any, Any], asyncio.Future[Any]]] = {}
+        self._unsent: dict[int, bytearray] = {}
+
+    def begin(
+        self, call: int, method: Method[Any, Any], future: asyncio.Future[Any], data: bytearray
+    ) -> None:
+        if len(self._calls) >= MAX_CALLS:
+            raise Unavailable(f"{self._address}: more than {MAX_CALLS} calls in flight")
+        if not self._connected:
+            self._unsent[call] = data
+        elif self.transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
+            raise Unavailable(f"{self._address}: the server is not reading")
+        else:
+            self.transport.write(data)
+        self._calls[call] = method, future
+
+    def forget(self, call: int) -> None:
+        del self._calls[call]
+        self._unsent.pop(call, None)
+
+    def fail(self, call: int, reason: str) -> None:
+        method, future = self._calls[call]
+        if not future.done():
+            future.set_exception(Unavailable(f"{method.name} at {self._address}: {reason}"))
+
+    def end(self, reason: str) -> None:
+        self.ended = True
+        for call in self._calls:
+            self.fail(call, reason)
+        if self._connected:
+            self._connected = False
+            self.transport.abort()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        if self.ended:
+            self.transport.abort()
+            return
+        self._connected = True
+        for data in self._unsent.values():
+            self.transport.write(data)
+        self._unsent.clear()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._connected = False
+        self.end(f"connection lost: {exc}" if exc else "the server hung up")
+
+    def admit(self, call: int, tag: int, size: int) -> bool:
+        if call not in self._calls:
+            return False
+        if size > (self._calls[call][0].max_bytes if tag == Status.OK else MAX_MESSAGE_BYTES):
+            self.fail(call, f"a reply of {size:,} bytes is over the limit")
+            return False
+        return True
+
+    def frame_received(self, call: int, tag: int, body: memoryview) -> None:
+        if call not in self._calls:
+            return
+        method, future = self._calls[call]
+        if future.done():
+            return
+        try:
+            if tag == Status.OK:
+                future.set_result(method.decode_reply(body))
+            elif tag in _ERRORS:
+                future.set_exception(_ERRORS[tag](msgspec.msgpack.decode(body, type=str)))
+            else:
+                self.fail(call, msgspec.msgpack.decode(body, type=str))
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            self.fail(call, f"malformed reply: {error}")

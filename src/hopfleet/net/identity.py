@@ -1,0 +1,50 @@
+"""Who a certificate says its holder is, and where credentials are kept.
+
+Each holder needs one file: its key, its certificate and the authority's certificate.
+"""
+
+from enum import StrEnum
+from pathlib import Path
+from typing import NamedTuple, Self
+from urllib.parse import quote, unquote
+
+# Only coordinators' certificates bear this name, so nobody else can pose as a server.
+SERVER_NAME = "coordinator.hopfleet.invalid"
+
+
+class Role(StrEnum):
+    COORDINATOR = "coordinator"
+    AGENT = "agent"
+    OPERATOR = "operator"
+
+
+class Peer(NamedTuple):
+    role: Role
+    name: str = ""  # an agent's vantage
+
+    @property
+    def uri(self) -> str:
+        """The subject alternative name. A common name would be limited to 64 bytes."""
+        return f"hopfleet:{self.role}/{quote(self.name, safe='')}"
+
+    @classmethod
+    def from_uri(cls, uri: str) -> Self:
+        role, _, name = uri.removeprefix("hopfleet:").partition("/")
+        return cls(Role(role), unquote(name))
+
+
+def coordinator_file(directory: Path) -> Path:
+    return directory / "coordinator.pem"
+
+
+def operator_file(directory: Path) -> Path:
+    return directory / "operator.pem"
+
+
+def agent_file(directory: Path, vantage: str) -> Path:
+    return directory / "agents" / f"{quote(vantage, safe='')}.pem"
+
+
+def etcd_file(directory: Path) -> Path:
+    """For etcd's members and clients. It has its own authority, because etcd knows no roles."""
+    return directory / "etcd.pem"

@@ -1,0 +1,124 @@
+"""Authenticated byte streams: the seam at which tests replace the network."""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import cached_property
+from pathlib import Path
+from typing import Protocol
+
+from hopfleet.core.errors import InputError
+from hopfleet.net.identity import SERVER_NAME, Peer
+
+LOOPBACK = "127.0.0.1"
+BACKLOG = 2048  # every agent may connect at once
+HANDSHAKE_S = 10.0
+# Unacknowledged data ends a connection after this long. Without it, TCP's back-off would keep
+# a healed partition shut for about as long as it lasted.
+DEAD_PEER_S = 5
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    if not (host and port.isdecimal() and int(port) <= 0xFFFF):
+        raise InputError(f"{address!r} is not HOST:PORT")
+    return host.strip("[]"), int(port)
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def free_addresses(count: int) -> list[str]:
+    """Distinct loopback addresses that were free a moment ago."""
+    with ExitStack() as stack:
+        sockets = [stack.enter_context(socket.create_server((LOOPBACK, 0))) for _ in range(count)]
+        return [join_address(*each.getsockname()) for each in sockets]
+
+
+def tls_context(credentials: Path, *, server: bool = False) -> ssl.SSLContext:
+    """Present the file's certificate, and trust only the file's authority."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.verify_mode = ssl.CERT_REQUIRED
+    if server:
+        context.num_tickets = 0
+    try:
+        context.load_cert_chain(credentials)
+        context.load_verify_locations(credentials)
+    except OSError as error:
+        raise InputError(
+            f"{credentials}: not usable as credentials ({error.strerror}); "
+            "`hopfleet credentials` makes them"
+        ) from None
+    return context
+
+
+class Listener(Protocol):
+    def close(self) -> None: ...
+
+
+class Network(Protocol):
+    """One process's access to the others."""
+
+    async def listen(
+        self, address: str, accept: Callable[[], asyncio.Protocol]
+    ) -> tuple[Listener, str]:
+        """Also return the address, with the port that was picked if it was 0."""
+
+    async def connect(self, address: str, protocol: asyncio.Protocol) -> None:
+        """Raise OSError unless a coordinator answers."""
+
+    def identify(self, transport: asyncio.BaseTransport) -> Peer:
+        """Who is at the other end of an accepted connection."""
+
+
+class TlsNetwork:
+    """TCP with mutual TLS 1.3, as the holder of one credentials file."""
+
+    def __init__(self, credentials: Path) -> None:
+        self._credentials = credentials
+        self._client_context = tls_context(credentials)
+
+    @cached_property
+    def _server_context(self) -> ssl.SSLContext:
+        return tls_context(self._credentials, server=True)
+
+    async def listen(
+        self, address: str, accept: Callable[[], asyncio.Protocol]
+    ) -> tuple[Listener, str]:
+        host, port = split_address(address)
+        server = await asyncio.get_running_loop().create_server(
+            accept,
+            host,
+            port,
+            backlog=BACKLOG,
+            ssl=self._server_context,
+            ssl_handshake_timeout=HANDSHAKE_S,
+        )
+        for listening in server.sockets:  # accepted sockets inherit the options
+            _detect_dead_peers(listening)
+        return server, join_address(host, server.sockets[0].getsockname()[1])
+
+    async def connect(self, address: str, protocol: asyncio.Protocol) -> None:
+        async with asyncio.timeout(HANDSHAKE_S):
+            transport, _ = await asyncio.get_running_loop().create_connection(
+                lambda: protocol,
+                *split_address(address),
+                ssl=self._client_context,
+                server_hostname=SERVER_NAME,
+            )
+        if (connected := transport.get_extra_info("socket")) is not None:
+            _detect_dead_peers(connected)
+
+    def identify(self, transport: asyncio.BaseTransport) -> Peer:
+        return Peer.from_uri(dict(transport.get_extra_info("peercert")["subjectAltName"])["URI"])
+
+
+def _detect_dead_peers(sock: socket.socket) -> None:
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAD_PEER_S * 1000)
+    sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, DEAD_PEER_S)
+    sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
