@@ -1,9 +1,24 @@
-"""Users' files. Every reader raises InputError with the file, the line and the cause."""
+"""Users' files. Every reader raises InputError with the file, the line and the cause.
 
-from collections.abc import Sequence
+What a reader skips, it counts in a warning on this package's logger.
+"""
+
 from pathlib import Path
 
-from hopfleet.core.job import Budget, Job, Prefix, Router, Settings, Targets, Vantage
+from hopfleet.core.job import Job, Settings
+from hopfleet.inputs.fields import parse_prefix
+from hopfleet.inputs.network import read_inventory, read_pairs, read_vantages
+from hopfleet.inputs.targets import read_blocklist, read_targets
+
+__all__ = [
+    "load_job",
+    "parse_prefix",
+    "read_blocklist",
+    "read_inventory",
+    "read_pairs",
+    "read_targets",
+    "read_vantages",
+]
 
 
 def load_job(
@@ -11,32 +26,11 @@ def load_job(
     vantages: Path,
     routers: Path | None = None,
     blocklist: Path | None = None,
-    settings: Settings = Settings(),
+    settings: Settings | None = None,
 ) -> Job:
-    raise NotImplementedError
-
-
-def read_targets(path: Path, blocklist: Sequence[Prefix] = ()) -> Targets:
-    raise NotImplementedError
-
-
-def read_vantages(path: Path) -> tuple[Vantage, ...]:
-    raise NotImplementedError
-
-
-def read_inventory(path: Path, default: Budget = Budget()) -> tuple[Router, ...]:
-    raise NotImplementedError
-
-
-def read_blocklist(path: Path) -> tuple[Prefix, ...]:
-    raise NotImplementedError
-
-
-def read_pairs(path: Path) -> list[tuple[str, Prefix]]:
-    """(vantage, prefix) in the file's order. A bare address is a /128."""
-    raise NotImplementedError
-
-
-def parse_prefix(text: str) -> Prefix:
-    """Raise ValueError unless `text` is an IPv6 prefix or address."""
-    raise NotImplementedError
+    """Read the small files first, so that a mistake in one shows at once."""
+    settings = settings or Settings()
+    fleet = read_vantages(vantages)
+    inventory = read_inventory(routers, settings.budget) if routers else ()
+    blocked = read_blocklist(blocklist) if blocklist else ()
+    return Job(read_targets(targets, blocked), fleet, inventory, blocked, settings)

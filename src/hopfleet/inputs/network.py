@@ -1,0 +1,122 @@
+"""The operator's own tables: vantages, the router inventory, and pairs to look up."""
+
+import re
+from functools import cache
+from pathlib import Path
+
+from hopfleet.core import addresses
+from hopfleet.core.addresses import Address
+from hopfleet.core.errors import InputError
+from hopfleet.core.job import Budget, Prefix, Router, Vantage
+from hopfleet.inputs.fields import (
+    IPv4Error,
+    parse_name,
+    parse_number,
+    parse_prefix,
+    quote,
+    split_prefix,
+)
+from hopfleet.inputs.source import opened
+from hopfleet.inputs.table import Table
+
+MAX_VANTAGES = 10_000
+MAX_INTERFACES = 2_000_000
+MAX_PAIRS = 20_000_000
+MAX_BUDGET = 1e9
+
+_ADDRESS = ("ip", "ipv6", "addr", "ip address", "ipv6 address")
+_VANTAGES = {"name": ("vantage", "agent"), "address": _ADDRESS, "gateway": ()}
+_INVENTORY = {"router": ("name", "hostname"), "address": _ADDRESS, "rate": (), "burst": ()}
+_PAIRS = {"vantage": ("name", "agent"), "prefix": ("address", "target", "destination")}
+_GATEWAY = re.compile(r"(\[[0-9a-f:.]+\]|[\w.-]+):(\d{1,5})", re.ASCII | re.IGNORECASE)
+
+
+def read_vantages(path: Path) -> tuple[Vantage, ...]:
+    by_name: dict[str, Vantage] = {}
+    by_address: dict[Address, Vantage] = {}
+    with opened(path) as source:
+        for name, address, gateway in Table(source, _VANTAGES, ("name", "address")).rows():
+            vantage = Vantage(_vantage_name(name), split_prefix(address)[0], _gateway(gateway))
+            if by_name.setdefault(vantage.name, vantage) != vantage:
+                raise ValueError(f"vantage {vantage.name!r} is listed again with other values")
+            if (other := by_address.setdefault(vantage.address, vantage)) != vantage:
+                raise ValueError(f"vantage {other.name!r} already has {address.strip()}")
+            if len(by_name) > MAX_VANTAGES:
+                raise ValueError(f"more than {MAX_VANTAGES:,} vantages")
+    if not by_name:
+        raise InputError(f"{path}: no vantages")
+    return tuple(by_name.values())
+
+
+def _vantage_name(text: str) -> str:
+    name = parse_name(text, "vantage")
+    if "/" in name or name[0] in ".-":
+        raise ValueError(f"vantage {name!r} must not hold '/', nor begin with '.' or '-'")
+    return name
+
+
+def _gateway(text: str) -> str | None:
+    text = text.strip()
+    match = _GATEWAY.fullmatch(text)
+    if text and not (match and 0 < int(match[2]) <= 0xFFFF):
+        raise ValueError(f"gateway {quote(text)} is neither host:port nor [IPv6 address]:port")
+    return text or None
+
+
+def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, ...]:
+    """A router's rate and burst may stand in any of its rows. Without them it gets `default`."""
+    default = default or Budget()
+    owners: dict[Address, str] = {}
+    limits: dict[tuple[str, str], float] = {}
+    with opened(path) as source:
+        for cell, text, rate, burst in Table(source, _INVENTORY, ("router", "address")).rows():
+            name = parse_name(cell, "router")
+            for column, value in ("rate", _limit(rate, "rate")), ("burst", _burst(burst)):
+                if value and (earlier := limits.setdefault((name, column), value)) != value:
+                    raise ValueError(f"router {name!r} already has the {column} {earlier:g}")
+            try:
+                address = split_prefix(text)[0]
+            except IPv4Error:
+                source.notes["IPv4 lines skipped"] += 1
+                continue
+            if not addresses.is_identity(address):
+                source.notes["addresses skipped that name no single router"] += 1
+            elif (owner := owners.setdefault(address, name)) != name:
+                raise ValueError(f"router {owner!r} already has {text.strip()}")
+            if len(owners) > MAX_INTERFACES:
+                raise ValueError(f"more than {MAX_INTERFACES:,} interfaces")
+    interfaces: dict[str, list[Address]] = {}
+    for address, name in owners.items():
+        interfaces.setdefault(name, []).append(address)
+
+    def budget(name: str) -> Budget:
+        burst = limits.get((name, "burst"), default.burst)
+        return Budget(limits.get((name, "rate"), default.rate), int(burst))
+
+    return tuple(Router(name, tuple(own), budget(name)) for name, own in interfaces.items())
+
+
+def _limit(text: str, what: str) -> float | None:
+    value = parse_number(text, what)
+    if value is not None and not 0 < value <= MAX_BUDGET:
+        raise ValueError(f"{what} {quote(text.strip())} must be above 0, up to {MAX_BUDGET:,.0f}")
+    return value
+
+
+def _burst(text: str) -> float | None:
+    burst = _limit(text, "burst")
+    if burst and not burst.is_integer():
+        raise ValueError(f"burst {burst:g} is not a whole number")
+    return burst
+
+
+def read_pairs(path: Path) -> list[tuple[str, Prefix]]:
+    """(vantage, prefix) in the file's order. A bare address is a /128."""
+    pairs = []
+    name_of = cache(parse_name)
+    with opened(path) as source:
+        for vantage, prefix in Table(source, _PAIRS, ("vantage", "prefix")).rows():
+            pairs.append((name_of(vantage, "vantage"), parse_prefix(prefix)))
+            if len(pairs) > MAX_PAIRS:
+                raise ValueError(f"more than {MAX_PAIRS:,} pairs")
+    return pairs

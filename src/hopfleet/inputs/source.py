@@ -1,0 +1,68 @@
+"""An open input file, which knows where it is for the sake of messages."""
+
+import io
+import json
+import logging
+import re
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+from pathlib import Path
+
+from xopen import xopen
+
+from hopfleet.core.errors import HopfleetError, InputError
+
+MAX_LINE = 1 << 16  # characters; bgpdump lines with many communities reach a few thousand
+
+# A whole line, or a tail that is set off by spaces and is not inside quotes.
+_COMMENT = re.compile(r'^\s*"?#.*|\s#(\s[^"]*)?$', re.DOTALL)
+
+log = logging.getLogger(__package__)
+
+
+class Source:
+    """`position` is the number of the line, or of the binary record, being read."""
+
+    def __init__(self, path: Path, stream: io.BufferedReader) -> None:
+        self.path = path
+        self.stream = stream
+        self.unit = "line"
+        self.position = 0
+        self.notes: Counter[str] = Counter()
+
+    def lines(self) -> Iterator[str]:
+        """The lines that are neither blank nor comments."""
+        encoding = json.detect_encoding(self.stream.peek())
+        with io.TextIOWrapper(self.stream, encoding, errors="replace") as text:
+            for self.position, line in enumerate(iter(partial(text.readline, MAX_LINE), ""), 1):
+                if len(line) == MAX_LINE:
+                    raise ValueError(f"the line is longer than {MAX_LINE:,} characters")
+                if "#" in line:
+                    line = _COMMENT.sub("", line)
+                if line.strip(' \t\n\xa0,;|"'):
+                    yield line
+
+    def error(self, cause: object) -> InputError:
+        place = f", {self.unit} {self.position}" if self.position else ""
+        return InputError(f"{self.path}{place}: {cause}")
+
+
+@contextmanager
+def opened(path: Path) -> Iterator[Source]:
+    """Open a plain or compressed file. A ValueError is blamed on the current position."""
+    try:
+        with xopen(path, "rb", threads=0) as stream:
+            source = Source(path, io.BufferedReader(stream))  # type: ignore[type-var]
+            try:
+                yield source
+            except ValueError as error:
+                raise source.error(error) from None
+    except HopfleetError:
+        raise
+    except Exception as error:  # the decompressors' errors have no narrower common base
+        cause = getattr(error, "strerror", None) or error
+        raise InputError(f"{path}: cannot be read: {cause}") from error
+    for note, count in source.notes.items():
+        log.warning("%s: %s: %d", path, note, count)

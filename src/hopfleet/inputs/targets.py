@@ -1,0 +1,142 @@
+"""From a listing to distinct targets, each with an address to probe."""
+
+from bisect import bisect_left
+from collections.abc import Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hopfleet.core.blocklist import Blocklist
+from hopfleet.core.errors import InputError
+from hopfleet.core.job import Prefix, Targets
+from hopfleet.inputs.fields import parse_prefix
+from hopfleet.inputs.prefixes import MASKS, Listing, nonzero, read_listing
+from hopfleet.inputs.source import opened
+
+MAX_FREE_BITS = 16
+
+# The default route, loopback, IPv4-mapped, link-local and multicast: no path leads there.
+_UNROUTABLE = Blocklist(map(parse_prefix, ("::/64", "fe80::/10", "ff00::/8")))
+
+_Value = TypeVar("_Value", np.uint8, np.uint32)
+
+
+def read_blocklist(path: Path) -> tuple[Prefix, ...]:
+    with opened(path) as source:
+        listing = read_listing(source)
+        if not len(listing.length):
+            source.notes["IPv6 prefixes blocked"] = 0
+    pairs = zip(map(bytes, listing.network), listing.length.tolist(), strict=True)
+    return tuple(Prefix(network, length) for network, length in sorted(set(pairs)))
+
+
+def read_targets(path: Path, blocklist: Sequence[Prefix] = ()) -> Targets:
+    """Blocked targets stay, so that the map can list them as unfinished."""
+    with opened(path) as source:
+        listing = read_listing(source)
+        routable = np.flatnonzero(~_UNROUTABLE.covers(listing.network))
+        distinct = _distinct(listing, routable)
+        if unroutable := len(listing.length) - len(routable):
+            source.notes["default, multicast or local prefixes skipped"] = unroutable
+        if duplicates := len(routable) - len(distinct.length):
+            source.notes["duplicates merged"] = duplicates
+    if not len(distinct.length):
+        raise InputError(f"{path}: no IPv6 targets")
+    return _aim(distinct, blocklist)
+
+
+def _address_order(network: NDArray[np.uint8], length: NDArray[np.uint8]) -> NDArray[np.intp]:
+    halves = network.view(">u8")
+    return np.lexsort((length, halves[:, 1], halves[:, 0]))
+
+
+def _distinct(listing: Listing, rows: NDArray[np.intp]) -> Listing:
+    """Merge duplicates. The first address and the first origin given for a prefix stand."""
+    rows = rows[_address_order(listing.network[rows], listing.length[rows])]
+    network, length = listing.network[rows], listing.length[rows]
+    new = np.ones(len(rows), bool)
+    new[1:] = nonzero(network[1:] ^ network[:-1]) | (length[1:] != length[:-1])
+    group = new.cumsum() - 1
+
+    def first_given(values: NDArray[_Value], given: NDArray[np.bool_]) -> NDArray[_Value]:
+        merged = values[rows[new]]
+        groups, first = np.unique(group[given[rows]], return_index=True)
+        merged[groups] = values[rows[given[rows]][first]]
+        return merged
+
+    address = first_given(listing.address, nonzero(listing.address))
+    return Listing(network[new], length[new], address, first_given(listing.asn, listing.asn != 0))
+
+
+def _aim(targets: Listing, blocklist: Sequence[Prefix]) -> Targets:
+    """Pick address 1 of the first block of each prefix that is its own and is not blocked."""
+    named = nonzero(targets.address)
+    block = targets.network.copy()
+    free_bits = np.minimum(128 - targets.length, MAX_FREE_BITS)
+
+    blocked_network = np.frombuffer(b"".join(p.network for p in blocklist), np.uint8)
+    blocked = _Space(
+        blocked_network.reshape(-1, 16), np.array([p.length for p in blocklist], np.uint8)
+    )
+    taken = _Space(
+        np.concatenate((blocked.network, targets.network)),
+        np.concatenate((blocked.length, targets.length)),
+    )
+    crowded = np.flatnonzero(taken.crowded()[len(blocklist) :] & ~named)
+    for row, length in zip(crowded.tolist(), targets.length[crowded].tolist(), strict=True):
+        network = int.from_bytes(block[row])
+        start, bits = taken.free_block(network, length)
+        if bits < 0:  # nothing is its own, so probe it through a more specific prefix
+            start, bits = blocked.free_block(network, length)
+            start, bits = start + (bits > 0), 0
+        block[row], free_bits[row] = np.frombuffer(start.to_bytes(16), np.uint8), bits
+
+    block[:, 15] |= free_bits > 0  # address 0 is the routers' anycast address
+    block[named], free_bits[named] = targets.address[named], 0
+    return Targets(targets.network, targets.length, block, free_bits, targets.asn)
+
+
+class _Space:
+    """Prefixes that may nest."""
+
+    def __init__(self, network: NDArray[np.uint8], length: NDArray[np.uint8]) -> None:
+        self.network, self.length = network, length
+        self._order = _address_order(network, length)
+
+    def crowded(self) -> NDArray[np.bool_]:
+        """Which prefixes have another within their first block."""
+        network, length = self.network[self._order], self.length[self._order]
+        block_mask = MASKS[np.maximum(length[:-1], 128 - MAX_FREE_BITS)]
+        crowded = np.zeros(len(length), bool)
+        crowded[self._order[:-1]] = ~nonzero(network[1:] & block_mask ^ network[:-1])
+        return crowded
+
+    @cached_property
+    def _keys(self) -> list[int]:
+        """`network << 8 | length` in order. Most files never need them."""
+        keys = np.column_stack((self.network, self.length))[self._order]
+        return list(map(int.from_bytes, keys.view("V17").ravel().tolist()))
+
+    def free_block(self, network: int, length: int) -> tuple[int, int]:
+        """(start, bits) of the first largest aligned block outside all more specific prefixes.
+
+        Blocks have at most MAX_FREE_BITS. Where there is none, `bits` is -1.
+        """
+        keys, end = self._keys, network + (1 << 128 - length)
+        best = network, -1
+        start, at = network, bisect_left(keys, network << 8 | length + 1)
+        while start < end and best[1] < MAX_FREE_BITS:
+            stop = min(keys[at] >> 8, end) if at < len(keys) else end
+            for bits in range(MAX_FREE_BITS, best[1], -1) if stop > start else ():
+                aligned = -(-start >> bits) << bits
+                if aligned + (1 << bits) <= stop:
+                    best = aligned, bits
+                    break
+            if stop == end:
+                break
+            start = stop + (1 << 128 - (keys[at] & 0xFF))
+            at = bisect_left(keys, start << 8, at)
+        return best
