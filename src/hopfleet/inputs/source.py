@@ -54,7 +54,7 @@ def opened(path: Path) -> Iterator[Source]:
     """Open a plain or compressed file. A ValueError is blamed on the current position."""
     try:
         with xopen(path, "rb", threads=0) as stream:
-            source = Source(path, io.BufferedReader(stream))  # type: ignore[type-var]
+            source = Source(path, io.BufferedReader(stream))  # type: ignore[arg-type]
             try:
                 yield source
             except ValueError as error:

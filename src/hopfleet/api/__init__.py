@@ -1,0 +1,1 @@
+"""The HTTP API and the web page, over a running fleet or a saved map."""

@@ -1,0 +1,67 @@
+"""What the API needs from whatever it serves."""
+
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from pathlib import Path
+from typing import Protocol
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.errors import InputError
+from hopfleet.core.probes import Result
+from hopfleet.core.status import FleetStatus
+from hopfleet.maps.manifest import Manifest, read_manifest
+
+
+class Backend(Protocol):
+    """An InputError becomes a 400. Any other HopfleetError, an OSError or a timeout becomes a 503.
+
+    The API cancels calls that take too long, so a method may retry for ever.
+    """
+
+    async def latest(self) -> Manifest | None:
+        """The newest map's manifest: never older than one that any replica has returned."""
+
+    async def versions(self) -> Sequence[int]:
+        """The published maps that are still kept, oldest first, and as fresh as `latest`."""
+
+    def open_map(self, version: int) -> AbstractAsyncContextManager[Path]:
+        """A map's directory, safe from pruning while open. Called for every question."""
+
+    async def status(self) -> FleetStatus | None:
+        """None when there is no fleet."""
+
+    async def trace(self, vantage: str, target: Address) -> list[Result]:
+        """A live traceroute under the fleet's leases."""
+
+
+class SavedMaps:
+    """Maps on disk, with no fleet behind them."""
+
+    def __init__(self, directories: Sequence[Path]) -> None:
+        self._maps: dict[int, tuple[Manifest, Path]] = {}
+        for directory in directories:
+            manifest = read_manifest(directory)
+            if manifest.version in self._maps:
+                other = self._maps[manifest.version][1]
+                raise InputError(f"{other} and {directory} are both version {manifest.version}")
+            self._maps[manifest.version] = manifest, directory
+
+    async def latest(self) -> Manifest:
+        return self._maps[max(self._maps)][0]
+
+    async def versions(self) -> list[int]:
+        return sorted(self._maps)
+
+    @asynccontextmanager
+    async def open_map(self, version: int) -> AsyncIterator[Path]:
+        manifest, directory = self._maps[version]
+        # `hopfleet map --out` may have put the next round in its place.
+        if read_manifest(directory) != manifest:
+            raise OSError(f"{directory} holds another map now; serve it again")
+        yield directory
+
+    async def status(self) -> None:
+        return None
+
+    async def trace(self, vantage: str, target: Address) -> list[Result]:
+        raise InputError("a live trace needs a running fleet, and this is a saved map")

@@ -1,0 +1,42 @@
+"""What a running fleet says of itself: the JSON of `hopfleet status` and of the HTTP API."""
+
+import msgspec
+
+from hopfleet.core.reports import RouterLoad
+
+
+class ReplicaStatus(msgspec.Struct, kw_only=True):
+    name: str
+    state: str  # "up", "catching up" or "down"
+    shards: list[int] = []  # that it runs
+
+
+class AgentStatus(msgspec.Struct):
+    name: str
+    alive: bool
+
+
+class RoundStatus(msgspec.Struct, kw_only=True):
+    number: int
+    phase: str  # such as "probing", "paused" or "publishing"
+    started: float  # Unix time, like the other moments
+    expected_end: float | None = None
+    late_s: float = 0.0  # how far it is expected to run into the next round's time
+    progress: float = 0.0  # 0 to 1
+    targets: int = 0
+    targets_done: int = 0
+    probes: int = 0
+    probes_per_s: float = 0.0
+    waiting: int = 0  # probes deferred for want of budget
+    counters: dict[str, int] = {}
+    hottest: list[RouterLoad] = []  # summed over the shards, busiest first
+
+
+class FleetStatus(msgspec.Struct, kw_only=True):
+    time: float
+    version: int | None = None  # of the latest map
+    round: RoundStatus | None = None  # None between rounds
+    next_round: float | None = None
+    share: float = 1.0  # of each budget, the most that the fleet may use
+    agents: list[AgentStatus] = []
+    replicas: list[ReplicaStatus] = []
