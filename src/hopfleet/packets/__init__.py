@@ -1,0 +1,1 @@
+"""Probes as bytes, and bytes as replies. Nothing here does I/O."""
