@@ -9,7 +9,8 @@ from hopfleet.core.addresses import Address
 MAX_HOP_LIMIT = 64
 MAX_FLOW = 0xFFFF
 
-# A probe leaves within this long after its slot, or not at all.
+# A probe leaves within this long after its slot, or not at all. It may be early by the agent's
+# `doubt_s`, which is about its shortest round trip to the shard.
 SLOT_WIDTH_S = 0.03
 
 
@@ -27,7 +28,7 @@ class Outcome(IntEnum):
     UNREACHABLE = 2  # `code` says why; the responder may be the target itself
     PACKET_TOO_BIG = 3
     REACHED = 4  # Echo Reply, SYN-ACK or RST
-    NOT_SENT = 5  # the slot was missed
+    NOT_SENT = 5  # the slot was missed, or the agent may have dropped the reply
     LATE = 6  # an error for a probe already reported UNANSWERED: it cost budget but is no hop
 
 
@@ -64,10 +65,15 @@ class Ask(msgspec.Struct, array_like=True):
 
     vantage: str
     round: int  # that the results belong to
+    epoch: int  # of the last Grant; a shard with another only introduces itself
     session: int  # random; new when the agent starts, and when the shard's epoch changes
+    serial: int  # counts Asks
+    heard: int  # the serial of the last Ask whose Grant arrived
     first: int  # how many results this session sent before `results`
     results: list[Result]
+    saved: int  # how many of the session's results the agent knows to be saved
     round_trip_s: float  # of recent exchanges, so that slots are booked far enough ahead
+    doubt_s: float  # how far the agent's reading of the shard's clock may run ahead
 
 
 class Grant(msgspec.Struct, array_like=True):

@@ -1,0 +1,155 @@
+"""A probe's life in the agent: waiting for its slot, in flight, then remembered for a while."""
+
+import itertools
+import math
+from collections import Counter, deque
+from heapq import heappop, heappush
+from random import Random
+
+import msgspec
+
+from hopfleet.agent.clock import MAX_DRIFT
+from hopfleet.agent.session import Session
+from hopfleet.core.addresses import Address
+from hopfleet.core.probes import SLOT_WIDTH_S, Outcome, Probe, Result
+from hopfleet.packets.probes import MAX_TAG, flow_port
+from hopfleet.packets.replies import Reply
+
+REMEMBER_S = 20.0  # after its wait ends, so that a late error is still charged to its router
+MAX_PROBES = 200_000  # waiting, in flight and remembered; further leases are NOT_SENT
+
+_WINDOW_S = SLOT_WIDTH_S * (1 - MAX_DRIFT)
+_RTT_STEPS_PER_MS = 64  # a power of two, so that the float32 in a map equals the receipt
+
+
+class Flight(msgspec.Struct, gc=False):
+    probe: Probe
+    session: Session
+    deadline: float  # the packet must not leave after this
+    tag: int = 0
+    sent_at: float = 0.0
+    reported: bool = False
+    answered: bool = False
+
+
+class Prober:
+    """Turns each leased probe into one result, and at most one LATE, in its session's `unsaved`.
+
+    Times are on the agent's monotonic clock.
+    """
+
+    def __init__(self, random: Random) -> None:
+        self.counters: Counter[str] = Counter()
+        self._tag = random.randrange(MAX_TAG)
+        self._order = itertools.count()
+        self._waiting: list[tuple[float, int, Flight]] = []
+        self._timeouts: list[tuple[float, int, Flight]] = []
+        self._remembered: deque[tuple[float, int, Flight]] = deque()
+        self._flights: dict[tuple[Address, int], Flight] = {}
+        self._deaf_at = -math.inf
+
+    @property
+    def send_at(self) -> float:
+        """When `due` next has something."""
+        return self._waiting[0][0] if self._waiting else math.inf
+
+    @property
+    def timeout_at(self) -> float:
+        return self._timeouts[0][0] if self._timeouts else math.inf
+
+    def schedule(self, session: Session, probes: list[Probe]) -> None:
+        """Take the probes that `session` has just accepted."""
+        before, waiting = session.clock.before, self._waiting
+        full = len(waiting) + len(self._flights) + len(probes) > MAX_PROBES
+        for probe in probes:
+            start = before(probe.slot)
+            flight = Flight(probe, session, start + _WINDOW_S)
+            if full:
+                self.missed(flight)
+            else:
+                heappush(waiting, (start, next(self._order), flight))
+
+    def due(self, now: float) -> Flight | None:
+        """The next probe to send. Call `sent` or `missed` with it before asking for another."""
+        waiting = self._waiting
+        while waiting and waiting[0][0] <= now:
+            flight = heappop(waiting)[2]
+            flight.tag = self._tag = self._tag % MAX_TAG + 1
+            if now <= flight.deadline and (flight.probe.target, flight.tag) not in self._flights:
+                return flight
+            self.missed(flight)
+        return None
+
+    def sent(self, flight: Flight, at: float) -> None:
+        flight.sent_at = at
+        self._flights[flight.probe.target, flight.tag] = flight
+        heappush(self._timeouts, (at + flight.probe.wait_s, next(self._order), flight))
+
+    def missed(self, flight: Flight) -> None:
+        """A missed slot is lost. Catching up would bunch probes at the routers."""
+        self.counters["missed"] += 1
+        _report_silence(flight, Outcome.NOT_SENT)
+
+    def receive(self, reply: Reply, at: float) -> None:
+        flight = self._flights.get((reply.target, reply.tag))
+        if flight is None or reply.port != flow_port(flight.probe.flow):
+            self.counters["foreign"] += 1
+            return
+        if flight.answered:
+            self.counters["duplicate"] += 1
+            return
+        flight.answered = True
+        outcome = reply.outcome
+        if flight.reported:
+            self.counters["late"] += 1
+            if outcome == Outcome.REACHED:
+                return
+            outcome = Outcome.LATE
+        flight.reported = True
+        probe = flight.probe
+        steps = round((at - flight.sent_at) * 1000 * _RTT_STEPS_PER_MS)
+        flight.session.unsaved.append(
+            Result(
+                probe.id,
+                probe.method,
+                probe.target,
+                probe.flow,
+                probe.hop_limit,
+                outcome,
+                reply.responder,
+                steps / _RTT_STEPS_PER_MS if steps > 0 else 0.0,
+                reply.code,
+                reply.quoted_hop_limit,
+                reply.reply_hop_limit,
+                reply.fragment_id,
+                reply.mpls_labels,
+            )
+        )
+
+    def deafened(self, now: float) -> None:
+        """The socket dropped packets before `now`, so silence proves nothing of probes so far."""
+        self.counters["overflows"] += 1
+        self._deaf_at = now
+
+    def expire(self, now: float) -> None:
+        """End the waits that have run out. First `receive` everything that arrived by `now`."""
+        timeouts, remembered = self._timeouts, self._remembered
+        while timeouts and timeouts[0][0] <= now:
+            entry = heappop(timeouts)
+            remembered.append(entry)
+            flight = entry[2]
+            if not flight.reported:
+                heard = flight.sent_at > self._deaf_at
+                _report_silence(flight, Outcome.UNANSWERED if heard else Outcome.NOT_SENT)
+        forgotten = now - REMEMBER_S
+        while remembered and remembered[0][0] < forgotten:
+            flight = remembered.popleft()[2]
+            del self._flights[flight.probe.target, flight.tag]
+
+
+def _report_silence(flight: Flight, outcome: Outcome) -> None:
+    flight.reported = True
+    probe = flight.probe
+    flight.session.unsaved.append(
+        Result(probe.id, probe.method, probe.target, probe.flow, probe.hop_limit, outcome)
+    )
