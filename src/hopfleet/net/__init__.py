@@ -14,7 +14,7 @@ need more than msgspec.
 """
 
 from hopfleet.net.client import Client
-from hopfleet.net.identity import Peer, Role, agent_file, coordinator_file, operator_file
+from hopfleet.net.identity import Peer, Role, agent_file, coordinator_file, etcd_file, operator_file
 from hopfleet.net.network import Network, TlsNetwork, free_addresses, join_address, split_address
 from hopfleet.net.server import Server
 from hopfleet.net.wire import Denied, Method, Refused, RpcError, Unavailable
@@ -33,6 +33,7 @@ __all__ = [
     "Unavailable",
     "agent_file",
     "coordinator_file",
+    "etcd_file",
     "free_addresses",
     "join_address",
     "operator_file",

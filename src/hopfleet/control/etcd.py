@@ -1,0 +1,130 @@
+"""The control store for several machines: etcd, through its JSON gateway."""
+
+import asyncio
+from base64 import b64decode, b64encode
+from collections.abc import Sequence
+from functools import cached_property
+from pathlib import Path
+from typing import Any, TypeAlias
+
+import aiohttp
+
+from hopfleet.control.store import TIMEOUT_S, Values, check_swap
+from hopfleet.net import Unavailable
+from hopfleet.net.network import tls_context
+
+NAMESPACE = b"hopfleet/1/"  # with the version of what is stored
+HEDGE_S = 0.25  # a read that takes longer is also sent to the next member
+WRITE_TIMEOUT_S = 2.0  # a write that was passed to a dead leader is never answered
+
+Json: TypeAlias = dict[str, Any]  # the gateway leaves out zeros, and quotes 64-bit integers
+
+
+class Gateway:
+    """Calls to single members. Belongs to the event loop that first uses it."""
+
+    def __init__(self, credentials: Path) -> None:
+        self._context = tls_context(credentials)
+
+    @cached_property
+    def _session(self) -> aiohttp.ClientSession:
+        return aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=self._context))
+
+    async def post(self, endpoint: str, path: str, body: Json, timeout_s: float) -> Json:
+        try:
+            async with (
+                asyncio.timeout(timeout_s),
+                self._session.post(f"https://{endpoint}/v3/{path}", json=body) as response,
+            ):
+                reply: Json = await response.json()
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable(f"etcd at {endpoint}: {str(error) or 'no answer in time'}") from None
+        if not response.ok:
+            raise Unavailable(f"etcd at {endpoint}: {reply.get('message')}")
+        return reply
+
+    async def close(self) -> None:
+        await self._session.close()
+
+
+class EtcdStore:
+    """A `ControlStore` on the members at `endpoints` (HOST:PORT, the nearest first)."""
+
+    def __init__(self, endpoints: Sequence[str], credentials: Path) -> None:
+        self._endpoints = list(endpoints)  # the last to answer comes first
+        self._gateway = Gateway(credentials)
+
+    async def get(self, key: str) -> bytes | None:
+        _, found = await self._read({"key": _key(key)})
+        return found.get(key)
+
+    async def get_all(self, prefix: str) -> dict[str, bytes]:
+        # No UTF-8 text holds the byte 0xFF.
+        _, found = await self._read({"key": _key(prefix), "range_end": _key(prefix, b"\xff")})
+        return found
+
+    async def swap(self, expect: Values, write: Values) -> bool:
+        check_swap(expect, write)
+        # A write cannot be sent twice, so a read first finds a member that has a quorum.
+        endpoint, _ = await self._read({"key": _key("")})
+        transaction = {
+            "compare": [_compare(key, value) for key, value in expect.items()],
+            "success": [_operation(key, value) for key, value in write.items()],
+        }
+        reply = await self._gateway.post(endpoint, "kv/txn", transaction, WRITE_TIMEOUT_S)
+        return bool(reply.get("succeeded"))
+
+    async def close(self) -> None:
+        await self._gateway.close()
+
+    async def _read(self, request: Json) -> tuple[str, dict[str, bytes]]:
+        """Ask one member after another without giving up on any, and take the first answer."""
+        answer: asyncio.Future[tuple[str, Json]] = asyncio.get_running_loop().create_future()
+        errors: dict[str, Unavailable] = {}
+
+        async def ask(endpoint: str) -> None:
+            while not answer.done():
+                try:
+                    reply = await self._gateway.post(endpoint, "kv/range", request, TIMEOUT_S)
+                except Unavailable as error:
+                    errors[endpoint] = error
+                    await asyncio.sleep(HEDGE_S / 4)
+                else:
+                    if not answer.done():
+                        answer.set_result((endpoint, reply))
+
+        asking = []
+        try:
+            async with asyncio.timeout(TIMEOUT_S):
+                for endpoint in list(self._endpoints):
+                    if not answer.done():
+                        asking.append(asyncio.create_task(ask(endpoint)))
+                        await asyncio.wait([answer], timeout=HEDGE_S)
+                endpoint, reply = await answer
+        except TimeoutError:
+            causes = "".join(f"; {error}" for error in errors.values())
+            raise Unavailable(f"no etcd member with a quorum answered{causes}") from None
+        finally:
+            for task in asking:
+                task.cancel()
+        self._endpoints.sort(key=lambda each: each != endpoint)
+        return endpoint, {
+            b64decode(pair["key"])[len(NAMESPACE) :].decode(): b64decode(pair.get("value", ""))
+            for pair in reply.get("kvs", ())
+        }
+
+
+def _key(key: str, suffix: bytes = b"") -> str:
+    return b64encode(NAMESPACE + key.encode() + suffix).decode()
+
+
+def _compare(key: str, value: bytes | None) -> Json:
+    if value is None:
+        return {"key": _key(key), "target": "VERSION", "version": 0}
+    return {"key": _key(key), "target": "VALUE", "value": b64encode(value).decode()}
+
+
+def _operation(key: str, value: bytes | None) -> Json:
+    if value is None:
+        return {"request_delete_range": {"key": _key(key)}}
+    return {"request_put": {"key": _key(key), "value": b64encode(value).decode()}}

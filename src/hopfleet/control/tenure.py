@@ -1,0 +1,204 @@
+"""Epoch-fenced ownership of a named role, resting on monotonic clocks alone.
+
+Routers check no fencing token, so two holders' authority must never overlap in real time. A
+holder counts its term from when it *asked* to renew. A successor counts the same term, plus
+drift, from when it *saw* that renewal, and takes over only if the record is still unchanged.
+This breaks if one clock runs more than MAX_DRIFT faster than another, or stops while its process
+can later go on, as on a suspended machine.
+
+    vacancy = await wait_for_vacancy(store, "shard/3")
+    if tenure := await claim(store, vacancy, address):
+        await tenure.keep()  # beside the work, which reads `tenure.authority_until`
+"""
+
+import asyncio
+import math
+import secrets
+from contextlib import suppress
+
+import msgspec
+
+from hopfleet.control.store import ControlStore, Values
+from hopfleet.core.errors import HopfleetError
+from hopfleet.net import Unavailable
+
+TERM_S = 4.0
+RENEW_S = 0.5
+POLL_S = 0.1
+MAX_DRIFT = 0.01  # between two clocks; quartz and NTP's slewing stay under 0.001
+# No more of the time between two reads counts as the holder's silence, so that the holder gets
+# a chance to renew after the store's own outage.
+MAX_BLIND_S = 0.5
+
+_PREFIX = "tenure/"
+ERA_KEY = _PREFIX + "era"  # changes whenever the store may have forgotten writes
+
+
+class TenureLost(HopfleetError):
+    """The role was released, or another process may hold it."""
+
+
+class Holder(msgspec.Struct, frozen=True):
+    """A role's record. It stays the same for a whole tenure; renewals change another key."""
+
+    epoch: int
+    payload: str  # the holder's own, such as its address
+    term_s: float
+    nonce: str  # tells apart claims that are otherwise equal
+    released: bool = False  # then `term_s` is how long its grants still lived
+    era: bytes | None = None  # of the release
+
+
+class Vacancy(msgspec.Struct, frozen=True):
+    """Proof that a role was free, which any process may use. It is void once the role changes."""
+
+    role: str
+    epoch: int  # the highest seen
+    seen: dict[str, bytes | None]
+
+
+class Tenure:
+    """A held role. Any thread may read `epoch`, `authority_until` and `lost`."""
+
+    def __init__(self, store: ControlStore, role: str, holder: Holder, era: bytes | None) -> None:
+        self.role = role
+        self.epoch = holder.epoch
+        self.authority_until = -math.inf  # on the event loop's clock; grant nothing past it
+        self.lost = False
+        self._store = store
+        self._holder = holder
+        self._fence = {_holder_key(role): msgspec.json.encode(holder), ERA_KEY: era}
+        self._beats = 0
+
+    async def keep(self) -> None:
+        """Renew until the tenure is lost. Authority that lapsed returns if nobody took over."""
+        with suppress(TenureLost):
+            while True:
+                try:
+                    await self._renew()
+                except Unavailable:
+                    await asyncio.sleep(POLL_S)
+                else:
+                    await asyncio.sleep(RENEW_S)
+
+    async def swap(self, expect: Values, write: Values) -> bool:
+        """The store's `swap`, but it raises TenureLost and writes nothing after a takeover."""
+        while not self.lost:
+            fence = dict(self._fence)
+            if await self._store.swap({**expect, **fence}, write):
+                return True
+            await self._check_fence()
+            if fence == self._fence and not self.lost:
+                return False
+        raise TenureLost(f"{self.role} is no longer held in epoch {self.epoch}")
+
+    async def release(self, live_until: float) -> None:
+        """Give the role up. The successor waits until `live_until`, when the last grant ends.
+
+        If the store cannot be reached, the successor waits out the term instead.
+        """
+        left_s = max(0.0, live_until - asyncio.get_running_loop().time())
+        self._lose()
+        released = msgspec.structs.replace(
+            self._holder, term_s=left_s, released=True, era=self._fence[ERA_KEY]
+        )
+        with suppress(Unavailable):
+            write = {_holder_key(self.role): msgspec.json.encode(released)}
+            await self._store.swap(self._fence, write)
+
+    async def _renew(self) -> None:
+        asked = asyncio.get_running_loop().time()
+        self._beats += 1
+        await self.swap({}, {_beat_key(self.role): f"{self.epoch}.{self._beats}".encode()})
+        if not self.lost:
+            self.authority_until = asked + self._holder.term_s
+
+    async def _check_fence(self) -> None:
+        now = await self._store.get_all(_PREFIX)
+        key = _holder_key(self.role)
+        if now.get(key) != self._fence[key]:
+            self._lose()
+        elif now.get(ERA_KEY) != self._fence[ERA_KEY]:
+            # The store may have forgotten a successor. Only unbroken authority rules one out.
+            if asyncio.get_running_loop().time() < self.authority_until:
+                self._fence[ERA_KEY] = now.get(ERA_KEY)
+            else:
+                self._lose()
+
+    def _lose(self) -> None:
+        self.lost = True
+        self.authority_until = -math.inf
+
+
+async def holders(store: ControlStore) -> dict[str, Holder]:
+    """By role, everyone who has claimed and not released. Some may be dead."""
+    prefix = _holder_key("")
+    records = await store.get_all(prefix)
+    found = {key.removeprefix(prefix): _decode(value) for key, value in records.items()}
+    return {role: holder for role, holder in found.items() if not holder.released}
+
+
+async def wait_for_vacancy(store: ControlStore, role: str, term_s: float = TERM_S) -> Vacancy:
+    """Return once no earlier holder has authority or live grants. Outlasts outages.
+
+    `term_s` is the term assumed of a holder whom the store may have forgotten.
+    """
+    loop = asyncio.get_running_loop()
+    keys = _holder_key(role), _beat_key(role), ERA_KEY
+    seen: dict[str, bytes | None] = {}
+    epoch, silent_s, last_read = 0, 0.0, 0.0
+    while True:
+        with suppress(Unavailable):
+            records = await store.get_all(_PREFIX)
+            now = loop.time()
+            before, seen = seen, {key: records.get(key) for key in keys}
+            silent_s = silent_s + min(now - last_read, MAX_BLIND_S) if seen == before else 0.0
+            last_read = now
+            record = seen[_holder_key(role)]
+            holder = _decode(record) if record else Holder(0, "", 0.0, "", released=True)
+            epoch = max(epoch, holder.epoch)
+            trusted = not holder.released or holder.era == seen[ERA_KEY]
+            wait_s = holder.term_s if trusted else max(holder.term_s, term_s)
+            if silent_s >= wait_s * (1 + MAX_DRIFT):
+                return Vacancy(role, epoch, seen)
+        await asyncio.sleep(POLL_S)
+
+
+async def claim(
+    store: ControlStore,
+    vacancy: Vacancy,
+    payload: str = "",
+    *,
+    floor: int = 0,
+    term_s: float = TERM_S,
+) -> Tenure | None:
+    """Take the role, unless it has changed since the vacancy was seen. Outlasts outages.
+
+    The epoch is above `floor` too. Pass the highest that the replicas remember for this role,
+    and epochs keep rising even if the store has lost its file.
+    """
+    holder = Holder(max(vacancy.epoch, floor) + 1, payload, term_s, secrets.token_hex(8))
+    tenure = Tenure(store, vacancy.role, holder, vacancy.seen[ERA_KEY])
+    while True:
+        try:
+            await store.swap(vacancy.seen, {_holder_key(vacancy.role): msgspec.json.encode(holder)})
+            # This also settles whether an earlier, unanswered try succeeded.
+            await tenure._renew()
+        except Unavailable:
+            await asyncio.sleep(POLL_S)
+        except TenureLost:
+            return None
+        else:
+            return tenure
+
+
+def _holder_key(role: str) -> str:
+    return f"{_PREFIX}holder/{role}"
+
+
+def _beat_key(role: str) -> str:
+    return f"{_PREFIX}beat/{role}"
+
+
+def _decode(record: bytes) -> Holder:
+    return msgspec.json.decode(record, type=Holder)
