@@ -19,7 +19,6 @@ REMEMBER_S = 20.0  # after its wait ends, so that a late error is still charged 
 MAX_PROBES = 200_000  # waiting, in flight and remembered; further leases are NOT_SENT
 
 _WINDOW_S = SLOT_WIDTH_S * (1 - MAX_DRIFT)
-_RTT_STEPS_PER_MS = 64  # a power of two, so that the float32 in a map equals the receipt
 
 
 class Flight(msgspec.Struct, gc=False):
@@ -107,7 +106,7 @@ class Prober:
             outcome = Outcome.LATE
         flight.reported = True
         probe = flight.probe
-        steps = round((at - flight.sent_at) * 1000 * _RTT_STEPS_PER_MS)
+        rtt_us = round((at - flight.sent_at) * 1e6)  # as in a map, so that receipts equal its rows
         flight.session.unsaved.append(
             Result(
                 probe.id,
@@ -117,7 +116,7 @@ class Prober:
                 probe.hop_limit,
                 outcome,
                 reply.responder,
-                steps / _RTT_STEPS_PER_MS if steps > 0 else 0.0,
+                rtt_us / 1000 if rtt_us > 0 else 0.0,
                 reply.code,
                 reply.quoted_hop_limit,
                 reply.reply_hop_limit,

@@ -21,11 +21,13 @@ class Session:
         self.vantage, self.round = vantage, round
         self.unsaved: list[Result] = []
         self.ask_at = -math.inf  # when the next Ask is due
+        self.clock = ShardClock()
         self._random = random
         self._pending: Ask | None = None
         self._asked_at = self._round_trip_s = 0.0
         self._serial = self._heard = 0
-        self._restart(NO_EPOCH)
+        self._epoch, self._id = NO_EPOCH, 0
+        self._received = self._saved = 0  # counts of this session's results
 
     def ask(self, now: float) -> Ask:
         """The next Ask. From here on, Grants for earlier ones are ignored."""
