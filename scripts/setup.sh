@@ -1,0 +1,39 @@
+# Sourced by the other scripts. Everything it installs stays inside the checkout.
+
+root=$(cd "$(dirname "$0")/.." && pwd)
+export PATH="$root/.venv/bin:$PATH:$root/.vendor/usr/bin"
+
+# install_project [EXTRA]: make .venv, unless it was made from these very files.
+install_project() {
+    local stamp="$root/.venv/installed${1:-}" wanted
+    wanted=$(cat "$root/pyproject.toml" "$root/constraints.txt" | cksum)
+    if [[ -f $stamp && $(<"$stamp") == "$wanted $root" ]]; then
+        return
+    fi
+    echo "Installing hopfleet into $root/.venv" >&2
+    if [[ ! -x $root/.venv/bin/pip ]]; then
+        "${PYTHON:-python3}" -m venv --clear "$root/.venv"
+    fi
+    (cd "$root" && python -m pip install --quiet --disable-pip-version-check --no-compile \
+        --constraint constraints.txt --editable ".${1:+[$1]}") >&2
+    echo "$wanted $root" >"$stamp"
+}
+
+# Unpack the distribution's etcd into .vendor: no root is needed, and no service starts.
+install_etcd() {
+    if command -v etcd >/dev/null; then
+        return
+    fi
+    if ! command -v apt-get >/dev/null; then
+        echo "Please put etcd 3.4 or later on the PATH." >&2
+        return 1
+    fi
+    echo "Installing etcd into $root/.vendor" >&2
+    local apt="$root/.vendor/apt"
+    local options=(-qq -o "Dir::State::Lists=$apt/lists" -o "Dir::Cache=$apt"
+        -o "APT::Sandbox::User=$(id -un)")
+    mkdir -p "$apt/lists/partial"
+    apt-get "${options[@]}" update
+    (cd "$apt" && apt-get "${options[@]}" download etcd-server && dpkg -x etcd-server_*.deb ..)
+    rm -r "$apt"
+}
