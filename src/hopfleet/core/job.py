@@ -1,13 +1,17 @@
 """What a round is asked to do."""
 
+from __future__ import annotations
+
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from hopfleet.core.addresses import Address
+
+if TYPE_CHECKING:  # agents import this module, and stay small without numpy
+    import numpy as np
+    from numpy.typing import NDArray
 
 
 class Budget(msgspec.Struct, frozen=True):

@@ -1,0 +1,116 @@
+"""How whole IPv6 packets reach a network: through a UDP tunnel, or through the kernel."""
+
+import ctypes
+import socket
+import struct
+import time
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from hopfleet.agent.fence import Fence, clock
+from hopfleet.core import addresses
+from hopfleet.core.addresses import Address
+from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.net import split_address
+from hopfleet.packets import wire
+from hopfleet.packets.probes import TCP_PORT
+
+MAX_PACKET_BYTES = 9_216
+RECEIVE_BUFFER_BYTES = 4 << 20  # the kernel caps it at net.core.rmem_max
+
+# Linux constants that Python lacks.
+_SO_ATTACH_FILTER, _SO_TIMESTAMPNS, _SO_MEMINFO = 26, 35, 55
+_ETH_P_IPV6 = 0x86DD
+_MEMINFO_DROPS = struct.Struct("32xI")
+_TIMESPEC = struct.Struct("ll")
+_ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
+
+
+class Link:
+    """`next_hop` gives the socket address that leads to a target."""
+
+    def __init__(
+        self, sender: socket.socket, receiver: socket.socket, next_hop: Callable[[Address], Any]
+    ) -> None:
+        sender.setblocking(False)
+        receiver.setblocking(False)
+        receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+        receiver.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
+        self._sender, self.receiver, self._next_hop = sender, receiver, next_hop
+        self._fence = Fence(sender)
+        self._drops = 0
+
+    def send(self, packet: bytes, deadline: float) -> float | None:
+        """When the packet left, or None if it was too late."""
+        return self._fence.send(packet, self._next_hop(packet[24:40]), deadline)
+
+    def receive(self) -> Iterator[tuple[bytes, float]]:
+        """Every waiting packet, with the time at which the kernel got it."""
+        while True:
+            try:
+                packet, ancillary, _, _ = self.receiver.recvmsg(MAX_PACKET_BYTES, _ANCILLARY_BYTES)
+            except BlockingIOError:
+                return
+            # The stamp is wall time. Only its age is used, so a step can spoil one RTT at most.
+            seconds, nanoseconds = _TIMESPEC.unpack(ancillary[0][2])
+            age_ns = time.time_ns() - seconds * 1_000_000_000 - nanoseconds
+            yield packet, clock() - max(age_ns, 0) / 1e9
+
+    def overflowed(self) -> bool:
+        """Whether the kernel has dropped a packet for want of room since the last call."""
+        info = self.receiver.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO, _MEMINFO_DROPS.size)
+        before, self._drops = self._drops, int(_MEMINFO_DROPS.unpack(info)[0])
+        return self._drops != before
+
+    def close(self) -> None:
+        self._fence.close()
+        self._sender.close()
+        self.receiver.close()
+
+
+def tunnel(gateway: str) -> Link:
+    """One UDP datagram carries one IPv6 packet."""
+    try:
+        family, *_, to = socket.getaddrinfo(*split_address(gateway), type=socket.SOCK_DGRAM)[0]
+    except socket.gaierror as error:
+        raise InputError(f"gateway {gateway}: {error.strerror}") from None
+    # Listen only on the address that faces the gateway. The socket stays unconnected, because
+    # a reply may come from whichever machine holds the router.
+    with socket.socket(family, socket.SOCK_DGRAM) as scout:
+        scout.connect(to)
+        host, _, *scope = scout.getsockname()
+    sock = socket.socket(family, socket.SOCK_DGRAM)
+    sock.bind((host, 0, *scope))
+    return Link(sock, sock, lambda _: to)
+
+
+def raw(source: Address) -> Link:
+    """The kernel routes the probes. Replies are read before reassembly, for their fragment ids."""
+    try:
+        sender = socket.socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_RAW)
+    except PermissionError:
+        raise HopfleetError("probing without a gateway needs CAP_NET_RAW") from None
+    try:
+        sender.bind((addresses.text(source), 0))
+    except OSError:
+        sender.close()
+        raise InputError(f"{addresses.text(source)} is not an address of this machine") from None
+    receiver = socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(_ETH_P_IPV6))
+    program = _reply_filter(source)
+    pinned = ctypes.create_string_buffer(program)
+    header = struct.pack("HP", len(program) // 8, ctypes.addressof(pinned))
+    receiver.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, header)
+    return Link(sender, receiver, lambda target: (addresses.text(target), 0))
+
+
+def _reply_filter(source: Address) -> bytes:
+    """Classic BPF that keeps the machine's other traffic from filling the socket."""
+    load_word, load_half, load_byte, jump_if_equal, finish = 0x20, 0x28, 0x30, 0x15, 0x06
+    drop, keep = (finish, 0, 0, 0), (finish, 0, 0, MAX_PACKET_BYTES)
+    program = []  # of (code, instructions to skip if equal, to skip if not, operand)
+    for index, word in enumerate(struct.unpack("!4I", source)):
+        program += [(load_word, 0, 0, 24 + 4 * index), (jump_if_equal, 1, 0, word), drop]
+    program += [(load_byte, 0, 0, 6), (jump_if_equal, 0, 1, wire.UDP), drop]
+    program += [(jump_if_equal, 1, 0, wire.TCP), keep]
+    program += [(load_half, 0, 0, wire.HEADER_BYTES), (jump_if_equal, 1, 0, TCP_PORT), drop, keep]
+    return b"".join(struct.pack("HBBI", *instruction) for instruction in program)

@@ -1,0 +1,59 @@
+"""An agent's own record of the hop results that it was told are saved."""
+
+from pathlib import Path
+
+import msgspec
+
+from hopfleet.core import addresses
+from hopfleet.core.probes import Method, Outcome, Result
+
+MAX_LINE_BYTES = 4_096
+
+_HOP_METHODS = (Method.UDP, Method.ICMP, Method.TCP)
+_NO_HOP = (Outcome.NOT_SENT, Outcome.LATE)
+_encode_lines = msgspec.json.Encoder().encode_lines
+
+
+class Receipt(msgspec.Struct, frozen=True):
+    """A row of hops.parquet."""
+
+    vantage: str
+    target: str
+    flow: int
+    hop_limit: int
+    responder: str | None
+    rtt_ms: float | None
+
+
+def receipts(vantage: str, results: list[Result]) -> list[Receipt]:
+    return [
+        Receipt(
+            vantage,
+            addresses.text(result.target),
+            result.flow,
+            result.hop_limit,
+            addresses.text(result.responder) if result.responder else None,
+            result.rtt_ms if result.responder else None,
+        )
+        for result in results
+        if result.method in _HOP_METHODS and result.outcome not in _NO_HOP
+    ]
+
+
+class ReceiptFile:
+    """DIRECTORY/VANTAGE.jsonl, flushed at once, so that a killed agent loses no line."""
+
+    def __init__(self, directory: Path, vantage: str) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self._vantage = vantage
+        self._file = (directory / f"{vantage}.jsonl").open("a+b")
+        # A kill can cut the last write short.
+        start = self._file.seek(max(0, self._file.tell() - MAX_LINE_BYTES))
+        self._file.truncate(start + self._file.read().rfind(b"\n") + 1)
+
+    def append(self, results: list[Result]) -> None:
+        self._file.write(_encode_lines(receipts(self._vantage, results)))
+        self._file.flush()
+
+    def close(self) -> None:
+        self._file.close()
