@@ -37,6 +37,8 @@ def split_prefix(text: str) -> tuple[Address, int]:
 
 
 def _not_ipv6(text: str) -> ValueError:
+    if not text:
+        return ValueError("the address or prefix is missing")
     try:
         ipaddress.IPv4Interface(text)
     except ValueError:

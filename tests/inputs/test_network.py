@@ -1,0 +1,91 @@
+import pytest
+
+from hopfleet.core.addresses import parse
+from hopfleet.core.errors import InputError
+from hopfleet.core.job import Budget, Prefix, Router, Settings, Vantage
+from hopfleet.inputs import load_job, read_inventory, read_pairs, read_vantages
+
+A, B, C = (parse(f"2001:db8::{n}") for n in "abc")
+
+
+def test_vantages_keep_their_order(saved):
+    content = (
+        "Our agents\nGateway;Name;Address\n[::1]:9; rome ;2001:db8::B\n;Malmo\u0308;2001:db8::a/64"
+    )
+    assert read_vantages(saved(content)) == (Vantage("rome", B, "[::1]:9"), Vantage("Malmö", A))
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        (b"", "no vantages"),
+        (b"a,2001:db8::a\na,2001:db8::b", "line 3: vantage 'a' is listed again"),
+        (b"a,2001:db8::a\nb,2001:db8::a", "line 3: vantage 'a' already has"),
+        (b"../a,2001:db8::a", "line 2: .* must not hold '/'"),
+        (b"\x1b[1ma,2001:db8::a", "line 2: .* control character"),
+        (b"K\xf6ln,2001:db8::a", "line 2: .* not UTF-8"),
+        (b"a,192.0.2.1", "line 2: 192.0.2.1 is IPv4"),
+        (b"a,2001:db8::a,::1:9", "line 2: gateway"),
+        (b"a,2001:db8::a,localhost:65536", "line 2: gateway"),
+    ],
+)
+def test_bad_vantages(saved, rows, message):
+    with pytest.raises(InputError, match=message):
+        read_vantages(saved(b"name,address,gateway\n" + rows))
+
+
+def test_a_missing_column_is_named(saved):
+    with pytest.raises(InputError, match="no header with the columns name, address"):
+        read_vantages(saved("name,gateway\na,localhost:1\n"))
+
+
+def test_inventory_rows_gather_by_router(saved, caplog):
+    content = """router;address;rate;burst
+        core #1;2001:db8::a/127;;
+        edge;2001:db8::c;;
+        core #1;192.0.2.1;;3
+        core #1;2001:db8::b;12,5;
+        core #1;fe80::1
+        edge;fe80::1
+    """
+    assert read_inventory(saved(content), Budget(50, 5)) == (
+        Router("core #1", (A, B), Budget(12.5, 3)),
+        Router("edge", (C,), Budget(50, 5)),
+    )
+    assert "IPv4 lines skipped: 1" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        ("r,2001:db8::a\ns,2001:db8::a", "line 3: router 'r' already has 2001:db8::a"),
+        ("r,2001:db8::a,10\nr,2001:db8::b,20", "line 3: .* already has the rate 10"),
+        ("r,2001:db8::a,1.000", "line 2: .* ambiguous"),
+        ("r,2001:db8::a,0", "line 2: rate '0' must be above 0"),
+        ("r,2001:db8::a,inf", "line 2: rate 'inf' is not"),
+        ("r,2001:db8::a,1,0.5", "line 2: burst 0.5 is not a whole number"),
+    ],
+)
+def test_bad_inventories(saved, rows, message):
+    with pytest.raises(InputError, match=message):
+        read_inventory(saved("router,address,rate,burst\n" + rows))
+
+
+def test_pairs_keep_order_and_repeats(saved):
+    content = "prefix,vantage\n2001:db8::b,y\n2001:db8::a/127,x\n2001:db8::b,y\n"
+    pairs = [("y", Prefix(B, 128)), ("x", Prefix(A, 127)), ("y", Prefix(B, 128))]
+    assert read_pairs(saved(content)) == pairs
+
+
+def test_a_job_joins_the_files(saved):
+    job = load_job(
+        saved("2001:db8::/32", "targets"),
+        saved("name,address\na,2001:db8::a", "vantages"),
+        saved("router,address\nr,2001:db8::b", "routers"),
+        saved("2001:db8::/33", "blocklist"),
+        Settings(budget=Budget(7, 2)),
+    )
+    assert bytes(job.targets.address[0]) == parse("2001:db8:8000::1")
+    assert job.vantages == (Vantage("a", A),)
+    assert job.inventory == (Router("r", (B,), Budget(7, 2)),)
+    assert job.blocklist == (Prefix(parse("2001:db8::"), 33),)
