@@ -1,0 +1,22 @@
+"""The replicated store of jobs, findings and maps. Saved means fsynced on a majority.
+
+Each replica runs a `StoreServer`, and any coordinator process may use a `Store`. Replicas have no
+leader and need no control store: each log has one writer at a time, which fences those before it.
+"""
+
+from hopfleet.store.batches import Batches
+from hopfleet.store.client import Highest, ShardLog, Store
+from hopfleet.store.errors import Corrupt, Fenced, NotKept, Sealed
+from hopfleet.store.server import StoreServer
+
+__all__ = [
+    "Batches",
+    "Corrupt",
+    "Fenced",
+    "Highest",
+    "NotKept",
+    "Sealed",
+    "ShardLog",
+    "Store",
+    "StoreServer",
+]

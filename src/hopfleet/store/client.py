@@ -1,0 +1,190 @@
+"""What coordinators and shards ask of the store."""
+
+import asyncio
+import logging
+import shutil
+from asyncio import to_thread
+from collections.abc import AsyncIterator, Sequence
+from contextlib import ExitStack, asynccontextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from hopfleet.core.findings import Findings
+from hopfleet.core.job import Job
+from hopfleet.net import Client, Network
+from hopfleet.store import batches, files, transfer
+from hopfleet.store.batches import Batches
+from hopfleet.store.errors import PASSING, Corrupt, NotKept
+from hopfleet.store.jobs import read_job, write_job
+from hopfleet.store.logs import Logs, Writer
+from hopfleet.store.marks import JOB, MAP, Bundle, Log, Marks
+from hopfleet.store.protocol import Offer, Progress
+from hopfleet.store.quorum import RETRY_S, Replicas, merged
+from hopfleet.store.shelf import Shelf
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Highest:
+    """How far the fleet has come. Each number is 0 before the first, and never goes back."""
+
+    round: int
+    sealed: bool  # that round takes no more batches
+    published: bool  # and has its map
+    epoch: int
+    version: int
+
+
+class ShardLog:
+    """An owner's hold on one shard of one round."""
+
+    def __init__(self, saved: Batches, writer: Writer) -> None:
+        self.saved = saved  # by earlier owners
+        self._writer = writer
+
+    async def save(self, findings: Findings) -> None:
+        """Return once a majority has fsynced the batch, or raise Fenced. One at a time."""
+        await self._writer.append(await to_thread(batches.encode, findings))
+
+
+class Store:
+    """Every call waits for a majority for as long as it takes. Cancel it to give up.
+
+    `directory` is the local replica's, whose files are then read in place, or else a cache.
+    """
+
+    def __init__(self, network: Network, addresses: Sequence[str], directory: Path) -> None:
+        self._replicas = Replicas(network, addresses)
+        self._logs = Logs(self._replicas, directory)
+        self._shelf = Shelf(directory)
+        self._marks = Marks()  # as last heard
+
+    def close(self) -> None:
+        self._replicas.close()
+
+    async def save_job(self, round: int, job: Job, epoch: int) -> None:
+        """Begin a round, or revise its job. Raise Fenced if a later leader has done either."""
+        scratch = files.Scratch(self._shelf.scratch)
+        await to_thread(write_job, job, scratch.path / JOB)
+        bundle = await self._replicate(JOB, round, scratch.path / JOB)
+        _, writer = await self._logs.take_over(Log(JOB, round), epoch)
+        await writer.append(bundle.name.encode())
+
+    async def load_job(self, round: int) -> Job | None:
+        """The latest revision, or None if none was saved."""
+        snapshot = await self._logs.read(round, lambda log: log.kind == JOB, Marks())
+        if not snapshot.records:
+            return None
+        async with self._open(Bundle.parse(snapshot.records[-1].read().decode())) as directory:
+            return await to_thread(read_job, directory)
+
+    async def take_over(self, round: int, shard: int, epoch: int) -> ShardLog:
+        """Fence the shard's earlier owners and read what they saved. Raise Fenced if too late."""
+        snapshot, writer = await self._logs.take_over(Log.of_shard(round, shard), epoch)
+        return ShardLog(Batches(snapshot.records, snapshot.scratch), writer)
+
+    async def read(self, round: int) -> Batches:
+        """Every batch saved so far, and for each shard perhaps one that is still being saved."""
+        return await self._read(round, Marks())
+
+    async def seal(self, round: int) -> Batches:
+        """End the round. Return every batch that was, or will yet be, acknowledged in it."""
+        return await self._read(round, Marks(round=round, sealed=round))
+
+    async def publish(self, round: int, version: int, built: Path, epoch: int) -> None:
+        """Move a built map into the store, as a round's result.
+
+        The first map chosen for a version stands: a later builder only completes its publication.
+        Raise Fenced if a later builder is at work.
+        """
+        snapshot, writer = await self._logs.take_over(Log(MAP, version), epoch)
+        if snapshot.records:
+            bundle = Bundle.parse(snapshot.records[0].read().decode())
+            await to_thread(shutil.rmtree, built)
+        else:
+            bundle = await self._replicate(MAP, version, built)
+            await writer.append(bundle.name.encode())
+        await self._merge(Marks(round=round, published=round, maps={version: bundle.digest}))
+
+    @asynccontextmanager
+    async def open_map(self, version: int) -> AsyncIterator[Path]:
+        """A verified local copy, which pruning spares during the block. Raise NotKept if none."""
+        if version not in self._marks.maps:
+            await self._merge(Marks())
+        if version not in self._marks.maps:
+            raise NotKept(f"there is no map {version}")
+        async with self._open(Bundle(MAP, version, self._marks.maps[version])) as directory:
+            yield directory
+
+    async def prune(self, first_round: int, first_version: int) -> None:
+        """Let go of earlier rounds and maps. The latest of each always stays."""
+        highest = await self.highest()
+        first_round = min(first_round, highest.round)
+        first_version = min(first_version, highest.version)
+        await self._merge(Marks(first_round=first_round, first_version=first_version))
+
+    async def highest(self) -> Highest:
+        holdings = (await self._replicas.merge(Marks())).values()
+        marks = merged(holdings)
+        if any(each.marks != marks for each in holdings):
+            await self._merge(marks)  # or another majority might tell of less
+        return Highest(
+            round=marks.round,
+            sealed=0 < marks.round <= marks.sealed,
+            published=0 < marks.round <= marks.published,
+            epoch=marks.epoch,
+            version=max(marks.maps, default=0),
+        )
+
+    async def _merge(self, marks: Marks) -> dict[Client, set[Bundle]]:
+        holdings = await self._replicas.merge(marks)
+        self._marks |= merged(holdings.values())
+        return {client: each.bundles for client, each in holdings.items()}
+
+    async def _read(self, round: int, marks: Marks) -> Batches:
+        snapshot = await self._logs.read(round, lambda log: log.shard is not None, marks)
+        return Batches(snapshot.records, snapshot.scratch)
+
+    async def _replicate(self, kind: str, number: int, source: Path) -> Bundle:
+        bundle = await to_thread(self._shelf.add, kind, number, source)
+        offer = Offer(bundle, await to_thread(self._shelf.verify, bundle))
+
+        async def upload(client: Client) -> Progress:
+            try:
+                return await transfer.upload(self._shelf, offer, client)
+            except FileNotFoundError:
+                raise NotKept(f"{bundle.name} vanished before a majority had it") from None
+
+        with files.pinned(self._shelf.folder(bundle)):
+            await self._replicas.ask(upload, self._replicas.is_majority)
+        return bundle
+
+    @asynccontextmanager
+    async def _open(self, bundle: Bundle) -> AsyncIterator[Path]:
+        while True:
+            with ExitStack() as pin:
+                try:
+                    pin.enter_context(files.pinned(self._shelf.folder(bundle)))
+                    await to_thread(self._shelf.verify, bundle)
+                except (FileNotFoundError, BlockingIOError, Corrupt):
+                    pass
+                else:
+                    yield self._shelf.content(bundle)
+                    return
+            await self._download(bundle)
+
+    async def _download(self, bundle: Bundle) -> None:
+        while True:
+            held = await self._merge(Marks())
+            holders = [client for client, bundles in held.items() if bundle in bundles]
+            if not holders and not self._marks.keeps(bundle):
+                raise NotKept(f"{bundle.kind} {bundle.number} was pruned")
+            with suppress(OSError):
+                await to_thread(self._shelf.sweep, self._marks)  # a cache has no other sweeper
+            for client in holders:
+                try:
+                    return await transfer.download(client, bundle, self._shelf)
+                except PASSING as error:
+                    log.warning("fetching %s from %s: %s", bundle.name, client.address, error)
+            await asyncio.sleep(RETRY_S)

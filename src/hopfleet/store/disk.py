@@ -1,0 +1,184 @@
+"""One replica's directory, and its index in memory."""
+
+import asyncio
+import logging
+import os
+import weakref
+import zlib
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from hopfleet.core.errors import InputError
+from hopfleet.store import files, segments
+from hopfleet.store.errors import Corrupt
+from hopfleet.store.marks import Marks, Segment
+from hopfleet.store.protocol import CHUNK_BYTES, Held, Wanted
+from hopfleet.store.shelf import Shelf
+
+FORMAT = 1  # of the whole directory
+SEGMENTS = "segments"
+
+log = logging.getLogger(__name__)
+
+
+class _State(msgspec.Struct):
+    marks: Marks
+    items_at_stop: int | None = None  # records and bundles; set only by a clean stop
+
+
+class Disk:
+    """Making one blocks while every record is checked. Once it is not `sound`, make another."""
+
+    def __init__(self, directory: Path) -> None:
+        self.shelf = Shelf(directory)
+        self._segments = directory / SEGMENTS
+        self._state_path = directory / "state"
+        state = _read_state(self._state_path)
+        self.marks = self._durable_marks = state.marks
+        self._writing_marks = asyncio.Lock()
+        self._damaged = False
+
+        files.make_folder(self._segments)
+        # While this is open, no new folder can take over the inode number.
+        self._anchor = os.open(self._segments, os.O_RDONLY)
+        weakref.finalize(self, os.close, self._anchor)
+
+        self.held: defaultdict[Segment, Held] = defaultdict(Held)
+        self._offsets: defaultdict[Segment, segments.Offsets] = defaultdict(dict)
+        for segment in self._files():
+            if self.marks.keeps(segment.log):
+                self._index(segment, segments.scan(self._segments / segment.name))
+                files.sync(self._segments / segment.name)  # a crash may have come before the sync
+        files.sync(self._segments)
+        for partial in directory.glob("state.*"):
+            partial.unlink(missing_ok=True)
+        at_stop = state.items_at_stop
+        self.stopped_cleanly = at_stop is not None and self._count_items() >= at_stop
+
+    @property
+    def sound(self) -> bool:
+        """False once it is known to have lost something, as when it is replaced while in use."""
+        try:
+            same = os.path.samestat(os.fstat(self._anchor), self._segments.stat())
+        except OSError:
+            same = False
+        return same and not self._damaged
+
+    async def remember(self, marks: Marks) -> None:
+        """The marks apply at once, and are durable on return."""
+        self.marks |= marks
+        async with self._writing_marks:
+            if (marks := self.marks) != self._durable_marks:
+                await asyncio.to_thread(_write_state, self._state_path, _State(marks))
+                self._durable_marks = marks
+
+    def note_clean_stop(self) -> None:
+        _write_state(self._state_path, _State(self.marks, self._count_items()))
+
+    async def append(self, segment: Segment, payloads: list[tuple[int, bytes]]) -> None:
+        known = self._offsets.get(segment, {})
+        payloads = [(sequence, payload) for sequence, payload in payloads if sequence not in known]
+        if not payloads:
+            return
+        latest = next(reversed(known.values()), -1)
+
+        def write() -> segments.Offsets:
+            offsets = segments.append(self._segments / segment.name, payloads)
+            if latest < 0:
+                files.sync(self._segments)
+            return offsets
+
+        offsets = await asyncio.to_thread(write)
+        if min(offsets.values()) <= latest:
+            raise self._note_damage(f"{segment.name} has shrunk")
+        self._index(segment, offsets)
+
+    async def read(self, wanted: Wanted) -> list[bytes]:
+        """The first few payloads."""
+        path = self._segments / wanted.segment.name
+        offsets = self._offsets.get(wanted.segment, {})
+        if not all(sequence in offsets for sequence in wanted.sequences):
+            raise FileNotFoundError(f"{path.name} lacks some of those records")
+
+        def read_chunk() -> list[bytes]:
+            payloads, size = [], 0
+            with files.pinned(path):
+                for sequence in wanted.sequences:
+                    payloads.append(segments.read(path, sequence, offsets[sequence]))
+                    if (size := size + len(payloads[-1])) >= CHUNK_BYTES:
+                        break
+            return payloads
+
+        try:
+            return await asyncio.to_thread(read_chunk)
+        except (Corrupt, FileNotFoundError) as error:
+            if self.marks.keeps(wanted.segment.log):
+                self._note_damage(str(error))
+            raise
+
+    async def scrub(self) -> None:
+        """Read everything, to find damage while the other copies are still good."""
+        for segment in list(self._offsets):
+            expected = set(self._offsets.get(segment, ()))
+            found: segments.Offsets = {}
+            with suppress(FileNotFoundError):
+                found = await asyncio.to_thread(segments.scan, self._segments / segment.name)
+            if expected - found.keys() and self.marks.keeps(segment.log):
+                raise self._note_damage(f"{segment.name} has lost records")
+        for bundle in self.shelf.bundles():
+            if self.marks.keeps(bundle):
+                await asyncio.to_thread(self.shelf.verify, bundle, thoroughly=True)
+
+    async def sweep(self) -> None:
+        """Remove what was pruned, unless it is in use."""
+        await asyncio.to_thread(self.shelf.sweep, self.marks)
+        for segment in list(self._files()):
+            if not self.marks.keeps(segment.log):
+                path = self._segments / segment.name
+                await asyncio.to_thread(files.remove_if_idle, path, self.shelf.scratch)
+                if not path.exists():
+                    self.held.pop(segment, None)
+                    self._offsets.pop(segment, None)
+
+    def _files(self) -> Iterator[Segment]:
+        for path in self._segments.iterdir():
+            with suppress(msgspec.ValidationError):
+                yield Segment.parse(path.name)
+
+    def _index(self, segment: Segment, offsets: segments.Offsets) -> None:
+        for sequence, offset in offsets.items():
+            self._offsets[segment][sequence] = offset
+            self.held[segment].add(sequence)
+
+    def _count_items(self) -> int:
+        keeps = self.marks.keeps
+        records = sum(len(each) for segment, each in self._offsets.items() if keeps(segment.log))
+        return records + sum(map(keeps, self.shelf.bundles()))
+
+    def _note_damage(self, cause: str) -> Corrupt:
+        log.error("the disk is damaged: %s", cause)
+        self._damaged = True
+        return Corrupt(cause)
+
+
+def _write_state(path: Path, state: _State) -> None:
+    body = bytes([FORMAT]) + msgspec.msgpack.encode(state)
+    files.replace(path, zlib.crc32(body).to_bytes(4) + body)
+
+
+def _read_state(path: Path) -> _State:
+    try:
+        content = path.read_bytes()
+    except FileNotFoundError:
+        return _State(Marks())
+    checksum, body = content[:4], content[4:]
+    if not body or checksum != zlib.crc32(body).to_bytes(4):
+        log.error("%s is damaged, and will be restored from the other replicas", path)
+        return _State(Marks())
+    if body[0] != FORMAT:
+        raise InputError(f"{path.parent} has format {body[0]}; this release reads format {FORMAT}")
+    return msgspec.msgpack.decode(body[1:], type=_State)

@@ -1,0 +1,23 @@
+"""How a store call can fail. A lack of replicas is no failure: the call waits."""
+
+from hopfleet.core.errors import HopfleetError
+from hopfleet.net import RpcError
+
+
+class Fenced(HopfleetError):
+    """A later owner has taken over. Nothing more from this one will be acknowledged."""
+
+
+class Sealed(Fenced):
+    """The round has ended."""
+
+
+class NotKept(HopfleetError):
+    """The round or map was pruned, or the map was never published."""
+
+
+class Corrupt(HopfleetError):
+    """Stored bytes do not match their checksum."""
+
+
+PASSING = (RpcError, OSError, Corrupt)  # another try, or another replica, may do better

@@ -1,0 +1,48 @@
+"""A job as a directory: its targets in an Arrow file, and the rest in MessagePack."""
+
+from dataclasses import fields
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from hopfleet.core.errors import InputError
+from hopfleet.core.job import Job, Targets
+from hopfleet.store.batches import IPC_OPTIONS
+
+FORMAT = 1
+
+
+def write_job(job: Job, directory: Path) -> None:
+    directory.mkdir()
+    columns = {}
+    for column in fields(Targets):
+        values = getattr(job.targets, column.name)
+        flat = pa.array(values.ravel())
+        wide = values.ndim > 1
+        columns[column.name] = pa.FixedSizeListArray.from_arrays(flat, 16) if wide else flat
+    table = pa.table(columns)
+    with pa.ipc.new_file(directory / "targets.arrow", table.schema, options=IPC_OPTIONS) as file:
+        file.write_table(table)
+    rest = {part.name: getattr(job, part.name) for part in fields(Job) if part.name != "targets"}
+    (directory / "job.msgpack").write_bytes(msgspec.msgpack.encode({"format": FORMAT, **rest}))
+
+
+def read_job(directory: Path) -> Job:
+    rest = msgspec.msgpack.decode((directory / "job.msgpack").read_bytes())
+    if rest["format"] != FORMAT:
+        raise InputError(f"a job has format {rest['format']}; this release reads format {FORMAT}")
+    with pa.OSFile(str(directory / "targets.arrow")) as file:
+        table = pa.ipc.open_file(file).read_all()
+    columns = {}
+    for name in table.column_names:
+        column = table[name].combine_chunks()
+        wide = pa.types.is_fixed_size_list(column.type)
+        columns[name] = np.array(column.flatten()).reshape(-1, 16) if wide else np.array(column)
+    parts = {
+        part.name: msgspec.convert(rest[part.name], part.type)
+        for part in fields(Job)
+        if part.name in rest
+    }
+    return Job(targets=Targets(**columns), **parts)

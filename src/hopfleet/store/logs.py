@@ -1,0 +1,172 @@
+"""Replicated logs with one writer at a time.
+
+A writer fences a majority, reads the log from it, and saves as its record 0 the *history* that
+it builds on. The log is the history of its latest segment, followed by that segment. So a record
+that a deposed writer left on a minority is either adopted by its successor or never read at all.
+"""
+
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Callable, Collection
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple, TypeAlias
+
+import msgspec
+
+from hopfleet.core.errors import HopfleetError
+from hopfleet.net import Client, Unavailable
+from hopfleet.store import protocol, segments, transfer
+from hopfleet.store.disk import SEGMENTS
+from hopfleet.store.errors import PASSING, NotKept
+from hopfleet.store.files import Scratch
+from hopfleet.store.marks import MAP, Log, Marks, Segment, Term
+from hopfleet.store.protocol import TRANSFER_S, Holdings, Receipt, Record
+from hopfleet.store.quorum import RETRY_S, Replicas, merged
+from hopfleet.store.shelf import Shelf
+
+History: TypeAlias = list[tuple[Term, int]]  # each segment's term, and how many records count
+
+logger = logging.getLogger(__name__)
+
+
+class Location(NamedTuple):
+    path: Path
+    sequence: int
+    offset: int
+
+    def read(self) -> bytes:
+        return segments.read(*self)
+
+
+class Snapshot:
+    """Logs as they were at one time, in local files that last as long as `scratch`."""
+
+    def __init__(self, directory: Path, holdings: dict[Client, Holdings]) -> None:
+        self.scratch = Scratch(Shelf(directory).scratch)
+        self.history: History = []  # of the log that was added last
+        self.records: list[Location] = []  # but for each segment's record 0
+        self._local = directory / SEGMENTS
+        self._holdings = holdings
+        self._found: dict[Segment, dict[int, Location]] = {}
+        self._fetched = self.scratch.path / "fetched"
+        self._fetched.mkdir()
+
+    async def add(self, latest: Segment, replicas: Replicas) -> None:
+        held = [each.segments.get(latest, protocol.Held()) for each in self._holdings.values()]
+        end = max(each.end for each in held)
+        own = await self._locate(latest, end)
+        self.history = msgspec.msgpack.decode(own[0].read(), type=History)
+        self.history.append((latest.term, end))
+        for term, count in self.history:
+            self.records += (await self._locate(Segment(latest.log, term), count))[1:]
+        # A writer saves one record at a time, so only the last can be short of a majority.
+        if any(end - 1 not in each for each in held):
+            last = Record(latest, end - 1, own[-1].read())
+            await replicas.ask(
+                lambda client: client.call(protocol.SPREAD, last, TRANSFER_S), replicas.is_majority
+            )
+
+    async def _locate(self, segment: Segment, count: int) -> list[Location]:
+        if segment not in self._found:
+            self._found[segment] = await asyncio.to_thread(self._link, segment)
+        found = self._found[segment]
+        path = self._fetched / segment.name
+        for client, holdings in self._holdings.items():
+            held = holdings.segments.get(segment, ())
+            wanted = [each for each in range(count) if each not in found and each in held]
+            with suppress(Unavailable):
+                async for payloads in transfer.fetch(client, segment, wanted):
+                    found |= _at(path, await asyncio.to_thread(segments.append, path, payloads))
+        try:
+            return [found[sequence] for sequence in range(count)]
+        except KeyError as error:
+            raise Unavailable(f"no replica gave record {error} of {segment.name}") from None
+
+    def _link(self, segment: Segment) -> dict[int, Location]:
+        """Use the local replica's file, if any. The link keeps it through pruning."""
+        path = self.scratch.path / segment.name
+        try:
+            os.link(self._local / segment.name, path)
+        except FileNotFoundError:
+            return {}
+        return _at(path, segments.scan(path))
+
+
+def _at(path: Path, offsets: segments.Offsets) -> dict[int, Location]:
+    return {sequence: Location(path, sequence, offset) for sequence, offset in offsets.items()}
+
+
+class Writer:
+    def __init__(self, replicas: Replicas, segment: Segment) -> None:
+        self._replicas = replicas
+        self._segment = segment
+        self._next: int | None = 0  # None while a record's fate is unknown
+
+    async def append(self, payload: bytes) -> None:
+        """Return once a majority has synced the record, or raise Fenced."""
+        if self._next is None:
+            raise RuntimeError("the last append has not returned; if it never will, take over anew")
+        if len(payload) > protocol.MAX_RECORD_BYTES or self._next >= protocol.MAX_RECORDS:
+            raise HopfleetError(
+                f"record {self._next:,} has {len(payload):,} bytes; the limits are "
+                f"{protocol.MAX_RECORDS:,} records of {protocol.MAX_RECORD_BYTES:,} bytes"
+            )
+        record, self._next = Record(self._segment, self._next, payload), None
+        await self._replicas.ask(
+            lambda client: client.call(protocol.APPEND, record, TRANSFER_S), self._is_saved
+        )
+        self._next = record.sequence + 1
+
+    def _is_saved(self, receipts: Collection[Receipt]) -> bool:
+        if self._replicas.is_majority(receipts):
+            return True
+        for receipt in receipts:
+            if receipt.refusal is not None:
+                receipt.refusal.check_writer(self._segment)
+        return False
+
+
+class Logs:
+    def __init__(self, replicas: Replicas, directory: Path) -> None:
+        self._replicas = replicas
+        self._directory = directory
+
+    async def take_over(self, log: Log, epoch: int) -> tuple[Snapshot, Writer]:
+        # The wall clock only decides who wins a tie. Either outcome is safe.
+        segment = Segment(log, Term(epoch, time.time_ns()))
+        round = 0 if log.kind == MAP else log.number
+        fence = Marks(round=round, epoch=epoch, fences={log: segment.term})
+        snapshot = await self._snapshot(fence, log.__eq__, lambda seen: seen.check_writer(segment))
+        writer = Writer(self._replicas, segment)
+        await writer.append(msgspec.msgpack.encode(snapshot.history))
+        return snapshot, writer
+
+    async def read(self, round: int, wanted: Callable[[Log], bool], marks: Marks) -> Snapshot:
+        """Some of a round's logs, once a majority has `marks`."""
+
+        def check(seen: Marks) -> None:
+            if round < seen.first_round:
+                raise NotKept(f"round {round} was pruned")
+
+        return await self._snapshot(marks, lambda log: log.number == round and wanted(log), check)
+
+    async def _snapshot(
+        self, marks: Marks, wanted: Callable[[Log], bool], check: Callable[[Marks], None]
+    ) -> Snapshot:
+        while True:
+            holdings = await self._replicas.merge(marks)
+            check(merged(holdings.values()))
+            listed = {segment for each in holdings.values() for segment in each.segments}
+            ordered = sorted(listed, key=lambda segment: (segment.log.shard or 0, segment.term))
+            latest = {segment.log: segment for segment in ordered if wanted(segment.log)}
+            try:
+                snapshot = Snapshot(self._directory, holdings)
+                for segment in latest.values():
+                    await snapshot.add(segment, self._replicas)
+                return snapshot
+            except PASSING as error:
+                logger.warning("reading again: %s", error)
+                await asyncio.sleep(RETRY_S)

@@ -1,0 +1,117 @@
+"""Names for what is stored, and the small facts that replicas promise to remember."""
+
+from typing import Annotated, NamedTuple, Self, TypeAlias
+
+import msgspec
+
+from hopfleet.store.errors import Fenced, Sealed
+
+JOB = "job"
+MAP = "map"  # numbered by version; every other kind is numbered by round
+
+# Both become parts of file names.
+Kind: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^(job|map|shard\d{1,4})\Z")]
+Digest: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
+
+
+class Log(NamedTuple):
+    """One shard's batches in one round, a round's jobs, or the choice of one version's map."""
+
+    kind: Kind
+    number: int
+
+    @classmethod
+    def of_shard(cls, round: int, shard: int) -> Self:
+        return cls(f"shard{shard}", round)
+
+    @property
+    def shard(self) -> int | None:
+        return None if self.kind in (JOB, MAP) else int(self.kind.removeprefix("shard"))
+
+
+class Term(NamedTuple):
+    """One writer's turn at a log. `tiebreak` orders two who were given the same epoch."""
+
+    epoch: int
+    tiebreak: int
+
+
+class Segment(NamedTuple):
+    """What one writer added to a log."""
+
+    log: Log
+    term: Term
+
+    @property
+    def name(self) -> str:
+        return ".".join(map(str, (*self.log, *self.term)))
+
+    @classmethod
+    def parse(cls, name: str) -> Self:
+        parts = name.split(".")
+        return msgspec.convert((parts[:2], parts[2:]), cls, strict=False)
+
+
+class Bundle(NamedTuple):
+    """An immutable directory, a job or a map, named after its content."""
+
+    kind: Kind
+    number: int
+    digest: Digest
+
+    @property
+    def name(self) -> str:
+        return ".".join(map(str, self))
+
+    @classmethod
+    def parse(cls, name: str) -> Self:
+        return msgspec.convert(name.split("."), cls, strict=False)
+
+
+class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """Facts that only advance, so that copies can be merged in any order, any number of times."""
+
+    round: int = 0  # the highest that has begun
+    sealed: int = 0  # the highest round that takes no more batches
+    published: int = 0  # the highest round that has its map
+    epoch: int = 0  # the highest of any writer
+    first_round: int = 0  # earlier ones are pruned
+    first_version: int = 0
+    fences: dict[Log, Term] = {}  # writers of earlier terms are refused
+    maps: dict[int, Digest] = {}  # the published ones, by version
+    incarnations: dict[int, int] = {}  # by replica; it takes a new one whenever it catches up
+
+    def __or__(self, other: "Marks") -> "Marks":
+        merged = Marks(
+            round=max(self.round, other.round),
+            sealed=max(self.sealed, other.sealed),
+            published=max(self.published, other.published),
+            epoch=max(self.epoch, other.epoch),
+            first_round=max(self.first_round, other.first_round),
+            first_version=max(self.first_version, other.first_version),
+        )
+        for marks in self, other:
+            for log, term in marks.fences.items():
+                if merged.keeps(log):
+                    merged.fences[log] = max(term, merged.fences.get(log, term))
+            for version, digest in marks.maps.items():
+                if version >= merged.first_version:
+                    merged.maps[version] = digest
+            for replica, number in marks.incarnations.items():
+                merged.incarnations[replica] = max(number, merged.incarnations.get(replica, 0))
+        return merged
+
+    def keeps(self, item: Log | Bundle) -> bool:
+        if item.kind != MAP:
+            return item.number >= self.first_round
+        if isinstance(item, Bundle) and self.maps.get(item.number, item.digest) != item.digest:
+            return False  # another builder's map was chosen
+        return item.number >= self.first_version
+
+    def check_writer(self, segment: Segment) -> None:
+        """Raise Fenced unless the segment's writer may still be acknowledged."""
+        log, term = segment
+        if not self.keeps(log) or (log.shard is not None and log.number <= self.sealed):
+            raise Sealed(f"{log.kind} {log.number} takes no more writes")
+        if (fence := self.fences.get(log, term)) > term:
+            raise Fenced(f"{log.kind} {log.number} was taken over under epoch {fence.epoch}")

@@ -1,0 +1,110 @@
+"""The calls that a replica answers."""
+
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from hopfleet.net import Method
+from hopfleet.store.marks import Bundle, Marks, Segment
+
+MAX_RECORD_BYTES = 32 << 20  # compressed; a busy shard's batch is a thousandth of this
+MAX_RECORDS = 1 << 22  # in a segment: ten a second for four days
+CHUNK_BYTES = 2 << 20  # of a bundle's file, or of records fetched together
+_MAX_MESSAGE_BYTES = MAX_RECORD_BYTES + 2 * CHUNK_BYTES
+
+CALL_S = 3.0
+TRANSFER_S = 10.0  # for a call that carries a record or a chunk
+INSTALL_S = 60.0  # to check and sync a whole map
+
+SequenceNumber: TypeAlias = Annotated[int, msgspec.Meta(ge=0, lt=MAX_RECORDS)]
+# No part is empty or starts with a dot, so it cannot leave its bundle.
+RelativePath: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[^./][^/]*(/[^./][^/]*)*\Z")]
+
+
+class Held(msgspec.Struct, array_like=True):
+    """The records of a segment that a replica has: all before `end` but the `missing`."""
+
+    end: int = 0
+    missing: set[int] = set()
+
+    def __contains__(self, sequence: int) -> bool:
+        return sequence < self.end and sequence not in self.missing
+
+    def add(self, sequence: int) -> None:
+        self.missing.update(range(self.end, sequence))
+        self.missing.discard(sequence)
+        self.end = max(self.end, sequence + 1)
+
+    def beyond(self, other: "Held") -> list[int]:
+        """Those that `other` lacks."""
+        lacking = [*sorted(other.missing), *range(other.end, self.end)]
+        return [sequence for sequence in lacking if sequence in self]
+
+
+class Vote(msgspec.Struct, kw_only=True):
+    """The part of a reply that decides whether it counts toward a majority."""
+
+    serving: bool  # it has caught up
+    incarnations: dict[int, int]  # of all replicas, as far as this one knows
+
+
+class Holdings(Vote):
+    marks: Marks
+    segments: dict[Segment, Held]
+    bundles: set[Bundle]
+    stopped_cleanly: bool  # it is not serving yet, and found its disk as it left it
+
+
+class Record(msgspec.Struct, array_like=True):
+    segment: Segment
+    sequence: SequenceNumber
+    payload: bytes
+
+
+class Receipt(Vote):
+    refusal: Marks | None = None  # the marks that fence the writer
+
+
+class Wanted(msgspec.Struct, array_like=True):
+    segment: Segment
+    sequences: list[SequenceNumber]
+
+
+class Index(msgspec.Struct, frozen=True):
+    """A bundle's contents. Its own checksum is the bundle's digest."""
+
+    folders: list[RelativePath]
+    files: dict[RelativePath, tuple[int, str]]  # size and SHA-256
+
+
+class Place(msgspec.Struct, array_like=True):
+    bundle: Bundle
+    path: RelativePath
+    offset: Annotated[int, msgspec.Meta(ge=0)]
+
+
+class Chunk(msgspec.Struct, array_like=True):
+    place: Place
+    data: bytes
+
+
+class Offer(msgspec.Struct, array_like=True):
+    bundle: Bundle
+    index: Index
+
+
+class Progress(Vote):
+    unfinished: dict[RelativePath, int]  # the bytes that have arrived; empty once it is installed
+
+
+# Fencing, sealing, publishing, pruning, listing and gossip are all this one call.
+MERGE = Method("store.merge", Marks, Holdings, max_bytes=_MAX_MESSAGE_BYTES)
+APPEND = Method("store.append", Record, Receipt, max_bytes=_MAX_MESSAGE_BYTES)
+# A reader spreads a record that it found. No writer is acknowledged, so no fence applies.
+SPREAD = Method("store.spread", Record, Receipt, max_bytes=_MAX_MESSAGE_BYTES)
+# Answers with the payloads of the first few.
+FETCH = Method("store.fetch", Wanted, list[bytes], max_bytes=_MAX_MESSAGE_BYTES)
+READ_INDEX = Method("store.read_index", Bundle, Index)
+READ_CHUNK = Method("store.read_chunk", Place, bytes)
+WRITE_CHUNK = Method("store.write_chunk", Chunk, type(None))
+INSTALL = Method("store.install", Offer, Progress)

@@ -1,0 +1,207 @@
+"""One replica: it answers calls, catches up after every start, and repairs itself."""
+
+import asyncio
+import itertools
+import logging
+from asyncio import to_thread
+from collections.abc import Awaitable, Callable, Collection, Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import NoReturn
+
+from hopfleet.net import Client, Method, Network, Peer, Server, Unavailable
+from hopfleet.net.wire import Reply, Request
+from hopfleet.store import protocol, transfer
+from hopfleet.store.disk import Disk
+from hopfleet.store.errors import PASSING, Corrupt, Fenced
+from hopfleet.store.marks import MAP, Marks
+from hopfleet.store.protocol import CALL_S, Held, Holdings, Offer, Progress, Receipt, Record
+from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved, merged
+
+REPAIR_S = 1.0  # between comparisons, with one peer after another
+SWEEP_S = 5.0
+SCRUB_S = 1800.0
+# How long to wait for absent replicas before taking the word of disks that stopped cleanly.
+PATIENCE_S = 10.0
+
+log = logging.getLogger(__name__)
+
+
+class StoreServer:
+    """`addresses` lists the replicas in one order for all of them. This one is at `index`."""
+
+    def __init__(
+        self, network: Network, addresses: Sequence[str], index: int, directory: Path
+    ) -> None:
+        self._replicas = Replicas(network, addresses)
+        self._index = index
+        self._directory = directory
+        self._disk: Disk | None = None
+        self._incarnation: int | None = None  # None until it has caught up
+
+    def mount(self, server: Server) -> None:
+        def handle(
+            method: Method[Request, Reply], answer: Callable[[Disk, Request], Awaitable[Reply]]
+        ) -> None:
+            server.handle(method, partial(self._answer, answer))
+
+        handle(protocol.MERGE, self._merge)
+        handle(protocol.APPEND, self._append)
+        handle(protocol.SPREAD, self._keep)
+        handle(protocol.INSTALL, self._install)
+        handle(protocol.FETCH, Disk.read)
+        handle(protocol.READ_INDEX, lambda disk, bundle: to_thread(disk.shelf.verify, bundle))
+        handle(protocol.READ_CHUNK, lambda disk, place: to_thread(disk.shelf.read, place))
+        handle(protocol.WRITE_CHUNK, lambda disk, chunk: to_thread(disk.shelf.write, chunk))
+
+    @property
+    def serving(self) -> bool:
+        """Whether it has caught up, so that its answers count."""
+        disk = self._disk
+        return (
+            disk is not None
+            and disk.sound
+            and disk.marks.incarnations.get(self._index, 0) == self._incarnation
+        )
+
+    async def run(self) -> None:
+        """Catch up, then repair, prune and scrub until cancelled."""
+        chores = [
+            asyncio.create_task(self._stay_current()),
+            asyncio.create_task(self._every(SWEEP_S, Disk.sweep)),
+            asyncio.create_task(self._every(SCRUB_S, Disk.scrub)),
+        ]
+        try:
+            await asyncio.gather(*chores)
+        finally:
+            for chore in chores:
+                chore.cancel()
+            self._replicas.close()
+
+    def close(self) -> None:
+        """Record a clean stop, after which a bare majority can start. Cancel `run` first."""
+        disk = self._disk
+        if disk is not None and disk.sound and (self.serving or disk.stopped_cleanly):
+            with suppress(OSError):  # then the next start is as after a crash
+                disk.note_clean_stop()
+        self._disk = None
+
+    async def _answer(
+        self, answer: Callable[[Disk, Request], Awaitable[Reply]], request: Request, _: Peer
+    ) -> Reply:
+        disk = self._disk
+        if disk is None or not disk.sound:
+            raise Unavailable("the replica is reading its disk")
+        try:
+            reply = await answer(disk, request)
+        except (OSError, Corrupt) as error:
+            raise Unavailable(str(error)) from error
+        if disk is not self._disk or not disk.sound:
+            raise Unavailable("the replica's disk changed during the call")
+        return reply
+
+    async def _merge(self, disk: Disk, marks: Marks) -> Holdings:
+        await disk.remember(marks)
+        return Holdings(
+            serving=self.serving,
+            incarnations=disk.marks.incarnations,
+            marks=disk.marks,
+            # Copied, since later records would belong with later marks.
+            segments={name: Held(held.end, set(held.missing)) for name, held in disk.held.items()},
+            bundles=disk.shelf.bundles(),
+            stopped_cleanly=disk.stopped_cleanly,
+        )
+
+    async def _append(self, disk: Disk, record: Record) -> Receipt:
+        try:
+            disk.marks.check_writer(record.segment)
+            receipt = await self._keep(disk, record)
+            # A fence that came during the sync was answered with a list that lacks this record.
+            disk.marks.check_writer(record.segment)
+        except Fenced:
+            return Receipt(serving=False, incarnations=disk.marks.incarnations, refusal=disk.marks)
+        return receipt
+
+    async def _keep(self, disk: Disk, record: Record) -> Receipt:
+        await disk.append(record.segment, [(record.sequence, record.payload)])
+        return Receipt(serving=self.serving, incarnations=disk.marks.incarnations)
+
+    async def _install(self, disk: Disk, offer: Offer) -> Progress:
+        unfinished = await to_thread(disk.shelf.install, offer)
+        return Progress(
+            serving=self.serving, incarnations=disk.marks.incarnations, unfinished=unfinished
+        )
+
+    async def _stay_current(self) -> NoReturn:
+        clients = self._replicas.clients
+        peers = itertools.cycle([*clients[self._index + 1 :], *clients[: self._index]] or clients)
+        impatient = False
+        while True:
+            try:
+                if self._disk is None or not self._disk.sound:
+                    self._disk = self._incarnation = None
+                    self._disk = await to_thread(Disk, self._directory)
+                if self.serving:
+                    await self._repair(self._disk, next(peers))
+                else:
+                    await self._catch_up(self._disk, trust_clean_stops=impatient)
+                    impatient = False
+            except TimeoutError:
+                log.warning("cannot catch up until more replicas answer: this disk may be old")
+                impatient = True
+            except PASSING as error:
+                log.log(logging.DEBUG if self.serving else logging.WARNING, "repair: %s", error)
+            await asyncio.sleep(REPAIR_S if self.serving else RETRY_S)
+
+    async def _catch_up(self, disk: Disk, *, trust_clean_stops: bool) -> None:
+        """No disk can tell that it is old, so take all that the others have before serving."""
+
+        def enough(heard: Collection[Holdings]) -> bool:
+            trusted = sum(h.serving or (trust_clean_stops and h.stopped_cleanly) for h in heard)
+            return covers_all_saved(len(self._replicas.clients), len(heard), len(heard) - trusted)
+
+        async def compare() -> dict[Client, Holdings]:
+            async with asyncio.timeout(PATIENCE_S):
+                holdings = await self._replicas.ask(
+                    lambda client: client.call(protocol.MERGE, disk.marks, CALL_S), enough
+                )
+            await disk.remember(merged(holdings.values()))
+            return holdings
+
+        await compare()
+        incarnation = disk.marks.incarnations.get(self._index, 0) + 1
+        await disk.remember(Marks(incarnations={self._index: incarnation}))
+        for peer, holdings in (await compare()).items():
+            await _copy_missing(peer, holdings, disk)
+        self._incarnation, disk.stopped_cleanly = incarnation, False
+        log.info("caught up, as incarnation %d", incarnation)
+
+    async def _repair(self, disk: Disk, peer: Client) -> None:
+        holdings = await peer.call(protocol.MERGE, disk.marks, CALL_S)
+        await disk.remember(holdings.marks)
+        # The builder of a map that is not published yet is still sending it.
+        holdings.bundles = {
+            each for each in holdings.bundles if each.kind != MAP or each.number in disk.marks.maps
+        }
+        await _copy_missing(peer, holdings, disk)
+
+    async def _every(self, period_s: float, chore: Callable[[Disk], Awaitable[None]]) -> NoReturn:
+        while True:
+            await asyncio.sleep(period_s)
+            if self._disk is not None:
+                try:
+                    await chore(self._disk)
+                except PASSING as error:
+                    log.warning("%s: %s", chore.__name__, error)
+
+
+async def _copy_missing(peer: Client, holdings: Holdings, disk: Disk) -> None:
+    for segment, held in holdings.segments.items():
+        if disk.marks.keeps(segment.log):
+            missing = held.beyond(disk.held.get(segment, Held()))
+            async for payloads in transfer.fetch(peer, segment, missing):
+                await disk.append(segment, payloads)
+    for bundle in sorted(holdings.bundles - disk.shelf.bundles()):
+        if disk.marks.keeps(bundle):
+            await transfer.download(peer, bundle, disk.shelf)

@@ -1,0 +1,158 @@
+"""The bundles in one directory. Several processes may share it: every change is one rename."""
+
+import hashlib
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from hopfleet.store import files
+from hopfleet.store.errors import Corrupt
+from hopfleet.store.marks import Bundle, Marks
+from hopfleet.store.protocol import CHUNK_BYTES, Chunk, Index, Offer, Place
+
+_INDEX = "index.json"
+_CONTENT = "content"
+
+
+class Shelf:
+    """Every method blocks."""
+
+    def __init__(self, directory: Path) -> None:
+        self._bundles = directory / "bundles"
+        self.scratch = directory / "scratch"
+        # The files' states when a bundle last passed, which spares reading a map for each reader.
+        self._verified: dict[Bundle, list[tuple[int, int, int]]] = {}
+
+    def folder(self, bundle: Bundle) -> Path:
+        return self._bundles / bundle.name
+
+    def content(self, bundle: Bundle) -> Path:
+        return self.folder(bundle) / _CONTENT
+
+    def bundles(self) -> set[Bundle]:
+        found = set()
+        for path in self._bundles.glob("*"):
+            with suppress(msgspec.ValidationError):
+                found.add(Bundle.parse(path.name))
+        return found
+
+    def add(self, kind: str, number: int, source: Path) -> Bundle:
+        """Move a directory onto the shelf."""
+        scratch = files.Scratch(self.scratch)
+        staged = scratch.path / "bundle"
+        staged.mkdir()
+        shutil.move(source, staged / _CONTENT)
+        index = _describe(staged / _CONTENT)
+        bundle = Bundle(kind, number, _digest(index))
+        self._shelve(Offer(bundle, index), staged)
+        return bundle
+
+    def verify(self, bundle: Bundle, *, thoroughly: bool = False) -> Index:
+        """Raise FileNotFoundError if it is absent. If it is damaged, drop it and raise Corrupt."""
+        folder = self.folder(bundle)
+        os.utime(folder)
+        try:
+            index = msgspec.json.decode((folder / _INDEX).read_bytes(), type=Index)
+            states = list(_states(folder, index))
+            unchanged = not thoroughly and self._verified.get(bundle) == states
+            if _digest(index) == bundle.digest and (unchanged or _matches(folder, index)):
+                self._verified[bundle] = states
+                return index
+        except (FileNotFoundError, ValueError):
+            pass
+        files.remove(folder, self.scratch)
+        raise Corrupt(f"{folder} was damaged and has been dropped")
+
+    def read(self, place: Place) -> bytes:
+        path = self.content(place.bundle) / place.path
+        with files.pinned(self.folder(place.bundle)), files.opened(path) as descriptor:
+            return os.pread(descriptor, CHUNK_BYTES, place.offset)
+
+    def write(self, chunk: Chunk) -> None:
+        """All senders of a bundle write the same bytes, so they share one staging folder."""
+        staged = self.scratch / chunk.place.bundle.name
+        path = staged / _CONTENT / chunk.place.path
+        with files.pinned(staged), files.opened(path, os.O_WRONLY) as descriptor:
+            os.pwrite(descriptor, chunk.data, chunk.place.offset)
+
+    def install(self, offer: Offer) -> dict[str, int]:
+        """Shelve the bundle if it has all been written. Else return the short files' sizes."""
+        bundle, index = offer.bundle, offer.index
+        with suppress(FileNotFoundError, Corrupt):
+            self.verify(bundle)
+            files.sync(self._bundles)  # whoever put it there may have died first
+            return {}
+        staged = self.scratch / bundle.name
+        for folder in ".", *index.folders:
+            (staged / _CONTENT / folder).mkdir(parents=True, exist_ok=True)
+        with files.pinned(staged):
+            unfinished = {}
+            for name, (size, _) in index.files.items():
+                with files.opened(staged / _CONTENT / name, os.O_CREAT) as descriptor:
+                    if (arrived := os.fstat(descriptor).st_size) < size:
+                        unfinished[name] = arrived
+            if unfinished:
+                return unfinished
+            if _digest(index) != bundle.digest or not _matches(staged, index):
+                files.remove(staged, self.scratch)
+                raise Corrupt(f"{bundle.name} arrived damaged")
+            self._shelve(offer, staged)
+        return {}
+
+    def sweep(self, marks: Marks) -> None:
+        """Remove what was pruned or abandoned, unless it is in use."""
+        files.make_folder(self.scratch)
+        for bundle in self.bundles():
+            if not marks.keeps(bundle):
+                self._verified.pop(bundle, None)
+                files.remove_if_idle(self.folder(bundle), self.scratch)
+        for path in self.scratch.iterdir():
+            files.remove_if_idle(path, self.scratch)
+
+    def _shelve(self, offer: Offer, staged: Path) -> None:
+        for name in *offer.index.files, *offer.index.folders, ".":
+            files.sync(staged / _CONTENT / name)
+        files.replace(staged / _INDEX, msgspec.json.encode(offer.index))
+        states = list(_states(staged, offer.index))
+        files.make_folder(self._bundles)
+        try:
+            staged.rename(self.folder(offer.bundle))
+            self._verified[offer.bundle] = states
+        except OSError:
+            self.verify(offer.bundle)  # all is well if another process was quicker
+        files.sync(self._bundles)
+
+
+def _describe(content: Path) -> Index:
+    index = Index([], {})
+    for path in sorted(content.rglob("*")):
+        name = path.relative_to(content).as_posix()
+        if path.is_dir():
+            index.folders.append(name)
+        else:
+            index.files[name] = path.stat().st_size, _sha256(path)
+    return msgspec.convert(msgspec.to_builtins(index), Index)  # refuses names that peers would
+
+
+def _matches(folder: Path, index: Index) -> bool:
+    content = folder / _CONTENT
+    return all(_sha256(content / name) == sha256 for name, (_, sha256) in index.files.items())
+
+
+def _states(folder: Path, index: Index) -> Iterator[tuple[int, int, int]]:
+    for name in index.files:
+        status = (folder / _CONTENT / name).stat()
+        yield status.st_ino, status.st_size, status.st_ctime_ns
+
+
+def _sha256(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def _digest(index: Index) -> str:
+    return hashlib.sha256(msgspec.json.encode(index, order="deterministic")).hexdigest()[:32]
