@@ -1,40 +1,130 @@
-"""Confirmed aliases, found by probing."""
+"""Confirmed aliases, found by probing each address once, the hottest first."""
 
-from collections.abc import Awaitable, Callable
-from typing import Protocol, TypeAlias
+import heapq
+from collections import deque
+from collections.abc import Callable
+from typing import TypeAlias
 
-from hopfleet.core.addresses import Address
-from hopfleet.core.probes import Method, Result
+from hopfleet.aliases.probing import Prober, Retries, error_source
+from hopfleet.aliases.signals import Signals
+from hopfleet.aliases.speedtrap import Speedtrap
+from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.tasks import Tasks
+
+__all__ = ["Prober", "Resolver"]
 
 Emit: TypeAlias = Callable[[Address, int, Address | None], None]
 
-
-class Prober(Protocol):
-    """Sends alias probes under lease."""
-
-    @property
-    def now(self) -> float: ...
-
-    def ask(
-        self, method: Method, address: Address, vantage: int | None = None
-    ) -> Awaitable[Result | None]:
-        """None when the address is blocked or the vantage has no agent."""
-
-    def vantage_for(self, address: Address) -> int: ...
-
-    def sleep(self, seconds: float) -> Awaitable[None]: ...
+MAX_WORKERS = 4096  # each takes a few seconds over an address
+MAX_HINTS = 16  # for each address
 
 
 class Resolver:
-    def __init__(self, tasks: Tasks, prober: Prober, emit: Emit) -> None: ...
+    """`emit` is given the rows of the `aliases` findings. An alias may be an address that no
+    trace has seen: the common source of several that were."""
 
-    def add(self, address: Address, heat: float) -> None: ...
+    def __init__(self, tasks: Tasks, prober: Prober, emit: Emit) -> None:
+        self._tasks, self._prober, self._emit = tasks, prober, emit
+        self._speedtrap = Speedtrap(tasks, prober)
+        self._retries = Retries()
+        self._workers = 0
+        self._waiting: dict[Address, float] = {}  # and its heat
+        self._queue: list[tuple[float, Address]] = []  # a heap, with stale entries
+        self._begun: set[Address] = set()
+        self._done: set[Address] = set()
+        self._unread: dict[Address, None] = {}  # restored: an address of each counter
+        self._hints: dict[Address, list[Address]] = {}
+        self._pairs: deque[tuple[Address, Address]] = deque()
 
-    def restore(self, address: Address, signals: int, alias: Address | None) -> None: ...
+    def add(self, address: Address, heat: float) -> None:
+        """An address has been seen, or has grown hotter."""
+        if address in self._begun or not is_identity(address):
+            return
+        known = self._waiting.get(address)
+        if known is None or heat > 2 * known:
+            self._waiting[address] = heat
+            heapq.heappush(self._queue, (-heat, address))
+            self._hire()
 
-    def hint(self, a: Address, b: Address) -> None: ...
+    def restore(self, address: Address, signals: int, alias: Address | None) -> None:
+        """A row that a predecessor saved in this round. Its counters' values are read again."""
+        if signals & Signals.COUNTER and address not in self._begun:
+            self._unread[address] = None
+            self._hire()
+        if alias is not None and not signals & Signals.COMMON_SOURCE:
+            self._unread.pop(address, None)  # the alias stands for it
+        self._waiting.pop(address, None)
+        self._begun.add(address)
+        self._done.add(address)
+
+    def hint(self, a: Address, b: Address) -> None:
+        """Two addresses may be aliases. This helps where many counters stand at similar values."""
+        if a == b or b in self._hints.get(a, ()):
+            return
+        for one, other in (a, b), (b, a):
+            hints = self._hints.setdefault(one, [])
+            hints.append(other)
+            del hints[:-MAX_HINTS]
+        self._compare_later(a, b)
 
     @property
     def idle(self) -> bool:
-        return True
+        return not self._workers
+
+    def _compare_later(self, a: Address, b: Address) -> None:
+        if a in self._done and b in self._done and self._speedtrap.apart(a, b):
+            self._pairs.append((a, b))
+            self._hire()
+
+    def _hire(self) -> None:
+        if self._workers < MAX_WORKERS:
+            self._workers += 1
+            self._tasks.spawn(self._work())
+
+    async def _work(self) -> None:
+        while self._unread or self._queue or self._pairs:
+            if self._unread:
+                address, _ = self._unread.popitem()
+                _, alias = await self._by_counter(address)
+                if alias is not None:
+                    self._emit(address, Signals.COUNTER, alias)
+            elif self._queue:
+                _, address = heapq.heappop(self._queue)
+                if self._waiting.pop(address, None) is not None:
+                    await self._resolve(address)
+            else:
+                a, b = self._pairs.popleft()
+                if self._speedtrap.apart(a, b) and await self._speedtrap.compare(a, b):
+                    self._emit(a, Signals.COUNTER, b)
+        self._workers -= 1
+
+    async def _resolve(self, address: Address) -> None:
+        self._begun.add(address)
+        by_source = self._tasks.spawn(self._source(address))
+        signals, alias = await self._by_counter(address)
+        source = await by_source
+        if source == address:
+            signals |= Signals.OWN_SOURCE
+        common = source not in (None, address)
+        if common:
+            self._emit(address, signals | Signals.COMMON_SOURCE, source)
+        if alias is not None or not common:
+            self._emit(address, signals, alias)
+        self._done.add(address)
+        for other in self._hints.get(address, ()):
+            self._compare_later(address, other)
+
+    async def _source(self, address: Address) -> Address | None:
+        source = await error_source(self._prober, address)
+        if source is None and self._retries.allow():
+            source = await error_source(self._prober, address)
+            self._retries.record(source is not None)
+        return source
+
+    async def _by_counter(self, address: Address) -> tuple[Signals, Address | None]:
+        signals = await self._speedtrap.classify(address)
+        if signals != Signals.COUNTER:
+            return signals, None
+        hints = self._hints.get(address, [])
+        second_hand = [other for hint in hints for other in self._hints[hint]]
+        return signals, await self._speedtrap.find_alias(address, hints + second_hand)

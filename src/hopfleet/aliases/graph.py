@@ -1,0 +1,122 @@
+"""The interface graph, and the marks by which it tells which addresses share a router.
+
+An address bears mark `x` when its router seems to be the one before address `x`: it was seen one
+hop before `x`, or it is the other end of `x`'s link subnet. If `x` is the ingress of a
+point-to-point link, all its bearers are one router.
+
+A router that answers from its egress shows another address for each next hop, so those have no
+successor in common. They bear the mark `~p` of each predecessor `p` instead.
+"""
+
+from dataclasses import dataclass, field
+from typing import TypeAlias
+
+from hopfleet.core.addresses import Address
+
+Node: TypeAlias = int  # addresses are numbered as they appear, so hot ones have low numbers
+Mark: TypeAlias = int
+
+# Bounds the work that one address can cause. No router has this many neighbours.
+MAX_NEIGHBOURS = 2048
+
+
+@dataclass(slots=True, eq=False)
+class Subnet:
+    """A /64: one link, a LAN, or a pool of links or loopbacks."""
+
+    nodes: list[Node] = field(default_factory=list)
+    crossed_twice: bool = False  # by consecutive hops, as a pool is and a LAN is not
+
+    @property
+    def may_be_lan(self) -> bool:
+        return len(self.nodes) > 2 and not self.crossed_twice
+
+
+class Graph:
+    def __init__(self) -> None:
+        self.addresses: list[Address] = []
+        self.nodes: dict[Address, Node] = {}
+        self.subnet: list[Subnet] = []
+        self.egress: set[Node] = set()
+        self.revised: set[Node] = set()  # whose marks changed, but for what `add_step` returned
+        self._subnets: dict[bytes, Subnet] = {}
+        self._mate: dict[Node, Node] = {}
+        # Dicts of integers serve as ordered sets that the garbage collector need not visit.
+        self._after: list[dict[Node, None]] = []
+        self._before: list[dict[Node, None]] = []
+
+    def add(self, address: Address) -> Node:
+        node = self.nodes[address] = len(self.addresses)
+        self.addresses.append(address)
+        self._after.append({})
+        self._before.append({})
+        subnet = self._subnets.setdefault(address[:8], Subnet())
+        self.subnet.append(subnet)
+        subnet.nodes.append(node)
+        if len(subnet.nodes) > 1:
+            nearby = subnet.nodes if len(subnet.nodes) <= 3 else self._quad(address)
+            for other in nearby:
+                if other is not None:
+                    self._pair(other)
+        return node
+
+    def add_step(self, near: Node, far: Node) -> list[tuple[Node, Mark]]:
+        """The marks that the step confers."""
+        after, before = self._after[near], self._before[far]
+        if far in after or len(after) >= MAX_NEIGHBOURS:
+            return []
+        after[far] = None
+        if len(before) < MAX_NEIGHBOURS:
+            before[near] = None
+        mate = self._mate.get(near)
+        if mate != far and self.subnet[near] is self.subnet[far]:
+            self.subnet[near].crossed_twice = True
+        if mate is not None and mate in after:
+            self._classify(near)
+            self._classify(mate)
+        conferred = [] if near in self.egress else [(near, far)]
+        if far in self.egress:
+            conferred.append((far, ~near))
+        return conferred
+
+    def marks(self, node: Node) -> dict[Mark, None]:
+        if node in self.egress:
+            return dict.fromkeys(~near for near in self._before[node])
+        mate = self._mate.get(node)
+        if mate is None or mate in self.egress:
+            return dict(self._after[node])
+        return {**self._after[node], mate: None}
+
+    def _quad(self, address: Address) -> list[Node | None]:
+        """The four addresses of the /126 around this one."""
+        stem, first = address[:15], address[15] & 0xFC
+        return [self.nodes.get(stem + bytes([first + offset])) for offset in range(4)]
+
+    def _find_mate(self, node: Node) -> Node | None:
+        """The other end of a /64, /126 or /127 link, if it has been seen."""
+        neighbours = self.subnet[node].nodes
+        if len(neighbours) == 2:
+            return neighbours[neighbours[0] == node]
+        address = self.addresses[node]
+        quad, offset = self._quad(address), address[15] & 3
+        # A /126 leaves its first and last address unused.
+        return quad[3 - offset] if quad[0] is None and quad[3] is None else quad[offset ^ 1]
+
+    def _pair(self, node: Node) -> None:
+        mate = self._find_mate(node)
+        if mate == self._mate.get(node):
+            return
+        if mate is None:
+            del self._mate[node]
+        else:
+            self._mate[node] = mate
+        self.revised.add(node)
+        self._classify(node)
+
+    def _classify(self, node: Node) -> None:
+        """An egress leads only to the far end of its own link. A routing loop also leads back."""
+        mate, after = self._mate.get(node), self._after[node]
+        egress = mate in after and len(after) == 1 and node not in self._after[next(iter(after))]
+        if egress != (node in self.egress):
+            self.egress ^= {node}
+            self.revised.update((node,) if mate is None else (node, mate))

@@ -1,0 +1,81 @@
+"""The probes that draw alias signals from one address."""
+
+from collections.abc import Awaitable
+from typing import Protocol
+
+from hopfleet.aliases.counters import Reading
+from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.probes import Method, Outcome, Result
+
+PORT_UNREACHABLE = 4
+MAX_UNSENT = 4  # missed slots or absent agents, before a probe is given up
+
+
+class Prober(Protocol):
+    """Sends alias probes under lease."""
+
+    @property
+    def now(self) -> float: ...
+
+    def ask(
+        self, method: Method, address: Address, vantage: int | None = None
+    ) -> Awaitable[Result | None]:
+        """None when the address is blocked or the vantage has no agent."""
+
+    def vantage_for(self, address: Address) -> int:
+        """One that has seen the address, and has an agent if any such does."""
+
+
+class Retries:
+    """Whether second tries pay. Many routers never give a signal, and loss looks the same."""
+
+    SAMPLE = 16  # one in this many is tried again in any case
+    WORTHWHILE = 0.005
+
+    def __init__(self) -> None:
+        self._failures = self._tried = 0
+        self._paid = 1  # so that the first addresses, which are the hottest, all get one
+
+    def allow(self) -> bool:
+        self._failures += 1
+        return self._paid >= self.WORTHWHILE * self._tried or self._failures % self.SAMPLE == 0
+
+    def record(self, paid: bool) -> None:
+        self._tried += 1
+        self._paid += paid
+
+
+async def _send(
+    prober: Prober, method: Method, address: Address, vantage: int | None
+) -> Result | None:
+    for _ in range(MAX_UNSENT):
+        result = await prober.ask(method, address, vantage)
+        if result is None or result.outcome != Outcome.NOT_SENT:
+            return result
+    return None
+
+
+async def error_source(prober: Prober, address: Address) -> Address | None:
+    """Where the Port Unreachable comes from. Other errors come from routers on the way."""
+    result = await _send(prober, Method.UDP, address, None)
+    if result is None or (result.outcome, result.code) != (Outcome.UNREACHABLE, PORT_UNREACHABLE):
+        return None
+    return result.responder if result.responder and is_identity(result.responder) else None
+
+
+async def read_id(prober: Prober, address: Address, vantage: int) -> Reading | None:
+    """The id of a fragmented Echo Reply."""
+    asked = prober.now
+    result = await _send(prober, Method.BIG_ECHO, address, vantage)
+    if result is None or result.outcome != Outcome.REACHED or result.fragment_id is None:
+        return None
+    return Reading(result.fragment_id, asked, prober.now)
+
+
+async def induce_id(prober: Prober, address: Address) -> tuple[int, Reading | None]:
+    """Make the router fragment its replies to one vantage, and read an id from there."""
+    for _ in range(MAX_UNSENT):
+        vantage = prober.vantage_for(address)
+        if await _send(prober, Method.TOO_BIG, address, vantage):
+            return vantage, await read_id(prober, address, vantage)
+    return vantage, None
