@@ -1,0 +1,1 @@
+"""The test bench: emulated networks, the audit and the simulator. The fleet imports none of it."""

@@ -1,0 +1,182 @@
+"""A router's token bucket, and the counters that the audit reads.
+
+Requests are made known when they are sent and judged by when they arrive, so they come out of
+order by as much as forward delays differ.
+"""
+
+import math
+import random
+from bisect import bisect_left, bisect_right, insort
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import BinaryIO
+
+import numpy as np
+
+from hopfleet.core.errors import InputError
+from hopfleet.lab.emulator.tables import Table
+
+DISORDER_S = 2.0  # no request is made known later than this after a newer one
+MAX_LAG_S = 0.5  # an emulator that falls further behind voids the run
+FORMAT = 1
+_SLACK_S = 1e-6  # for rounding, so that a schedule exactly at the limit passes
+
+TALLY = np.dtype(
+    [
+        ("router", "i4"),
+        ("requests", "i8"),
+        ("drops", "i8"),
+        ("peak", "i8"),  # the most requests in any sliding second
+        ("first_request_s", "f8"),
+        ("first_overrun_s", "f8"),  # infinite when there was none
+        ("last_overrun_s", "f8"),
+    ]
+)
+
+
+@dataclass(frozen=True)
+class Counters:
+    tallies: Table  # one TALLY for each router that was asked for an error and is not silent
+    probes: int  # all packets received
+    malformed: int = 0
+    overflows: int = 0  # datagrams that the emulator's sockets lost
+    lag_s: float = 0.0  # the most that it fell behind
+
+    @property
+    def overruns(self) -> Table:
+        """The tallies of the routers that were overrun."""
+        return self.tallies[np.isfinite(self.tallies["first_overrun_s"])]
+
+    @property
+    def void(self) -> bool:
+        """Whether the emulator struggled so much that the run proves nothing."""
+        return self.overflows > 0 or self.lag_s > MAX_LAG_S
+
+    @classmethod
+    def combine(cls, parts: Iterable["Counters"]) -> "Counters":
+        hosts = list(parts)
+        return cls(
+            np.sort(np.concatenate([host.tallies for host in hosts]), order="router"),
+            sum(host.probes for host in hosts),
+            sum(host.malformed for host in hosts),
+            sum(host.overflows for host in hosts),
+            max(host.lag_s for host in hosts),
+        )
+
+    def save(self, file: Path | BinaryIO) -> None:
+        np.savez(file, format=FORMAT, **vars(self))
+
+    @classmethod
+    def load(cls, file: Path | BinaryIO) -> "Counters":
+        try:
+            with np.load(file) as saved:
+                if saved["format"] != FORMAT:
+                    raise ValueError(f"their format is {saved['format']}, not {FORMAT}")
+                figures = (saved[n].item() for n in ("probes", "malformed", "overflows", "lag_s"))
+                return cls(saved["tallies"], *figures)
+        except (OSError, ValueError, KeyError) as error:
+            raise InputError(f"{file} holds no router counters: {error}") from None
+
+
+class Bucket:
+    """A request gets a token only if every token handed out so far stays covered.
+
+    So the bucket drops something exactly when one fed in arrival order would, though where two
+    requests compete, the one made known first wins.
+    """
+
+    __slots__ = (
+        *("_arrivals", "_counted", "_full_at", "_granted", "_interval_s", "_room", "_tolerance_s"),
+        *("drops", "first_overrun_s", "first_request_s", "last_overrun_s", "peak", "rate"),
+        "requests",
+    )
+
+    def __init__(self, rate: float, burst: int) -> None:
+        self.rate = rate
+        self.requests = self.drops = self.peak = 0
+        self.first_request_s = self.first_overrun_s = math.inf
+        self.last_overrun_s = -math.inf
+        self._interval_s = 1 / rate
+        self._tolerance_s = (burst - 1) / rate + _SLACK_S
+        self._arrivals: list[float] = []
+        self._counted = 0  # arrivals whose sliding second is complete and counted
+        self._room = 16
+        # When tokens were taken and, after each, when the bucket would be full again.
+        self._granted = [-math.inf]
+        self._full_at = [-math.inf]
+
+    def request(self, arrival_s: float) -> bool:
+        """Count a request for an error, and say whether the router sends it."""
+        self.requests += 1
+        insort(self._arrivals, arrival_s)
+        if len(self._arrivals) > self._room:
+            self._forget(arrival_s - DISORDER_S)
+        if self._take(arrival_s):
+            return True
+        self.drops += 1
+        self._overrun(arrival_s)
+        return False
+
+    def tally(self, router: int) -> tuple[float, ...]:
+        self._count(len(self._arrivals))
+        times = self.first_request_s, self.first_overrun_s, self.last_overrun_s
+        return router, self.requests, self.drops, self.peak, *times
+
+    def _take(self, at_s: float) -> bool:
+        granted, full_at = self._granted, self._full_at
+        place = bisect_right(granted, at_s, 1)
+        full, updated = full_at[place - 1], []
+        for taken_s in (at_s, *granted[place:]):
+            if full - taken_s > self._tolerance_s:
+                return False
+            full = (full if full > taken_s else taken_s) + self._interval_s
+            updated.append(full)
+        granted.insert(place, at_s)
+        full_at[place:] = updated
+        return True
+
+    def _overrun(self, at_s: float) -> None:
+        self.first_overrun_s = min(self.first_overrun_s, at_s)
+        self.last_overrun_s = max(self.last_overrun_s, at_s)
+
+    def _count(self, end: int) -> None:
+        arrivals = self._arrivals
+        self.first_request_s = min(self.first_request_s, arrivals[0])
+        for n in range(self._counted, end):
+            second = n + 1 - bisect_right(arrivals, arrivals[n] - 1 + _SLACK_S)
+            if second > self.peak:
+                self.peak = second
+            if second > self.rate:
+                self._overrun(arrivals[n])
+
+    def _forget(self, settled_s: float) -> None:
+        arrivals = self._arrivals
+        end = bisect_left(arrivals, settled_s)
+        self._count(end)
+        old = bisect_left(arrivals, settled_s - 1)
+        del arrivals[:old]
+        self._counted = end - old
+        self._room = 2 * len(arrivals) + 16
+        old = bisect_left(self._granted, settled_s, 1) - 1
+        del self._granted[:old], self._full_at[:old]
+
+
+class DrainedBucket(Bucket):
+    """A bucket that also serves other people's requests, which arrive at random."""
+
+    __slots__ = ("_next_s", "_others_rate", "_rng")
+
+    def __init__(self, rate: float, burst: int, others_rate: float, rng: random.Random) -> None:
+        super().__init__(rate, burst)
+        self._others_rate, self._rng = others_rate, rng
+        self._next_s = -math.inf
+
+    def request(self, arrival_s: float) -> bool:
+        idle_s = arrival_s - 2 * self._tolerance_s - self._interval_s
+        if self._next_s < idle_s:  # what came before has been refilled
+            self._next_s = idle_s + self._rng.expovariate(self._others_rate)
+        while self._next_s < arrival_s:
+            self._take(self._next_s)
+            self._next_s += self._rng.expovariate(self._others_rate)
+        return super().request(arrival_s)

@@ -1,0 +1,153 @@
+"""Build a whole network from a shape and a seed."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from hopfleet.core.addresses import parse
+from hopfleet.lab.emulator.interiors import build_interior
+from hopfleet.lab.emulator.internet import Interior, apportion, build_internet
+from hopfleet.lab.emulator.network import Network
+from hopfleet.lab.emulator.numbering import Numbered, number
+from hopfleet.lab.emulator.prefixes import announce
+from hopfleet.lab.emulator.routing import all_distances, choose_exits
+from hopfleet.lab.emulator.shape import Shape
+from hopfleet.lab.emulator.tables import (
+    DOMAIN,
+    NEIGHBOUR,
+    Fragments,
+    Hashed,
+    PortReply,
+    Quirk,
+    Source,
+    Table,
+    Tier,
+    Ties,
+)
+from hopfleet.lab.emulator.wiring import Wiring
+
+ANONYMOUS_ADDRESSES = ("::", "fe80::1", "::ffff:10.0.0.1")
+PRIVATE_ASNS = 4_200_000_000
+MAX_INVENTORY = 0.02  # of all routers
+
+
+def generate(shape: Shape, seed: int, interior: Interior = build_interior) -> Network:
+    wiring = Wiring(shape, seed)
+    build_internet(wiring, interior)
+    return finish(wiring)
+
+
+def finish(wiring: Wiring) -> Network:
+    """Give wired routers their addresses, behaviour, prefixes and routes."""
+    shape, rng = wiring.shape, np.random.default_rng(wiring.seed)
+    numbered, announced = number(wiring), announce(wiring, rng)
+    routers = numbered.routers
+    domains = _domains(wiring, routers["domain"][wiring.vantages], rng)
+    neighbours = np.array(
+        [(n, *pair) for n, d in enumerate(wiring.domains) for pair in sorted(d.neighbours.items())],
+        NEIGHBOUR,
+    )
+    _draw_forwarding(routers, shape, rng)
+    _draw_answering(routers, shape, rng)
+    probeable = _draw_troubles(numbered, shape, rng)
+    core = np.flatnonzero(domains["tier"][routers["domain"]] == Tier.CORE)
+    owned = min(round(len(core) * shape.inventory), int(len(routers) * MAX_INVENTORY))
+    routers["inventory"][rng.choice(core, owned, replace=False)] = True
+    network = Network(
+        shape,
+        wiring.seed,
+        age=0,
+        domains=domains,
+        neighbours=neighbours,
+        by_address=probeable[np.lexsort(numbered.addresses[probeable].T[::-1])].astype(np.int32),
+        exits=choose_exits(domains, neighbours, announced.routes, announced.announcements),
+        distances=all_distances(domains, routers, numbered.edges),
+        **vars(numbered),
+        **vars(announced),
+    )
+    if shape.silent_hot_spots:
+        routers["silent"][(network.router_loads() * network.core).argmax()] = True
+        routers["silent"][np.bincount(network.prefixes["router"]).argmax()] = True
+    return replace(network)  # without what it has cached
+
+
+def _domains(wiring: Wiring, with_vantages: Table, rng: np.random.Generator) -> Table:
+    shape = wiring.shape
+    domains = np.zeros(len(wiring.domains), DOMAIN)
+    domains["tier"] = [domain.tier for domain in wiring.domains]
+    domains["routers"] = sizes = np.array([len(domain.routers) for domain in wiring.domains])
+    domains["first_router"] = np.cumsum(sizes) - sizes
+    cells = sizes * (sizes + [len(domain.neighbours) for domain in wiring.domains])
+    domains["first_distance"] = np.cumsum(cells) - cells
+    forwards = domains["tier"] != Tier.ORIGIN
+    forwards[with_vantages] = True
+    domains["row"] = np.where(forwards, np.cumsum(forwards) - 1, -1)
+    domains["asn"] = PRIVATE_ASNS + rng.permutation(len(domains))
+    ties = {Ties.HASHED: shape.hashed_ties, Ties.NEAREST: shape.nearest_ties}
+    domains["ties"] = _deal(len(domains), rng, ties, Ties.RANKED)
+    return domains
+
+
+def _deal(count: int, rng: np.random.Generator, shares: dict[int, float], rest: int = 0) -> Table:
+    """Values in exactly the given shares, in random order."""
+    weights = np.array([*shares.values(), max(0, 1 - sum(shares.values()))])
+    return rng.permutation(np.repeat([*shares, rest], apportion(count, weights, 0)))
+
+
+def _draw_forwarding(routers: Table, shape: Shape, rng: np.random.Generator) -> None:
+    per_flow = max(0, 1 - shape.per_destination - shape.per_packet)
+    routers["salt"] = rng.integers(0, 1 << 32, len(routers))
+    hashed: dict[int, float] = {
+        Hashed.PACKET: shape.per_packet,
+        Hashed.SOURCE: shape.per_destination / 2,
+        Hashed.SOURCE | Hashed.LABEL: per_flow * 0.3,
+        Hashed.SOURCE | Hashed.PORTS: per_flow * 0.2,
+        Hashed.SOURCE | Hashed.PORTS | Hashed.ICMP_HEADER: per_flow * 0.2,
+        Hashed.SOURCE | Hashed.PORTS | Hashed.ICMP_HEADER | Hashed.LABEL: per_flow * 0.3,
+    }
+    routers["hashed"] = _deal(len(routers), rng, hashed)
+
+
+def _draw_answering(routers: Table, shape: Shape, rng: np.random.Generator) -> None:
+    count = len(routers)
+    routers["rate"], routers["burst"] = shape.rate, shape.burst
+    routers["silent"] = _deal(count, rng, {True: shape.silent})
+    sources: dict[int, float] = {
+        Source.LOOPBACK: shape.from_loopback,
+        Source.TO_DESTINATION: shape.from_egress_to_destination,
+        Source.TO_SOURCE: shape.from_egress_to_source,
+    }
+    routers["source"] = _deal(count, rng, sources, Source.INGRESS)
+    no_counter = 1 - shape.shared_fragment_counter
+    fragments: dict[int, float] = {
+        Fragments.SHARED_COUNTER: shape.shared_fragment_counter,
+        Fragments.INTERFACE_COUNTER: no_counter * 0.15,
+        Fragments.RANDOM: no_counter * 0.45,
+    }
+    routers["fragments"] = _deal(count, rng, fragments, Fragments.NONE)
+    routers["echoes"] = (routers["fragments"] != Fragments.NONE) | (rng.random(count) < 0.5)
+    replies: dict[int, float] = {
+        PortReply.COMMON: shape.common_source,
+        PortReply.PROBED: (1 - shape.common_source) * 0.6,
+    }
+    routers["port_reply"] = _deal(count, rng, replies, PortReply.NONE)
+
+
+def _draw_troubles(numbered: Numbered, shape: Shape, rng: np.random.Generator) -> Table:
+    """Turn on what is off by default. Returns the interfaces that keep an address of their own."""
+    routers, count = numbered.routers, len(numbered.routers)
+    tight = _deal(count, rng, {True: shape.tight_budgets}).astype(bool)
+    routers["rate"][tight] = max(1, shape.rate / 10)
+    routers["burst"][tight] = max(1, shape.burst // 2)
+    routers["drained"] = _deal(count, rng, {True: shape.drained})
+    tunnels = rng.random(routers["domain"].max() + 1) < shape.mpls
+    routers["mpls"] = tunnels[routers["domain"]] & (routers["first_exit"] == routers["end_edge"])
+    routers["quirks"] = _deal(count, rng, dict.fromkeys(Quirk, shape.odd_replies))
+    routers["mpls"] |= routers["quirks"] == Quirk.BAD_EXTENSION
+
+    anonymous = routers["quirks"] == Quirk.ANONYMOUS
+    routers["source"][anonymous] = Source.LOOPBACK
+    loopbacks = routers["first_interface"][anonymous]
+    choices = np.array([list(parse(address)) for address in ANONYMOUS_ADDRESSES])
+    numbered.addresses[loopbacks] = np.resize(choices, (len(loopbacks), 16))
+    return np.setdiff1d(np.arange(len(numbered.owners)), loopbacks)

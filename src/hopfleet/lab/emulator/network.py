@@ -1,0 +1,254 @@
+"""A network as flat arrays, which any number of processes map from one directory."""
+
+import csv
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, fields, replace
+from functools import cached_property
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from hopfleet.core.addresses import Address, text
+from hopfleet.core.errors import InputError
+from hopfleet.core.job import Budget, Job, Router, Settings, Targets, Vantage
+from hopfleet.lab.emulator._forwarding import Forwarder
+from hopfleet.lab.emulator.routing import domain_distances
+from hopfleet.lab.emulator.shape import Shape
+from hopfleet.lab.emulator.tables import Quirk, Stop, Table, Tier
+
+FORMAT = 1
+UDP = 17
+LOAD_SAMPLES = 4000  # flows that estimate which routers and links are busy
+_MANIFEST = "network.json"
+
+
+class _Manifest(msgspec.Struct):
+    format: int
+    shape: Shape
+    seed: int
+    age: int
+
+
+class Hop(NamedTuple):
+    router: int
+    address: Address | None  # None when it gives no usable answer
+    edge: int  # that led to it
+    delay_s: float
+
+
+@dataclass(frozen=True)
+class Network:
+    """See `tables` for the records. Prefixes and vantages have the same ids as in `job()`."""
+
+    shape: Shape
+    seed: int
+    age: int  # how often it has evolved
+    domains: Table
+    neighbours: Table
+    routers: Table
+    edges: Table
+    addresses: Table  # (interfaces, 16)
+    owners: Table  # each interface's router
+    by_address: Table  # the interfaces that can be probed, in address order
+    routes: Table
+    announcements: Table
+    prefixes: Table
+    starts: Table  # each prefix's top 64 bits, ascending
+    vantages: Table
+    exits: Table  # (AS row, route, 2): the best goal, and an equally good one or NO_GOAL
+    distances: Table
+
+    @cached_property
+    def forwarder(self) -> Forwarder:
+        return Forwarder(
+            *(self.domains, self.routers, self.edges, self.prefixes, self.vantages, self.starts),
+            *(self.addresses, self.by_address, self.owners, self.exits, self.distances),
+        )
+
+    @cached_property
+    def mute(self) -> Table:
+        """By router: whether no tracer can get a usable answer from it."""
+        useless = self.routers["quirks"] & (Quirk.USELESS_QUOTE | Quirk.FORWARDS_EXPIRED)
+        return np.asarray(self.routers["silent"] | (useless != 0))
+
+    @cached_property
+    def core(self) -> Table:
+        """By router: whether it belongs to a tier-1 AS."""
+        return np.asarray(self.domains["tier"][self.routers["domain"]] == Tier.CORE)
+
+    def save(self, directory: Path) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        for name in _ARRAYS:
+            # Truncating a file would crash the processes that have it mapped.
+            (directory / f"{name}.npy").unlink(missing_ok=True)
+            np.save(directory / f"{name}.npy", getattr(self, name))
+        manifest = _Manifest(FORMAT, self.shape, self.seed, self.age)
+        (directory / _MANIFEST).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
+
+    @classmethod
+    def load(cls, directory: Path) -> "Network":
+        try:
+            manifest = msgspec.json.decode((directory / _MANIFEST).read_bytes(), type=_Manifest)
+            if manifest.format != FORMAT:
+                raise ValueError(f"its format is {manifest.format}, not {FORMAT}")
+            arrays = {n: np.asarray(np.load(directory / f"{n}.npy", "r")) for n in _ARRAYS}
+        except (OSError, ValueError, msgspec.DecodeError) as error:
+            raise InputError(f"{directory} holds no usable network: {error}") from None
+        return cls(manifest.shape, manifest.seed, manifest.age, **arrays)
+
+    def without_link(self, link: int) -> "Network":
+        """The network after a redundant link has failed and routing has converged."""
+        ends = np.flatnonzero(self.edges["link"] == link)
+        if len(ends) != 2 or not self.edges["redundant"][ends].all():
+            raise InputError(f"link {link} is not a redundant link of this network")
+        edges, distances = self.edges.copy(), self.distances.copy()
+        edges["up"][ends] = False
+        for domain in self.domains[self.routers["domain"][edges["near"][ends]]]:
+            rows = domain_distances(domain, self.routers, edges).ravel()
+            distances[domain["first_distance"] :][: len(rows)] = rows
+        return replace(self, edges=edges, distances=distances)
+
+    def address(self, interface: int) -> Address:
+        return bytes(self.addresses[interface])
+
+    def addresses_of(self, router: int) -> list[Address]:
+        first, count = self.routers[["first_interface", "interfaces"]][router].item()
+        return [self.address(interface) for interface in range(first, first + count)]
+
+    def router_of(self, address: Address) -> int | None:
+        interface = self.forwarder.locate(address)[1]
+        return None if interface < 0 else int(self.owners[interface])
+
+    def target(self, prefix: int, host: int = 1) -> Address:
+        return (int(self.starts[prefix]) << 64 | host).to_bytes(16)
+
+    def prefix_text(self, prefix: int) -> str:
+        return f"{text(self.target(prefix, 0))}/{self.prefixes['length'][prefix]}"
+
+    def vantage_name(self, vantage: int) -> str:
+        return f"v{vantage:03}"
+
+    def path(
+        self, vantage: int, target: Address, label: int = 1, ports: int = 0, protocol: int = UDP
+    ) -> list[Hop]:
+        """The routers that one flow crosses, up to the last one that is new to it."""
+        hops: list[Hop] = []
+        for hop_limit in range(1, 256):
+            end = self.forwarder.walk(vantage, target, protocol, label, ports, hop_limit, 0)
+            if end is None:
+                break
+            stop, router, interface, hop, delay_s, _, _, edge, _ = end
+            if hop > hop_limit:  # the router before forwards expired packets
+                edge = int(self.edges["reverse"][edge])
+                hops.append(Hop(int(self.edges["far"][edge]), None, edge, delay_s))
+                continue
+            if hop < hop_limit or any(router == passed.router for passed in hops):
+                break
+            address = None if self.mute[router] else self.address(interface)
+            hops.append(Hop(router, address, edge, delay_s))
+            if stop != Stop.EXPIRED:
+                break
+        return hops
+
+    @cached_property
+    def sample_paths(self) -> list[list[Hop]]:
+        """One flow each of random (vantage, prefix) pairs."""
+        rng = np.random.default_rng(self.seed)
+        bounds = (len(self.vantages), len(self.prefixes), 1 << 20)
+        draws = rng.integers(0, bounds, (LOAD_SAMPLES, 3)).tolist()
+        return [self.path(v, self.target(p, flow), flow, flow) for v, p, flow in draws]
+
+    def router_loads(self) -> Table:
+        """By router: the share of all paths that it lies on."""
+        crossed = [hop.router for path in self.sample_paths for hop in path]
+        return np.bincount(crossed, minlength=len(self.routers)) / LOAD_SAMPLES
+
+    def busiest_links(self, count: int) -> list[int]:
+        """The most used redundant links at core routers, for `without_link`."""
+        used = self.edges[[hop.edge for path in self.sample_paths for hop in path]]
+        links, uses = np.unique(
+            used["link"][used["redundant"] & self.core[used["far"]]], return_counts=True
+        )
+        return [int(link) for link in links[np.argsort(-uses, kind="stable")[:count]]]
+
+    def job(
+        self,
+        gateways: Sequence[str] = (),
+        *,
+        inventory: bool = True,
+        asn: bool = True,
+        address: bool = False,
+        settings: Settings | None = None,
+    ) -> Job:
+        """What the fleet is told. `asn` and `address` are the target file's optional columns."""
+        count = len(self.prefixes)
+        network = np.zeros((count, 16), np.uint8)
+        network[:, :8] = self.starts.astype(">u8").view(np.uint8).reshape(count, 8)
+        probed = network.copy()
+        probed[:, 15] = 1
+        asns = self.domains["asn"][self.routes["domain"][self.prefixes["route"]]]
+        targets = Targets(
+            network=network,
+            length=self.prefixes["length"].copy(),
+            address=probed,
+            free_bits=np.full(count, 0 if address else 16, np.uint8),
+            asn=asns if asn else np.zeros_like(asns),
+        )
+        vantages = tuple(
+            Vantage(
+                self.vantage_name(n), bytes(a), gateways[n % len(gateways)] if gateways else None
+            )
+            for n, a in enumerate(self.vantages["address"])
+        )
+        settings = settings or Settings(budget=Budget(self.shape.rate, self.shape.burst))
+        return Job(targets, vantages, self._inventory() if inventory else (), settings=settings)
+
+    def _inventory(self) -> tuple[Router, ...]:
+        return tuple(
+            Router(
+                f"core-{router}",
+                tuple(a for a in self.addresses_of(router) if self.router_of(a) is not None),
+                Budget(*self.routers[["rate", "burst"]][router].item()),
+            )
+            for router in np.flatnonzero(self.routers["inventory"]).tolist()
+        )
+
+    def write_inputs(
+        self, directory: Path, gateways: Sequence[str], *, asn: bool = True, address: bool = False
+    ) -> None:
+        """Write targets.csv, vantages.csv and routers.csv."""
+        job = self.job(gateways)
+        prefixes = range(len(self.prefixes))
+        targets: dict[str, Iterable[object]] = {"prefix": map(self.prefix_text, prefixes)}
+        if address:
+            targets["address"] = (text(self.target(prefix)) for prefix in prefixes)
+        if asn:
+            targets["asn"] = job.targets.asn.tolist()
+        directory.mkdir(parents=True, exist_ok=True)
+        _write_csv(directory / "targets.csv", list(targets), zip(*targets.values(), strict=True))
+        _write_csv(
+            directory / "vantages.csv",
+            ["name", "address", "gateway"],
+            ((v.name, text(v.address), v.gateway) for v in job.vantages),
+        )
+        _write_csv(
+            directory / "routers.csv",
+            ["router", "address", "rate", "burst"],
+            (
+                (router.name, text(interface), f"{router.budget.rate:.10g}", router.budget.burst)
+                for router in job.inventory
+                for interface in router.addresses
+            ),
+        )
+
+
+_ARRAYS = [field.name for field in fields(Network)][3:]
+
+
+def _write_csv(path: Path, header: list[str], rows: Iterable[Iterable[object]]) -> None:
+    with path.open("w", newline="") as file:
+        writer = csv.writer(file, lineterminator="\n")
+        writer.writerow(header)
+        writer.writerows(rows)

@@ -1,0 +1,141 @@
+"""The parameters of a generated network. The defaults describe the `meridian` size."""
+
+from collections.abc import Iterable
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta
+from msgspec.structs import replace
+
+from hopfleet.core.errors import InputError
+
+Share = Annotated[float, Meta(ge=0, le=1)]
+Seconds = Annotated[float, Meta(ge=0, le=1)]
+
+
+class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    agents: Annotated[int, Meta(ge=1, le=10_000)] = 600
+    prefixes: Annotated[int, Meta(ge=1, le=20_000_000)] = 2_000_000
+    routers: Annotated[int, Meta(ge=10, le=1_000_000)] = 80_000
+
+    # Routing
+    tier1s: Annotated[int, Meta(ge=1, le=100)] = 10
+    transits: Annotated[int, Meta(ge=1, le=5_000)] = 800
+    origins: Annotated[int, Meta(ge=1, le=50_000)] = 12_000
+    core_routers: Annotated[int, Meta(ge=1, le=10_000)] = 300  # those of the tier-1 ASes
+    transit_routers: Share = 0.35  # of the routers outside the core
+    resellers: Share = 0.5  # transit ASes that buy from other transit ASes
+    exchanges: Annotated[int, Meta(ge=0, le=60)] = 24
+    peerings: Annotated[float, Meta(ge=0, le=50)] = 2.0  # that a transit AS opens, of each kind
+    multihomed: Share = 0.55
+    # Among equally good routes an AS prefers by a hash of the destination, or takes the nearer
+    # exit. The rest rank their neighbours once for all destinations.
+    hashed_ties: Share = 0.35
+    nearest_ties: Share = 0.2
+
+    # Inside an AS
+    pop_routers: Annotated[int, Meta(ge=2, le=100)] = 6  # in a point of presence, on average
+    meshing: Share = 0.7  # the chance of each link that is not needed for connectivity
+    parallel_links: Share = 0.12
+    widest_diamond: Annotated[int, Meta(ge=2, le=16)] = 16
+
+    # Prefixes
+    zipf: Annotated[float, Meta(ge=0, le=2)] = 0.9
+    largest_last_hop: Share = 0.01
+    adjacent_prefixes: Share = 0.5  # origins that number a last hop's prefixes side by side
+    engineered_origins: Share = 0.4  # of the multi-homed ones
+    engineered_prefixes: Share = 0.25  # of such an origin's
+    routing_classes: Annotated[int, Meta(ge=1, le=10)] = 1  # splits each announcement so often
+
+    # Load balancing, as shares of routers. The others balance per flow.
+    per_destination: Share = 0.25
+    per_packet: Share = 0.002
+
+    # Targets. The others stay dark.
+    answering: Share = 0.10
+    unreachable: Share = 0.15
+    late_unreachable: Share = 0.3  # of the unreachable ones
+    looping: Share = 0.03
+
+    # Routers. The others answer from the ingress interface.
+    rate: Annotated[float, Meta(ge=1, le=1e9)] = 100.0
+    burst: Annotated[int, Meta(ge=1, le=10**9)] = 10
+    silent: Share = 0.03
+    silent_hot_spots: bool = False  # the hottest core router and the largest last hop
+    from_loopback: Share = 0.05
+    from_egress_to_destination: Share = 0.025
+    from_egress_to_source: Share = 0.025
+
+    # Alias signals, drawn independently
+    shared_fragment_counter: Share = 1 / 3
+    common_source: Share = 0.2
+
+    longest_delay_s: Seconds = 0.15
+    jitter_s: Seconds = 0.005  # the most that is added, each way
+    inventory: Share = 0.5  # of the core
+
+    # Between rounds
+    changed_routes: Share = 0.03
+    changed_links: Share = 0.005
+
+    # Off by default
+    loss: Share = 0.0  # half of it before the router, half after
+    link_failures: Annotated[int, Meta(ge=0, le=100)] = 0
+    failure_interval_s: Annotated[float, Meta(gt=0)] = 20.0  # counted from the first probe
+    tight_budgets: Share = 0.0  # routers with a tenth of the rate and half the burst
+    drained: Share = 0.0  # routers that also answer other people
+    drain: Share = 0.3  # of such a router's rate
+    mpls: Share = 0.0  # ASes whose inner routers quote a label stack
+    odd_replies: Share = 0.0  # routers with each of the quirks
+
+    def rough(self) -> "Shape":
+        """The same size with every trouble turned on."""
+        return replace(
+            self,
+            loss=0.01,
+            link_failures=3,
+            tight_budgets=0.05,
+            drained=0.05,
+            mpls=0.3,
+            odd_replies=0.004,
+        )
+
+    def changed(self, settings: Iterable[str]) -> "Shape":
+        """Apply settings such as `core_routers=20`."""
+        values = msgspec.structs.asdict(self)
+        for setting in settings:
+            name, _, value = setting.partition("=")
+            values[name.strip().replace("-", "_")] = value.strip()
+        try:
+            return msgspec.convert(values, Shape, strict=False)
+        except msgspec.ValidationError as error:
+            raise InputError(f"bad network parameter: {error}") from None
+
+
+SIZES = {
+    "small": Shape(
+        agents=12,
+        prefixes=3_000,
+        routers=500,
+        tier1s=3,
+        transits=12,
+        origins=50,
+        core_routers=18,
+        transit_routers=0.4,
+        exchanges=2,
+        peerings=0.5,
+        pop_routers=4,
+    ),
+    "medium": Shape(
+        agents=60,
+        prefixes=100_000,
+        routers=8_000,
+        tier1s=6,
+        transits=100,
+        origins=1_100,
+        core_routers=72,
+        exchanges=8,
+        peerings=1.0,
+    ),
+    "meridian": Shape(),
+}
