@@ -1,11 +1,25 @@
 """Turn a sealed round's findings into a map directory."""
 
 from collections.abc import Iterable
+from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
-from hopfleet.core.findings import Findings
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
-from hopfleet.maps.manifest import Manifest
+from hopfleet.maps import compact
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, distinct, gather
+from hopfleet.maps.compact import AddressBook
+from hopfleet.maps.hops import Tally, write_hops
+from hopfleet.maps.labels import Labels, ending_word, is_traced, prefix_texts
+from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
+
+# Arrow and numpy release the GIL. A thread holds about 200 MB while it writes a part of the hops.
+MAX_THREADS = 12
 
 
 def build(
@@ -17,5 +31,126 @@ def build(
     finished: float,
     cancelled: bool = False,
 ) -> Manifest:
-    """Write the map into `out_dir`, the manifest last. Each shard's batches must be in order."""
-    raise NotImplementedError
+    """Write the map into the empty or absent `out_dir`, the manifest last.
+
+    Each shard's batches must come in the order in which they were saved.
+    """
+    out_dir.mkdir(parents=True, exist_ok=True)
+    found = compact.collect(batches)
+    with ThreadPoolExecutor(min(MAX_THREADS, pa.cpu_count())) as pool:
+        found["hops"] = found["hops"].combine_chunks()
+        book = AddressBook(found, job.inventory, pool)
+        index, labels, tally = _index(job, found, book, out_dir, pool)
+        fleet = ix.Fleet(job.vantages, job.inventory, job.settings)
+        stored = pool.submit(ix.write_index, out_dir, index, fleet)
+        tables = {
+            "destinations": _destinations(index.prefixes, book, labels, cancelled),
+            "interfaces": _interfaces(index.addresses, book, job),
+            **_links(index.links, book),
+        }
+        for name, table in tables.items():
+            pq.write_table(table, out_dir / f"{name}.parquet", compression="zstd")
+        stored.result()
+    manifest = Manifest(
+        format=FORMAT,
+        version=version,
+        started=started,
+        finished=finished,
+        probes=tally.probes,
+        partial=cancelled or bool((index.prefixes.ending == ix.NO_ENDING).any()),
+        cancelled=cancelled,
+        vantages=len(job.vantages),
+        targets=len(job.targets),
+        traced=int(is_traced(index.prefixes.ending).sum()),
+        links=len(tables["links"]),
+        interfaces=len(tables["interfaces"]),
+        routers=len(distinct(index.addresses.router[index.addresses.seen])),
+    )
+    write_manifest(out_dir, manifest)
+    return manifest
+
+
+def _index(
+    job: Job, found: Findings, book: AddressBook, out_dir: Path, pool: Executor
+) -> tuple[ix.Index, Labels, Tally]:
+    approaches = pool.submit(compact.approaches, found["approaches"], book)
+    onward = pool.submit(compact.onward, found["onward"], book)
+    crossings = pool.submit(compact.crossings, found["crossings"], book)
+    siblings = pool.submit(compact.siblings, found["siblings"], book)
+    prefixes = compact.prefixes(job, found, book)
+    labels = Labels(
+        vantages=pa.array([vantage.name for vantage in job.vantages], pa.string()),
+        prefixes=pa.array(prefix_texts(prefixes.key), pa.string()),
+    )
+    aliases = compact.aliases(found["aliases"], book)
+    router, inventory = compact.routers(job.inventory, aliases, book)
+    links = compact.links(found["links"], book, router)
+    tally = write_hops(out_dir, found["hops"], book, labels, approaches.result(), pool)
+    seen = tally.seen.copy()
+    seen[links.near] = seen[links.far] = True
+    index = ix.Index(
+        addresses=ix.Addresses(book.address, seen, router, inventory, tally.errors),
+        prefixes=prefixes,
+        approaches=approaches.result(),
+        onward=onward.result(),
+        crossings=crossings.result(),
+        replies=tally.replies,
+        links=links,
+        siblings=siblings.result(),
+        explored=compact.explored(found["explored"], book),
+        aliases=aliases,
+    )
+    return index, labels, tally
+
+
+def _destinations(
+    prefixes: ix.Prefixes, book: AddressBook, labels: Labels, cancelled: bool
+) -> pa.Table:
+    traced = is_traced(prefixes.ending)
+    endings = np.array([*Ending, ix.NO_ENDING])
+    words = pa.array([ending_word(ending, cancelled) for ending in endings.tolist()])
+    word = endings.searchsorted(prefixes.ending)
+    answered = prefixes.last_hop != NONE
+    unprobed = np.isin(prefixes.ending, (Ending.BLOCKED, Ending.NO_VANTAGE))
+    return pa.table(
+        {
+            "prefix": labels.prefixes,
+            "status": pa.array(["unfinished", "traced"]).take(traced.astype(np.int8)),
+            "reason": gather(words, np.where(traced, NONE, word)),
+            "last_hop": gather(book.text, prefixes.last_hop),
+            "vantage": gather(labels.vantages, np.where(unprobed, NONE, prefixes.vantage)),
+            "hop": pa.array(prefixes.hop, pa.int32(), mask=~answered),
+            "ending": words.take(word),
+            "code": pa.array(prefixes.code, pa.int32(), mask=prefixes.ending != Ending.UNREACHABLE),
+            "asn": pa.array(prefixes.asn, pa.int64(), mask=prefixes.asn == 0),
+        }
+    )
+
+
+def _interfaces(addresses: ix.Addresses, book: AddressBook, job: Job) -> pa.Table:
+    seen = np.flatnonzero(addresses.seen)
+    names = pa.array([router.name for router in job.inventory], pa.string())
+    place = addresses.inventory[seen]
+    router = np.where(place == NONE, len(names) + addresses.router[seen], place)
+    return pa.table(
+        {
+            "address": book.text.take(seen),
+            "router": pa.concat_arrays([names, book.text]).take(router),
+            "replies": addresses.replies[seen].astype(np.int64),
+        }
+    )
+
+
+def _links(links: ix.Links, book: AddressBook) -> dict[str, pa.Table]:
+    table = pa.table(
+        {
+            "near": book.text.take(links.near),
+            "far": book.text.take(links.far),
+            "gap": links.gap.astype(np.int32),
+            "doubt": pa.array(ix.DOUBTS).take(links.doubt),
+        }
+    )
+    return {
+        "links": table.filter(links.doubt == 0).drop_columns("doubt"),
+        "uncertain_links": table.filter(links.doubt != 0),
+    }

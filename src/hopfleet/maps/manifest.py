@@ -33,6 +33,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     finished: float
     probes: int
     partial: bool  # the round stopped before every target had an outcome
+    cancelled: bool
     vantages: int
     targets: int
     traced: int

@@ -1,0 +1,104 @@
+"""Sorted-array idioms that the builder and the readers share."""
+
+from typing import Any, TypeAlias
+
+import numpy as np
+import pyarrow as pa
+from numpy.typing import NDArray
+
+from hopfleet.core import addresses
+
+Array: TypeAlias = NDArray[Any]
+
+NONE = -1  # in any column of ids or row numbers
+
+
+def find(keys: Array, wanted: Array) -> Array:
+    """The row of each wanted value in sorted `keys`, or NONE."""
+    if not len(keys):
+        return np.full(wanted.shape, NONE)
+    rows = np.minimum(keys.searchsorted(wanted), len(keys) - 1)
+    return np.where(keys[rows] == wanted, rows, NONE)
+
+
+def spans(starts: Array, stops: Array) -> tuple[Array, Array]:
+    """Every position in the ranges [start, stop), after the number of the range that it is in."""
+    sizes = stops - starts
+    owners = np.arange(len(sizes)).repeat(sizes)
+    return owners, np.arange(len(owners)) + (starts - sizes.cumsum() + sizes)[owners]
+
+
+def run_starts(values: Array) -> Array:
+    """The positions at which a sorted array takes a new value."""
+    changes = np.ones(len(values), bool)
+    changes[1:] = values[1:] != values[:-1]
+    return np.flatnonzero(changes)
+
+
+def distinct(values: Array) -> Array:
+    """np.unique by sorting, which for integers is several times faster than its hashing."""
+    ordered = np.sort(values)
+    return ordered[run_starts(ordered)]
+
+
+def first_rows(keys: Array) -> Array:
+    """The first row of each key, in order of key."""
+    order = keys.argsort()
+    return np.minimum.reduceat(order, run_starts(keys[order]))
+
+
+def last_rows(keys: Array) -> Array:
+    return len(keys) - 1 - first_rows(keys[::-1])
+
+
+def components(count: int, a: Array, b: Array) -> Array:
+    """For each of `count` nodes, the lowest node that the edges (a, b) connect it to."""
+    roots = np.arange(count, dtype=np.int32)
+    while (roots[a] != roots[b]).any():
+        left, right = roots[a], roots[b]
+        np.minimum.at(roots, np.maximum(left, right), np.minimum(left, right))
+        while (roots[roots] != roots).any():
+            roots = roots[roots]
+    return roots
+
+
+def to_numpy(column: pa.Array | pa.ChunkedArray) -> Array:
+    """A column without nulls. Fixed-size binary becomes bytes that sort in network order."""
+    if isinstance(column, pa.ChunkedArray):
+        column = column.chunk(0) if column.num_chunks == 1 else column.combine_chunks()
+    if not pa.types.is_fixed_size_binary(column.type):
+        return np.asarray(column)
+    width = column.type.byte_width
+    return np.frombuffer(column.buffers()[1], f"S{width}", len(column), column.offset * width)
+
+
+def to_arrow(values: Array) -> pa.Array:
+    if values.dtype.kind != "S":
+        return pa.array(values)
+    data = pa.py_buffer(np.ascontiguousarray(values).view(np.uint8))
+    return pa.Array.from_buffers(pa.binary(values.itemsize), len(values), [None, data])
+
+
+def gather(values: pa.Array, ids: Array) -> pa.Array:
+    """The values at `ids`, and null for NONE."""
+    return values.take(pa.array(ids, mask=ids == NONE))
+
+
+def octets(values: Array) -> Array:
+    """Byte strings as the rows of a matrix."""
+    return np.ascontiguousarray(values).view(np.uint8).reshape(-1, values.itemsize)
+
+
+def strings(rows: Array) -> Array:
+    """The reverse of `octets`."""
+    return np.ascontiguousarray(rows).view(f"S{rows.shape[1]}").ravel()
+
+
+def packed(values: Array) -> list[addresses.Address]:
+    """Addresses as bytes. Taken one by one, numpy would strip their trailing zeros."""
+    listed: list[bytes] = values.view("V16").tolist()
+    return listed
+
+
+def texts(values: Array) -> list[str]:
+    return list(map(addresses.text, packed(values)))

@@ -1,0 +1,191 @@
+"""From the planners' findings to the index: one row for each key, and ids for addresses."""
+
+from collections.abc import Iterable
+from concurrent.futures import Executor
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hopfleet.core.addresses import is_identity
+from hopfleet.core.findings import ADDRESS, SCHEMAS, Findings
+from hopfleet.core.job import Job, Router
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    components,
+    distinct,
+    find,
+    first_rows,
+    last_rows,
+    packed,
+    strings,
+    texts,
+    to_arrow,
+    to_numpy,
+)
+
+# Batches can be a few rows each, and an Arrow table costs kilobytes however small it is.
+MAX_LOOSE_BATCHES = 256
+
+
+def collect(batches: Iterable[Findings]) -> Findings:
+    """Every table of SCHEMAS, with its rows in the order of the batches."""
+    joined = {name: [schema.empty_table()] for name, schema in SCHEMAS.items()}
+    loose: dict[str, list[pa.Table]] = {name: [] for name in SCHEMAS}
+    for batch in batches:
+        for name, table in batch.items():
+            loose[name].append(table)
+            if len(loose[name]) == MAX_LOOSE_BATCHES:
+                joined[name].append(pa.concat_tables(loose[name]).combine_chunks())
+                loose[name].clear()
+    return {name: pa.concat_tables(joined[name] + loose[name]) for name in SCHEMAS}
+
+
+class AddressBook:
+    """Numbers the round's addresses in sorted order. Probes' targets are left out."""
+
+    def __init__(self, found: Findings, inventory: tuple[Router, ...], pool: Executor) -> None:
+        columns = [
+            table[field.name]
+            for table in found.values()
+            for field in table.schema
+            if field.type == ADDRESS and field.name != "target"
+        ]
+        listed = pa.array([a for router in inventory for a in router.addresses], ADDRESS)
+        known = pa.chunked_array([listed, *pool.map(pc.unique, columns)]).unique().drop_null()
+        self.address = np.sort(to_numpy(known))
+        self.values = to_arrow(self.address)
+        self.text = pa.array(texts(self.address), pa.string())
+        self.is_identity = np.array(list(map(is_identity, packed(self.address))), bool)
+
+    def __len__(self) -> int:
+        return len(self.address)
+
+    def ids(self, column: pa.Array | pa.ChunkedArray) -> Array:
+        return to_numpy(pc.index_in(column, value_set=self.values).fill_null(NONE))
+
+    def columns(self, table: pa.Table) -> dict[str, Array]:
+        return {
+            name: self.ids(column) if column.type == ADDRESS else to_numpy(column)
+            for name, column in zip(table.column_names, table.columns, strict=True)
+        }
+
+
+def approaches(table: pa.Table, book: AddressBook) -> ix.Approaches:
+    found = book.columns(table)
+    key = ix.approach_key(found["vantage"], found["hop"], found["far"])
+    rows = first_rows(key)
+    key, near, gap = key[rows], found["near"][rows], found["gap"][rows]
+    # A negative hop or a null `near` makes a negative key, which no row has.
+    hop_before = found["hop"][rows].astype(np.int16) - 1 - gap
+    previous = find(key, ix.approach_key(found["vantage"][rows], hop_before, near))
+    witness = np.full(len(key), NONE, np.int32)
+    return ix.Approaches(key, near, gap, previous.astype(np.int32), witness)
+
+
+def onward(table: pa.Table, book: AddressBook) -> ix.Onward:
+    found = book.columns(table)
+    key = ix.pair_key(found["tree"], found["near"])
+    rows = first_rows(key)
+    key, far = key[rows], found["far"][rows]
+    following = find(key, ix.pair_key(ix.high(key), far))
+    return ix.Onward(key, far, found["gap"][rows], following.astype(np.int32))
+
+
+def crossings(table: pa.Table, book: AddressBook) -> ix.Crossings:
+    found = book.columns(table)
+    key = ix.pair_key(found["tree"], found["vantage"])
+    rows = last_rows(key)
+    rows = rows[found["address"][rows] != NONE]
+    return ix.Crossings(key[rows], found["hop"][rows], found["address"][rows])
+
+
+def prefixes(job: Job, found: Findings, book: AddressBook) -> ix.Prefixes:
+    targets = job.targets
+
+    def spread(table: str, name: str, dtype: type, absent: int = NONE) -> Array:
+        """One column of `table` by prefix, from each prefix's last row."""
+        column, (owners, rows) = found[table][name], standing[table]
+        if column.type == ADDRESS:
+            values = book.ids(column)
+        else:
+            values = to_numpy(column.cast(pa.int64()).fill_null(absent))
+        result: Array = np.full(len(targets), absent, dtype)
+        result[owners] = values[rows]
+        return result
+
+    standing = {}
+    for table, by in (("members", "prefix"), ("trees", "tree"), ("ends", "prefix")):
+        owners = to_numpy(found[table][by])
+        rows = last_rows(owners)
+        standing[table] = owners[rows], rows
+    key = strings(np.column_stack([targets.network, targets.length]).astype(np.uint8))
+    return ix.Prefixes(
+        key=key,
+        order=key.argsort(kind="stable"),
+        address=strings(targets.address),
+        asn=targets.asn,
+        tree=spread("members", "tree", np.int32),
+        base=spread("trees", "base", np.int32),
+        finished=spread("trees", "tree", np.int32) != NONE,
+        ending=spread("ends", "ending", np.uint8, ix.NO_ENDING),
+        code=spread("ends", "code", np.uint8, 0),
+        vantage=spread("ends", "vantage", np.int32),
+        hop=spread("ends", "hop", np.uint8, 0),
+        last_hop=spread("ends", "last_hop", np.int32),
+    )
+
+
+def aliases(table: pa.Table, book: AddressBook) -> ix.Aliases:
+    return ix.Aliases(**book.columns(table))
+
+
+def explored(table: pa.Table, book: AddressBook) -> ix.Explored:
+    return ix.Explored(distinct(book.ids(table["address"])))
+
+
+def siblings(table: pa.Table, book: AddressBook) -> ix.Siblings:
+    found = book.columns(table)
+    a, b = np.concatenate([found["a"], found["b"]]), np.concatenate([found["b"], found["a"]])
+    terminal = np.tile(found["terminal"], 2)
+    rows = first_rows(ix.pair_key(a, b) << 1 | terminal)
+    rows = rows[a[rows] != b[rows]]
+    return ix.Siblings(a[rows], b[rows], terminal[rows])
+
+
+def routers(
+    inventory: tuple[Router, ...], confirmed: ix.Aliases, book: AddressBook
+) -> tuple[Array, Array]:
+    """For each address: its router's lowest address, and that router's place in the inventory."""
+    listed = book.ids(pa.array([a for router in inventory for a in router.addresses], ADDRESS))
+    owner = np.arange(len(inventory)).repeat([len(router.addresses) for router in inventory])
+    listed, owner = listed[book.is_identity[listed]], owner[book.is_identity[listed]]
+    same = owner[1:] == owner[:-1]
+    paired = confirmed.alias != NONE
+    a = np.concatenate([listed[1:][same], confirmed.address[paired]])
+    b = np.concatenate([listed[:-1][same], confirmed.alias[paired]])
+    usable = book.is_identity[a] & book.is_identity[b]
+    router = components(len(book), a[usable], b[usable])
+    place = np.full(len(book), NONE, np.int32)
+    first = first_rows(router[listed])
+    place[router[listed[first]]] = owner[first]
+    return router, place[router]
+
+
+def links(table: pa.Table, book: AddressBook, router: Array) -> ix.Links:
+    found = book.columns(table)
+    pair = ix.pair_key(found["near"], found["far"])
+    pairs = distinct(pair)
+    rows = first_rows(pairs.searchsorted(pair) << 8 | found["gap"])
+    rows = rows[(pair[rows] >= 0) & (found["near"][rows] != found["far"][rows])]
+    near, far = found["near"][rows], found["far"][rows]
+    doubts = {
+        # One sighting of a per-packet balancer outweighs any number of traces that missed it.
+        "per_packet": np.isin(pair[rows], pair[found["per_packet"]]),
+        "shared_address": ~(book.is_identity[near] & book.is_identity[far]),
+        "same_router": router[near] == router[far],
+    }
+    doubt = np.select(list(doubts.values()), [ix.DOUBTS.index(name) for name in doubts], 0)
+    return ix.Links(near, far, found["gap"][rows], doubt.astype(np.uint8))

@@ -1,0 +1,96 @@
+"""One path in full: ASes, router names, round-trip times, and the replies that it rests on."""
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement
+from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
+from hopfleet.maps.labels import ending_word, is_traced
+from hopfleet.maps.paths import hop_lists, infer, replies_of
+from hopfleet.maps.reader import Map
+from hopfleet.maps.walk import UNKNOWN
+
+MAX_LIKELY = 16  # the widest common balancers
+MAX_REASONS = 3
+
+
+def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) -> DetailedRoute:
+    """The path from a vantage to the longest target that covers an address or prefix."""
+    index = map_.index
+    source, prefix = map_.vantage_id(vantage), map_.prefix_id(target)
+    paths = infer(index, np.array([source]), np.array([prefix]))
+    (hops,) = hop_lists(map_, paths)
+    cells = paths.cells[0, : len(hops)]
+    ids = np.concatenate([cells[cells >= 0], paths.branches])
+    interfaces = {interface.address: interface for interface in map_.interfaces(ids)}
+    support = _support(index, source, prefix, cells)
+    replies = index.replies
+    details = []
+    for hop, cell in zip(hops, cells.tolist(), strict=True):
+        rows = support[replies.address[support] == cell]
+        own = rows[replies.vantage(rows) == source]
+        likely = map_.texts(_siblings(index.siblings, cell)) if cell >= 0 else []
+        details.append(
+            DetailedHop(
+                hop.hop,
+                hop.addresses,
+                hop.evidence,
+                interfaces=[interfaces[address] for address in hop.addresses],
+                rtt_ms=round(float(replies.rtt_ms[own[0]]), 3) if len(own) else None,
+                likely=[address for address in likely if address not in hop.addresses],
+                because=_measurements(map_, rows[:MAX_REASONS]) if explain else [],
+            )
+        )
+    prefixes = index.prefixes
+    tree = prefixes.tree[prefix]
+    return DetailedRoute(
+        vantage,
+        prefix=map_.prefix_texts(np.array([prefix]))[0],
+        asn=int(prefixes.asn[prefix]) or None,
+        status="traced" if is_traced(prefixes.ending[prefix]) else "unfinished",
+        ending=ending_word(int(prefixes.ending[prefix]), map_.manifest.cancelled),
+        like=None if tree in (prefix, NONE) else map_.prefix_texts(np.array([tree]))[0],
+        hops=details,
+    )
+
+
+def _support(index: ix.Index, vantage: int, prefix: int, cells: Array) -> Array:
+    """The replies that may bear on a path, the most telling first.
+
+    Those are this vantage's toward the prefix and its trees, then its own that bore out its
+    approaches, then other vantages' toward the prefix and its trees.
+    """
+    replies, tree = index.replies, index.prefixes.tree[prefix]
+    related = np.array([prefix, tree, index.prefixes.base[tree] if tree != NONE else NONE])
+    hops = np.arange(1, len(cells) + 1)
+    approaches = find(
+        index.approaches.key, ix.approach_key(np.full_like(hops, vantage), hops, cells)
+    )
+    witnesses = index.approaches.witness[approaches[approaches != NONE]]
+    toward = np.concatenate([related, distinct(witnesses)])
+    _, own = replies_of(replies, np.full_like(toward, vantage), toward)
+    at_hop = np.append(cells, UNKNOWN)[np.minimum(replies.hop(own) - 1, len(cells))]
+    own = own[np.argsort(at_hop != replies.address[own], kind="stable")]
+    start = ix.reply_key(related, 0, 0, 0)
+    _, others = spans(replies.key.searchsorted(start), replies.key.searchsorted(start + (1 << 32)))
+    rows = np.concatenate([own, others])
+    return rows[np.sort(np.unique(rows, return_index=True)[1])]
+
+
+def _siblings(siblings: ix.Siblings, address: int) -> Array:
+    start, stop = siblings.a.searchsorted(np.array([address, address + 1], siblings.a.dtype))
+    return distinct(siblings.b[start:stop])[:MAX_LIKELY]
+
+
+def _measurements(map_: Map, rows: Array) -> list[Measurement]:
+    replies = map_.index.replies
+    return list(
+        map(
+            Measurement,
+            [map_.vantages[vantage].name for vantage in replies.vantage(rows).tolist()],
+            map_.prefix_texts(ix.high(replies.key[rows])),
+            replies.hop(rows).tolist(),
+            map_.texts(replies.address[rows]),
+            replies.rtt_ms[rows].astype(float).round(3).tolist(),
+        )
+    )

@@ -1,0 +1,190 @@
+"""A map's index: sorted columns in Arrow files, which readers map into memory and never parse.
+
+Addresses are named by their row in `Addresses`, prefixes and vantages by their position in the job.
+"""
+
+from dataclasses import dataclass, fields
+from pathlib import Path
+from typing import Any, get_type_hints
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+
+from hopfleet.core.job import Router, Settings, Vantage
+from hopfleet.maps.arrays import Array, to_arrow, to_numpy
+
+INDEX = "index"
+FLEET = "fleet.msgpack"
+
+NO_ENDING = 255
+
+# Why a link is kept out of links.parquet, by its value in `Links.doubt`.
+DOUBTS = (None, "per_packet", "shared_address", "same_router")
+
+
+def pair_key(high: Array, low: Array) -> Array:
+    key: Array = high.astype(np.int64) << 32 | low
+    return key
+
+
+def approach_key(vantage: Array, hop: Array, far: Array) -> Array:
+    return pair_key(vantage.astype(np.int64) << 8 | hop, far)
+
+
+def reply_key(prefix: Array, vantage: Array | int, hop: Array | int, outcome: Array | int) -> Array:
+    low = np.asarray(vantage, np.int64) << 16 | np.asarray(hop, np.int64) << 8 | outcome
+    return pair_key(prefix, low)
+
+
+def high(key: Array) -> Array:
+    return key >> 32
+
+
+def low(key: Array) -> Array:
+    return key & 0xFFFFFFFF
+
+
+class Fleet(msgspec.Struct):
+    """The small parts of the round's job."""
+
+    vantages: tuple[Vantage, ...]
+    inventory: tuple[Router, ...]
+    settings: Settings
+
+
+@dataclass(frozen=True)
+class Addresses:
+    """Every address that answered, or that the inventory or a finding names."""
+
+    address: Array
+    seen: Array  # it answered as a router's interface
+    router: Array  # the lowest of its confirmed aliases, itself included
+    inventory: Array  # that router's position in the inventory
+    replies: Array  # ICMPv6 errors that it sent
+
+
+@dataclass(frozen=True)
+class Prefixes:
+    """One row for each target."""
+
+    key: Array  # the network's 16 bytes, then the length
+    order: Array  # sorts `key`
+    address: Array  # the 16 bytes to probe
+    asn: Array
+    tree: Array  # that it is a member of
+    base: Array  # of the tree that bears its id
+    finished: Array  # that tree is
+    ending: Array  # this and the rest are from `ends`
+    code: Array
+    vantage: Array
+    hop: Array
+    last_hop: Array
+
+
+@dataclass(frozen=True)
+class Approaches:
+    key: Array  # approach_key
+    near: Array
+    gap: Array
+    previous: Array  # the row that leads to `near`
+    witness: Array  # a prefix toward which the vantage got this reply
+
+
+@dataclass(frozen=True)
+class Onward:
+    key: Array  # tree, near
+    far: Array
+    gap: Array
+    next: Array  # the row that leads on from `far`
+
+
+@dataclass(frozen=True)
+class Crossings:
+    key: Array  # tree, vantage
+    hop: Array
+    address: Array
+
+
+@dataclass(frozen=True)
+class Replies:
+    """Routers' answers to probes of purpose MAP, in order of key."""
+
+    key: Array  # reply_key
+    address: Array
+    rtt_ms: Array
+
+    def vantage(self, rows: Array) -> Array:
+        return self.key[rows] >> 16 & 0xFFFF
+
+    def hop(self, rows: Array) -> Array:
+        return self.key[rows] >> 8 & 0xFF
+
+    def outcome(self, rows: Array) -> Array:
+        return self.key[rows] & 0xFF
+
+
+@dataclass(frozen=True)
+class Links:
+    """In order of near, far and gap."""
+
+    near: Array
+    far: Array
+    gap: Array
+    doubt: Array
+
+
+@dataclass(frozen=True)
+class Siblings:
+    """Each pair stands both ways round, in order of `a`."""
+
+    a: Array
+    b: Array
+    terminal: Array
+
+
+@dataclass(frozen=True)
+class Explored:
+    address: Array
+
+
+@dataclass(frozen=True)
+class Aliases:
+    address: Array
+    signals: Array
+    alias: Array
+
+
+@dataclass(frozen=True)
+class Index:
+    addresses: Addresses
+    prefixes: Prefixes
+    approaches: Approaches
+    onward: Onward
+    crossings: Crossings
+    replies: Replies
+    links: Links
+    siblings: Siblings
+    explored: Explored
+    aliases: Aliases
+
+
+def write_index(map_dir: Path, index: Index, fleet: Fleet) -> None:
+    folder = map_dir / INDEX
+    folder.mkdir(exist_ok=True)
+    (folder / FLEET).write_bytes(msgspec.msgpack.encode(fleet))
+    for field in fields(index):
+        columns = vars(getattr(index, field.name))
+        batch = pa.record_batch({name: to_arrow(values) for name, values in columns.items()})
+        with pa.ipc.new_file(str(folder / f"{field.name}.arrow"), batch.schema) as writer:
+            writer.write_batch(batch)
+
+
+def read_index(map_dir: Path) -> tuple[Index, Fleet]:
+    """What it returns stays readable after the directory is removed."""
+    folder = map_dir / INDEX
+    tables: dict[str, Any] = {}
+    for name, table in get_type_hints(Index).items():
+        batch = pa.ipc.open_file(pa.memory_map(str(folder / f"{name}.arrow"))).get_batch(0)
+        tables[name] = table(**{column: to_numpy(batch[column]) for column in batch.schema.names})
+    return Index(**tables), msgspec.msgpack.decode((folder / FLEET).read_bytes(), type=Fleet)

@@ -1,0 +1,38 @@
+"""The words that users see for ids and codes."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+
+import pyarrow as pa
+
+from hopfleet.core.findings import Ending
+from hopfleet.maps.arrays import Array, octets, strings, texts
+from hopfleet.maps.index import NO_ENDING
+
+
+@dataclass(frozen=True)
+class Labels:
+    """Text columns, by id."""
+
+    vantages: pa.Array
+    prefixes: pa.Array
+
+
+def words(members: type[IntEnum]) -> pa.Array:
+    """The members' names, by value."""
+    return pa.array([members(value).name.lower() for value in range(len(members))])
+
+
+def prefix_texts(keys: Array) -> list[str]:
+    rows = octets(keys)
+    return list(map("{}/{}".format, texts(strings(rows[:, :16])), rows[:, 16].tolist()))
+
+
+def ending_word(ending: int, cancelled: bool) -> str:
+    if ending == NO_ENDING:
+        return "cancelled" if cancelled else "no_result"
+    return Ending(ending).name.lower()
+
+
+def is_traced(ending: Array) -> Array:
+    return ending < Ending.NO_REPLY

@@ -1,0 +1,111 @@
+"""Paths as users get them: each hop with its evidence and its certain branches."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from itertools import pairwise
+
+import numpy as np
+
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Outcome
+from hopfleet.maps import index as ix
+from hopfleet.maps.answers import Hop, Route
+from hopfleet.maps.arrays import NONE, Array, distinct, first_rows, run_starts, spans
+from hopfleet.maps.reader import Map
+from hopfleet.maps.walk import END, SILENT, UNKNOWN, WIDTH, lengths, walk
+
+PAIRS_PER_CHUNK = 20_000
+
+_EVIDENCE = np.array(["inferred", "measured", "silent", "unknown"], object)
+
+
+@dataclass(frozen=True)
+class Paths:
+    cells: Array  # as from `walk`
+    measured: Array  # by cell: the vantage got all of its addresses toward the prefix
+    branch_cells: Array  # flat positions in `cells`, in order
+    branches: Array  # a further address at each
+
+
+def replies_of(replies: ix.Replies, vantages: Array, prefixes: Array) -> tuple[Array, Array]:
+    """The rows that each pair got, after the number of the pair."""
+    start = ix.reply_key(prefixes, vantages, 0, 0)
+    return spans(replies.key.searchsorted(start), replies.key.searchsorted(start + (1 << 16)))
+
+
+def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
+    cells = walk(index, vantages, prefixes)
+    flat = cells.ravel()
+    own, own_address, own_hop = _sightings(index, vantages, prefixes)
+    _fill_in(cells, own[own_hop], own_address[own_hop])
+    measured = np.zeros(flat.shape, bool)
+    measured[own[flat[own] == own_address]] = True
+
+    # A tree's members share its routes, so its own prefix's branches are theirs too.
+    trees = index.prefixes.tree[prefixes]
+    lent, lent_address, lent_hop = _sightings(
+        index, vantages, np.where(trees == prefixes, NONE, trees)
+    )
+    places = np.concatenate([own[own_hop], lent[lent_hop]])
+    addresses = np.concatenate([own_address[own_hop], lent_address[lent_hop]])
+    rows = first_rows(ix.pair_key(places, addresses))
+    places, addresses, borrowed = places[rows], addresses[rows], rows >= own_hop.sum()
+    # Past a loop's first turn, an answer at some hop is no part of any flow's path.
+    loops = index.prefixes.ending[prefixes] == Ending.LOOP
+    extra = (flat[places] >= 0) & (flat[places] != addresses) & ~loops[places // WIDTH]
+    extra &= ~(borrowed & measured[places])  # it would turn a measured hop into an inferred one
+    return Paths(cells, measured.reshape(cells.shape), places[extra], addresses[extra])
+
+
+def _sightings(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, Array, Array]:
+    """Each reply's flat position and address, and whether it fixes the responder's distance.
+
+    An Unreachable does not: it comes back for every hop limit from the responder's on.
+    """
+    replies = index.replies
+    pairs, rows = replies_of(replies, vantages, prefixes)
+    places = pairs * WIDTH + replies.hop(rows) - 1
+    return places, replies.address[rows], replies.outcome(rows) == Outcome.TIME_EXCEEDED
+
+
+def _fill_in(cells: Array, places: Array, addresses: Array) -> None:
+    """Show what the pair itself measured where the walk knows nothing."""
+    paths, columns = np.divmod(places, WIDTH)
+    length = lengths(cells)[paths]
+    beyond = (cells[paths, length - 1] == UNKNOWN) & (columns >= length - 1)
+    owners, stretched = spans(length[beyond], columns[beyond] + 2)
+    cells[paths[beyond][owners], stretched] = UNKNOWN
+    unknown = cells[paths, columns] == UNKNOWN
+    cells[paths[unknown], columns[unknown]] = addresses[unknown]
+
+
+def hop_lists(map_: Map, paths: Paths) -> list[list[Hop]]:
+    places = np.flatnonzero(paths.cells != END)
+    cells = paths.cells.ravel()[places]
+    evidence = np.select(
+        [cells == SILENT, cells == UNKNOWN], [2, 3], paths.measured.ravel()[places]
+    )
+    ids = distinct(cells[cells >= 0])
+    singles = np.fromiter([*zip(map_.texts(ids)), ()], object)
+    addresses = singles[np.where(cells >= 0, ids.searchsorted(cells), len(ids))]
+    branches, starts = map_.texts(paths.branches), run_starts(paths.branch_cells)
+    bounds = pairwise([*starts.tolist(), len(branches)])
+    for at, (start, stop) in zip(
+        places.searchsorted(paths.branch_cells[starts]).tolist(), bounds, strict=True
+    ):
+        addresses[at] += tuple(branches[start:stop])
+    hops = list(map(Hop, (places % WIDTH + 1).tolist(), addresses, _EVIDENCE[evidence]))
+    ends = [0, *lengths(paths.cells).cumsum().tolist()]
+    return [hops[start:stop] for start, stop in pairwise(ends)]
+
+
+def routes(
+    map_: Map, vantages: Array | Sequence[int], prefixes: Array | Sequence[int]
+) -> Iterator[Route]:
+    """The path of each (vantage id, prefix id), in order."""
+    vantage_ids, prefix_ids = np.asarray(vantages, np.int64), np.asarray(prefixes, np.int64)
+    for start in range(0, len(prefix_ids), PAIRS_PER_CHUNK):
+        chunk = slice(start, start + PAIRS_PER_CHUNK)
+        paths = infer(map_.index, vantage_ids[chunk], prefix_ids[chunk])
+        names = [map_.vantages[vantage].name for vantage in vantage_ids[chunk].tolist()]
+        yield from map(Route, names, map_.prefix_texts(prefix_ids[chunk]), hop_lists(map_, paths))

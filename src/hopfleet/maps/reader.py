@@ -1,0 +1,147 @@
+"""An open map, and the translation between users' names and its ids."""
+
+from collections.abc import Sequence
+from functools import cached_property
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+
+from hopfleet.core import addresses
+from hopfleet.core.errors import InputError
+from hopfleet.core.job import Prefix
+from hopfleet.inputs import parse_prefix
+from hopfleet.maps.answers import Interface
+from hopfleet.maps.arrays import NONE, Array, find, octets, strings, texts
+from hopfleet.maps.index import read_index
+from hopfleet.maps.labels import prefix_texts
+from hopfleet.maps.manifest import read_manifest
+from hopfleet.maps.restore import restore
+
+_MATCHES_PER_CHUNK = 10_000  # each is tried at every prefix length at once
+_MASKS = np.packbits(np.arange(128) < np.arange(129)[:, None], axis=1)  # by prefix length
+
+
+class Map:
+    """Opening is quick whatever the size. Safe to share between threads."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.manifest = read_manifest(directory)
+        try:
+            self.index, fleet = read_index(directory)
+        except (OSError, pa.ArrowException, ValueError) as error:
+            raise InputError(f"{directory}: the map's index is damaged: {error}") from None
+        self.vantages, self.inventory = fleet.vantages, fleet.inventory
+        self.settings = fleet.settings
+        self.vantage_ids = {vantage.name: n for n, vantage in enumerate(self.vantages)}
+
+    def findings(self, name: str) -> pa.Table:
+        """The standing rows of a findings table, with this map's vantage and prefix ids.
+
+        For `hops`, read hops.parquet.
+        """
+        return restore(self.index, name)
+
+    def vantage_id(self, name: str) -> int:
+        if name not in self.vantage_ids:
+            raise InputError(f"map {self.manifest.version} has no vantage {name!r}")
+        return self.vantage_ids[name]
+
+    def prefix_id(self, text: str) -> int:
+        """The longest target that covers an address or a prefix."""
+        return int(self.prefix_ids([text])[0])
+
+    def prefix_ids(self, wanted: Sequence[str]) -> Array:
+        try:
+            return self.covering([parse_prefix(text) for text in wanted])
+        except ValueError as error:
+            raise InputError(str(error)) from None
+
+    def covering(self, wanted: Sequence[Prefix]) -> Array:
+        keys = np.array([prefix.network + prefix.length.to_bytes() for prefix in wanted], "S17")
+        ids = self.match(keys)
+        if (ids == NONE).any():
+            text = prefix_texts(keys[ids == NONE][:1])[0].removesuffix("/128")
+            raise InputError(f"no target of map {self.manifest.version} covers {text}")
+        return ids
+
+    def match(self, keys: Array) -> Array:
+        """The longest target that covers each prefix key, or NONE."""
+        ids = self.exact(keys)
+        missed = np.flatnonzero(ids == NONE)
+        for start in range(0, len(missed), _MATCHES_PER_CHUNK):
+            chunk = missed[start : start + _MATCHES_PER_CHUNK]
+            ids[chunk] = self._longest(octets(keys[chunk]))
+        return ids
+
+    def exact(self, keys: Array) -> Array:
+        prefixes = self.index.prefixes
+        if not len(prefixes.key):
+            return np.full(len(keys), NONE)
+        places = prefixes.key.searchsorted(keys, sorter=prefixes.order)
+        ids = prefixes.order[np.minimum(places, len(prefixes.key) - 1)]
+        return np.where(prefixes.key[ids] == keys, ids, NONE)
+
+    def _longest(self, keys: Array) -> Array:
+        lengths = self._lengths
+        candidates = np.empty((len(keys), len(lengths), 17), np.uint8)
+        candidates[..., :16] = keys[:, None, :16] & _MASKS[lengths]
+        candidates[..., 16] = lengths
+        ids = self.exact(strings(candidates.reshape(-1, 17))).reshape(len(keys), len(lengths))
+        ids[lengths > keys[:, 16:]] = NONE
+        return np.take_along_axis(ids, (ids != NONE).argmax(axis=1, keepdims=True), 1).ravel()
+
+    @cached_property
+    def _lengths(self) -> Array:
+        """The targets' prefix lengths, longest first, and 0 so that there is one."""
+        used = np.zeros(129, bool)
+        used[0] = used[octets(self.index.prefixes.key)[:, 16]] = True
+        return np.flatnonzero(used)[::-1]
+
+    def prefix_texts(self, ids: Array) -> list[str]:
+        return prefix_texts(self.index.prefixes.key[ids])
+
+    def texts(self, ids: Array) -> list[str]:
+        return texts(self.index.addresses.address[ids])
+
+    def address_ids(self, values: Array) -> Array:
+        return find(self.index.addresses.address, values)
+
+    def router_id(self, name_or_address: str) -> int:
+        """The id of the router's lowest address."""
+        table = self.index.addresses
+        for router in self.inventory:
+            if router.name == name_or_address:
+                own = self.address_ids(np.array(router.addresses, "S16"))
+                if len(own := own[table.inventory[own] != NONE]):
+                    return int(table.router[own[0]])
+                raise InputError(f"router {router.name!r} has no address that is its alone")
+        return int(table.router[self.address_id(name_or_address)])
+
+    def address_id(self, text: str) -> int:
+        try:
+            found = int(self.address_ids(np.array([addresses.parse(text)], "S16"))[0])
+        except ValueError:
+            raise InputError(f"{text!r} is no IPv6 address, and no inventory router") from None
+        if found == NONE:
+            raise InputError(f"map {self.manifest.version} has no interface {text}")
+        return found
+
+    def asns(self, ids: Array) -> Array:
+        """By longest match among the targets, and 0 when unknown."""
+        values = octets(self.index.addresses.address[ids])
+        owners = self.match(strings(np.column_stack([values, np.full(len(ids), 128, np.uint8)])))
+        asns = np.zeros(len(ids), np.uint32)
+        asns[owners != NONE] = self.index.prefixes.asn[owners[owners != NONE]]
+        return asns
+
+    def interfaces(self, ids: Array) -> list[Interface]:
+        table = self.index.addresses
+        places = table.inventory[ids].tolist()
+        names = [None if place == NONE else self.inventory[place].name for place in places]
+        columns = self.texts(ids), self.texts(table.router[ids]), names, self.asns(ids).tolist()
+        return [
+            Interface(address, name or lowest, name, asn or None)
+            for address, lowest, name, asn in zip(*columns, strict=True)
+        ]

@@ -1,0 +1,52 @@
+"""From the index back to findings, which is what a warm round aims with."""
+
+import numpy as np
+import pyarrow as pa
+
+from hopfleet.core.findings import ADDRESS, SCHEMAS
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, gather, to_arrow
+
+
+def restore(index: ix.Index, name: str) -> pa.Table:
+    schema, addresses = SCHEMAS[name], to_arrow(index.addresses.address)
+    columns = [
+        gather(addresses, values)
+        if field.type == ADDRESS
+        else pa.array(values, mask=values == NONE).cast(field.type)
+        for field, values in zip(schema, _columns(index, name), strict=True)
+    ]
+    return pa.table(columns, schema=schema)
+
+
+def _columns(index: ix.Index, name: str) -> list[Array]:
+    """In the order of the table's schema."""
+    prefixes = index.prefixes
+    match name:
+        case "approaches":
+            key, near, gap = index.approaches.key, index.approaches.near, index.approaches.gap
+            return [ix.high(key) >> 8, ix.high(key) & 0xFF, ix.low(key), near, gap]
+        case "onward":
+            key = index.onward.key
+            return [ix.high(key), ix.low(key), index.onward.far, index.onward.gap]
+        case "crossings":
+            key = index.crossings.key
+            return [ix.high(key), ix.low(key), index.crossings.hop, index.crossings.address]
+        case "trees":
+            return [np.flatnonzero(prefixes.finished), prefixes.base[prefixes.finished]]
+        case "members":
+            rows = np.flatnonzero(prefixes.tree != NONE)
+            return [rows, prefixes.tree[rows]]
+        case "ends":
+            rows = np.flatnonzero(prefixes.ending != ix.NO_ENDING)
+            rest = prefixes.ending, prefixes.code, prefixes.vantage, prefixes.hop, prefixes.last_hop
+            return [rows, *(column[rows] for column in rest)]
+        case "links":
+            links = index.links
+            return [links.near, links.far, links.gap, links.doubt == ix.DOUBTS.index("per_packet")]
+        case "siblings":
+            once = index.siblings.a < index.siblings.b
+            return [column[once] for column in vars(index.siblings).values()]
+        case "explored" | "aliases":
+            return list(vars(getattr(index, name)).values())
+    raise KeyError(name)

@@ -1,0 +1,112 @@
+"""Path inference: join approaches, crossings and trees, for many pairs at once.
+
+Paths are the rows of a matrix. Column 0 is hop 1, and a cell is an address id or a marker.
+"""
+
+import numpy as np
+
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import MAX_HOP_LIMIT
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, find, spans
+
+END, SILENT, UNKNOWN = -1, -2, -3
+WIDTH = MAX_HOP_LIMIT + 1  # leaves room to say that a path goes on
+
+
+def walk(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
+    """One flow's path for each pair. A path whose end is not known ends with UNKNOWN."""
+    trees = index.prefixes.tree[prefixes]
+    loops = index.prefixes.ending[prefixes] == Ending.LOOP
+    cells = np.full((len(trees), WIDTH), END, np.int32)
+    crossing = _crossing(index, trees, vantages)
+    grafted = np.flatnonzero((crossing == NONE) & (trees != NONE))
+    bases = index.prefixes.base[trees[grafted]]
+    crossing[grafted] = _crossing(index, bases, vantages[grafted])
+
+    cells[crossing == NONE, 0] = UNKNOWN
+    paths = np.flatnonzero(crossing != NONE)
+    crossing = crossing[paths]
+    hop, address = index.crossings.hop[crossing].astype(np.int64), index.crossings.address[crossing]
+    _go_back(index.approaches, cells, paths, vantages[paths], hop, address)
+    steps = find(index.onward.key, ix.pair_key(ix.high(index.crossings.key[crossing]), address))
+    _go_on(index.onward, cells, paths, hop, steps, loops)
+    if len(grafted):
+        _graft(index.onward, cells, grafted, trees[grafted], loops)
+    return cells
+
+
+def lengths(cells: Array) -> Array:
+    counts: Array = (cells != END).sum(axis=1)
+    return counts
+
+
+def _crossing(index: ix.Index, trees: Array, vantages: Array) -> Array:
+    return find(index.crossings.key, ix.pair_key(trees, vantages))
+
+
+def _fill(cells: Array, paths: Array, start: Array, stop: Array, marker: int) -> None:
+    owners, columns = spans(start, stop)
+    cells[paths[owners], columns] = marker
+
+
+def _go_back(
+    approaches: ix.Approaches,
+    cells: Array,
+    paths: Array,
+    vantages: Array,
+    hop: Array,
+    address: Array,
+) -> None:
+    """Fill in the hops up to `address`, which is at `hop`."""
+    _fill(cells, paths, np.zeros_like(hop), hop, UNKNOWN)
+    cells[paths, hop - 1] = address
+    rows = find(approaches.key, ix.approach_key(vantages, hop, address))
+    while (going := rows != NONE).any():
+        paths, rows, hop = paths[going], rows[going], hop[going]
+        near, gap = approaches.near[rows], approaches.gap[rows]
+        before = np.maximum(hop - 1 - gap, 0)
+        if gap.any():
+            _fill(cells, paths, before, hop - 1, SILENT)
+        named = (near != NONE) & (before > 0)
+        cells[paths[named], before[named] - 1] = near[named]
+        rows, hop = approaches.previous[rows], before
+
+
+def _go_on(
+    onward: ix.Onward, cells: Array, paths: Array, hop: Array, rows: Array, loops: Array
+) -> None:
+    """Fill in the hops after `hop`, starting with the steps in `rows`."""
+    while len(paths):
+        missing = rows == NONE
+        if missing.any():
+            cells[paths[missing], hop[missing]] = UNKNOWN
+            paths, rows, hop = paths[~missing], rows[~missing], hop[~missing]
+        far, gap = onward.far[rows], onward.gap[rows]
+        after = hop + 1 + gap
+        going = far != NONE
+        # Coming round again ends a prefix that loops. Elsewhere the steps contradict each other.
+        again = going & (cells[paths, : hop.max(initial=0)] == far[:, None]).any(axis=1)
+        lost = (again & ~loops[paths]) | (going & ~again & (after > MAX_HOP_LIMIT))
+        cells[paths[lost], hop[lost]] = UNKNOWN
+        going &= ~(again | lost)
+        paths, rows, hop, after = paths[going], rows[going], hop[going], after[going]
+        if gap.any():
+            _fill(cells, paths, hop, after - 1, SILENT)
+        cells[paths, after - 1] = far[going]
+        rows, hop = onward.next[rows], after
+
+
+def _graft(onward: ix.Onward, cells: Array, paths: Array, trees: Array, loops: Array) -> None:
+    """`paths` run through their trees' bases. Switch each to its tree where it first meets it."""
+    owners, columns = np.nonzero(cells[paths] >= 0)
+    rows = find(onward.key, ix.pair_key(trees[owners], cells[paths[owners], columns]))
+    met = np.flatnonzero(rows != NONE)
+    joined, first = np.unique(owners[met], return_index=True)
+    met = met[first]
+    hop = np.zeros(len(paths), np.int64)
+    hop[joined] = columns[met] + 1
+    steps = np.full(len(paths), NONE)
+    steps[joined] = rows[met]
+    cells[paths] = np.where(np.arange(WIDTH) < hop[:, None], cells[paths], END)
+    _go_on(onward, cells, paths, hop, steps, loops)

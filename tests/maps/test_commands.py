@@ -1,0 +1,64 @@
+import json
+
+import pytest
+from typer.testing import CliRunner
+
+from hopfleet.cli import app
+from hopfleet.core.errors import InputError
+from tests.support.maps import Sketch, ip, prefix
+
+
+@pytest.fixture
+def run(tmp_path):
+    sketch = Sketch(inventory={"[core] 1": [2], "idle": [50]}, asns=[64500, 0, 0, 0])
+    sketch.route(0, 0, [1, None, 2, 3])
+    sketch.hop(0, 0, 3, 7, flow=1)
+    sketch.add("members", 1, 0)
+    sketch.build(tmp_path / "map")
+
+    def run(command, *arguments):
+        line = [command, "--map", str(tmp_path / "map"), *map(str, arguments)]
+        return CliRunner().invoke(app, line, catch_exceptions=False).output
+
+    return run
+
+
+def test_pairs_are_answered_in_order(run, tmp_path):
+    pairs = tmp_path / "pairs.csv"
+    pairs.write_bytes(b"\xef\xbb\xbfPrefix;Vantage\r\n2001:DB8:2::/48;v0\r\n2001:db8:1::/48;v1\r\n")
+    first, second = map(json.loads, run("path", "--pairs", pairs, "--json").splitlines())
+    assert first == {
+        "vantage": "v0",
+        "prefix": prefix(1),
+        "hops": [
+            {"hop": 1, "addresses": [ip(1)], "evidence": "inferred"},
+            {"hop": 2, "addresses": [], "evidence": "silent"},
+            {"hop": 3, "addresses": [ip(2), ip(7)], "evidence": "inferred"},
+            {"hop": 4, "addresses": [ip(3)], "evidence": "inferred"},
+        ],
+    }
+    assert second["hops"] == [{"hop": 1, "addresses": [], "evidence": "unknown"}]
+    assert "1  unknown  ?" in run("path", "--pairs", pairs)
+
+
+def test_one_path_reads_like_a_traceroute(run):
+    assert run("path", "--vantage", "v0", "2001:db8:1::5").splitlines() == [
+        "v0 to 2001:db8:1::/48 (AS64500): traced, dark",
+        "   1  2001:db8:aaaa::1               1.1 ms  measured",
+        "   2  *                                      silent",
+        "   3  2001:db8:aaaa::2  [core] 1     3.3 ms  measured",
+        "  or  2001:db8:aaaa::7",
+        "   4  2001:db8:aaaa::3               4.4 ms  measured",
+    ]
+    explained = run("path", "--vantage", "v0", prefix(1), "--explain")
+    assert f"answered v0 at hop 4 toward {prefix(0)}" in explained
+
+
+def test_mistakes_are_named(run, tmp_path):
+    with pytest.raises(InputError, match="give either"):
+        run("path", "--vantage", "v0")
+    with pytest.raises(InputError, match="no vantage 'v9'"):
+        run("path", "--vantage", "v9", prefix(0))
+    (tmp_path / "pairs.csv").write_text("vantage,prefix\nv0,2001:db9::/32\n")
+    with pytest.raises(InputError, match=r"pairs\.csv: .* covers 2001:db9::/32"):
+        run("path", "--pairs", tmp_path / "pairs.csv")

@@ -1,0 +1,160 @@
+import pytest
+
+from hopfleet.core.errors import InputError
+from hopfleet.core.findings import Ending, Purpose
+from hopfleet.core.probes import Outcome
+from hopfleet.maps import paths
+from hopfleet.maps.explain import detailed_route
+from tests.support.maps import Sketch, ip, path_of, prefix
+
+
+@pytest.fixture
+def sketch():
+    """Tree 0 serves prefixes 0 and 1. Vantage 0 crosses into it at 3, and vantage 1 at 5."""
+    sketch = Sketch()
+    sketch.approach(0, [1, 2, 3])
+    sketch.approach(1, [None, 11, None, None, 5])
+    sketch.onward(0, [3, 4, 5, None, 6])
+    sketch.add("crossings", 0, 0, 3, 3)
+    sketch.add("crossings", 0, 1, 5, 5)
+    sketch.add("trees", 0, None)
+    sketch.add("members", 0, 0)
+    sketch.add("members", 1, 0)
+    return sketch
+
+
+def test_a_path_joins_an_approach_to_a_tree(sketch, tmp_path):
+    map_ = sketch.build(tmp_path)
+    assert path_of(map_, 0, 1) == "1 2 3 4 5 * 6"
+    assert path_of(map_, 1, 0) == "* 11 * * 5 * 6"
+
+
+def test_a_tree_with_a_base_is_entered_at_its_first_interface_on_the_way(sketch, tmp_path):
+    sketch.add("trees", 2, 0)
+    sketch.add("members", 2, 2)
+    sketch.onward(2, [2, 20, 21])
+    sketch.onward(2, [4, 22, 21])
+    map_ = sketch.build(tmp_path)
+    assert path_of(map_, 0, 2) == "1 2 20 21"
+    assert path_of(map_, 1, 2) == "?"  # never meets the tree
+    assert path_of(map_, 2, 2) == "?"  # has no path in the base
+
+
+def test_a_trees_own_crossing_beats_its_base(sketch, tmp_path):
+    sketch.add("trees", 2, 0)
+    sketch.add("members", 2, 2)
+    sketch.onward(2, [2, 20, 21])
+    sketch.approach(0, [1, 30, 20])
+    sketch.add("crossings", 2, 0, 3, 20)
+    assert path_of(sketch.build(tmp_path), 0, 2) == "1 30 20 21"
+
+
+def test_the_first_step_and_the_last_crossing_stand(sketch, tmp_path):
+    sketch.add("approaches", 0, 3, 3, 99, 0)
+    sketch.add("onward", 0, 4, 99, 0)
+    sketch.approach(1, [12, 4])
+    sketch.add("crossings", 0, 1, 2, 4)
+    map_ = sketch.build(tmp_path)
+    assert path_of(map_, 0, 0) == "1 2 3 4 5 * 6"
+    assert path_of(map_, 1, 0) == "12 4 5 * 6"
+
+
+def test_missing_pieces_are_unknown(sketch, tmp_path):
+    sketch.add("approaches", 2, 4, 7, 8, 0)
+    sketch.add("crossings", 0, 2, 4, 7)
+    sketch.onward(0, [7, 9], ends=False)
+    map_ = sketch.build(tmp_path)
+    assert path_of(map_, 2, 0) == "? ? 8 7 9 ?"
+    assert path_of(map_, 0, 3) == "?"
+
+
+@pytest.mark.parametrize(("ending", "path"), [(Ending.LOOP, "1 7 8"), (Ending.DARK, "1 7 8 ?")])
+def test_a_cycle_ends_only_a_prefix_that_loops(sketch, tmp_path, ending, path):
+    sketch.add("members", 3, 3)
+    sketch.add("crossings", 3, 0, 1, 1)
+    sketch.onward(3, [1, 7, 8, 7], ends=False)
+    sketch.add("ends", 3, ending, 0, 0, 3, 8)
+    assert path_of(sketch.build(tmp_path), 0, 3) == path
+
+
+def test_a_path_stops_at_the_hop_limit(sketch, tmp_path):
+    sketch.add("members", 3, 3)
+    sketch.add("crossings", 3, 0, 1, 1)
+    sketch.onward(3, list(range(1, 80)))
+    assert path_of(sketch.build(tmp_path), 0, 3).split()[63:] == ["64", "?"]
+
+
+def test_measured_means_this_vantage_this_prefix_this_hop(sketch, tmp_path):
+    sketch.hop(0, 1, 2, 2)
+    sketch.hop(0, 0, 3, 3)
+    sketch.hop(1, 1, 4, 4)
+    sketch.hop(0, 1, 5, 5, purpose=Purpose.SAMPLE)
+    sketch.hop(0, 1, 8, 6, outcome=Outcome.UNREACHABLE)
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 2! 3 4 5 * 6"
+
+
+def test_only_certain_branches_are_listed(sketch, tmp_path):
+    sketch.hop(0, 1, 2, 2)
+    sketch.hop(0, 1, 2, 42, flow=1)
+    sketch.hop(0, 0, 2, 52)  # true, but not measured toward prefix 1
+    sketch.hop(0, 0, 4, 44)
+    sketch.hop(0, 1, 5, 45)
+    sketch.hop(0, 2, 1, 41)  # toward a prefix of another tree
+    sketch.hop(0, 1, 7, 5, outcome=Outcome.UNREACHABLE)
+    sketch.add("siblings", 43, 3, False)
+    map_ = sketch.build(tmp_path)
+    assert path_of(map_, 0, 1) == "1 2|42! 3 4|44 5|45 * 6"
+    assert detailed_route(map_, "v0", prefix(1)).hops[2].likely == [ip(43)]
+
+
+def test_an_unfinished_trace_shows_what_it_measured(sketch, tmp_path):
+    sketch.hop(0, 3, 2, 2)
+    sketch.hop(0, 3, 3, None)
+    sketch.hop(0, 3, 4, 4)
+    assert path_of(sketch.build(tmp_path), 0, 3) == "? 2! ? 4! ?"
+
+
+def test_bulk_answers_equal_single_ones(sketch, tmp_path, monkeypatch):
+    sketch.add("trees", 2, 0)
+    sketch.add("members", 2, 2)
+    sketch.onward(2, [4, 22, 21])
+    sketch.probe(0, 1, [1, 42, 3])
+    sketch.probe(2, 3, [7, 8])
+    map_ = sketch.build(tmp_path)
+    monkeypatch.setattr(paths, "PAIRS_PER_CHUNK", 5)
+    pairs = [(v, p) for p in (3, 1, 2, 0, 1) for v in range(3)]
+    singly = [next(paths.routes(map_, [v], [p])) for v, p in pairs]
+    assert list(paths.routes(map_, *zip(*pairs, strict=True))) == singly
+
+
+def test_details_name_routers_ases_times_and_reasons(tmp_path):
+    texts = [prefix(0), prefix(1), "2001:db8:aaaa::/48"]
+    sketch = Sketch(texts, inventory={"core1": [2, 9]}, asns=[1, 2, 64500])
+    sketch.route(0, 0, [1, 2, 3])
+    sketch.probe(1, 2, [7, 2])
+    sketch.approach(1, [7, 2])
+    sketch.add("crossings", 0, 1, 2, 2)
+    sketch.add("members", 1, 0)
+    route = detailed_route(sketch.build(tmp_path), "v1", "2001:db8:2::99", explain=True)
+    assert (route.prefix, route.asn, route.like) == (prefix(1), 2, prefix(0))
+    assert [hop.rtt_ms for hop in route.hops] == [1.1, 2.2, None]
+    assert [(i.name, i.asn) for i in route.hops[1].interfaces] == [("core1", 64500)]
+    reasons = [[(m.vantage, m.prefix) for m in hop.because] for hop in route.hops]
+    assert reasons == [
+        [("v1", texts[2])],
+        [("v1", texts[2]), ("v0", prefix(0))],
+        [("v0", prefix(0))],
+    ]
+
+
+def test_targets_are_found_by_longest_match(tmp_path):
+    texts = ["2001:db8::/32", "2001:db8::/48", "2001:db8:0:100::/56", "2001:db8:1::100/128"]
+    map_ = Sketch(texts).build(tmp_path)
+    wanted = ["2001:db8::", "2001:DB8:0:1ff::1", "2001:db8::/40", "2001:db8:1::100", texts[0]]
+    assert map_.prefix_ids(wanted).tolist() == [1, 2, 0, 3, 0]
+    for text in ("2001:db8::/31", "2001:db9::1"):
+        with pytest.raises(InputError, match="covers"):
+            map_.prefix_id(text)
+    for text in ("192.0.2.1", "2001:db8::/129", "2001:db8::/", ""):
+        with pytest.raises(InputError, match=r"IPv6|length|missing"):
+            map_.prefix_id(text)
