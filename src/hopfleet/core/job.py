@@ -46,6 +46,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     protocol: Literal["udp", "icmp", "tcp"] = "udp"
     shards: int = 1
     seed: int = 0
+    started: float = 0.0  # Unix time at which the round began
 
 
 @dataclass(frozen=True)

@@ -8,6 +8,7 @@ from hopfleet.core.reports import RouterLoad
 class ReplicaStatus(msgspec.Struct, kw_only=True):
     name: str
     state: str  # "up", "catching up" or "down"
+    leader: bool = False
     shards: list[int] = []  # that it runs
 
 
@@ -37,6 +38,8 @@ class FleetStatus(msgspec.Struct, kw_only=True):
     version: int | None = None  # of the latest map
     round: RoundStatus | None = None  # None between rounds
     next_round: float | None = None
+    paused: bool = False
+    problem: str | None = None  # why the last round that was due did not start
     share: float = 1.0  # of each budget, the most that the fleet may use
     agents: list[AgentStatus] = []
     replicas: list[ReplicaStatus] = []
