@@ -18,8 +18,9 @@ NEIGHBOURHOOD = 4096  # ids each way, over which the density of counters is meas
 # How much likelier a counter is to be the one, given a hint or an address in the same /32.
 HINTED_ODDS = 1e4
 NEARBY_ODDS = 30.0
+NEW_ROUTER_ODDS = 30.0
 
-_COLUMNS = np.dtype([(name, "f8") for name in ("at", "speed", "slowest", "fastest")])
+_COLUMNS = np.dtype([(name, "f8") for name in ("at", "answered", "speed", "slowest", "fastest")])
 
 
 class Reading(NamedTuple):
@@ -125,10 +126,9 @@ class Counters:
         (rows,) = np.nonzero(np.abs(gaps) <= SLACK + motion["fastest"] * (np.abs(ages) + margin))
         gaps, motion, ages = gaps[rows].astype(float), motion[rows], ages[rows]
         _, slowest, fastest = counter.speeds()
-        lowest = np.where(ages > 2 * margin, motion["slowest"] * (ages - margin) + 1, -np.inf)
-        possible = (
-            (gaps >= lowest) & (motion["slowest"] <= fastest) & (motion["fastest"] >= slowest)
-        )
+        lowest = last.since(counter.first) + motion["slowest"] * np.maximum(ages - margin, 0)
+        possible = (gaps > lowest) | (motion["answered"] > counter.first.asked)
+        possible &= (motion["slowest"] <= fastest) & (motion["fastest"] >= slowest)
         # Heavy tails, since lost replies and bursts of traffic move a counter unseen.
         expected = motion["speed"] * ages + counter.readings
         spread = 1 + motion["speed"] * (margin + np.abs(ages) / 4)
@@ -137,6 +137,10 @@ class Counters:
         for row in {other.root.row for other in hinted}:
             odds[rows == row] *= HINTED_ODDS
         possible &= rows != counter.row
+        if not possible.any():
+            return []
+        # Past this, a router that has not been seen before is the better explanation.
+        possible &= odds > NEW_ROUTER_ODDS * self.density(last) / size
         best = np.argsort(-odds[possible], kind="stable")[:limit]
         return [self._rows[row] for row in rows[possible][best]]
 
@@ -152,4 +156,4 @@ class Counters:
     def _store(self, counter: Counter) -> None:
         self._ids[counter.row] = counter.last.id
         self._networks[counter.row] = int.from_bytes(counter.address[:4])
-        self._motion[counter.row] = (counter.last.at, *counter.speeds())
+        self._motion[counter.row] = (counter.last.at, counter.last.answered, *counter.speeds())

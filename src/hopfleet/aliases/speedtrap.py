@@ -17,7 +17,9 @@ MAX_CANDIDATES = 8
 REREADS = 2  # of an address that has given an id before
 
 MAX_DOUBT = 2e-4  # the chance that an unrelated counter would have read the same
-TURN_DOUBT = 0.05  # what is left of it after each further turn
+# What is left of it after a further turn, for each id that passed between the two, and at most.
+TURN_DOUBT = 0.02
+MOST_TURN_DOUBT = 0.4
 # Ids drawn at once from a slow counter, which leaves an unrelated one at the same value behind.
 PUSH = 3
 SLOW_GAP = 32
@@ -50,19 +52,16 @@ class Speedtrap:
         counter = self._counters[address]
         hinted = (self._counters[hint] for hint in hints if hint in self._counters)
         candidates = self._table.candidates(counter, hinted, MAX_CANDIDATES)
-        reading = counter.last
-        alias = None
-        # The likeliest is nearly always right. The others are tried together, to save time.
+        lead = counter.last
+        # The likeliest is nearly always right. The others are read together, to save time.
         for wave in candidates[:1], candidates[1:]:
-            tests = (self._test(counter, reading, other) for other in wave)
-            passed = await self._tasks.gather(tests)
-            if any(passed):
-                other = wave[passed.index(True)]
-                self._table.unite(counter, other)
-                alias = other.address
-                break
+            readings = await self._tasks.gather(self._read(other) for other in wave)
+            for other, reading in zip(wave, readings, strict=True):
+                if await self._confirm(counter, lead, other, reading):
+                    counter.matched = True
+                    return other.address
         counter.matched = True
-        return alias
+        return None
 
     def apart(self, a: Address, b: Address) -> bool:
         """Whether both have counters, not yet known to be one, that stand close enough to be."""
@@ -75,31 +74,30 @@ class Speedtrap:
     async def compare(self, a: Address, b: Address) -> bool:
         """Test two addresses that are `apart`."""
         one, other = self._counters[a], self._counters[b]
-        reading = await self._read(one)
-        if reading is None or not await self._test(one, reading, other):
-            return False
-        self._table.unite(one, other)
-        return True
+        lead = await self._read(one)
+        return lead is not None and await self._confirm(one, lead, other, await self._read(other))
 
-    async def _test(self, leader: Counter, lead: Reading, follower: Counter) -> bool:
+    async def _confirm(
+        self, leader: Counter, lead: Reading, follower: Counter, reading: Reading | None
+    ) -> bool:
         """Read the two by turns, until a coincidence is ruled out or the ids go backward."""
         speed = min(leader.root.speeds()[2], follower.root.speeds()[2])
-        reading = await self._read(follower)
         if reading is None or not reading.follows(lead, speed):
             return False
         gap = reading.since(lead)
         doubt = min(1.0, gap * self._table.density(reading))
         while doubt > MAX_DOUBT:
             leader, follower = follower, leader
+            leads = [reading]
             if gap < SLOW_GAP:
                 pushed = await self._tasks.gather(self._read(leader) for _ in range(PUSH))
-                leads = [reading, *filter(None, pushed)]
-            else:
-                leads = [reading]
+                leads += filter(None, pushed)
             reading = await self._read(follower)
             if reading is None or not all(reading.follows(lead, speed) for lead in leads):
                 return False
-            doubt *= TURN_DOUBT
+            gap = min(reading.since(lead) for lead in leads)
+            doubt *= min(gap * TURN_DOUBT, MOST_TURN_DOUBT)
+        self._table.unite(leader, follower)
         return True
 
     async def _read(self, counter: Counter) -> Reading | None:
