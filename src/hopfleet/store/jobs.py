@@ -2,6 +2,7 @@
 
 from dataclasses import fields
 from pathlib import Path
+from typing import get_type_hints
 
 import msgspec
 import numpy as np
@@ -40,9 +41,6 @@ def read_job(directory: Path) -> Job:
         column = table[name].combine_chunks()
         wide = pa.types.is_fixed_size_list(column.type)
         columns[name] = np.array(column.flatten()).reshape(-1, 16) if wide else np.array(column)
-    parts = {
-        part.name: msgspec.convert(rest[part.name], part.type)
-        for part in fields(Job)
-        if part.name in rest
-    }
+    types = get_type_hints(Job)
+    parts = {name: msgspec.convert(rest[name], types[name]) for name in types if name in rest}
     return Job(targets=Targets(**columns), **parts)

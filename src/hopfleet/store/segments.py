@@ -68,7 +68,8 @@ def _record_at(descriptor: int, path: Path, offset: int) -> tuple[int, bytes] | 
     if magic != _MAGIC or length > MAX_RECORD_BYTES:
         return None
     payload = os.pread(descriptor, length, offset + _HEADER.size)
-    return (sequence, payload) if checksum == _checksum(path, sequence, payload) else None
+    sound = len(payload) == length and checksum == _checksum(path, sequence, payload)
+    return (sequence, payload) if sound else None
 
 
 def _checksum(path: Path, sequence: int, payload: bytes) -> int:

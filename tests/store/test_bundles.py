@@ -1,0 +1,172 @@
+"""Jobs and maps."""
+
+import asyncio
+import random
+from dataclasses import asdict, replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from hopfleet.core.job import Budget, Job, Prefix, Router, Settings, Targets, Vantage
+from hopfleet.store import Fenced, Highest, NotKept, files, protocol
+from hopfleet.store.marks import Bundle
+from tests.support.store import flip_bit, map_text, stalls
+
+MANY_CHUNKS = "x" * (protocol.CHUNK_BYTES * 3 + 1)
+
+
+def make_job(size):
+    draw = np.random.default_rng(0).integers
+    targets = Targets(
+        draw(256, size=(size, 16), dtype=np.uint8),
+        draw(129, size=size, dtype=np.uint8),
+        draw(256, size=(size, 16), dtype=np.uint8),
+        draw(17, size=size, dtype=np.uint8),
+        draw(2**32, size=size, dtype=np.uint32),
+    )
+    address = random.Random(0).randbytes(16)
+    return Job(
+        targets,
+        (Vantage("oslo", address, "127.0.0.1:9"),),
+        (Router("core", (address,), Budget(10, 5)),),
+        (Prefix(address, 128),),
+        Settings(shards=4, protocol="tcp"),
+    )
+
+
+def stored_maps(cluster, index):
+    return sorted((cluster.directory(index) / "bundles").glob("map.*"))
+
+
+@pytest.mark.parametrize("size", [0, 1, 100_000])
+async def test_a_job_comes_back_the_same(cluster, size):
+    await cluster.start()
+    job = make_job(size)
+    assert await cluster.client().load_job(1) is None
+    await cluster.client().save_job(1, job, epoch=1)
+    cluster.crash(0)
+    loaded = await cluster.client().load_job(1)
+    assert replace(loaded, targets=None) == replace(job, targets=None)
+    for name, column in asdict(job.targets).items():
+        np.testing.assert_array_equal(getattr(loaded.targets, name), column, strict=True)
+
+
+async def test_only_the_latest_leader_revises_a_job(cluster):
+    await cluster.start()
+    store, job = cluster.client(beside=0), make_job(3)
+    for epoch, share in (1, 0.1), (2, 0.2), (2, 0.3):
+        await store.save_job(1, replace(job, settings=Settings(share=share)), epoch)
+    with pytest.raises(Fenced):
+        await store.save_job(1, job, epoch=1)
+    assert (await store.load_job(1)).settings.share == 0.3
+
+
+async def test_highest_follows_a_round_and_survives_a_restart(cluster):
+    await cluster.start()
+    store = cluster.client()
+    assert await store.highest() == Highest(0, False, False, 0, 0)
+    await store.save_job(7, make_job(1), epoch=2)
+    await store.take_over(7, 0, epoch=9)
+    assert await store.highest() == Highest(7, False, False, 9, 0)
+    await store.seal(7)
+    assert await store.highest() == Highest(7, True, False, 9, 0)
+    await store.publish(7, 5, cluster.built("a"), epoch=2)
+    await store.prune(100, 100)
+    cluster.crash()
+    cluster.wipe(0)
+    await cluster.start()
+    assert await store.highest() == Highest(7, True, True, 9, 5)
+    assert await map_text(cluster.client(), 5) == "a"
+
+
+async def test_a_map_keeps_its_empty_files_and_folders(cluster):
+    await cluster.start()
+    built = cluster.built(MANY_CHUNKS)
+    (built / "hollow").mkdir()
+    (built / "blank").touch()
+    await cluster.client().publish(1, 1, built, epoch=1)
+    async with cluster.client().open_map(1) as directory:
+        assert (directory / "hollow").is_dir()
+        assert (directory / "blank").read_bytes() == b""
+        assert (directory / "hops" / "part").read_text() == MANY_CHUNKS
+
+
+async def test_a_builder_may_die_at_any_moment(cluster):
+    await (await cluster.start()).settle()
+    winners = set()
+    for version in range(1, 40):
+        first = cluster.client().publish(version, version, cluster.built("first"), epoch=1)
+        await stalls(first, 0.002 * version)
+        visible = (await cluster.client().highest()).version == version
+        await cluster.client().publish(version, version, cluster.built("second"), epoch=2)
+        (text,) = {await map_text(cluster.client(beside=index), version) for index in range(3)}
+        assert text == "first" or not visible
+        winners.add((text, visible))
+    assert winners == {("second", False), ("first", False), ("first", True)}
+
+
+async def test_a_cut_off_replica_does_not_name_the_latest_map(cluster):
+    await (await cluster.start()).settle()
+    store = cluster.client(beside=0)
+    await store.publish(1, 1, cluster.built("a"), epoch=1)
+    cluster.switch.isolate("r0")
+    await cluster.client().publish(2, 2, cluster.built("b"), epoch=1)
+    assert await stalls(store.highest())
+    assert await map_text(store, 1) == "a"
+    cluster.switch.heal()
+    assert (await store.highest()).version == 2
+    with pytest.raises(NotKept):
+        await map_text(store, 3)
+
+
+@pytest.mark.parametrize("name", ["content/manifest", "index.json"])
+async def test_a_corrupt_map_is_never_served_and_is_replaced(cluster, name):
+    await cluster.start()
+    await cluster.client().publish(1, 1, cluster.built("a"), epoch=1)
+    await asyncio.sleep(10)
+    (folder,) = stored_maps(cluster, 0)
+    flip_bit(folder / name, (folder / name).stat().st_size // 2)
+    assert await map_text(cluster.client(beside=0), 1) == "a"
+
+
+async def test_pruning_waits_for_a_reader(cluster, monkeypatch):
+    await cluster.start()
+    store = cluster.client(beside=0)
+    for version in 1, 2:
+        await store.publish(version, version, cluster.built(str(version)), epoch=1)
+    monkeypatch.setattr(files, "IDLE_S", 0)
+    async with store.open_map(1) as directory:
+        await store.prune(2, 2)
+        await asyncio.sleep(20)
+        assert (directory / "manifest").read_text() == "1"
+        assert [len(stored_maps(cluster, index)) for index in range(3)] == [2, 1, 1]
+    await asyncio.sleep(20)
+    assert len(stored_maps(cluster, 0)) == 1
+    with pytest.raises(NotKept):
+        await map_text(store, 1)
+
+
+async def test_pruning_waits_for_a_download(cluster):
+    await cluster.start()
+    store = cluster.client(beside=0)
+    for version in 1, 2:
+        await store.publish(version, version, cluster.built(MANY_CHUNKS), epoch=1)
+    await asyncio.sleep(10)
+    for index in range(3):
+        files.os.utime(stored_maps(cluster, index)[0], (0, 0))  # nobody has read it for long
+    cluster.switch.delay_s = 1
+    reading = asyncio.create_task(map_text(cluster.client(), 1))
+    while not list(cluster.root.glob("cache*/scratch/map.1.*")):
+        await asyncio.sleep(0.1)
+    await store.prune(2, 2)
+    assert not reading.done()
+    assert await reading == MANY_CHUNKS
+    assert sorted(len(stored_maps(cluster, index)) for index in range(3)) == [1, 1, 2]
+
+
+@pytest.mark.parametrize("path", ["../state", "/state", "hops/../../state", ""])
+def test_a_path_cannot_leave_its_bundle(path):
+    place = protocol.Place(Bundle("map", 1, "0" * 32), path, 0)
+    with pytest.raises(msgspec.ValidationError):
+        protocol.READ_CHUNK.decode_request(msgspec.msgpack.encode(place))

@@ -1,0 +1,79 @@
+import itertools
+import zlib
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from hopfleet.core.errors import InputError
+from hopfleet.store import Corrupt, segments
+from hopfleet.store.disk import Disk
+from hopfleet.store.protocol import Held
+from hopfleet.store.quorum import covers_all_saved
+from tests.support.store import flip_bit
+
+PAYLOADS = [(0, b"first"), (1, b""), (2, b"third")]
+
+
+def test_any_flipped_bit_costs_exactly_one_record(tmp_path):
+    path = tmp_path / "segment"
+    offsets = segments.append(path, PAYLOADS)
+    for position in range(path.stat().st_size):
+        flip_bit(path, position)
+        hit = max(sequence for sequence, offset in offsets.items() if offset <= position)
+        assert segments.scan(path) == {each: offsets[each] for each in offsets if each != hit}
+        with pytest.raises(Corrupt):
+            segments.read(path, hit, offsets[hit])
+        flip_bit(path, position)
+
+
+def test_appending_goes_on_after_any_torn_write(tmp_path):
+    path = tmp_path / "segment"
+    offsets = segments.append(path, PAYLOADS)
+    whole = path.read_bytes()
+    for size in range(offsets[2], len(whole)):
+        path.write_bytes(whole[:size])
+        segments.append(path, [(3, b"fourth")])
+        assert segments.scan(path) == {0: offsets[0], 1: offsets[1], 3: size}
+
+
+@pytest.mark.parametrize("size", [*range(65_530, 65_545), 200_000])
+def test_a_record_is_found_after_a_long_stretch_of_zeros(tmp_path, size):
+    path = tmp_path / "segment"
+    path.write_bytes(bytes(size))
+    segments.append(path, PAYLOADS[:1])
+    assert segments.scan(path) == {0: size}
+
+
+def test_records_under_another_name_do_not_count(tmp_path):
+    segments.append(tmp_path / "one", PAYLOADS)
+    assert segments.scan((tmp_path / "one").rename(tmp_path / "other")) == {}
+
+
+def test_a_directory_from_a_later_release_is_refused(tmp_path):
+    (tmp_path / "state").write_bytes(zlib.crc32(b"\x02").to_bytes(4) + b"\x02")
+    with pytest.raises(InputError, match="format 2"):
+        Disk(tmp_path)
+
+
+@settings(derandomize=True, deadline=None)
+@given(st.lists(st.integers(0, 20)), st.lists(st.integers(0, 20)))
+def test_held_is_a_set(ours, theirs):
+    a, b = Held(), Held()
+    for held, sequences in (a, ours), (b, theirs):
+        for sequence in sequences:
+            held.add(sequence)
+    assert a.beyond(b) == sorted(set(ours) - set(theirs))
+
+
+@pytest.mark.parametrize("replicas", [1, 3, 5])
+def test_catching_up_waits_exactly_while_a_saved_batch_could_be_missed(replicas):
+    majority = replicas // 2 + 1
+    for heard in range(1, replicas + 1):
+        for doubtful in range(heard + 1):
+            could_miss = any(
+                all(holder >= heard or holder in lost for holder in holders)
+                for holders in itertools.combinations(range(replicas), majority)
+                for lost in itertools.combinations(range(doubtful), min(doubtful, majority - 1))
+            )
+            assert covers_all_saved(replicas, heard, doubtful) == (not could_miss)
