@@ -1,0 +1,1 @@
+"""A coordinator replica: the processes that run planners, and the life cycle of rounds."""

@@ -1,0 +1,49 @@
+"""A running fleet, as the HTTP API reaches it."""
+
+from collections.abc import Sequence
+from contextlib import AbstractAsyncContextManager
+from pathlib import Path
+
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.state import read_state
+from hopfleet.coordinator.status import gather_status
+from hopfleet.coordinator.view import View
+from hopfleet.core import addresses
+from hopfleet.core.errors import InputError
+from hopfleet.core.probes import Result
+from hopfleet.core.status import FleetStatus
+from hopfleet.maps.manifest import Manifest
+from hopfleet.net import Refused, Unavailable
+
+
+class FleetBackend:
+    """The HTTP API's `Backend`. It needs a quorum, but no replica in particular."""
+
+    def __init__(self, config: Config, name: str) -> None:
+        self._view = View(config, name)
+
+    async def latest(self) -> Manifest | None:
+        return (await read_state(self._view.control)).manifest
+
+    async def versions(self) -> Sequence[int]:
+        state = await read_state(self._view.control)
+        return range(state.oldest, state.version + 1)
+
+    def open_map(self, version: int) -> AbstractAsyncContextManager[Path]:
+        return self._view.store.open_map(version)
+
+    async def status(self) -> FleetStatus:
+        return await gather_status(self._view)
+
+    async def trace(self, vantage: str, target: addresses.Address) -> list[Result]:
+        await self._view.refresh()
+        seat = next(filter(None, self._view.shards()), None)
+        if seat is None:
+            raise Unavailable("no shard is running just now, so nothing can lease the probes")
+        try:
+            return await self._view.client(seat.address).call(
+                calls.TRACE, calls.Trace(vantage, target), calls.TRACE_TIMEOUT_S
+            )
+        except Refused as error:
+            raise InputError(str(error)) from None

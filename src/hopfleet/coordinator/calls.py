@@ -1,0 +1,52 @@
+"""The remote calls that replicas and their workers answer, apart from the stores' own."""
+
+from enum import StrEnum
+
+import msgspec
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.probes import Result
+from hopfleet.core.reports import Advice, Report, ShardStatus
+from hopfleet.core.status import FleetStatus
+from hopfleet.net import Method, Role
+
+MAX_NEWS_BYTES = 256 << 20
+TRACE_TIMEOUT_S = 60.0
+
+_STAFF = Role.COORDINATOR, Role.OPERATOR
+
+
+class Command(StrEnum):
+    START = "start"
+    PAUSE = "pause"
+    RESUME = "resume"
+    CANCEL = "cancel"
+    RELOAD = "reload"
+
+
+class Trace(msgspec.Struct):
+    vantage: str
+    target: Address
+
+
+class RoundReport(msgspec.Struct):
+    round: int
+    report: Report
+
+
+class WorkerStatus(msgspec.Struct):
+    shard: ShardStatus
+    vantages: list[str]
+    share: float
+
+
+# Replicas. A command returns the number of the latest round, and only the leader takes one.
+COMMAND = Method("replica.command", Command, int, callers=_STAFF)
+FLEET_STATUS = Method("replica.status", type(None), FleetStatus, callers=_STAFF)
+SERVING = Method("replica.serving", type(None), bool)
+
+# Workers. The number is the round that the caller means.
+REPORT = Method("keeper.report", RoundReport, Advice, max_bytes=MAX_NEWS_BYTES)
+DONE = Method("shard.done", int, bool)
+SHARD_STATUS = Method("shard.status", int, WorkerStatus)
+TRACE = Method("shard.trace", Trace, list[Result])

@@ -1,0 +1,164 @@
+"""What every process of a fleet is told at its start."""
+
+import dataclasses
+import os
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from hopfleet.control.embedded import EmbeddedStore
+from hopfleet.control.etcd import EtcdStore
+from hopfleet.control.member import Member
+from hopfleet.control.store import ControlStore
+from hopfleet.core.errors import InputError
+from hopfleet.core.job import Budget, Job, Settings
+from hopfleet.inputs import load_job
+from hopfleet.net import TlsNetwork, coordinator_file, join_address, split_address
+from hopfleet.net.identity import etcd_file
+from hopfleet.planner.shard import shard_count
+from hopfleet.store import Store
+
+MAX_SHARDS = 64
+MAX_REPLICAS = 7
+
+# Counted from a replica's `port`.
+_CONTROL_PORTS = 1, 2, 3
+_FIRST_WORKER_PORT = 4
+
+_DEFAULTS = Settings()
+
+
+class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The operator's files and settings: the [job] table."""
+
+    targets: Path
+    vantages: Path
+    routers: Path | None = None
+    blocklist: Path | None = None
+    rate: Annotated[float, Meta(gt=0, le=1e6)] = _DEFAULTS.budget.rate
+    burst: Annotated[int, Meta(ge=1, le=10**6)] = _DEFAULTS.budget.burst
+    share: Annotated[float, Meta(gt=0, le=1)] = _DEFAULTS.share
+    protocol: Literal["udp", "icmp", "tcp"] = _DEFAULTS.protocol
+    shards: Annotated[int, Meta(ge=1, le=MAX_SHARDS)] | None = None
+
+    def load(self) -> Job:
+        budget = Budget(self.rate, self.burst)
+        settings = Settings(budget=budget, share=self.share, protocol=self.protocol)
+        job = load_job(self.targets, self.vantages, self.routers, self.blocklist, settings)
+        shards = self.shards or min(shard_count(job, len(os.sched_getaffinity(0))), MAX_SHARDS)
+        return dataclasses.replace(job, settings=msgspec.structs.replace(settings, shards=shards))
+
+
+class Replica(msgspec.Struct, frozen=True):
+    name: str
+    address: str  # HOST:PORT, as the others reach it
+    member: Member  # with the embedded control store, the first replica's `client` is its address
+    worker_port: int = 0  # the keeper's, and the shards' follow it; 0 for any free ones
+    bind: str | None = None  # where to listen, if not on the address's own host
+    api: str | None = None
+
+    @property
+    def host(self) -> str:
+        return split_address(self.address)[0]
+
+    def listen_address(self, port: int) -> str:
+        return join_address(self.bind or self.host, port)
+
+
+class Config(msgspec.Struct, frozen=True, kw_only=True):
+    credentials: Path
+    data: Path  # holds a directory for each process that keeps anything
+    control: Literal["embedded", "etcd"]
+    replicas: tuple[Replica, ...]
+    job: JobFiles
+    keep_maps: int
+    every_s: float = 0.0  # between the starts of rounds; 0 for only on request
+    only_round: int | None = None  # publish this round, and then do nothing more
+    source: Path | None = None  # the file that this was read from
+
+    @property
+    def addresses(self) -> list[str]:
+        return [replica.address for replica in self.replicas]
+
+    def replica(self, name: str) -> Replica:
+        for replica in self.replicas:
+            if replica.name == name:
+                return replica
+        raise InputError(f"{self.source}: no replica is named {name!r}")
+
+    def network(self) -> TlsNetwork:
+        return TlsNetwork(coordinator_file(self.credentials))
+
+    def control_store(self, near: str) -> ControlStore:
+        if self.control == "embedded":
+            return EmbeddedStore(self.network(), self.replicas[0].member.client)
+        replicas = sorted(self.replicas, key=lambda replica: replica.name != near)
+        return EtcdStore([each.member.client for each in replicas], etcd_file(self.credentials))
+
+    def store(self, name: str) -> Store:
+        return Store(self.network(), self.addresses, self.store_dir(name))
+
+    def store_dir(self, name: str) -> Path:
+        return self.data / name / "store"
+
+    def current_job(self) -> Job:
+        """Read the files as they are now."""
+        return (read_config(self.source) if self.source else self).job.load()
+
+
+class _ReplicaTable(msgspec.Struct, forbid_unknown_fields=True):
+    name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$")]
+    host: str
+    port: Annotated[int, Meta(ge=1, lt=0xFFFF - _FIRST_WORKER_PORT - MAX_SHARDS)] = 7400
+    bind: str | None = None
+    api: str | None = None
+
+    def replica(self) -> Replica:
+        client, peer, guard = (join_address(self.host, self.port + n) for n in _CONTROL_PORTS)
+        return Replica(
+            self.name,
+            join_address(self.host, self.port),
+            Member(self.name, client, peer, guard),
+            self.port + _FIRST_WORKER_PORT,
+            self.bind,
+            self.api,
+        )
+
+
+class _File(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
+    credentials: Path
+    data: Path
+    control: Literal["embedded", "etcd"] = "etcd"
+    every_hours: Annotated[float, Meta(ge=0, le=24 * 366)] = 6.0
+    keep_maps: Annotated[int, Meta(ge=2)] = 28
+    job: JobFiles
+    replica: Annotated[list[_ReplicaTable], Meta(min_length=1, max_length=MAX_REPLICAS)]
+
+
+def read_config(path: Path) -> Config:
+    """Paths in the file are relative to it."""
+    path = path.absolute()
+    try:
+        file = msgspec.toml.decode(
+            path.read_text("utf-8-sig"), type=_File, dec_hook=lambda _, text: path.parent / text
+        )
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}") from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"{path}: {error}") from None
+    replicas = tuple(table.replica() for table in file.replica)
+    for field in "name", "address":
+        if len({getattr(replica, field) for replica in replicas}) < len(replicas):
+            raise InputError(f"{path}: two replicas have the same {field}")
+    return Config(
+        credentials=file.credentials,
+        data=file.data,
+        control=file.control,
+        replicas=replicas,
+        job=file.job,
+        keep_maps=file.keep_maps,
+        every_s=file.every_hours * 3600,
+        source=path,
+    )

@@ -1,0 +1,178 @@
+"""The one replica that moves rounds from phase to phase. It is not on the probing path."""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from typing import NoReturn, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from hopfleet.control.tenure import Tenure
+from hopfleet.coordinator import chores
+from hopfleet.coordinator.calls import Command
+from hopfleet.coordinator.processes import ForkServer
+from hopfleet.coordinator.state import STATE_KEY, Phase, Round, State, read_record
+from hopfleet.coordinator.view import View
+from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.maps.manifest import read_manifest
+from hopfleet.net import Refused, Unavailable
+from hopfleet.store import Fenced
+
+STEP_S = 0.05
+RETRY_S = 1.0  # after a chore has failed
+REREAD_S = 60.0  # after the operator's files could not be used
+
+T = TypeVar("T")
+
+log = logging.getLogger(__name__)
+
+
+class Leader:
+    """While its tenure lasts, its own copy of the state is the true one."""
+
+    def __init__(self, view: View, tenure: Tenure, children: ForkServer) -> None:
+        self._view, self._tenure, self._children = view, tenure, children
+        self._config, self._store = view.config, view.store
+        self._state = State()
+        self._changing = asyncio.Lock()  # one change at a time
+        self._reread_at = 0.0
+        self.ready = False
+
+    async def run(self) -> NoReturn:
+        await self._take_office()
+        self.ready = True
+        while True:
+            if self._state.phase is Phase.SEALED:
+                await self._publish()
+            async with self._changing:
+                await self._step()
+            await asyncio.sleep(STEP_S)
+
+    async def command(self, command: Command) -> int:
+        async with self._changing:
+            state = self._state
+            if command is Command.START:
+                if state.phase is not Phase.PUBLISHED:
+                    raise Refused(f"round {state.version + 1} is still running")
+                await self._open_round()
+            elif command is Command.CANCEL:
+                if state.phase is not Phase.PROBING:
+                    raise Refused("no round is probing")
+                await self._record(state.sealed(cancelled=True))
+            elif command is Command.RELOAD:
+                await self._record(await self._revised(state))
+            else:
+                await self._record(replace(state, paused=command is Command.PAUSE))
+            log.info("the operator asked to %s", command)
+            return self._state.round.number if self._state.round else 0
+
+    async def _step(self) -> None:
+        state = self._state
+        if not self._view.fresh or self._view.state != state:
+            await self._record(state)  # the control store may have forgotten it
+        elif state.phase is Phase.PROBING and await self._view.all_done():
+            await self._record(state.sealed())
+        elif state.phase is Phase.PUBLISHED and self._round_is_due():
+            try:
+                await self._open_round()
+            except InputError as error:
+                log.warning("round %d cannot start: %s", state.version + 1, error)
+                self._reread_at = time.monotonic() + REREAD_S
+                await self._record(replace(state, problem=str(error)))
+
+    def _round_is_due(self) -> bool:
+        if self._state.paused or time.monotonic() < self._reread_at:
+            return False
+        if self._config.only_round is not None:
+            return self._state.version < self._config.only_round
+        start = self._state.next_start(self._config.every_s)
+        return start is not None and time.time() >= start
+
+    async def _open_round(self) -> None:
+        round = await self._chore("loader", chores.prepare, self._state.version + 1)
+        await self._record(replace(self._state, round=round, problem=None))
+        log.info("round %d has started, with %d shards", round.number, round.shards)
+
+    async def _revised(self, state: State) -> State:
+        if state.round:
+            await self._chore("loader", chores.revise, state.round.number)
+        self._reread_at = 0.0
+        return replace(state, revision=secrets.randbits(63), problem=None)
+
+    async def _publish(self) -> None:
+        assert self._state.round
+        log.info("round %d is sealed", self._state.round.number)
+        manifest = await self._chore("builder", chores.publish, self._state.round)
+        async with self._changing:
+            await self._record(self._state.published(manifest, self._config.keep_maps))
+        log.info("map %d is published", manifest.version)
+        await self._store.prune(manifest.version, self._state.oldest)
+
+    async def _take_office(self) -> None:
+        record, era = await _insist(partial(read_record, self._view.control))
+        state = msgspec.json.decode(record, type=State) if record else State()
+        if record is None or state.era != era:
+            state = await self._recovered(state)
+        if record is None and self._config.only_round and state.phase is Phase.PROBING:
+            try:  # an interrupted round goes on under this run's budgets and blocklist
+                state = await self._revised(state)
+            except InputError as error:
+                state = replace(state, paused=True, problem=str(error))
+        await self._record(state)
+
+    async def _recovered(self, state: State) -> State:
+        """Bring a lost or old record up to what a majority of the result store holds."""
+        highest = await self._store.highest()
+        if highest.version > state.version:
+            async with self._store.open_map(highest.version) as directory:
+                state = state.published(read_manifest(directory), self._config.keep_maps)
+        if highest.round > state.version and (job := await self._store.load_job(highest.round)):
+            if state.round is None or state.round.number != highest.round:
+                round = Round(
+                    highest.round, Phase.PROBING, job.settings.started, job.settings.shards
+                )
+                state = replace(state, round=round)
+            if highest.sealed and state.phase is Phase.PROBING:
+                state = state.sealed()
+        return replace(state, revision=secrets.randbits(63))
+
+    async def _record(self, state: State) -> None:
+        async def write() -> bool:
+            nonlocal state
+            record, era = await read_record(self._view.control)
+            state = replace(state, era=era)
+            wanted = msgspec.json.encode(state)
+            return wanted == record or await self._tenure.swap(
+                {STATE_KEY: record}, {STATE_KEY: wanted}
+            )
+
+        while not await _insist(write):
+            await asyncio.sleep(STEP_S)
+        self._state = state
+
+    async def _chore(self, role: str, chore: Callable[..., Awaitable[T]], subject: object) -> T:
+        """Try until it succeeds, unless the operator's files are at fault."""
+        replica = self._view.replica
+        work = partial(chore, self._config, replica, self._tenure.epoch, subject)
+        while True:
+            try:
+                return await self._children.run(role, f"{replica}.{role}", work)
+            except HopfleetError as error:
+                if isinstance(error, Fenced) or (
+                    isinstance(error, InputError) and role == "loader"
+                ):
+                    raise
+                log.warning("%s; trying again", error)
+            await asyncio.sleep(RETRY_S)
+
+
+async def _insist(call: Callable[[], Awaitable[T]]) -> T:
+    while True:
+        with suppress(Unavailable):
+            return await call()
+        await asyncio.sleep(STEP_S)

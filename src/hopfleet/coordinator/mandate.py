@@ -1,0 +1,90 @@
+"""A worker's right to grant, renewed from a thread that planning and recovery cannot hold up."""
+
+import asyncio
+import logging
+import math
+import os
+import threading
+import time
+from concurrent.futures import Future
+from contextlib import suppress
+from typing import NoReturn
+
+import msgspec
+
+from hopfleet.control.store import ControlStore
+from hopfleet.control.tenure import TERM_S, Tenure, Vacancy, claim
+from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.state import KEEPER, Duty, Seat, State, read_seats, read_state
+from hopfleet.net import Unavailable
+
+FOLLOW_S = 0.25
+EAGER_S = 0.02  # while the round has no keeper
+
+log = logging.getLogger(__name__)
+
+
+class Mandate:
+    """Ends the process as soon as another holds its role, or its round is over.
+
+    Authority also lapses when the fleet's state cannot be read. That is what bounds the delay of
+    a pause or a budget cut by one term, even for a worker that is cut off.
+    """
+
+    tenure: Tenure
+    state: State
+
+    def __init__(self, config: Config, seat: Seat, duty: Duty) -> None:
+        self.keeper: str | None = None  # its address
+        self.revision = -1  # of the job that the worker follows; the worker sets it
+        self._config, self._seat, self._duty = config, seat, duty
+        self._confirmed_until = -math.inf
+        self._claimed: Future[None] = Future()
+
+    async def claim(self, vacancy: Vacancy, floor: int) -> None:
+        threading.Thread(target=self._run, args=(vacancy, floor), daemon=True).start()
+        await asyncio.wrap_future(self._claimed)
+
+    @property
+    def authority_until(self) -> float:
+        """On `time.monotonic`. Grant nothing past it."""
+        return min(self.tenure.authority_until, self._confirmed_until)
+
+    def _run(self, vacancy: Vacancy, floor: int) -> None:
+        try:
+            asyncio.run(self._hold(vacancy, floor))
+        except Exception:
+            log.exception("the tenure of %s failed", vacancy.role)
+            os._exit(1)
+
+    async def _hold(self, vacancy: Vacancy, floor: int) -> None:
+        control = self._config.control_store(self._seat.replica)
+        payload = msgspec.json.encode(self._seat).decode()
+        if (tenure := await claim(control, vacancy, payload, floor=floor)) is None:
+            _stop("another took the role first")
+        self.tenure = tenure
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._watch(control))
+            await tenure.keep()
+            _stop("another holds its role")
+
+    async def _watch(self, control: ControlStore) -> None:
+        while True:
+            with suppress(Unavailable):
+                asked = time.monotonic()
+                self.state = state = await read_state(control)
+                if state.duty != self._duty:
+                    _stop("its round is over")
+                if not self._claimed.done():
+                    self.revision = state.revision  # the worker has yet to read the job
+                    self._claimed.set_result(None)
+                if not state.paused and state.revision == self.revision:
+                    self._confirmed_until = asked + TERM_S
+                seat = (await read_seats(control)).get(KEEPER)
+                self.keeper = seat.address if seat and seat.round == self._duty.round else None
+            await asyncio.sleep(FOLLOW_S if self.keeper else EAGER_S)
+
+
+def _stop(reason: str) -> NoReturn:
+    log.info("stopping: %s", reason)
+    os._exit(0)

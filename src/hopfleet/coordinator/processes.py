@@ -1,0 +1,188 @@
+"""Child processes that start in milliseconds and never outlive their parent."""
+
+import asyncio
+import ctypes
+import logging
+import multiprocessing
+import os
+import pickle
+import signal
+import socket
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
+from functools import partial
+from typing import NoReturn, TypeVar
+
+import msgspec
+
+from hopfleet.core.errors import HopfleetError
+
+MAX_ORDER_BYTES = 1 << 16
+MAX_FAILURES = 5  # in a row, not counting kills, before a process is held to be broken
+STABLE_S = 30.0  # a process that lived this long was not failing in a row
+
+T = TypeVar("T")
+
+_PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
+_prctl = ctypes.CDLL(None).prctl
+
+log = logging.getLogger(__name__)
+
+
+class Process(msgspec.Struct, frozen=True):
+    """One entry of processes.json."""
+
+    role: str
+    name: str
+    pid: int
+    data_dir: str | None = None
+    listen: str | None = None
+
+
+def fork(name: str, target: Callable[[], object], keep: tuple[int, ...] = ()) -> int:
+    """Run `target` in a child that inherits only the standard streams and the files in `keep`.
+
+    The caller must hold no lock in another thread. The kernel kills the child, even a frozen one,
+    when the calling thread ends.
+    """
+    parent = os.getpid()
+    if pid := os.fork():
+        return pid
+    code = 1
+    try:
+        _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() == parent:
+            _detach(keep)
+            _run(name, target)
+            code = 0
+    except HopfleetError as error:
+        log.error("%s stopped: %s", name, error)
+    except BaseException:
+        log.exception("%s failed", name)
+    finally:
+        os._exit(code)
+
+
+def _detach(keep: tuple[int, ...]) -> None:
+    signal.set_wakeup_fd(-1)
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent to act on
+    first = 3
+    for kept in sorted(keep):
+        os.closerange(first, kept)
+        first = kept + 1
+    os.closerange(first, os.sysconf("SC_OPEN_MAX"))
+
+
+def _run(name: str, target: Callable[[], object]) -> None:
+    multiprocessing.current_process().name = name  # for log records
+    if isinstance(work := target(), Coroutine):
+        # Not asyncio.run, which would wait for threads and free a planner's objects one by one.
+        asyncio.new_event_loop().run_until_complete(work)
+
+
+async def until_terminated(work: Awaitable[object]) -> None:
+    """Let SIGTERM cancel `work`, for a process that has something to tidy up."""
+    task = asyncio.ensure_future(work)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    with suppress(asyncio.CancelledError):
+        await task
+
+
+def adopt_orphans() -> None:
+    """Become the parent of descendants that lose theirs, so as to wait for them all."""
+    _prctl(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def kill(pid: int, how: signal.Signals = signal.SIGKILL) -> None:
+    with suppress(ProcessLookupError):
+        os.kill(pid, how)
+
+
+class Died(HopfleetError):
+    """A child ended without an answer."""
+
+
+class ForkServer:
+    """Forks on behalf of a process that will have threads. Make it before the first of them."""
+
+    def __init__(self, name: str) -> None:
+        self._orders, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._orders.setblocking(False)
+        with theirs:
+            self.pid = fork(name, partial(_serve, theirs), keep=(theirs.fileno(),))
+        self.failing: str | None = None  # why a child keeps failing
+        self._children = {self.pid: Process("forkserver", name, self.pid)}
+        self._failures: Counter[str] = Counter()
+
+    def listing(self) -> list[Process]:
+        return list(self._children.values())
+
+    async def watch(self) -> NoReturn:
+        await asyncio.get_running_loop().sock_recv(self._orders, 1)
+        raise Died("the fork server died")
+
+    async def run(self, role: str, name: str, work: Callable[[], Awaitable[T]]) -> T:
+        """Await a picklable `work` in a new process. Cancelling kills the process."""
+        began = time.monotonic()
+        answer = await self._run(role, name, work)
+        if not answer:
+            raise Died(f"{name} died")
+        outcome: T | HopfleetError = pickle.loads(answer)
+        if isinstance(outcome, HopfleetError) and time.monotonic() - began < STABLE_S:
+            self._failures[name] += 1
+            if self._failures[name] >= MAX_FAILURES:
+                self.failing = str(outcome)
+        else:
+            del self._failures[name]
+        if isinstance(outcome, HopfleetError):
+            raise outcome
+        return outcome
+
+    async def _run(self, role: str, name: str, work: Callable[[], object]) -> bytes:
+        ours, theirs = socket.socketpair()
+        with theirs:
+            socket.send_fds(self._orders, [pickle.dumps((name, work))], [theirs.fileno()])
+        reader, writer = await asyncio.open_connection(sock=ours)
+        pid, ended = 0, False
+        try:
+            if pid := int(await reader.readline() or 0):
+                self._children[pid] = Process(role, name, pid)
+                writer.write(b"\n")  # it starts only once we are able to kill it
+            answer = await reader.read()
+            ended = True
+        except ConnectionError:
+            answer = b""
+        finally:
+            writer.close()
+            if self._children.pop(pid, None) and not ended:
+                kill(pid)
+        return answer
+
+
+def _serve(orders: socket.socket) -> None:
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel reaps
+    while True:
+        order, files, _, _ = socket.recv_fds(orders, MAX_ORDER_BYTES, 1)
+        if not order:
+            return
+        name, work = pickle.loads(order)
+        with socket.socket(fileno=files[0]) as line:
+            fork(name, partial(_answer, name, line, work), keep=(files[0],))
+
+
+async def _answer(name: str, line: socket.socket, work: Callable[[], Awaitable[object]]) -> None:
+    line.sendall(b"%d\n" % os.getpid())
+    if line.recv(1):
+        try:
+            outcome = await work()
+        except HopfleetError as error:
+            outcome = error
+        except Exception as error:
+            log.exception("%s failed", name)
+            outcome = HopfleetError(f"{name} failed: {error!r}")
+        line.sendall(pickle.dumps(outcome))

@@ -1,0 +1,157 @@
+"""A coordinator replica: a result store, a candidate for leader, and a host for workers."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import closing, suppress
+from functools import partial
+from typing import NoReturn
+
+import msgspec
+
+from hopfleet.agent.process import LOOK_UP
+from hopfleet.control.tenure import TERM_S, TenureLost, Vacancy, claim, wait_for_vacancy
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.leader import Leader
+from hopfleet.coordinator.processes import Died, ForkServer, Process
+from hopfleet.coordinator.state import LEADER, Duty, Seat
+from hopfleet.coordinator.status import gather_status
+from hopfleet.coordinator.view import REFRESH_S, View
+from hopfleet.coordinator.worker import run_worker
+from hopfleet.core.errors import HopfleetError
+from hopfleet.net import Peer, Refused, Server, Unavailable, split_address
+from hopfleet.store import Fenced, StoreServer
+
+STAGGER_S = 0.4  # between one replica's turn to take a vacant role and the next one's
+
+log = logging.getLogger(__name__)
+
+
+class Note(msgspec.Struct):
+    """What a replica keeps telling the process that started it."""
+
+    replica: str
+    children: list[Process]
+    map_dir: str | None  # where this replica holds the map of `only_round`
+    bad_input: str | None
+    failing: str | None  # why one of its children keeps failing
+
+
+async def run_replica(
+    config: Config, name: str, children: ForkServer, tell: Callable[[Note], None]
+) -> None:
+    await _Replica(config, name, children).run(tell)
+
+
+class _Replica:
+    def __init__(self, config: Config, name: str, children: ForkServer) -> None:
+        self._config, self._name, self._children = config, name, children
+        self._me = config.replica(name)
+        self._view = View(config, name)
+        self._leader: Leader | None = None
+        self._map_dir: str | None = None
+
+    async def run(self, tell: Callable[[Note], None]) -> None:
+        view = self._view
+        server = Server(view.network)
+        config, index = self._config, self._config.replicas.index(self._me)
+        store = StoreServer(view.network, config.addresses, index, config.store_dir(self._name))
+        store.mount(server)
+        server.handle(LOOK_UP, lambda *_: view.directory())
+        server.handle(calls.SERVING, lambda *_: store.serving)
+        server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
+        server.handle(calls.COMMAND, self._command)
+        await server.listen(self._me.listen_address(split_address(self._me.address)[1]))
+        with closing(store), closing(server):
+            await asyncio.gather(
+                store.run(),
+                view.follow(),
+                self._children.watch(),
+                self._stand_for_leader(),
+                self._host_workers(),
+                self._hold_final_map(),
+                self._keep_telling(tell),
+            )
+
+    async def _command(self, command: calls.Command, _: Peer) -> int:
+        if self._leader is None or not self._leader.ready:
+            raise Unavailable(f"{self._name} is not the leader")
+        try:
+            return await self._leader.command(command)
+        except HopfleetError as error:
+            raise Refused(str(error)) from None
+
+    async def _stand_for_leader(self) -> NoReturn:
+        view = self._view
+        seat = msgspec.json.encode(Seat(self._name, self._me.address)).decode()
+        while True:
+            vacancy = await wait_for_vacancy(view.control, LEADER)
+            floor = (await view.store.highest()).epoch
+            if (tenure := await claim(view.control, vacancy, seat, floor=floor)) is None:
+                continue
+            log.info("leading in epoch %d", tenure.epoch)
+            self._leader = Leader(view, tenure, self._children)
+            tasks = asyncio.create_task(self._leader.run()), asyncio.create_task(tenure.keep())
+            ended, running = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            self._leader = None
+            for task in running:
+                task.cancel()
+            with suppress(TenureLost, Fenced):
+                ended.pop().result()
+            log.warning("no longer the leader")
+
+    async def _host_workers(self) -> NoReturn:
+        while True:
+            duty = self._view.duty
+            async with asyncio.TaskGroup() as group:
+                roles = duty.roles if duty else []
+                tasks = [group.create_task(self._cover(duty, role)) for role in roles if duty]
+                while self._view.duty == duty:
+                    await asyncio.sleep(REFRESH_S)
+                for task in tasks:
+                    task.cancel()
+
+    async def _cover(self, duty: Duty, role: str) -> None:
+        """Start a worker whenever the role is vacant, even if our own frozen one holds it."""
+        replicas, control = self._config.replicas, self._view.control
+        turn = (replicas.index(self._me) - duty.roles.index(role)) % len(replicas)
+        async with asyncio.TaskGroup() as group:
+            worker: asyncio.Task[None] | None = None
+            while True:
+                vacancy = await wait_for_vacancy(control, role)
+                await asyncio.sleep(turn * STAGGER_S)
+                if worker:
+                    worker.cancel()
+                    await asyncio.wait([worker])
+                with suppress(Unavailable):
+                    if await control.swap(vacancy.seen, {}):
+                        worker = group.create_task(self._work(duty, vacancy))
+                        await asyncio.sleep(TERM_S)  # its time to claim the role
+
+    async def _work(self, duty: Duty, vacancy: Vacancy) -> None:
+        kind = vacancy.role.partition("-")[0]
+        work = partial(run_worker, self._config, self._name, duty, vacancy)
+        try:
+            await self._children.run(kind, f"{self._name}.{vacancy.role}", work)
+        except Died:
+            log.info("the worker for %s has ended", vacancy.role)
+        except HopfleetError as error:
+            log.warning("%s", error)
+
+    async def _hold_final_map(self) -> None:
+        if (version := self._config.only_round) is None:
+            return
+        while self._view.state.version < version:
+            await asyncio.sleep(REFRESH_S / 2)
+        async with self._view.store.open_map(self._view.state.version) as directory:
+            self._map_dir = str(directory)
+            await asyncio.Event().wait()
+
+    async def _keep_telling(self, tell: Callable[[Note], None]) -> NoReturn:
+        while True:
+            state, children = self._view.state, self._children
+            tell(
+                Note(self._name, children.listing(), self._map_dir, state.problem, children.failing)
+            )
+            await asyncio.sleep(REFRESH_S)

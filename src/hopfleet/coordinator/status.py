@@ -1,0 +1,103 @@
+"""Sums the shards' reports into one account of the fleet."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from msgspec.structs import replace
+
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.state import LEADER, Phase, State
+from hopfleet.coordinator.view import View
+from hopfleet.core.reports import RouterLoad, ShardStatus
+from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus
+
+MAX_HOTTEST = 50
+MIN_PROGRESS = 0.02  # below this, the pace so far says little about the end
+
+_REPLICA_STATES = {True: "up", False: "catching up", None: "down"}
+
+
+async def gather_status(view: View) -> FleetStatus:
+    await view.refresh()
+    config, state, seats, leader = view.config, view.state, view.shards(), view.seats.get(LEADER)
+    answers, serving = await asyncio.gather(
+        view.ask_shards(calls.SHARD_STATUS),
+        asyncio.gather(*(view.ask(each.address, calls.SERVING, None) for each in config.replicas)),
+    )
+    workers = [answer for answer in answers if answer]
+    shards = [worker.shard for worker in workers]
+    alive = {name for shard in shards for name in shard.agents}
+    now = time.time()
+    return FleetStatus(
+        time=now,
+        version=state.version or None,
+        round=round_status(state, shards, now, config.every_s),
+        next_round=state.next_start(config.every_s) or None,
+        paused=state.paused,
+        problem=state.problem,
+        share=workers[0].share if workers else config.job.share,
+        agents=[AgentStatus(name, name in alive) for each in workers[:1] for name in each.vantages],
+        replicas=[
+            ReplicaStatus(
+                name=replica.name,
+                state=_REPLICA_STATES[answer],
+                leader=bool(leader and leader.replica == replica.name),
+                shards=[n for n, seat in enumerate(seats) if seat and seat.replica == replica.name],
+            )
+            for replica, answer in zip(config.replicas, serving, strict=True)
+        ],
+    )
+
+
+def round_status(
+    state: State, shards: Sequence[ShardStatus], now: float, every_s: float
+) -> RoundStatus | None:
+    """`shards` are those that answered. The sums leave out the others."""
+    if (round := state.round) is None or round.phase is Phase.PUBLISHED:
+        return None
+    if round.phase is Phase.SEALED:
+        phase, progress = "publishing", 1.0
+    else:
+        phase = "paused" if state.paused else "probing"
+        progress = sum(shard.progress for shard in shards) / max(1, len(shards))
+    end = round.started + (now - round.started) / progress if progress >= MIN_PROGRESS else None
+    due = state.next_start(every_s)
+    counters: Counter[str] = Counter()
+    for shard in shards:
+        counters.update(shard.counters)
+    return RoundStatus(
+        number=round.number,
+        phase=phase,
+        started=round.started,
+        expected_end=end,
+        late_s=max(0.0, (end or now) - due) if due else 0.0,
+        progress=progress,
+        targets=sum(shard.targets for shard in shards),
+        targets_done=sum(shard.targets_done for shard in shards),
+        probes=sum(shard.probes for shard in shards),
+        probes_per_s=sum(shard.probes_per_s for shard in shards),
+        waiting=sum(shard.waiting for shard in shards),
+        counters=dict(counters),
+        hottest=summed(load for shard in shards for load in shard.hottest)[:MAX_HOTTEST],
+    )
+
+
+def summed(loads: Iterable[RouterLoad]) -> list[RouterLoad]:
+    """One entry for each identity. Those nearest to their budgets come first."""
+    totals: dict[str, RouterLoad] = {}
+    for load in loads:
+        if other := totals.get(load.identity):
+            load = replace(
+                load,
+                replies=load.replies + other.replies,
+                replies_per_s=load.replies_per_s + other.replies_per_s,
+                waiting=load.waiting + other.waiting,
+                backed_off=load.backed_off or other.backed_off,
+                known_s=max(load.known_s, other.known_s),
+            )
+        totals[load.identity] = load
+    return sorted(
+        totals.values(), key=lambda load: (-load.replies_per_s / load.rate, -load.replies)
+    )

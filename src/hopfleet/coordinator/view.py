@@ -1,0 +1,92 @@
+"""What one process knows of the fleet: the state, who holds which role, and how they fare."""
+
+import asyncio
+import math
+import time
+from contextlib import suppress
+from typing import NoReturn, TypeVar
+
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.state import Duty, Seat, State, read_seats, read_state, shard_role
+from hopfleet.core.directory import Directory
+from hopfleet.net import Client, Method, RpcError, Unavailable
+
+REFRESH_S = 0.05
+STALE_S = 1.0
+ASK_TIMEOUT_S = 1.0
+MAX_CLIENTS = 256
+
+Request = TypeVar("Request")
+Reply = TypeVar("Reply")
+
+
+class View:
+    """A cached copy, good for finding workers. No promise rests on it."""
+
+    def __init__(self, config: Config, replica: str) -> None:
+        self.config, self.replica = config, replica
+        self.control = config.control_store(replica)
+        self.store = config.store(replica)
+        self.network = config.network()
+        self.state = State()
+        self.seats: dict[str, Seat] = {}
+        self._read_at = -math.inf
+        self._clients: dict[str, Client] = {}
+
+    async def follow(self) -> NoReturn:
+        while True:
+            with suppress(Unavailable):
+                await self.refresh()
+            await asyncio.sleep(REFRESH_S)
+
+    async def refresh(self) -> None:
+        self.state = await read_state(self.control)
+        self.seats = await read_seats(self.control)
+        self._read_at = time.monotonic()
+
+    @property
+    def fresh(self) -> bool:
+        return time.monotonic() < self._read_at + STALE_S
+
+    @property
+    def duty(self) -> Duty | None:
+        """A fleet that runs only one round keeps no workers for live traces after it."""
+        duty = self.state.duty
+        return None if duty and duty.standby and self.config.only_round else duty
+
+    def shards(self) -> list[Seat | None]:
+        if (duty := self.duty) is None:
+            return []
+        seats = (self.seats.get(shard_role(index)) for index in range(duty.shards))
+        return [seat if seat and seat.round == duty.round else None for seat in seats]
+
+    def directory(self) -> Directory:
+        if not self.fresh:
+            raise Unavailable(f"{self.replica} cannot read the fleet's state")
+        addresses = tuple(seat.address if seat else None for seat in self.shards())
+        return Directory(self.duty.round if self.duty else 0, addresses)
+
+    def client(self, address: str) -> Client:
+        if address not in self._clients:
+            if len(self._clients) >= MAX_CLIENTS:
+                self._clients.pop(next(iter(self._clients))).close()
+            self._clients[address] = Client(self.network, address)
+        return self._clients[address]
+
+    async def ask(
+        self, address: str | None, method: Method[Request, Reply], request: Request
+    ) -> Reply | None:
+        """None unless it answers in time."""
+        with suppress(RpcError):
+            if address:
+                return await self.client(address).call(method, request, ASK_TIMEOUT_S)
+        return None
+
+    async def ask_shards(self, method: Method[int, Reply]) -> list[Reply | None]:
+        found = self.directory()
+        return await asyncio.gather(*(self.ask(each, method, found.round) for each in found.shards))
+
+    async def all_done(self) -> bool:
+        answers = await self.ask_shards(calls.DONE)
+        return bool(answers) and all(answers)

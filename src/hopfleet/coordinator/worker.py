@@ -1,0 +1,220 @@
+"""The processes that give a planner shard or the keeper a clock, a port and a disk."""
+
+import asyncio
+import dataclasses
+import gc
+import logging
+from collections.abc import Coroutine
+from contextlib import closing
+from time import monotonic
+from typing import Any, NoReturn
+
+import msgspec
+
+from hopfleet.agent.process import EXCHANGE
+from hopfleet.control.tenure import Vacancy
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.mandate import Mandate
+from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
+from hopfleet.core.job import Job, Targets
+from hopfleet.core.probes import Ask, Grant, Result
+from hopfleet.core.reports import Advice
+from hopfleet.net import (
+    Client,
+    Denied,
+    Peer,
+    Refused,
+    RpcError,
+    Server,
+    join_address,
+    split_address,
+)
+from hopfleet.planner.keeper import FOLLOWED, Keeper
+from hopfleet.planner.memory import recall
+from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
+from hopfleet.store import Fenced
+
+SAVE_S = 0.05  # the least between the starts of two batches
+REPORT_TIMEOUT_S = 2.0
+MAX_TRACES = 64  # live ones at once
+
+log = logging.getLogger(__name__)
+
+
+async def run_worker(config: Config, replica: str, duty: Duty, vacancy: Vacancy) -> None:
+    """Hold one role until the round is over or another takes it."""
+    # Planners hold tens of millions of objects, and one collection would outlast every lease.
+    gc.disable()
+    kind = _KeeperWorker if vacancy.role == KEEPER else _ShardWorker
+    try:
+        await kind(config, replica, duty, vacancy).run()
+    except Fenced as error:
+        log.info("stopping: %s", error)
+
+
+class _Worker:
+    planner: Shard | Keeper
+    mandate: Mandate
+    job: Job
+
+    def __init__(self, config: Config, replica: str, duty: Duty, vacancy: Vacancy) -> None:
+        self.config, self.replica, self.duty, self.vacancy = config, replica, duty, vacancy
+        self.place = duty.roles.index(vacancy.role)
+        self.network = config.network()
+        self.server = Server(self.network)
+        self.store = config.store(replica)
+
+    async def start(self, previous: object) -> list[Coroutine[Any, Any, NoReturn]]:
+        """Recover the planner, answer calls, and return the loops that drive it."""
+        raise NotImplementedError
+
+    async def run(self) -> NoReturn:
+        replica = self.config.replica(self.replica)
+        port = replica.worker_port and replica.worker_port + self.place
+        _, port = split_address(await self.server.listen(replica.listen_address(port)))
+        seat = Seat(self.replica, join_address(replica.host, port), self.duty.round)
+        self.mandate = Mandate(self.config, seat, self.duty)
+        await self.mandate.claim(self.vacancy, floor=(await self.store.highest()).epoch)
+        began = monotonic()
+        self.job = await self._load_job()
+        loops = await self.start(await self._recall())
+        log.info("ready in epoch %d after %.1f s", self.mandate.tenure.epoch, monotonic() - began)
+        await asyncio.gather(self._revise(), *loops)
+        raise AssertionError("the loops never end")
+
+    def check_round(self, round: int) -> None:
+        if round != self.duty.round:
+            raise Refused(f"this worker is not in round {round}")
+
+    async def _load_job(self) -> Job:
+        job = await self.store.load_job(self.duty.round % STANDBY)
+        assert job, "a round's job is saved before the round opens"
+        if not self.duty.standby:
+            return job
+        columns = (getattr(job.targets, each.name) for each in dataclasses.fields(Targets))
+        return dataclasses.replace(
+            job,
+            targets=Targets(*(column[:0].copy() for column in columns)),
+            settings=msgspec.structs.replace(job.settings, shards=1),
+        )
+
+    async def _recall(self) -> object:
+        if not (version := self.mandate.state.version):
+            return None
+        async with self.store.open_map(version) as directory:
+            return await asyncio.to_thread(recall, directory, self.job)
+
+    async def _revise(self) -> NoReturn:
+        while True:
+            if (revision := self.mandate.state.revision) != self.mandate.revision:
+                self.job = await self._load_job()
+                self.planner.revise(self.job)
+                self.mandate.revision = revision
+            await asyncio.sleep(REPORT_S)
+
+
+class _KeeperWorker(_Worker):
+    planner: Keeper
+
+    async def start(self, previous: object) -> list[Coroutine[Any, Any, NoReturn]]:
+        duty, epoch = self.duty, self.mandate.tenure.epoch
+        if duty.standby:
+            self.planner = Keeper(self.job, epoch, monotonic(), (), previous)
+        else:
+            # An empty log after the shards' own keeps the epoch if the control store is lost.
+            await self.store.take_over(duty.round, duty.shards, epoch)
+            saved = (await self.store.read(duty.round)).only(FOLLOWED)
+            self.planner = Keeper(self.job, epoch, monotonic(), saved, previous)
+        self.server.handle(calls.REPORT, self._advise)
+        return [self._resolve()]
+
+    def _advise(self, post: calls.RoundReport, _: Peer) -> Advice:
+        self.check_round(post.round)
+        return self.planner.exchange(post.report, monotonic(), self.mandate.tenure.authority_until)
+
+    async def _resolve(self) -> NoReturn:
+        while True:
+            self.planner.tick(monotonic())
+            await asyncio.sleep(REPORT_S)
+
+
+class _ShardWorker(_Worker):
+    planner: Shard
+
+    async def start(self, previous: object) -> list[Coroutine[Any, Any, NoReturn]]:
+        duty, index, epoch = self.duty, self.place - 1, self.mandate.tenure.epoch
+        self._log = None if duty.standby else await self.store.take_over(duty.round, index, epoch)
+        saved = self._log.saved if self._log else ()
+        self.planner = Shard(self.job, duty.round, index, epoch, monotonic(), saved, previous)
+        self._traces = 0
+        self.server.handle(EXCHANGE, self._exchange)
+        self.server.handle(calls.DONE, self._done)
+        self.server.handle(calls.SHARD_STATUS, self._status)
+        self.server.handle(calls.TRACE, self._trace)
+        return [self._plan(), self._save(), self._report()]
+
+    def _exchange(self, ask: Ask, peer: Peer) -> Grant:
+        if ask.vantage != peer.name:
+            raise Denied(f"these credentials are for {peer.name}, not {ask.vantage}")
+        now = monotonic()
+        if now > self.mandate.tenure.authority_until:  # so that the agent looks for a successor
+            raise Refused("this shard's tenure has lapsed")
+        return self.planner.exchange(ask, now)
+
+    def _done(self, round: int, _: Peer) -> bool:
+        self.check_round(round)
+        return self.planner.done
+
+    def _status(self, round: int, _: Peer) -> calls.WorkerStatus:
+        self.check_round(round)
+        names = [vantage.name for vantage in self.job.vantages]
+        return calls.WorkerStatus(self.planner.status(monotonic()), names, self.job.settings.share)
+
+    async def _trace(self, trace: calls.Trace, _: Peer) -> list[Result]:
+        if self.mandate.state.paused:
+            raise Refused("the fleet is paused")
+        if self._traces >= MAX_TRACES:
+            raise Refused(f"{MAX_TRACES} live traces are running already")
+        results = self.planner.trace(trace.vantage, trace.target)
+        deadline = monotonic() + calls.TRACE_TIMEOUT_S
+        self._traces += 1
+        while not results.done and monotonic() < deadline:
+            await asyncio.sleep(TICK_S)
+        self._traces -= 1
+        if not results.done:
+            raise Refused("the trace did not end in time")
+        return results.value
+
+    async def _plan(self) -> NoReturn:
+        while True:
+            self.planner.tick(monotonic(), self.mandate.authority_until)
+            await asyncio.sleep(0 if self.planner.busy else TICK_S)
+
+    async def _save(self) -> NoReturn:
+        while True:
+            began = monotonic()
+            if (findings := self.planner.take_findings()) is not None:
+                if self._log:
+                    await self._log.save(findings)
+                self.planner.mark_saved()
+            await asyncio.sleep(began + SAVE_S - monotonic())
+
+    async def _report(self) -> NoReturn:
+        while True:
+            if address := self.mandate.keeper:
+                with closing(Client(self.network, address)) as keeper:
+                    while address == self.mandate.keeper:
+                        await self._consult(keeper)
+            await asyncio.sleep(TICK_S)
+
+    async def _consult(self, keeper: Client) -> None:
+        began = monotonic()
+        post = calls.RoundReport(self.duty.round, self.planner.report(began))
+        try:
+            advice = await keeper.call(calls.REPORT, post, REPORT_TIMEOUT_S)
+        except RpcError as error:
+            log.debug("no advice: %s", error)
+        else:
+            self.planner.follow(advice, monotonic())
+        await asyncio.sleep(began + REPORT_S - monotonic())

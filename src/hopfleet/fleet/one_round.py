@@ -1,0 +1,184 @@
+"""`hopfleet map`: start a fleet on this machine, publish one map, and stop it."""
+
+import fcntl
+import logging
+import os
+import shutil
+import socket
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from hopfleet.control.member import Member
+from hopfleet.coordinator.config import Config, JobFiles, Replica
+from hopfleet.coordinator.logs import log_to_file
+from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.job import Vantage
+from hopfleet.fleet.services import agent_service, control_dir, replica_services
+from hopfleet.fleet.supervisor import Supervisor
+from hopfleet.inputs import read_vantages
+from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
+from hopfleet.net import join_address, split_address
+from hopfleet.net.authority import make_credentials
+from hopfleet.net.network import LOOPBACK
+
+PROCESSES = "processes.json"
+CREDENTIALS = "credentials"
+LOG = "fleet.log"
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Order:
+    job: JobFiles
+    state: Path
+    out: Path
+    replicas: int
+    control: Literal["embedded", "etcd"]
+    api: str | None
+    receipts: Path | None
+    real_network: bool
+    keep_maps: int
+
+
+class _Record(msgspec.Struct):
+    """What one run leaves for the next, besides the replicas' own data."""
+
+    format: Literal[1]
+    replicas: int
+    delivered: int  # the last version that was written to --out
+
+
+def map_once(order: Order) -> Manifest:
+    vantages = read_vantages(order.job.vantages)
+    _check(order, vantages)
+    with ExitStack() as stack:
+        stack.enter_context(_exclusive(order.state))
+        record_path = order.state / "fleet.json"
+        record = _read_record(record_path, order.replicas)
+        log_to_file(order.state / LOG)
+        config = _configure(order, record.delivered + 1, stack)
+        make_credentials(config.credentials, [vantage.name for vantage in vantages])
+        # Tenures died with the last run's processes, and rounds are recovered from the replicas.
+        # So a new control store loses nothing, and nobody has to wait out an old term.
+        for replica in config.replicas:
+            shutil.rmtree(control_dir(config, replica), ignore_errors=True)
+
+        supervisor = stack.enter_context(Supervisor(order.state / PROCESSES))
+        for replica in config.replicas:
+            supervisor.add(replica_services(config, replica, supervisor.tell))
+        supervisor.add(
+            [agent_service(config, each, order.receipts, order.real_network) for each in vantages]
+        )
+        manifest = _deliver(supervisor, order.out)
+        _write_record(record_path, _Record(1, order.replicas, manifest.version))
+        return manifest
+
+
+def _check(order: Order, vantages: Sequence[Vantage]) -> None:
+    """Refuse now what would otherwise fail in a child, or after a whole round."""
+    for vantage in vantages:
+        if vantage.gateway is None and not order.real_network:
+            raise InputError(
+                f"{order.job.vantages}: {vantage.name} has no gateway, so it would probe this "
+                "machine's real network; pass --real-network to allow that"
+            )
+    if order.api:
+        host, port = split_address(order.api)
+        try:
+            family = socket.AF_INET6 if ":" in host else socket.AF_INET
+            socket.create_server((host, port), family=family).close()
+        except OSError as error:
+            raise InputError(f"--api {order.api}: {error.strerror}") from None
+    for directory in filter(None, (order.state, order.out, order.receipts)):
+        directory.mkdir(parents=True, exist_ok=True)
+        if not os.access(directory, os.W_OK):
+            raise InputError(f"{directory} is not writable")
+
+
+@contextmanager
+def _exclusive(state: Path) -> Iterator[None]:
+    with (state / "lock").open("w") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(f"{state} is in use by another `hopfleet map`") from None
+        yield
+
+
+def _read_record(path: Path, replicas: int) -> _Record:
+    if not path.exists():
+        _write_record(path, _Record(1, replicas, 0))
+    try:
+        record = msgspec.json.decode(path.read_bytes(), type=_Record)
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path}: {error}") from None
+    if record.replicas != replicas:
+        # A majority of another set might hold none of what was saved.
+        raise InputError(f"{path.parent} belongs to a fleet with --replicas {record.replicas}")
+    return record
+
+
+def _write_record(path: Path, record: _Record) -> None:
+    with (partial := path.with_suffix(".partial")).open("wb", buffering=0) as file:
+        file.write(msgspec.json.encode(record))
+        os.fsync(file.fileno())
+    partial.replace(path)
+
+
+def _configure(order: Order, round: int, stack: ExitStack) -> Config:
+    def reserve() -> str:
+        # Bound but not listening: our own servers may use the port, and while one of them is
+        # down, the kernel hands it to nobody else.
+        held = stack.enter_context(socket.socket())
+        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        held.bind((LOOPBACK, 0))
+        return join_address(*held.getsockname())
+
+    replicas = []
+    for index in range(order.replicas):
+        name = f"coordinator-{index}"
+        member = Member(name, reserve(), reserve(), reserve())
+        replicas.append(Replica(name, reserve(), member, api=None if index else order.api))
+    return Config(
+        credentials=order.state / CREDENTIALS,
+        data=order.state,
+        control=order.control,
+        replicas=tuple(replicas),
+        job=order.job,
+        keep_maps=order.keep_maps,
+        only_round=round,
+    )
+
+
+def _deliver(supervisor: Supervisor, out: Path) -> Manifest:
+    while True:
+        for note in supervisor.step():
+            if note.bad_input:
+                raise InputError(note.bad_input)
+            if note.failing:
+                raise HopfleetError(note.failing)
+            if note.map_dir:
+                try:
+                    return _copy_map(Path(note.map_dir), out)
+                except (FileNotFoundError, InputError) as error:
+                    log.warning("%s lost its copy of the map: %s", note.replica, error)
+
+
+def _copy_map(source: Path, out: Path) -> Manifest:
+    """`out` holds a manifest only while it holds that manifest's whole map."""
+    staged = out / ".partial"
+    shutil.rmtree(staged, ignore_errors=True)
+    shutil.copytree(source, staged, copy_function=shutil.copyfile)
+    manifest = read_manifest(staged)
+    (out / MANIFEST).unlink(missing_ok=True)
+    for entry in sorted(staged.iterdir(), key=lambda entry: entry.name == MANIFEST):
+        shutil.rmtree(out / entry.name, ignore_errors=True)
+        entry.replace(out / entry.name)
+    staged.rmdir()
+    return manifest

@@ -1,0 +1,81 @@
+"""The kinds of process that a supervisor runs."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from hopfleet.agent.process import run_agent
+from hopfleet.control import embedded
+from hopfleet.control.member import run_member
+from hopfleet.coordinator.backend import FleetBackend
+from hopfleet.coordinator.config import Config, Replica
+from hopfleet.coordinator.processes import ForkServer, until_terminated
+from hopfleet.coordinator.replica import Note, run_replica
+from hopfleet.core.job import Vantage
+from hopfleet.fleet.supervisor import Service
+from hopfleet.net import TlsNetwork, agent_file
+
+
+def replica_services(
+    config: Config, replica: Replica, tell: Callable[[Note], None]
+) -> list[Service]:
+    """What one coordinator machine runs."""
+    name = replica.name
+
+    def coordinate() -> object:
+        return until_terminated(run_replica(config, name, ForkServer(f"{name}.forks"), tell))
+
+    services = [Service("coordinator", name, coordinate, config.data / name, replica.address)]
+    if config.control == "etcd":
+        services.append(_etcd(config, replica))
+    elif replica == config.replicas[0]:
+        services.append(_embedded(config, replica))
+    if replica.api:
+        api = f"{name}.api"
+        serve = partial(_serve_api, config, api, replica.api)
+        services.append(Service("api", api, serve, config.data / api, replica.api))
+    return services
+
+
+def agent_service(
+    config: Config, vantage: Vantage, receipts: Path | None, real_network: bool
+) -> Service:
+    def probe() -> object:
+        network = TlsNetwork(agent_file(config.credentials, vantage.name))
+        return run_agent(vantage, config.addresses, network, receipts, real_network)
+
+    return Service("agent", vantage.name, probe)
+
+
+def control_dir(config: Config, replica: Replica) -> Path:
+    return config.data / f"{replica.name}.control"
+
+
+def _etcd(config: Config, replica: Replica) -> Service:
+    directory, members = control_dir(config, replica), [each.member for each in config.replicas]
+
+    def serve() -> object:
+        return until_terminated(run_member(replica.name, members, directory, config.credentials))
+
+    return Service("etcd", directory.name, serve, directory, replica.member.client)
+
+
+def _embedded(config: Config, replica: Replica) -> Service:
+    directory, address = control_dir(config, replica), replica.member.client
+
+    def serve() -> object:
+        # Only a supervisor of the whole fleet knows that none of it is running yet.
+        stopped = config.only_round is not None and service.starts == 1
+        path = directory / "control.sqlite"
+        return embedded.serve(path, config.network(), address, fleet_stopped=stopped)
+
+    service = Service("control", directory.name, serve, directory, address)
+    return service
+
+
+async def _serve_api(config: Config, name: str, listen: str) -> None:
+    from hopfleet.api.server import serving  # slow to import, and no other process needs it
+
+    async with serving(FleetBackend(config, name), listen, config.credentials):
+        await asyncio.Event().wait()

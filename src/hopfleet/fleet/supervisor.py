@@ -1,0 +1,167 @@
+"""Keeps a set of processes running, and processes.json up to date.
+
+The supervisor has no event loop and forks its children directly, so that 600 agents share one
+copy of the interpreter and start in about a second.
+"""
+
+import gc
+import logging
+import os
+import select
+import signal
+import socket
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from hopfleet.coordinator.processes import (
+    MAX_FAILURES,
+    STABLE_S,
+    Process,
+    adopt_orphans,
+    fork,
+    kill,
+)
+from hopfleet.coordinator.replica import Note
+from hopfleet.core.errors import HopfleetError
+
+POLL_S = 0.02
+RESTART_S = 0.1  # doubled for each failure in a row
+MAX_RESTART_S = 5.0
+GRACE_S = 1.0  # between SIGTERM and SIGKILL
+MAX_NOTE_BYTES = 1 << 16
+
+_STOP_SIGNALS = signal.SIGINT, signal.SIGTERM
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class Service:
+    role: str
+    name: str
+    target: Callable[[], object]
+    data_dir: Path | None = None
+    listen: str | None = None
+    starts: int = 0
+    started: float = 0.0
+    due: float = 0.0
+    failures: int = 0
+
+
+class Supervisor:
+    def __init__(self, listing: Path) -> None:
+        self._listing = listing
+        self._listed: list[Process] | None = None
+        self._entries: dict[int, Process] = {}
+        self._inbox, self._outbox = socket.socketpair(type=socket.SOCK_DGRAM)
+        self._inbox.setblocking(False)
+        self._outbox.setblocking(False)
+        self._waiting: list[Service] = []
+        self._running: dict[int, Service] = {}
+        self._notes: dict[str, Note] = {}
+        self._signals: list[int] = []
+
+    def __enter__(self) -> Self:
+        adopt_orphans()
+        for number in _STOP_SIGNALS:
+            signal.signal(number, lambda number, _: self._signals.append(number))
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._stop()
+        self._inbox.close()
+        self._outbox.close()
+
+    def add(self, services: Sequence[Service]) -> None:
+        self._waiting += services
+
+    def tell(self, note: Note) -> None:
+        """For children. A note that finds the supervisor busy is dropped, so keep repeating it."""
+        try:
+            self._outbox.send(msgspec.msgpack.encode(note))
+        except BlockingIOError:
+            log.debug("the supervisor is busy")
+
+    def step(self) -> list[Note]:
+        """Start what is due and wait a moment. Return the notes that came in."""
+        if self._signals:
+            raise SystemExit(128 + self._signals[0])
+        self._reap()
+        self._start()
+        notes: list[Note] = []
+        while select.select([self._inbox], [], [], 0 if notes else POLL_S)[0]:
+            notes.append(msgspec.msgpack.decode(self._inbox.recv(MAX_NOTE_BYTES), type=Note))
+        self._notes.update((note.replica, note) for note in notes)
+        self._list()
+        return notes
+
+    def _start(self) -> None:
+        now = time.monotonic()
+        due = [service for service in self._waiting if service.due <= now]
+        if due:
+            gc.freeze()  # or each child's collector would copy every page that it shares
+            self._waiting = [service for service in self._waiting if service.due > now]
+        for service in due:
+            if service.data_dir:
+                service.data_dir.mkdir(parents=True, exist_ok=True)
+            service.starts += 1
+            service.started = now
+            pid = fork(service.name, service.target, keep=(self._outbox.fileno(),))
+            data_dir = str(service.data_dir) if service.data_dir else None
+            self._running[pid] = service
+            self._entries[pid] = Process(service.role, service.name, pid, data_dir, service.listen)
+
+    def _reap(self) -> None:
+        for service, code in self._ended():
+            now = time.monotonic()
+            failed = code > 0 and now - service.started < STABLE_S
+            service.failures = service.failures + 1 if failed else 0
+            if service.failures >= MAX_FAILURES:
+                raise HopfleetError(f"{service.role} {service.name} keeps failing")
+            log.warning(
+                "%s %s ended with status %d; restarting it", service.role, service.name, code
+            )
+            service.due = now + min(RESTART_S * 2**service.failures, MAX_RESTART_S)
+            self._waiting.append(service)
+
+    def _ended(self) -> list[tuple[Service, int]]:
+        ended = []
+        while self._running and (child := os.waitpid(-1, os.WNOHANG))[0]:
+            if service := self._running.pop(child[0], None):
+                del self._entries[child[0]]
+                self._notes.pop(service.name, None)
+                ended.append((service, os.waitstatus_to_exitcode(child[1])))
+        return ended
+
+    def _list(self) -> None:
+        processes = [
+            *self._entries.values(),
+            *(child for note in self._notes.values() for child in note.children),
+        ]
+        if processes != self._listed:
+            partial = self._listing.with_suffix(".partial")
+            partial.write_bytes(msgspec.json.encode(processes))
+            partial.replace(self._listing)
+            self._listed = processes
+
+    def _stop(self) -> None:
+        for pid in self._running:
+            kill(pid, signal.SIGTERM)
+        deadline = time.monotonic() + GRACE_S
+        while self._running:
+            time.sleep(POLL_S / 4)
+            self._ended()
+            if time.monotonic() > deadline:
+                for pid in self._running:
+                    kill(pid)
+        with suppress(ChildProcessError):
+            while True:
+                os.wait()  # their children, which the kernel is killing
+        self._notes.clear()
+        self._list()
