@@ -65,14 +65,16 @@ class EtcdStore:
 
     async def swap(self, expect: Values, write: Values) -> bool:
         check_swap(expect, write)
-        # A write cannot be sent twice, so a read first finds a member that has a quorum.
-        endpoint, _ = await self._read({"key": _key("")})
         transaction = {
             "compare": [_compare(key, value) for key, value in expect.items()],
             "success": [_operation(key, value) for key, value in write.items()],
         }
-        reply = await self._gateway.post(endpoint, "kv/txn", transaction, WRITE_TIMEOUT_S)
-        return bool(reply.get("succeeded"))
+        return bool((await self.send("kv/txn", transaction)).get("succeeded"))
+
+    async def send(self, path: str, body: Json) -> Json:
+        """Make a call that must not be repeated. A read first finds a member with a quorum."""
+        endpoint, _ = await self._read({"key": _key("")})
+        return await self._gateway.post(endpoint, path, body, WRITE_TIMEOUT_S)
 
     async def close(self) -> None:
         await self._gateway.close()

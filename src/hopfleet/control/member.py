@@ -1,22 +1,237 @@
-"""Runs one member of the etcd cluster."""
+"""Runs one etcd member behind a guard, which never lets it vote on a disk that may be old.
 
-from collections.abc import Sequence
+No disk can tell that it is old, so every start is treated alike. If the others have a quorum, the
+member rejoins as a learner with an empty directory. If not, it waits until *all* members have
+stopped and shown their logs, and follows `restart.plan_restart`.
+"""
+
+import asyncio
+import logging
+import secrets
+import shutil
+from collections.abc import Coroutine, Sequence
+from contextlib import nullcontext, suppress
 from pathlib import Path
+from typing import Any, TypeVar
 
 import msgspec
 
+from hopfleet.control import membership
+from hopfleet.control.daemon import Member, find_etcd, run_etcd
+from hopfleet.control.etcd import EtcdStore, Gateway
+from hopfleet.control.restart import Disk, NoSafeRestart, Plan, majority, plan_restart
+from hopfleet.control.wal import read_log_end
+from hopfleet.core.errors import InputError
+from hopfleet.net import (
+    Client,
+    Method,
+    RpcError,
+    Server,
+    TlsNetwork,
+    Unavailable,
+    coordinator_file,
+    etcd_file,
+)
 
-class Member(msgspec.Struct, frozen=True):
-    """One member's name and HOST:PORT addresses. They must survive restarts."""
+__all__ = ["Member", "run_member"]
 
-    name: str
-    client: str  # an endpoint for `EtcdStore`
-    peer: str  # for Raft
-    guard: str  # where members compare what they hold
+WAITING_POLL_S = 0.05
+RUNNING_POLL_S = 0.5
+SURVEY_TIMEOUT_S = 2.0
+CRASH_PAUSE_S = 0.5
+CATCH_UP_S = 60.0  # then a learner starts over
+QUIET_WAIT_S = 5.0  # a longer wait is explained in the log
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+
+class _Status(msgspec.Struct):
+    waiting: Disk | None = None
+    voting: bool = False
+    plan: Plan | None = None  # that it started under
+
+
+_STATUS = Method("etcd.status", type(None), _Status)
 
 
 async def run_member(
     name: str, members: Sequence[Member], data_dir: Path, credentials: Path
 ) -> None:
-    """Keep this member's etcd running until cancelled. `credentials` is their directory."""
-    raise NotImplementedError
+    """Keep this member's etcd running until cancelled. `credentials` is their directory.
+
+    etcd is a child of the calling thread, and dies with it.
+    """
+    find_etcd()
+    names = [member.name for member in members]
+    if name not in names or len(set(names)) < len(names) or len(names) % 2 == 0:
+        raise InputError(f"etcd needs an odd number of distinct members, {name} among them")
+    guard = _Guard(members[names.index(name)], members, data_dir, credentials)
+    try:
+        await guard.run()
+    finally:
+        await guard.close()
+
+
+class _Guard:
+    def __init__(
+        self, me: Member, members: Sequence[Member], data_dir: Path, credentials: Path
+    ) -> None:
+        self._me, self._members = me, members
+        self._etcd_dir = data_dir / "etcd"
+        self._learner_mark = self._etcd_dir / "learner"
+        self._credentials = credentials
+        others = [member for member in members if member != me]
+        network = TlsNetwork(coordinator_file(credentials))
+        self._server = Server(network)
+        self._guards = {member.name: Client(network, member.guard) for member in others}
+        self._cluster = EtcdStore([member.client for member in others], etcd_file(credentials))
+        self._gateway = Gateway(etcd_file(credentials))
+        self._status = _Status()
+        self._crashed = False
+
+    async def run(self) -> None:
+        self._server.handle(_STATUS, lambda _request, _peer: self._status)
+        await self._server.listen(self._me.guard)
+        while True:
+            end = read_log_end(self._etcd_dir)
+            disk = Disk(secrets.token_hex(8), end, self._learner_mark.exists(), self._crashed)
+            self._status = _Status(waiting=disk)
+            plan = await _first(self._wait_for_plan(disk), self._wait_for_quorum())
+            self._status = _Status(voting=plan is not None, plan=plan)
+            await _first(self._start(plan) if plan else self._rejoin(), self._until_outnumbered())
+            self._status = _Status()
+            await asyncio.sleep(CRASH_PAUSE_S if self._crashed else WAITING_POLL_S)
+
+    async def close(self) -> None:
+        self._server.close()
+        for client in self._guards.values():
+            client.close()
+        await self._cluster.close()
+        await self._gateway.close()
+
+    async def _survey(self) -> dict[str, _Status]:
+        """This member and all that answer."""
+        statuses = {self._me.name: self._status}
+
+        async def ask(name: str, client: Client) -> None:
+            with suppress(RpcError):
+                statuses[name] = await client.call(_STATUS, None, SURVEY_TIMEOUT_S)
+
+        await asyncio.gather(*(ask(*guard) for guard in self._guards.items()))
+        return statuses
+
+    async def _wait_for_quorum(self) -> None:
+        while True:
+            with suppress(Unavailable):
+                await self._cluster.get(membership.ROLE)
+                return
+
+    async def _wait_for_plan(self, disk: Disk) -> Plan | None:
+        loop = asyncio.get_running_loop()
+        quiet_until = loop.time() + QUIET_WAIT_S
+        before: dict[str, Disk] = {}
+        explained = ""
+        while True:
+            statuses = await self._survey()
+            plans = [status.plan for status in statuses.values() if status.plan]
+            disks = {name: status.waiting for name, status in statuses.items() if status.waiting}
+            absent = [member.name for member in self._members if member.name not in statuses]
+            reason = f"no word from {', '.join(absent)}" if absent else "the others are starting"
+            # Two equal surveys prove that all were stopped at one instant between them.
+            if len(disks) == len(self._members) and disks == before:
+                try:
+                    plans.append(plan_restart(disks))
+                except NoSafeRestart as error:
+                    reason = str(error)
+            for plan in plans:
+                if disk.visit in plan.visits:
+                    return plan
+            if reason != explained and loop.time() > quiet_until:
+                log.warning("etcd has no quorum, and %s waits: %s", self._me.name, reason)
+                explained = reason
+            before = disks
+            await asyncio.sleep(WAITING_POLL_S)
+
+    async def _until_outnumbered(self) -> None:
+        """Return when every member is back but too few vote, so that all must compare."""
+        plan = self._status.plan
+        starting = plan.visits if plan else frozenset()
+        while True:
+            await asyncio.sleep(RUNNING_POLL_S)
+            statuses = (await self._survey()).values()
+            voters = sum(
+                status.voting or (status.waiting is not None and status.waiting.visit in starting)
+                for status in statuses
+            )
+            if len(statuses) == len(self._members) and voters < majority(len(statuses)):
+                log.warning("%s stops its etcd, to compare logs with the others", self._me.name)
+                return
+
+    async def _start(self, plan: Plan) -> None:
+        if plan.new_cluster:
+            self._empty_directory()
+        await self._run_etcd(min(plan.visits) if plan.new_cluster else None)
+
+    async def _rejoin(self) -> None:
+        etcd: asyncio.Task[None] | None = None
+        # Of three, no second member finds a quorum while one is out.
+        turn = membership.sole_change(self._cluster) if len(self._members) > 3 else nullcontext()
+        try:
+            async with asyncio.timeout(CATCH_UP_S), turn:
+                await membership.become_learner(self._cluster, self._me, self._members)
+                self._empty_directory()
+                self._learner_mark.touch()
+                etcd = asyncio.create_task(self._run_etcd())
+                await _first(self._catch_up(), asyncio.wait([etcd]))
+            await etcd
+        except (Unavailable, TimeoutError) as error:
+            log.warning("%s could not rejoin etcd: %s", self._me.name, str(error) or "too slow")
+        finally:
+            if etcd is not None:
+                await _cancel([etcd])
+
+    async def _catch_up(self) -> None:
+        # etcd serves no client before it has applied the log up to its own arrival.
+        while True:
+            with suppress(Unavailable):
+                await self._gateway.post(self._me.client, "maintenance/status", {}, CATCH_UP_S)
+                break
+            await asyncio.sleep(WAITING_POLL_S)
+        await membership.promote(self._cluster, self._me)
+        self._learner_mark.unlink(missing_ok=True)
+        self._status = _Status(voting=True)
+        log.info("%s has caught up with etcd, and votes again", self._me.name)
+
+    async def _run_etcd(self, new_cluster: str | None = None) -> None:
+        self._crashed = False
+        status = await run_etcd(
+            self._me, self._members, self._etcd_dir, self._credentials, new_cluster
+        )
+        self._crashed = status >= 0  # as opposed to killed
+        log.warning("%s's etcd ended with status %d", self._me.name, status)
+
+    def _empty_directory(self) -> None:
+        # Renamed first, since half a directory would pass for a log.
+        discarded = self._etcd_dir.with_suffix(".discarded")
+        shutil.rmtree(discarded, ignore_errors=True)
+        with suppress(FileNotFoundError):
+            self._etcd_dir.rename(discarded)
+            shutil.rmtree(discarded)
+        self._etcd_dir.mkdir(mode=0o700, parents=True)
+
+
+async def _first(*works: Coroutine[Any, Any, T]) -> T:
+    """The outcome of whichever ends first. The others are cancelled."""
+    tasks = [asyncio.create_task(work) for work in works]
+    try:
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task.done()).result()
+    finally:
+        await _cancel(tasks)
+
+
+async def _cancel(tasks: Sequence[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)

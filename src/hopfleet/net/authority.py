@@ -2,6 +2,7 @@
 
 import ipaddress
 import re
+import secrets
 from collections.abc import Iterable, Sequence
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -19,7 +20,9 @@ from hopfleet.net.identity import (
     agent_file,
     coordinator_file,
     etcd_file,
+    etcd_trust_file,
     operator_file,
+    token_file,
 )
 from hopfleet.net.network import LOOPBACK
 
@@ -54,9 +57,12 @@ def make_credentials(
             if serves:
                 names.append(x509.DNSName(SERVER_NAME))
             _write(path, fleet.issue(peer.role, names, serves=serves))
+    if not token_file(directory).exists():
+        _write(token_file(directory), secrets.token_hex().encode())
     if hosts or not etcd_file(directory).exists():
         etcd = _Authority(fleet_path.with_stem("etcd"), issued=etcd_file(directory))
         names = [_host_name(host) for host in dict.fromkeys([LOOPBACK, *hosts])]
+        _write(etcd_trust_file(directory), etcd.certificate.public_bytes(_PEM))
         _write(etcd_file(directory), etcd.issue("member", names, serves=True))
 
 
@@ -78,7 +84,7 @@ class _Authority:
         try:
             text = path.read_bytes()
             loaded = serialization.load_pem_private_key(text, password=None)
-            self._certificate = x509.load_pem_x509_certificate(text)
+            self.certificate = x509.load_pem_x509_certificate(text)
         except ValueError:
             raise InputError(f"{path}: not an authority's key and certificate") from None
         assert isinstance(loaded, ec.EllipticCurvePrivateKey)
@@ -89,16 +95,14 @@ class _Authority:
         uses = [ExtendedKeyUsageOID.CLIENT_AUTH] + [ExtendedKeyUsageOID.SERVER_AUTH] * serves
         issuer = x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key())
         certificate = (
-            _certificate(_subject(holder), key, self._certificate.subject)
+            _certificate(_subject(holder), key, self.certificate.subject)
             .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
             .add_extension(x509.SubjectAlternativeName(names), critical=False)
             .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
             .add_extension(issuer, critical=False)
             .sign(self._key, hashes.SHA256())
         )
-        return (
-            _key_text(key) + certificate.public_bytes(_PEM) + self._certificate.public_bytes(_PEM)
-        )
+        return _key_text(key) + certificate.public_bytes(_PEM) + self.certificate.public_bytes(_PEM)
 
 
 def _certificate(

@@ -1,6 +1,6 @@
 """Who a certificate says its holder is, and where credentials are kept.
 
-Each holder needs one file: its key, its certificate and the authority's certificate.
+An agent or an operator needs one file: its key, its certificate and the authority's certificate.
 """
 
 from enum import StrEnum
@@ -45,6 +45,16 @@ def agent_file(directory: Path, vantage: str) -> Path:
     return directory / "agents" / f"{quote(vantage, safe='')}.pem"
 
 
+def token_file(directory: Path) -> Path:
+    """The HTTP API's secret, which browsers and scrapers can present, unlike a certificate."""
+    return directory / "api.token"
+
+
 def etcd_file(directory: Path) -> Path:
     """For etcd's members and clients. It has its own authority, because etcd knows no roles."""
     return directory / "etcd.pem"
+
+
+def etcd_trust_file(directory: Path) -> Path:
+    """That authority's certificate alone: etcd refuses a trust file that also holds a key."""
+    return directory / "etcd-trust.pem"

@@ -1,0 +1,108 @@
+"""The etcd process itself."""
+
+import asyncio
+import ctypes
+import os
+import shutil
+import signal
+import socket
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from hopfleet.core.errors import InputError
+from hopfleet.net import join_address, split_address
+from hopfleet.net.identity import etcd_file, etcd_trust_file
+
+_PR_SET_PDEATHSIG = 1
+
+_SETTINGS = {
+    "pre-vote": "true",  # a member that was cut off does not unseat the leader
+    "heartbeat-interval": "100",
+    "election-timeout": "1000",
+    # etcd would refuse a learner for 5 s after any reconnection. `rejoin` checks for itself.
+    "strict-reconfig-check": "false",
+    "auto-compaction-mode": "periodic",
+    "auto-compaction-retention": "1m",
+    "snapshot-count": "10000",
+    "max-snapshots": "2",
+    "max-wals": "2",
+    "logger": "zap",
+    "log-level": "error",
+}
+
+
+class Member(msgspec.Struct, frozen=True):
+    """One member's name and HOST:PORT addresses. They must survive restarts."""
+
+    name: str
+    client: str  # an endpoint for `EtcdStore`
+    peer: str  # for Raft
+    guard: str  # where members compare what they hold
+
+    @property
+    def peer_url(self) -> str:
+        return f"https://{self.peer}"
+
+
+def find_etcd() -> str:
+    path = shutil.which("etcd")
+    if path is None:
+        raise InputError("etcd is not on PATH; on Debian, install etcd-server")
+    return path
+
+
+async def run_etcd(
+    me: Member,
+    members: Sequence[Member],
+    data_dir: Path,
+    credentials: Path,
+    new_cluster: str | None = None,
+) -> int:
+    """Return etcd's exit status, or kill it when cancelled. `new_cluster` is a unique token."""
+    flags = {
+        **_SETTINGS,
+        "name": me.name,
+        "data-dir": data_dir,
+        "listen-client-urls": await _listen_url(me.client),
+        "listen-peer-urls": await _listen_url(me.peer),
+        "advertise-client-urls": f"https://{me.client}",
+        "initial-advertise-peer-urls": me.peer_url,
+        "initial-cluster": ",".join(f"{each.name}={each.peer_url}" for each in members),
+        "initial-cluster-state": "new" if new_cluster else "existing",
+        "initial-cluster-token": new_cluster or "unused",
+    }
+    for side in "", "peer-":
+        flags[f"{side}client-cert-auth"] = "true"
+        flags[f"{side}cert-file"] = flags[f"{side}key-file"] = etcd_file(credentials)
+        flags[f"{side}trusted-ca-file"] = etcd_trust_file(credentials)
+    libc, parent = ctypes.CDLL(None), os.getpid()
+
+    def die_with_parent() -> None:
+        libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        if os.getppid() != parent:
+            os._exit(1)
+
+    process = await asyncio.create_subprocess_exec(
+        find_etcd(),
+        *(f"--{name}={value}" for name, value in flags.items()),
+        stdin=asyncio.subprocess.DEVNULL,
+        env={name: value for name, value in os.environ.items() if not name.startswith("ETCD_")},
+        preexec_fn=die_with_parent,
+    )
+    try:
+        return await process.wait()
+    finally:
+        # All that it acknowledged is on disk, and a polite stop waits for absent peers.
+        with suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
+
+
+async def _listen_url(address: str) -> str:
+    """etcd listens on addresses only, not on names."""
+    host, port = split_address(address)
+    found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    return f"https://{join_address(str(found[0][4][0]), port)}"
