@@ -102,8 +102,8 @@ class _Agent:
                 log.info("no directory yet: %s", error)
             return
         self._directory = found
-        # An earlier round is stale news, unless ours has gone: then the fleet was set up anew.
-        if found.round > self._round or (0 < found.round < self._round and not self._answering):
+        # While a shard of our round still answers, word of another round may be stale.
+        if found.round not in (0, self._round) and not self._answering:
             self._join(found)
 
     def _join(self, found: Directory) -> None:

@@ -25,7 +25,11 @@ class Receipt(msgspec.Struct, frozen=True):
     rtt_ms: float | None
 
 
-def receipts(vantage: str, results: list[Result]) -> list[Receipt]:
+def is_hop(result: Result) -> bool:
+    return result.method in _HOP_METHODS and result.outcome not in _NO_HOP
+
+
+def _receipts(vantage: str, results: list[Result]) -> list[Receipt]:
     return [
         Receipt(
             vantage,
@@ -36,7 +40,7 @@ def receipts(vantage: str, results: list[Result]) -> list[Receipt]:
             result.rtt_ms if result.responder else None,
         )
         for result in results
-        if result.method in _HOP_METHODS and result.outcome not in _NO_HOP
+        if is_hop(result)
     ]
 
 
@@ -52,7 +56,7 @@ class ReceiptFile:
         self._file.truncate(start + self._file.read().rfind(b"\n") + 1)
 
     def append(self, results: list[Result]) -> None:
-        self._file.write(_encode_lines(receipts(self._vantage, results)))
+        self._file.write(_encode_lines(_receipts(self._vantage, results)))
         self._file.flush()
 
     def close(self) -> None:

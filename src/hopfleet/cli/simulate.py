@@ -1,0 +1,91 @@
+"""`hopfleet simulate`: rounds on an emulated network, in virtual time."""
+
+import sys
+import tempfile
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+import typer
+
+from hopfleet.core.errors import InputError
+
+if TYPE_CHECKING:
+    from hopfleet.core.reports import ShardStatus
+    from hopfleet.lab.simulator import Run
+
+app = typer.Typer()
+
+
+@app.command()
+def simulate(
+    size: Annotated[Literal["small", "medium", "meridian"], typer.Option()] = "small",
+    seed: Annotated[int, typer.Option(min=0, help="Of the network and of the run.")] = 1,
+    changes: Annotated[
+        list[str] | None,
+        typer.Option("--set", metavar="NAME=VALUE", help="Change a network parameter."),
+    ] = None,
+    rough: Annotated[
+        bool, typer.Option(help="Turn on loss, link failures and odd replies.")
+    ] = False,
+    inventory: Annotated[bool, typer.Option(help="Give the fleet the operator's routers.")] = True,
+    asn: Annotated[bool, typer.Option(help="Give the fleet each prefix's origin.")] = True,
+    protocol: Annotated[Literal["udp", "icmp", "tcp"], typer.Option()] = "udp",
+    shards: Annotated[int, typer.Option(min=1, max=64)] = 1,
+    rounds: Annotated[int, typer.Option(min=1, help="The network changes between them.")] = 1,
+    faults: Annotated[bool, typer.Option(help="Crash, pause and cut off processes.")] = False,
+    out: Annotated[
+        Path | None, typer.Option(metavar="DIR", help="Keep the maps, as DIR/1, DIR/2 and so on.")
+    ] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print one object a round.")] = False,
+) -> None:
+    """Run and audit rounds in virtual time, in one process. Exits 1 if a gate fails."""
+    from hopfleet.core.job import Budget, Settings
+    from hopfleet.lab import simulator
+    from hopfleet.lab.emulator import SIZES, evolve, generate
+
+    if out and out.exists() and any(out.iterdir()):
+        raise InputError(f"{out} is not empty")
+    shape = (SIZES[size].rough() if rough else SIZES[size]).changed(changes or ())
+    budget = Budget(shape.rate, shape.burst)
+    settings = Settings(budget=budget, protocol=protocol, shards=shards, seed=seed)
+    network, previous, passed = generate(shape, seed), None, True
+    with tempfile.TemporaryDirectory(prefix="hopfleet-") as scratch:
+        for round in range(1, rounds + 1):
+            network = evolve(network) if previous else network
+            conditions = simulator.Conditions()
+            if faults:
+                conditions = simulator.random_conditions(seed + round, shape.agents, shards)
+            run = simulator.simulate(
+                network,
+                network.job(inventory=inventory, asn=asn, settings=settings),
+                (out or Path(scratch)) / str(round),
+                previous,
+                seed=seed,
+                conditions=conditions,
+                progress=_show_progress if sys.stderr.isatty() else None,
+            )
+            passed &= _report(run, as_json)
+            previous = run.map_dir
+    raise typer.Exit(0 if passed else 1)
+
+
+def _show_progress(now_s: float, statuses: "list[ShardStatus]") -> None:
+    done = sum(status.progress for status in statuses) / len(statuses)
+    probes = sum(status.probes for status in statuses)
+    print(f"{now_s:7.0f} s {done:5.0%} {probes:14,} probes", end="\r", file=sys.stderr)
+
+
+def _report(run: "Run", as_json: bool) -> bool:
+    import msgspec
+
+    failures = run.failures()
+    if as_json:
+        summary = {"virtual_time": True, "cpu_s": run.cpu_s, "failovers": run.failovers}
+        print(msgspec.json.encode(summary | {"score": run.score, "failures": failures}).decode())
+    else:
+        print(
+            f"Round {run.manifest.version} took {run.round_s:.1f} s of virtual time "
+            f"({run.cpu_s:.1f} s of CPU), with {run.failovers} failovers."
+        )
+        print(run.score.render(), *(f"FAILED: {failure}" for failure in failures), sep="\n")
+    return not failures

@@ -1,0 +1,166 @@
+"""One simulated round, from its job to its map."""
+
+import gc
+import time
+from array import array
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from functools import cached_property, partial
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from hopfleet.core.findings import Findings
+from hopfleet.core.job import Job
+from hopfleet.core.reports import ShardStatus
+from hopfleet.lab.emulator import Counters, Network, Routers
+from hopfleet.lab.simulator.agents import AgentProcess
+from hopfleet.lab.simulator.coordinators import Fleet
+from hopfleet.lab.simulator.faults import Conditions, Incident, Mishap
+from hopfleet.lab.simulator.world import Process, World
+from hopfleet.maps.build import build
+from hopfleet.maps.manifest import Manifest, read_manifest
+from hopfleet.planner.keeper import Keeper
+from hopfleet.planner.memory import recall
+from hopfleet.planner.shard import Shard
+
+if TYPE_CHECKING:
+    from hopfleet.lab.audit import Score
+
+ROUND_LIMIT_S = 6 * 3600.0
+STEP_S = 0.1
+QUIET = Conditions()
+
+
+@dataclass(frozen=True)
+class Run:
+    network: Network
+    map_dir: Path
+    previous_map: Path | None
+    manifest: Manifest
+    round_s: float  # virtual, and without the time to build the map
+    finished: bool  # within the limit; otherwise the map is that of a cancelled round
+    cpu_s: float  # that probing took to simulate
+    counters: Counters
+    lost_results: int  # that an agent was told are saved, and that no batch holds
+    failovers: int
+    batches: list[Findings]
+    shards: list[Shard]  # the last holders
+    statuses: list[ShardStatus]
+    keeper: Keeper
+
+    @cached_property
+    def score(self) -> "Score":
+        from hopfleet.lab.audit import audit
+
+        return audit(self.network, self.map_dir, self.counters, self.previous_map)
+
+    def failures(self) -> list[str]:
+        """The audit's, and those that only the simulator can see."""
+        failures = list(self.score.failures())
+        if not self.finished:
+            failures.append(f"the round had not ended after {self.round_s:.0f} s")
+        if self.lost_results:
+            failures.append(f"{self.lost_results} results were confirmed as saved, but are not")
+        return failures
+
+
+def simulate(
+    network: Network,
+    job: Job,
+    out_dir: Path,
+    previous_map: Path | None = None,
+    *,
+    seed: int = 0,
+    conditions: Conditions = QUIET,
+    limit_s: float = ROUND_LIMIT_S,
+    progress: Callable[[float, list[ShardStatus]], object] | None = None,
+    progress_every_s: float = 10.0,
+    make_shard: Callable[..., Shard] = Shard,
+    make_keeper: Callable[..., Keeper] = Keeper,
+) -> Run:
+    """Run a round and write its map to the empty or absent `out_dir`. Computing takes no time.
+
+    `make_shard` and `make_keeper` get the arguments of the classes that they stand in for.
+    """
+    began, cpu_before = time.time(), time.process_time()
+    round = read_manifest(previous_map).version + 1 if previous_map else 1
+    previous = recall(previous_map, job) if previous_map else None
+    world, routers = World(seed, conditions), Routers(network, seed)
+    receipts = array("q")
+    with _rare_collections():
+        fleet = Fleet(world, job, round, previous, make_shard, make_keeper)
+        _Stage(fleet, partial(AgentProcess, fleet, routers=routers, receipts=receipts))
+        progress_at = progress_every_s
+        while fleet.unfinished and world.now < limit_s:
+            world.run_until(world.now + STEP_S)
+            if progress and world.now >= progress_at:
+                progress_at += progress_every_s
+                progress(world.now, _statuses(fleet))
+    cpu_s, batches = time.process_time() - cpu_before, fleet.batches
+    cancelled = bool(fleet.unfinished)
+    return Run(
+        network=network,
+        map_dir=out_dir,
+        previous_map=previous_map,
+        manifest=build(job, batches, out_dir, round, began, began + world.now, cancelled),
+        round_s=world.now,
+        finished=not cancelled,
+        cpu_s=cpu_s,
+        counters=routers.counters(),
+        lost_results=_count_lost(receipts, batches),
+        failovers=fleet.keeper.epoch - 1 + sum(post.epoch - 1 for post in fleet.shards),
+        batches=batches,
+        shards=[post.holder.shard for post in fleet.shards],
+        statuses=_statuses(fleet),
+        keeper=fleet.keeper.holder.keeper,
+    )
+
+
+class _Stage:
+    """Starts the agents, and brings the incidents about."""
+
+    def __init__(self, fleet: Fleet, start_agent: Callable[[int], AgentProcess]) -> None:
+        self._fleet, self._start_agent = fleet, start_agent
+        self._agents = [start_agent(vantage) for vantage in range(len(fleet.job.vantages))]
+        for incident in fleet.world.conditions.incidents:
+            fleet.stores.after(incident.at_s, partial(self._strike, incident))
+
+    def _strike(self, incident: Incident) -> None:
+        victim: Process
+        if incident.role == "keeper":
+            victim = self._fleet.keeper.holder
+        elif incident.role == "shard":
+            victim = self._fleet.shards[incident.index].holder
+        else:
+            victim = self._agents[incident.index]
+            if incident.mishap is Mishap.CRASH and not victim.dead:
+                self._fleet.stores.after(incident.lasts_s, partial(self._restart, incident.index))
+        victim.suffer(incident.mishap, incident.lasts_s)
+
+    def _restart(self, vantage: int) -> None:
+        self._agents[vantage] = self._start_agent(vantage)
+
+
+def _statuses(fleet: Fleet) -> list[ShardStatus]:
+    return [post.holder.shard.status(post.holder.clock()) for post in fleet.shards]
+
+
+def _count_lost(receipts: "array[int]", batches: list[Findings]) -> int:
+    ids = [batch["hops"]["id"].to_numpy() for batch in batches if "hops" in batch]
+    saved = np.sort(np.concatenate([*ids, [np.iinfo(np.int64).max]]))
+    told = np.sort(np.frombuffer(receipts, np.int64))
+    return int((saved[saved.searchsorted(told)] != told).sum())
+
+
+@contextmanager
+def _rare_collections() -> Iterator[None]:
+    """Planners hold millions of objects, which the collector would walk again and again."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(500_000, 50, 100)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)

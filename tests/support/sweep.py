@@ -1,0 +1,88 @@
+"""A planner too simple to be wrong, for testing what carries planners."""
+
+from collections import deque
+
+from hopfleet.core.findings import Purpose
+from hopfleet.core.probes import SLOT_WIDTH_S, Method, Outcome, Probe
+from hopfleet.core.reports import Advice, Report
+from hopfleet.planner.desk import Desk
+from hopfleet.planner.notebook import Notebook, to_findings
+
+HOPS = range(1, 11)
+
+
+class SweepShard:
+    """Probes each target at every hop limit in HOPS, at a fixed rate."""
+
+    busy = False
+
+    def __init__(self, job, round, index, epoch, now, saved, previous, rate=40.0):
+        self.desk, self.notebook = Desk(job, round, epoch, now), Notebook()
+        self.index, self.epoch, self.gap_s, self.slot = index, epoch, 1 / rate, now
+        self.next_id, self.leased, self.saving = epoch << 40 | index << 32, {}, False
+        rows = [row for batch in saved for row in batch["hops"].to_pylist()]
+        had = {(row["target"], row["hop_limit"]) for row in rows}
+        self.work = deque(
+            (prefix % len(job.vantages), bytes(job.targets.address[prefix]), hop)
+            for hop in HOPS
+            for prefix in range(index, len(job.targets), job.settings.shards)
+            if (bytes(job.targets.address[prefix]), hop) not in had
+        )
+
+    @property
+    def done(self):
+        return not (self.work or self.leased or len(self.notebook) or self.saving)
+
+    def tick(self, now, authority_until):
+        self.work.extend(self.leased.pop(id) for id in self.desk.expire(now))
+        self.slot = max(self.slot, now + self.desk.lead_s)
+        until = min(now + self.desk.lead_s + 0.03, authority_until - SLOT_WIDTH_S)
+        while self.work and self.slot < until:
+            self.next_id += 1
+            vantage, target, hop = self.leased[self.next_id] = self.work.popleft()
+            self.desk.lease(
+                vantage, Probe(self.next_id, Method.UDP, target, 0, hop, self.slot, 0.5)
+            )
+            self.slot += self.gap_s
+
+    def exchange(self, ask, now):
+        vantage, results = self.desk.receive(ask, now)
+        for r in results:
+            work = self.leased.pop(r.id, None)
+            if r.outcome == Outcome.NOT_SENT:
+                self.work.extend([work] if work else [])
+            elif r.outcome != Outcome.LATE:
+                sent = vantage, 0, Purpose.MAP, r.id, r.method, r.target, r.flow, r.hop_limit
+                self.notebook.note("hops", *sent, r.outcome, r.responder, r.rtt_ms, r.code, ())
+        return self.desk.grant(ask, now)
+
+    def take_findings(self):
+        if not len(self.notebook):
+            return None
+        self.desk.cut()
+        self.saving = True
+        return to_findings(self.notebook.take())
+
+    def mark_saved(self):
+        self.saving = False
+        self.desk.mark_saved()
+
+    def report(self, now):
+        return Report(self.index, self.epoch, 0, 0, [], {}, {}, self.done)
+
+    def follow(self, advice, now):
+        pass
+
+    def status(self, now):
+        return self.desk.counters
+
+
+class IdleKeeper:
+    def __init__(self, job, epoch, now, saved, previous):
+        self.epoch = epoch
+
+    def exchange(self, report, now, authority_until):
+        return Advice(self.epoch, 0, [], {}, 0.0, True, False)
+
+    def tick(self, now):
+        pass
