@@ -2,7 +2,9 @@
 
 import asyncio
 import ctypes
+import logging
 import os
+import re
 import shutil
 import signal
 import socket
@@ -15,6 +17,8 @@ import msgspec
 from hopfleet.core.errors import InputError
 from hopfleet.net import join_address, split_address
 from hopfleet.net.identity import etcd_file, etcd_trust_file
+
+log = logging.getLogger(__name__)
 
 _PR_SET_PDEATHSIG = 1
 
@@ -61,7 +65,10 @@ async def run_etcd(
     credentials: Path,
     new_cluster: str | None = None,
 ) -> int:
-    """Return etcd's exit status, or kill it when cancelled. `new_cluster` is a unique token."""
+    """Return etcd's exit status, or kill it when cancelled.
+
+    `new_cluster` is a unique token. etcd's output goes to a file beside `data_dir`.
+    """
     flags = {
         **_SETTINGS,
         "name": me.name,
@@ -85,15 +92,22 @@ async def run_etcd(
         if os.getppid() != parent:
             os._exit(1)
 
-    process = await asyncio.create_subprocess_exec(
-        find_etcd(),
-        *(f"--{name}={value}" for name, value in flags.items()),
-        stdin=asyncio.subprocess.DEVNULL,
-        env={name: value for name, value in os.environ.items() if not name.startswith("ETCD_")},
-        preexec_fn=die_with_parent,
-    )
+    log_path = data_dir.with_suffix(".log")
+    with log_path.open("wb") as output:
+        process = await asyncio.create_subprocess_exec(
+            find_etcd(),
+            *(f"--{name}={value}" for name, value in flags.items()),
+            stdin=asyncio.subprocess.DEVNULL,
+            stderr=output,
+            env={name: value for name, value in os.environ.items() if not name.startswith("ETCD_")},
+            preexec_fn=die_with_parent,
+        )
     try:
-        return await process.wait()
+        status = await process.wait()
+        said = log_path.read_text(errors="replace").splitlines()
+        causes = [line for line in said if re.match(r'panic|{"level":"(fatal|panic)', line)]
+        log.warning("%s's etcd ended with status %d %.400s", me.name, status, "".join(causes[:1]))
+        return status
     finally:
         # All that it acknowledged is on disk, and a polite stop waits for absent peers.
         with suppress(ProcessLookupError):

@@ -209,7 +209,6 @@ class _Guard:
             self._me, self._members, self._etcd_dir, self._credentials, new_cluster
         )
         self._crashed = status >= 0  # as opposed to killed
-        log.warning("%s's etcd ended with status %d", self._me.name, status)
 
     def _empty_directory(self) -> None:
         # Renamed first, since half a directory would pass for a log.

@@ -1,0 +1,37 @@
+"""`hopfleet credentials`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+app = typer.Typer()
+
+
+@app.command()
+def credentials(
+    directory: Annotated[Path, typer.Argument(help="Where to keep them.")],
+    vantages: Annotated[
+        Path | None, typer.Option(help="The vantages file: each of its agents gets a file.")
+    ] = None,
+    host: Annotated[
+        list[str] | None,
+        typer.Option(help="The name or address of a replica's machine. Give all of them."),
+    ] = None,
+) -> None:
+    """Make the keys and certificates for a fleet on several machines.
+
+    Run it again to add agents or replica hosts. Files that were handed out stay valid.
+    """
+    from hopfleet.inputs.network import read_vantages
+    from hopfleet.net.authority import make_credentials
+
+    agents = [vantage.name for vantage in read_vantages(vantages)] if vantages else []
+    make_credentials(directory, agents, host or ())
+    print(
+        f"Credentials are in {directory}. Copy to\n"
+        "  each replica    coordinator.pem, etcd.pem, etcd-trust.pem\n"
+        f"  each agent      agents/NAME.pem ({len(list(directory.glob('agents/*.pem')))} there)\n"
+        "  each operator   operator.pem\n"
+        "Keep authority/ off the fleet's machines: it can issue any credential."
+    )
