@@ -10,8 +10,9 @@ class Report(msgspec.Struct):
 
     shard: int
     epoch: int
-    keeper_epoch: int  # that `cursor` refers to
+    keeper_epoch: int  # that the cursors refer to
     cursor: int  # how much of the keeper's news this shard has
+    identity_cursor: int  # and of its changes of identity
     news: list[bytes]  # saved findings that other shards follow
     demand: dict[Address, float]  # by identity: the part of its budget that this shard wants
     held: dict[Address, float]  # the parts that it may still be using
@@ -24,6 +25,8 @@ class Advice(msgspec.Struct):
     epoch: int
     cursor: int
     news: list[bytes]
+    identity_cursor: int
+    identities: dict[Address, Address]  # interfaces, and their new identities
     shares: dict[Address, float]
     term_s: float  # of the shares, from when the Report was sent
     current: bool  # no more news is waiting

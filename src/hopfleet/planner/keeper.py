@@ -1,23 +1,99 @@
-"""The budget keeper: one per round. It resolves identities and leases budget to shards."""
+"""The budget keeper: one per round. It resolves identities, leases budget and relays news.
+
+All its state can be rebuilt from saved findings. While it is away, shards go on at their standing
+parts of each budget.
+"""
 
 from collections.abc import Iterable
 
+from hopfleet.aliases.identities import Identities
+from hopfleet.budget.shares import TERM_S, Shares
+from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.reports import Advice, Report
+from hopfleet.planner.memory import Memory
+from hopfleet.planner.news import TABLES, read_evidence, write_news
+from hopfleet.planner.notebook import to_rows
 
-FOLLOWED = ("links", "approaches", "siblings", "aliases", "onward")  # the tables it needs of `saved`
+FOLLOWED = TABLES  # the findings that it needs
+
+MOST_NEWS_BYTES = 1 << 20  # in one Advice, so that a shard catching up is not held up for long
 
 
 class Keeper:
     """`saved` is every batch saved so far in this round, by any shard."""
 
-    def __init__(self, job: Job, epoch: int, now: float, saved: Iterable[Findings] = (),
-                 previous: object = None) -> None: ...
+    def __init__(
+        self,
+        job: Job,
+        epoch: int,
+        now: float,
+        saved: Iterable[Findings] = (),
+        previous: Memory | None = None,
+    ) -> None:
+        self._job = job
+        self._epoch = epoch
+        self._shares = Shares()
+        self._identities = Identities(job.inventory)
+        self._changes: list[tuple[Address, Address]] = []
+        self._news: list[tuple[tuple[int, int] | None, bytes]] = []  # by (shard, epoch)
+        self._traced: set[int] = set()
+        if previous is not None:
+            self._identities.remember(previous.identities)
+        for batch in saved:
+            rows = {name: to_rows(batch[name]) for name in FOLLOWED if name in batch}
+            for item in write_news(rows):
+                self._take(None, item)
+        # Shards must not hear of fewer aliases than the last keeper knew.
+        self.tick(now)
+        while not self._identities.settled:
+            self.tick(now)
 
-    def exchange(self, report: Report, now: float, authority_until: float) -> Advice: ...
+    def exchange(self, report: Report, now: float, authority_until: float) -> Advice:
+        source = report.shard, report.epoch
+        for item in report.news:
+            self._take(source, item)
+        if report.traced:
+            self._traced.add(report.shard)
+        known = report.keeper_epoch == self._epoch
+        cursor, identity_cursor = (report.cursor, report.identity_cursor) if known else (0, 0)
+        news: list[bytes] = []
+        size = 0
+        while cursor < len(self._news) and size < MOST_NEWS_BYTES:
+            origin, item = self._news[cursor]
+            cursor += 1
+            if origin != source:
+                news.append(item)
+                size += len(item)
+        return Advice(
+            epoch=self._epoch,
+            cursor=cursor,
+            news=news,
+            identity_cursor=len(self._changes),
+            identities=dict(self._changes[identity_cursor:]),
+            shares=self._shares.grant(report.shard, report.demand, report.held, now),
+            term_s=min(TERM_S, 0.99 * (authority_until - now)),
+            current=cursor == len(self._news),
+            all_traced=len(self._traced) == self._job.settings.shards,
+        )
 
     def tick(self, now: float) -> None:
         """Resolve identities. Call every REPORT_S."""
+        self._changes += self._identities.resolve().items()
 
-    def revise(self, job: Job) -> None: ...
+    def revise(self, job: Job) -> None:
+        """A changed inventory needs nothing here: shards put it before any identity."""
+        self._job = job
+
+    def _take(self, source: tuple[int, int] | None, item: bytes) -> None:
+        if self._job.settings.shards > 1:
+            self._news.append((source, item))
+        evidence, identities = read_evidence(item), self._identities
+        for near, far, gap, per_packet in evidence.links:
+            if not gap and not per_packet:
+                identities.add_step(near, far)
+        for siblings in evidence.siblings:
+            identities.add_siblings(*siblings)
+        for signals in evidence.aliases:
+            identities.add_signals(*signals)

@@ -1,54 +1,210 @@
 """One shard of a round: a part of the targets, and a leased part of every router's budget."""
 
-from collections.abc import Iterable, Sequence
-from pathlib import Path
+import math
+import random
+from collections.abc import Callable, Iterable
+from typing import Protocol
 
+from hopfleet.budget.ledger import Ledger
 from hopfleet.core.addresses import Address
+from hopfleet.core.blocklist import Blocklist
+from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
-from hopfleet.core.probes import Ask, Grant, Result
-from hopfleet.core.reports import Advice, Report, ShardStatus
+from hopfleet.core.probes import SLOT_WIDTH_S, Ask, Grant, Result
+from hopfleet.core.reports import Advice, Report, RouterLoad, ShardStatus
 from hopfleet.core.tasks import Future
+from hopfleet.planner.aliasing import Aliasing
+from hopfleet.planner.blocks import Prefixes, blocks_of
+from hopfleet.planner.desk import Desk
+from hopfleet.planner.doubletree import Doubletree
+from hopfleet.planner.liaison import Liaison
+from hopfleet.planner.live import trace_live
+from hopfleet.planner.load import Meter
+from hopfleet.planner.memory import Memory
+from hopfleet.planner.notebook import Notebook, Row, to_findings, to_rows
+from hopfleet.planner.prober import Prober
+from hopfleet.planner.resume import Saved, gather, resume_survey, resume_tracer
+from hopfleet.planner.sample import trace_sample
+from hopfleet.planner.survey import Survey
+from hopfleet.planner.tracer import Tracer
 
 TICK_S = 0.02
 REPORT_S = 0.25
 
+STEPS_PER_TICK = 500  # of tasks, so that agents are answered in between
+MOST_AHEAD_S = 0.25  # booked beyond the lead, when ticks are slow in coming
+MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
+CLOCK_DOUBT_STEP_S = 0.05
+
+PREFIXES_PER_SHARD = 25_000
+MOST_SHARDS = 8
+
+
+class Plan(Protocol):
+    """A strategy for tracing a shard's targets."""
+
+    ended: set[int]
+    trees_begun: int
+    trees_done: int
+
+    async def run(self) -> None: ...
+
+
+def survey(tracer: Tracer, blocks: list[Prefixes], saved: Saved, previous: Memory | None) -> Plan:
+    plan = Survey(tracer, blocks)
+    resume_survey(plan, tracer, saved)
+    return plan
+
+
+def textbook(tracer: Tracer, blocks: list[Prefixes], saved: Saved, previous: Memory | None) -> Plan:
+    plan = Doubletree(tracer, blocks)
+    plan.ended.update(saved["ends"]["prefix"].to_pylist())
+    return plan
+
 
 class Shard:
-    """`saved` is every batch that earlier owners of this shard saved in this round, in order.
-    `previous` is what `planner.memory.recall` made of the last map, or None in a cold round."""
+    """`saved` is every batch that earlier owners of this shard saved in this round, in order."""
 
-    def __init__(self, job: Job, round: int, index: int, epoch: int, now: float,
-                 saved: Iterable[Findings] = (), previous: object = None) -> None: ...
+    def __init__(
+        self,
+        job: Job,
+        round: int,
+        index: int,
+        epoch: int,
+        now: float,
+        saved: Iterable[Findings] = (),
+        previous: Memory | None = None,
+        make_plan: Callable[[Tracer, list[Prefixes], Saved, Memory | None], Plan] = textbook,
+    ) -> None:
+        self._job, self._index = job, index
+        self._desk = Desk(job, round, epoch, now)
+        self._notebook = Notebook()
+        self._ledger = Ledger(job, now)
+        first_id = (epoch % (1 << 20) << 8 | index) << 34
+        self._prober = Prober(job, first_id, self._desk, self._ledger, self._notebook, now)
+        rng = random.Random(f"{job.settings.seed} {round} {index} {epoch}")
+        self.tracer = tracer = Tracer(job, self._prober, rng)
+        self._liaison = Liaison(tracer, index, epoch, now)
+        self._meter = Meter(self._ledger, now)
+        self._saving: dict[str, list[Row]] | None = None
+        self._ticked_at = now
+        self._clock_doubt_s = 0.0
+
+        tables = gather(saved)
+        self._aliasing = Aliasing(tracer) if index == job.settings.shards - 1 else None
+        if self._aliasing:
+            self._aliasing.restore(to_rows(tables["aliases"]))
+        resume_tracer(tracer, tables)
+        blocks = blocks_of(job, index)
+        self._prefixes = [prefix for block in blocks for prefix in block.tolist()]
+        self.plan = make_plan(tracer, blocks, tables, previous)
+        self._tracing = tracer.tasks.spawn(self._trace())
+
+    async def _trace(self) -> None:
+        tracer = self.tracer
+        sample = tracer.tasks.spawn(trace_sample(tracer, self._prefixes))
+        await self.plan.run()
+        await sample
+        while tracer.graph.checking:
+            await self._prober.sleep(TICK_S)
 
     def tick(self, now: float, authority_until: float) -> None:
-        """Plan and book slots, never past `authority_until`. Call every TICK_S, or at once while `busy`."""
+        """Plan, and book slots up to `authority_until`. Call every TICK_S, or at once if `busy`."""
+        prober, desk = self._prober, self._desk
+        prober.tick(now)
+        prober.tasks.run(STEPS_PER_TICK)
+        doubt_s = CLOCK_DOUBT_STEP_S * round(desk.early_s / CLOCK_DOUBT_STEP_S)
+        if doubt_s > self._clock_doubt_s:
+            self._clock_doubt_s = doubt_s
+            self._ledger.revise(self._job, doubt_s)
+        ahead_s = min(max(1.5 * (now - self._ticked_at), 1.5 * TICK_S), MOST_AHEAD_S)
+        self._ticked_at = now
+        if self._liaison.knows_identities and len(self._notebook) < MOST_UNSAVED:
+            start = now + desk.lead_s
+            prober.lease(start, min(start + ahead_s, authority_until - 3 * SLOT_WIDTH_S))
 
-    busy: bool
+    @property
+    def busy(self) -> bool:
+        return bool(self._prober.tasks.ready)
 
-    def exchange(self, ask: Ask, now: float) -> Grant: ...
+    def exchange(self, ask: Ask, now: float) -> Grant:
+        self._prober.deliver(*self._desk.receive(ask, now))
+        return self._desk.grant(ask, now)
 
     def take_findings(self) -> Findings | None:
         """The next batch. Save it, call `mark_saved`, and only then take another."""
+        self._desk.cut()
+        if not self._notebook:
+            self._desk.mark_saved()  # results that make no finding have nothing to wait for
+            return None
+        self._saving = self._notebook.take()
+        return to_findings(self._saving)
 
-    def mark_saved(self) -> None: ...
+    def mark_saved(self) -> None:
+        self._desk.mark_saved()
+        self._liaison.announce(self._saving or {})
+        self._saving = None
 
     def report(self, now: float) -> Report:
         """For the keeper, every REPORT_S, one at a time. A lost Report or Advice is harmless."""
+        return self._liaison.report(now, traced=self._tracing.done and self._is_saved)
 
-    def follow(self, advice: Advice, now: float) -> None: ...
+    def follow(self, advice: Advice, now: float) -> None:
+        self._liaison.follow(advice)
+        if self._aliasing:
+            self._aliasing.hint(advice.identities)
 
-    done: bool  # all work is finished and saved
+    @property
+    def _is_saved(self) -> bool:
+        return self._saving is None and not self._notebook
 
-    def status(self, now: float) -> ShardStatus: ...
+    @property
+    def done(self) -> bool:
+        """All work is finished and saved, and the agents have been told so."""
+        heard_all = self._job.settings.shards == 1 or self._liaison.has_heard_all
+        aliased = self._aliasing is None or (heard_all and self._aliasing.idle)
+        return self._tracing.done and aliased and self._is_saved and not self._desk.unsaved_acks
+
+    def status(self, now: float) -> ShardStatus:
+        plan, targets = self.plan, len(self._prefixes)
+        counted = len(plan.ended) / max(targets, 1)
+        grown = plan.trees_done / plan.trees_begun if plan.trees_begun else 1.0
+        return ShardStatus(
+            shard=self._index,
+            done=self.done,
+            targets=targets,
+            targets_done=len(plan.ended),
+            progress=1.0 if self._tracing.done else counted * (0.3 + 0.7 * grown),
+            probes=self._prober.sent,
+            probes_per_s=self._meter.read(now, self._prober.sent),
+            waiting=self._ledger.waiting,
+            agents=[self._job.vantages[vantage].name for vantage in self._desk.alive],
+            counters=dict(self._ledger.counters + self._desk.counters)
+            | {f"probes_{name}": pool.trials for name, pool in self._prober.pools.items()},
+            hottest=self._meter.hottest(),
+        )
+
+    def identities(self) -> list[RouterLoad]:
+        return [self._meter.load(account) for account in self._ledger.accounts()]
 
     def revise(self, job: Job) -> None:
         """Apply a changed inventory, blocklist, default budget or share to the running round."""
+        self._job = job
+        self._ledger.revise(job, self._clock_doubt_s)
+        self._prober.blocklist = Blocklist(job.blocklist)
 
     def trace(self, vantage: str, target: Address) -> Future[list[Result]]:
         """A live traceroute, ahead of the round's work. It enters no findings. Poll `.done`."""
+        names = [v.name for v in self.tracer.job.vantages]
+        if vantage not in names:
+            raise InputError(f"no vantage is called {vantage!r}")
+        return self._prober.tasks.spawn(trace_live(self.tracer, names.index(vantage), target))
 
 
 def shard_count(job: Job, cores: int) -> int:
-    """The default for `Settings.shards`."""
-    return 1
+    """The default for `Settings.shards`. Shards' slots at one router can coincide, so there are
+    never more of them than its bucket holds."""
+    burst = min(b.burst for b in [job.settings.budget, *(r.budget for r in job.inventory)])
+    wanted = math.ceil(len(job.targets) / PREFIXES_PER_SHARD)
+    return max(1, min(wanted, cores // 3, burst - 2, MOST_SHARDS))

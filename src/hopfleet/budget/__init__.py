@@ -1,0 +1,1 @@
+"""Keeping every router within its budget. No I/O and no clock."""

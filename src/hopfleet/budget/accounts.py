@@ -1,0 +1,95 @@
+"""What probes queue for: routers' accounts, and gates on what is not yet known."""
+
+from typing import Any
+
+from hopfleet.budget.pacing import Pace
+from hopfleet.core.addresses import Address
+
+# An identity may be a fragment of a router whose other interfaces are not yet tied to it. Its
+# allowance therefore grows with its replies, which are also what ties fragments together. Being
+# linear, the allowances of all the fragments add up to about that of the whole.
+FIRST_ALLOWANCE = 3.0
+ALLOWANCE_PER_REPLY = 0.3
+
+# A router that loses this many replies, and a far larger part than others do, is asked less.
+LOSSES_TO_BACK_OFF = 3
+LEAST_THROTTLE = 1 / 64
+
+
+class Gate:
+    """Admits work in turn: each admission moves `free_at` on by its cost in seconds."""
+
+    __slots__ = ("armed", "free_at", "queue")
+
+    def __init__(self) -> None:
+        self.free_at = 0.0
+        self.queue: list[tuple[int, int, Any]] = []  # a heap of (priority, age, claim)
+        self.armed = False  # the ledger will come back to its queue
+
+
+class Account(Gate):
+    """This shard's slots at one budget identity."""
+
+    __slots__ = (
+        "addresses",
+        "alarm_at",
+        "identity",
+        "known_since",
+        "losses",
+        "name",
+        "pace",
+        "part",
+        "part_until",
+        "replies",
+        "replies_at_loss",
+        "spent_s",
+        "throttle",
+    )
+
+    def __init__(self, identity: Address, pace: Pace, now: float) -> None:
+        super().__init__()
+        self.identity = identity
+        self.addresses = 0
+        self.name: str | None = None  # in the inventory, which lists all its interfaces
+        self.pace = pace
+        self.known_since = now
+        self.part = 0.0  # of the budget, leased from the keeper
+        self.part_until = 0.0
+        self.spent_s = 0.0  # of the whole budget, since the last report
+        self.replies = 0
+        self.alarm_at = 0.0  # runs ahead of the clock when surprises outrun the reserve
+        self.throttle = 1.0
+        self.losses = 0
+        self.replies_at_loss = 0
+
+    def charge(self, chance: float, start: float, standing: float) -> None:
+        """Book a probe that reaches this router with the given chance.
+
+        Even at a small chance it costs a whole slot where the bucket is too small to absorb
+        two probes that happen to arrive together.
+        """
+        part = self.part if start < self.part_until else standing
+        _, slots, random, _ = self.pace
+        whole_s = min(chance / (random + (slots - random) * chance * part), 1 / slots)
+        cost_s = whole_s / (part * self.throttle)
+        if self.name is None:
+            cost_s = max(cost_s, chance / (FIRST_ALLOWANCE + ALLOWANCE_PER_REPLY * self.replies))
+        self.spent_s += whole_s
+        self.free_at = max(self.free_at, start) + cost_s
+
+    def lose_reply(self, usual_loss: float) -> None:
+        if self.losses == 0:
+            self.replies_at_loss = self.replies
+        self.losses += 1
+        if self.losses >= LOSSES_TO_BACK_OFF + 50 * usual_loss:
+            if self.losses > (0.05 + 5 * usual_loss) * (self.replies - self.replies_at_loss):
+                self.throttle = max(self.throttle / 2, LEAST_THROTTLE)
+            self.losses = 0
+
+    def absorb(self, other: "Account", now: float) -> None:
+        """Become one with `other`, whose booked slots still count."""
+        self.free_at = max(self.free_at, now) + max(other.free_at - now, 0.0)
+        self.replies += other.replies
+        self.throttle = min(self.throttle, other.throttle)
+        self.known_since = min(self.known_since, other.known_since)
+        other.replies = 0

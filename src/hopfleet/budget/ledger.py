@@ -1,0 +1,275 @@
+"""The slot ledger: one shard's bookings against its part of every router's budget."""
+
+import heapq
+import itertools
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
+
+from hopfleet.budget.accounts import Account, Gate
+from hopfleet.budget.odds import UNSEEN, Context, Footprint, Pool
+from hopfleet.budget.pacing import pace
+from hopfleet.core.addresses import Address
+from hopfleet.core.job import Job
+
+# Until aliases are resolved, replies understate how much any one router gets. So the whole fleet
+# starts at a rate that is safe on any network, and speeds up with the replies that resolve them.
+FIRST_FLEET_RATE = 1.0  # times the default budget's rate
+FLEET_RATE_PER_REPLY = 0.003
+
+# A probe that has already queued once may book this far ahead, or it could be passed back and
+# forth between two busy routers for ever.
+SECOND_QUEUE_AHEAD_S = 0.04
+MOVES_PER_TURN = 4  # from one queue to others, before it is left alone for RETRY_S
+RETRY_S = 0.01
+
+MOST_DEBT_S = 2.0  # that surprises can put on an account
+SURPRISE_BURST_S = 0.5  # of reserve; beyond it, the breaker stops all probing while it refills
+TRUSTED_TRIALS = 200  # after which a context is no gate
+
+
+class Claim:
+    """A request for a slot. `guess` is the expected responder, and `context` knows the others."""
+
+    __slots__ = ("charged", "context", "guess", "guess_chance", "pool", "priority")
+
+    def __init__(
+        self,
+        pool: Pool,
+        context: Context | None,
+        guess: Address | None,
+        guess_chance: float,
+        priority: int,
+    ) -> None:
+        self.pool = pool
+        self.context = context
+        self.guess = guess
+        self.guess_chance = guess_chance
+        self.priority = priority  # lower goes first
+        self.charged: Footprint = []
+
+
+class Ledger:
+    def __init__(self, job: Job, now: float) -> None:
+        shards = job.settings.shards
+        self.shards = shards
+        # What a shard may use without asking the keeper. These come on top of leased parts.
+        self.standing = 1.0 if shards == 1 else 0.5 / shards
+        self.cursor = now  # slots before it have been dealt out
+        self.replies = 0
+        self.losses = 0
+        self.waiting = 0
+        self.counters: Counter[str] = Counter()
+        self.active: set[Account] = set()  # charged or queued for since the last `take_active`
+        self._accounts: dict[Address, Account] = {}  # by interface
+        self._identities: dict[Address, Account] = {}
+        self._reserve = Gate()  # all pools share the routers' reserves
+        self._arrivals: list[tuple[int, int, Claim]] = []
+        self._turns: list[tuple[float, int, Gate]] = []
+        self._age = itertools.count()
+        self.revise(job)
+
+    def revise(self, job: Job, clock_doubt_s: float = 0.0) -> None:
+        """Take the budgets and the inventory from `job`. Agents may be `clock_doubt_s` early."""
+        settings = job.settings
+        self._usual = pace(settings.budget, settings.share, clock_doubt_s)
+        self._fleet_unit = settings.budget.rate / self.shards
+        for account in self._identities.values():
+            account.pace, account.name = self._usual, None
+        paces = [self._usual]
+        self._listed = {
+            a: router.addresses[0] for router in job.inventory for a in router.addresses
+        }
+        for router in job.inventory:
+            self.identify(dict.fromkeys(router.addresses, router.addresses[0]))
+            account = self.account(router.addresses[0])
+            account.pace = pace(router.budget, settings.share, clock_doubt_s)
+            account.name = router.name
+            paces.append(account.pace)
+        # An unseen responder could be the tightest router.
+        self._unseen_reserve = min(p.reserve for p in paces)
+        self._one_at_a_time_s = 1 / min(p.slots for p in paces)
+
+    def account(self, address: Address) -> Account:
+        return self._accounts.get(address) or self._join(address, address)
+
+    def accounts(self) -> Iterable[Account]:
+        return (account for account in self._identities.values() if account.addresses)
+
+    def identity(self, address: Address) -> Address:
+        account = self._accounts.get(address)
+        return account.identity if account else address
+
+    def identify(self, identities: Mapping[Address, Address]) -> None:
+        """Move interfaces to the accounts of their new identities."""
+        for address, identity in identities.items():
+            identity = self._listed.get(address) or self._listed.get(identity, identity)
+            old = self._accounts.get(address)
+            if old is not None and old.identity == identity:
+                continue
+            new = self._join(address, identity)
+            if old is not None:
+                old.addresses -= 1
+                if not old.addresses:
+                    new.absorb(old, self.cursor)
+                    self._arrivals += old.queue
+                    old.queue = []
+
+    def _join(self, address: Address, identity: Address) -> Account:
+        account = self._identities.get(identity)
+        if account is None:
+            account = self._identities[identity] = Account(identity, self._usual, self.cursor)
+        account.addresses += 1
+        self._accounts[address] = account
+        return account
+
+    def credit(self, address: Address, replies: int) -> None:
+        """Count replies that an earlier owner or round drew."""
+        self.account(address).replies += replies
+        self.replies += replies
+
+    def lease(self, parts: Mapping[Address, float], until: float) -> None:
+        for identity, part in parts.items():
+            account = self._identities.get(identity)
+            if account is not None:
+                account.part, account.part_until = max(part, self.standing), until
+
+    @property
+    def backlog(self) -> int:
+        """Claims that wait for no router in particular, but for the fleet's pace."""
+        return len(self._reserve.queue) + len(self._arrivals)
+
+    def wait_s(self, address: Address) -> float:
+        """Roughly how long a new claim on this router would wait."""
+        account = self._accounts.get(address)
+        if account is None:
+            return 0.0
+        return max(account.free_at - self.cursor, 0.0) + len(account.queue) / account.pace.slots
+
+    def take_active(self) -> set[Account]:
+        active = self.active
+        self.active = {account for account in active if account.queue}
+        return active
+
+    def submit(self, claim: Claim) -> None:
+        self.waiting += 1
+        self._arrivals.append((claim.priority, next(self._age), claim))
+
+    def book(self, start: float, until: float) -> Iterator[tuple[Claim, float]]:
+        """Deal out the slots between two times. Those before `start` are lost, never made up."""
+        now = self.cursor = max(self.cursor, start)
+        if now > until:
+            return
+        arrivals, self._arrivals = sorted(self._arrivals), []
+        for entry in arrivals:
+            slot = self._admit(entry, now, None)
+            if slot is not None:
+                yield entry[2], slot
+        turns = self._turns
+        while turns and turns[0][0] <= until:
+            at, _, gate = heapq.heappop(turns)
+            now = max(now, at)
+            queue, moves = gate.queue, MOVES_PER_TURN
+            while queue and moves and gate.free_at <= now:
+                entry = heapq.heappop(queue)
+                slot = self._admit(entry, now, gate)
+                if slot is None:
+                    moves -= 1
+                else:
+                    yield entry[2], slot
+            gate.armed = False
+            if queue:
+                self._arm(gate, max(gate.free_at, now if moves else now + RETRY_S))
+        self.cursor = until
+
+    def _admit(self, entry: tuple[int, int, Claim], now: float, turn: Gate | None) -> float | None:
+        """Charge a claim and return its slot, or queue it at what holds it up the longest."""
+        claim = entry[2]
+        context = claim.context
+        footprint = context.footprint(self.account, self._usual.slots) if context else []
+        if claim.guess is not None:
+            guessed = self.account(claim.guess)
+            chance = claim.guess_chance
+            others = [item for item in footprint if item[0] is not guessed]
+            if len(others) < len(footprint):
+                chance = min(1.0, chance + next(c for a, c in footprint if a is guessed))
+            footprint = [(guessed, chance), *others]
+
+        slot, last = now, None
+        for account, _ in footprint:
+            if account.free_at > slot:
+                slot, last = account.free_at, account
+        ahead, reserve = now + SECOND_QUEUE_AHEAD_S, self._reserve
+        blocking: Gate | None = None
+        if last is not None and (turn is None or slot > ahead):
+            self.active.add(last)
+            blocking = last
+        elif context is not None and context.free_at > ahead:
+            blocking = context
+        elif reserve.free_at > (now if turn is None else ahead):
+            blocking = reserve
+        if blocking is not None:
+            heapq.heappush(blocking.queue, entry)
+            if not blocking.armed:
+                self._arm(blocking, blocking.free_at)
+            return None
+
+        for account, chance in footprint:
+            account.charge(chance, slot, self.standing)
+            self.active.add(account)
+        if context is not None and context.trials < TRUSTED_TRIALS:
+            unseen_s = UNSEEN / ((context.trials + UNSEEN) * self._unseen_reserve)
+            context.free_at = max(context.free_at, now) + min(unseen_s, self._one_at_a_time_s)
+        cost_s = claim.pool.cost_s(self._unseen_reserve / self.shards)
+        cost_s = min(cost_s, self._one_at_a_time_s * self.shards)
+        if claim.pool.expects_errors:
+            fleet_rate = FIRST_FLEET_RATE + FLEET_RATE_PER_REPLY * self.replies * self.shards
+            cost_s = max(cost_s, 1 / (fleet_rate * self._fleet_unit))
+        reserve.free_at = max(reserve.free_at, now) + cost_s
+        claim.charged = footprint
+        self.waiting -= 1
+        return slot
+
+    def _arm(self, gate: Gate, at: float) -> None:
+        gate.armed = True
+        heapq.heappush(self._turns, (at, next(self._age), gate))
+
+    def settle(self, claim: Claim, responder: Address | None) -> None:
+        """Learn from a probe that was sent. `responder` is the router that spent an error on it."""
+        claim.pool.tried(self.cursor)
+        if claim.context is not None:
+            claim.context.trials += 1
+        if responder is not None:
+            self.answered(claim, responder)
+
+    def answered(self, claim: Claim, responder: Address) -> None:
+        """Count an error, which may have come long after its probe was settled."""
+        account = self.account(responder)
+        account.replies += 1
+        self.replies += 1
+        if claim.context is not None and responder != claim.guess:
+            claim.context.answered(responder)
+        for charged, _ in claim.charged:
+            if charged is account:
+                return
+        self._surprise(claim.pool, account)
+
+    def _surprise(self, pool: Pool, account: Account) -> None:
+        """Charge a reply after the fact, so that the router's leased probes make way for it."""
+        now = self.cursor
+        self.counters["surprises"] += 1
+        if account.free_at < now + MOST_DEBT_S:
+            account.charge(1.0, now, self.standing)
+        self.active.add(account)
+        part = account.part if now < account.part_until else 0.0
+        reserve_s = 1 / (account.pace.reserve * max(part, 1 / self.shards))
+        pool.surprised(account, reserve_s)
+        account.alarm_at = max(account.alarm_at, now) + 1 / (1.5 * account.pace.reserve)
+        if account.alarm_at > now + max(SURPRISE_BURST_S, 3 / account.pace.reserve):
+            self.counters["breaker_trips"] += 1
+            refilled = min(account.alarm_at - SURPRISE_BURST_S, now + MOST_DEBT_S)
+            self._reserve.free_at = max(self._reserve.free_at, refilled)
+
+    def lose_reply(self, address: Address) -> None:
+        """The router at `address` answered a retry, so the first reply was lost or withheld."""
+        self.account(address).lose_reply(self.losses / (self.replies + 1))
+        self.losses += 1

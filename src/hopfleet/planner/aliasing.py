@@ -1,0 +1,67 @@
+"""Runs the round's one alias resolver on a shard's prober."""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
+from hopfleet.aliases.resolver import Resolver
+from hopfleet.budget.odds import Pool
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Purpose
+from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Result
+from hopfleet.core.tasks import Future
+from hopfleet.planner.notebook import Row
+from hopfleet.planner.prober import Flow
+from hopfleet.planner.tracer import Tracer
+
+PRIORITY = 0
+
+
+class Aliasing:
+    def __init__(self, tracer: Tracer) -> None:
+        self._tracer = tracer
+        self._degrees: Counter[Address] = Counter()
+        self._resolver = Resolver(tracer.tasks, self, self._emit)
+        tracer.prober.pools["echo"] = Pool(expects_errors=False)
+        tracer.graph.on_link = self._on_link
+
+    @property
+    def now(self) -> float:
+        return self._tracer.prober.now
+
+    @property
+    def idle(self) -> bool:
+        return self._resolver.idle
+
+    def restore(self, rows: Iterable[Row]) -> None:
+        for row in rows:
+            self._resolver.restore(*row)
+
+    def hint(self, identities: Mapping[Address, Address]) -> None:
+        for address, identity in identities.items():
+            if address != identity:
+                self._resolver.hint(address, identity)
+
+    def vantage_for(self, address: Address) -> int:
+        tracer = self._tracer
+        vantage, desk = tracer.approaches.seen_by.get(address), tracer.prober.desk
+        if vantage is None or not desk.is_alive(vantage):
+            return tracer.rng.choice(desk.alive or [0])
+        return vantage
+
+    def ask(
+        self, method: Method, address: Address, vantage: int | None = None
+    ) -> Future[Result | None]:
+        source = self.vantage_for(address) if vantage is None else vantage
+        flow = Flow(source, method, address, 0, purpose=Purpose.ALIAS, priority=PRIORITY)
+        if method is Method.UDP:
+            return self._tracer.prober.probe(flow, MAX_HOP_LIMIT, "alias", guess=address)
+        return self._tracer.prober.probe(flow, MAX_HOP_LIMIT, "echo")
+
+    def _on_link(self, *ends: Address) -> None:
+        for address in ends:
+            degree = self._degrees[address] = self._degrees[address] + 1
+            if degree.bit_count() == 1:
+                self._resolver.add(address, degree)
+
+    def _emit(self, address: Address, signals: int, alias: Address | None) -> None:
+        self._tracer.notebook.note("aliases", address, signals, alias)

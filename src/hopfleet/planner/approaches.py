@@ -1,0 +1,56 @@
+"""Doubletree's local stop sets: for each vantage, how it reaches the interfaces it has seen."""
+
+from collections.abc import Iterable
+from typing import NamedTuple, Optional
+
+from hopfleet.core.addresses import Address
+from hopfleet.planner.notebook import Notebook, Row
+
+Hop = tuple[int, Address]  # an interface, and the hop at which it answers
+
+
+class Step(NamedTuple):
+    hop: int
+    near: Address | None  # None next to the vantage
+    gap: int
+    other: Optional["Step"]  # the same interface at another hop
+
+
+class Approaches:
+    """A step is added only when the way back from it to the vantage is known."""
+
+    def __init__(self, vantages: int, notebook: Notebook) -> None:
+        self.steps: list[dict[Address, Step]] = [{} for _ in range(vantages)]
+        self._notebook = notebook
+        self.seen_by: dict[Address, int] = {}  # a vantage for each interface
+        self._addresses: dict[Address | None, Address] = {}  # one copy of each
+
+    def step(self, vantage: int, hop: int, address: Address) -> Step | None:
+        step = self.steps[vantage].get(address)
+        while step is not None and step.hop != hop:
+            step = step.other
+        return step
+
+    def add(self, vantage: int, hop: int, far: Address, near: Address | None, gap: int) -> None:
+        if self._add(vantage, hop, far, near, gap):
+            self._notebook.note("approaches", vantage, hop, far, near, gap)
+
+    def follow(self, rows: Iterable[Row]) -> None:
+        """Take in `approaches` findings that others saved."""
+        for row in rows:
+            self._add(*row)
+
+    def _add(self, vantage: int, hop: int, far: Address, near: Address | None, gap: int) -> bool:
+        if self.step(vantage, hop, far) is not None:
+            return False
+        self.seen_by.setdefault(far, vantage)
+        steps, shared = self.steps[vantage], self._addresses.setdefault
+        steps[shared(far, far)] = Step(hop, near and shared(near, near), gap, steps.get(far))
+        return True
+
+    def path(self, vantage: int, hop: int, address: Address) -> list[Hop]:
+        """The answering hops from the vantage up to and including this one."""
+        path = [(hop, address)]
+        while (step := self.step(vantage, *path[-1])) and step.near:
+            path.append((step.hop - 1 - step.gap, step.near))
+        return path[::-1]

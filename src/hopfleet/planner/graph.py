@@ -1,0 +1,99 @@
+"""The links confirmed so far, by any shard, and who answers next to whom."""
+
+import hashlib
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+
+from hopfleet.budget.ledger import Ledger
+from hopfleet.budget.odds import Context
+from hopfleet.core.addresses import Address
+from hopfleet.planner.notebook import Notebook, Row
+
+Link = tuple[Address, Address, int]  # near, far, and the silent hops between them
+
+
+def anonymous(near: Address) -> Address:
+    """A stand-in for the silent router after `near`. No reply comes from a multicast address."""
+    return b"\xff" + hashlib.blake2s(near, digest_size=15).digest()
+
+
+class Graph:
+    def __init__(self, ledger: Ledger, notebook: Notebook) -> None:
+        self._ledger = ledger
+        self._notebook = notebook
+        self.links: set[Link] = set()
+        self.on_link: Callable[[Address, Address], None] | None = None
+        self.checking: set[Link] = set()
+        self.foreign: set[Address] = set()  # another shard found it, and explores around it
+        self.nears: dict[Address, list[tuple[Address, int]]] = {}  # of each far address
+        self.longest_gap: dict[Address, int] = {}  # after each address that has a successor
+        self.unstable: set[Address] = set()  # one flow saw it and another at the same hop
+        self.balanced: set[Address] = set()  # it has siblings
+        self.hits: Counter[Address] = Counter()  # distinct flows of this shard that reached it
+        self._siblings: set[tuple[Address, Address, bool]] = set()
+        self._after: defaultdict[Address, Context] = defaultdict(Context)
+        self._before: defaultdict[Address, Context] = defaultdict(Context)
+        self._around: defaultdict[tuple[Address, int], Context] = defaultdict(Context)
+
+    def after(self, address: Address) -> Context:
+        """Probes one hop past this router."""
+        return self._after[self._ledger.identity(address)]
+
+    def before(self, address: Address) -> Context:
+        """Probes one hop short of this interface."""
+        context = self._before[address]
+        if not context.trials and (nears := self.nears.get(address)):
+            context.answers = {near: 1 for near, gap in nears[-8:] if not gap}
+            context.trials = len(context.answers)
+        return context
+
+    def around(self, address: Address, offset: int) -> Context:
+        """Probes across silence, `offset` hops from this router. 0 stands for retries."""
+        return self._around[self._ledger.identity(address), offset]
+
+    def joins(self, near: Address, far: Address, gap: int) -> bool:
+        """Whether the link is confirmed, from this or another interface of the near router."""
+        if (near, far, gap) in self.links:
+            return True
+        identity = self._ledger.identity
+        router = identity(near)
+        return any(g == gap and identity(n) == router for n, g in self.nears.get(far, ())[-64:])
+
+    def has_answering_hop_between(self, near: Address, far: Address) -> bool:
+        return any(self.joins(near, m, 0) for m, gap in self.nears.get(far, ())[-16:] if not gap)
+
+    def confirm(self, link: Link) -> None:
+        if self._add(link):
+            self._notebook.note("links", *link, False)
+
+    def doubt(self, link: Link) -> None:
+        """One flow took two paths here: a per-packet balancer, or a route that changed."""
+        if not self.unstable.issuperset(link[:2]):
+            self.unstable.update(link[:2])
+            self._notebook.note("links", *link, True)
+
+    def add_siblings(self, a: Address, b: Address, terminal: bool) -> None:
+        key = (a, b, terminal) if a < b else (b, a, terminal)
+        if a != b and key not in self._siblings:
+            self._siblings.add(key)
+            self.balanced.update((a, b))
+            self._notebook.note("siblings", *key)
+
+    def follow(self, links: Iterable[Row]) -> None:
+        """Take in `links` findings that others saved."""
+        for near, far, gap, per_packet in links:
+            if per_packet:
+                self.unstable.update((near, far))
+            elif self._add((near, far, gap)) and far not in self.hits:
+                self.foreign.add(far)
+
+    def _add(self, link: Link) -> bool:
+        if link in self.links:
+            return False
+        near, far, gap = link
+        self.links.add(link)
+        self.nears.setdefault(far, []).append((near, gap))
+        self.longest_gap[near] = max(self.longest_gap.get(near, 0), gap)
+        if self.on_link:
+            self.on_link(near, far)
+        return True

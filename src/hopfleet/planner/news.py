@@ -1,0 +1,36 @@
+"""Saved findings on their way from one shard, through the keeper, to the others."""
+
+from collections.abc import Iterator, Mapping
+
+import msgspec
+
+from hopfleet.core.addresses import Address
+from hopfleet.planner.notebook import Row
+
+MOST_ROWS = 10_000  # of each table in one item
+
+
+class Evidence(msgspec.Struct):
+    """The part of the news that the keeper reads."""
+
+    links: list[tuple[Address, Address, int, bool]] = []
+    siblings: list[tuple[Address, Address, bool]] = []
+    aliases: list[tuple[Address, int, Address | None]] = []
+
+
+class News(Evidence):
+    approaches: list[tuple[int, int, Address, Address | None, int]] = []
+
+
+TABLES: tuple[str, ...] = News.__struct_fields__
+
+read_evidence = msgspec.msgpack.Decoder(Evidence).decode
+read_news = msgspec.msgpack.Decoder(News).decode
+
+
+def write_news(rows: Mapping[str, list[Row]]) -> Iterator[bytes]:
+    tables = {name: rows[name] for name in TABLES if rows.get(name)}
+    for first in range(0, max(map(len, tables.values()), default=0), MOST_ROWS):
+        yield msgspec.msgpack.encode(
+            {name: table[first : first + MOST_ROWS] for name, table in tables.items()}
+        )

@@ -1,0 +1,36 @@
+"""Findings that wait for the next batch."""
+
+from typing import Any
+
+import pyarrow as pa
+
+from hopfleet.core.findings import SCHEMAS, Findings
+
+Row = tuple[Any, ...]
+
+
+class Notebook:
+    def __init__(self) -> None:
+        self.rows: dict[str, list[Row]] = {name: [] for name in SCHEMAS}
+
+    def __len__(self) -> int:
+        return sum(map(len, self.rows.values()))
+
+    def note(self, table: str, *row: object) -> None:
+        self.rows[table].append(row)
+
+    def take(self) -> dict[str, list[Row]]:
+        rows, self.rows = self.rows, {name: [] for name in SCHEMAS}
+        return rows
+
+
+def to_findings(rows: dict[str, list[Row]]) -> Findings:
+    return {
+        name: pa.table(list(zip(*table, strict=True)), schema=SCHEMAS[name])
+        for name, table in rows.items()
+        if table
+    }
+
+
+def to_rows(table: pa.Table) -> list[Row]:
+    return list(zip(*(column.to_pylist() for column in table.columns), strict=True))

@@ -1,0 +1,81 @@
+"""Taking up a shard from what its earlier owners saved."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import SCHEMAS, Ending, Findings
+from hopfleet.core.probes import Outcome
+from hopfleet.planner.notebook import to_rows
+from hopfleet.planner.stitch import sight
+from hopfleet.planner.survey import Survey
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Onward, Tree
+
+Saved = Mapping[str, pa.Table]
+
+
+def gather(batches: Iterable[Findings]) -> Saved:
+    """One table of each name. Of `hops`, only the routers that answered are kept."""
+    parts: defaultdict[str, list[pa.Table]] = defaultdict(list)
+    for batch in batches:
+        for name, table in batch.items():
+            parts[name].append(table.select(["outcome", "responder"]) if name == "hops" else table)
+    return {
+        name: pa.concat_tables(parts[name]) if parts[name] else schema.empty_table()
+        for name, schema in SCHEMAS.items()
+    }
+
+
+def resume_tracer(tracer: Tracer, saved: Saved) -> None:
+    hops, graph = saved["hops"], tracer.graph
+    tracer.prober.sent = len(hops)
+    replies = hops.filter(pc.equal(hops["outcome"], int(Outcome.TIME_EXCEEDED)))["responder"]
+    for entry in pc.value_counts(replies).to_pylist():
+        graph.hits[entry["values"]] = entry["counts"]
+        tracer.ledger.credit(entry["values"], entry["counts"])
+    graph.follow(to_rows(saved["links"]))
+    tracer.approaches.follow(to_rows(saved["approaches"]))
+    for a, b, _ in to_rows(saved["siblings"]):
+        graph.balanced.update((a, b))
+    for entry in pc.value_counts(saved["ends"]["last_hop"].drop_null()).to_pylist():
+        tracer.last_hops[entry["values"]] = entry["counts"]
+
+
+def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
+    """Finished trees stand, unfinished ones go on from their saved paths."""
+    last_hops: dict[int, Address] = {}
+    for prefix, ending, _, _, _, last_hop in to_rows(saved["ends"]):
+        survey.ended.add(prefix)
+        if last_hop is not None and ending < Ending.NO_REPLY:
+            last_hops[prefix] = last_hop
+    members: dict[int, int] = dict(to_rows(saved["members"]))
+    block_of = {p: block for block in survey.blocks for p in block.prefixes.tolist()}
+    trees = {p: Tree(tracer, p, block_of[p].priority) for p in dict.fromkeys(members.values())}
+    _restore_paths(trees, saved)
+
+    bases: dict[int, int] = dict(to_rows(saved["trees"]))
+    for prefix, tree in trees.items():
+        site = survey.site(block_of[prefix], last_hops[prefix])
+        if prefix in bases:
+            tree.base = trees.get(bases[prefix])
+            survey.keep(site, tree)
+            continue
+        for vantage, crossing in tree.crossings.items():
+            for hop, address in [crossing, *tree.rest(*crossing)]:
+                sight(tracer, tree, vantage, hop, address)
+        survey.plant(site, tree, None, None)
+    for prefix, last_hop in last_hops.items():
+        if prefix not in members:
+            survey.place(block_of[prefix], prefix, last_hop)
+
+
+def _restore_paths(trees: Mapping[int, Tree], saved: Saved) -> None:
+    for prefix, near, far, gap in to_rows(saved["onward"]):
+        onward = trees[prefix].onward
+        onward[near] = Onward(far, gap, onward[far].depth + gap + 1 if far else 0)
+    for prefix, vantage, hop, address in to_rows(saved["crossings"]):
+        trees[prefix].crossings[vantage] = hop, address

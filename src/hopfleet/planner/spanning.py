@@ -1,0 +1,60 @@
+"""Spanning a tree: a path to it from every vantage, for about one probe each."""
+
+from collections import deque
+from contextlib import suppress
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.tasks import Task
+from hopfleet.planner.stitch import stitch
+from hopfleet.planner.trace import Abandoned, Trace
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Tree
+
+FIRST_WAVE = 3
+MOST_AT_ONCE = 128
+ATTEMPTS = 3
+
+
+async def span(tracer: Tracer, tree: Tree) -> None:
+    """Each trace that ends starts two more, so that most can aim at what earlier ones found."""
+    vantages = [v for v in range(tracer.vantages) if v not in tree.crossings]
+    tracer.rng.shuffle(vantages)
+    waiting = deque(vantages)
+    workers: list[Task[None]] = []
+
+    async def work() -> None:
+        while waiting:
+            await _reach(tracer, tree, waiting.popleft())
+            if len(workers) < MOST_AT_ONCE and len(waiting) > 1:
+                workers.extend(tracer.tasks.spawn(work()) for _ in range(2))
+
+    workers.extend(tracer.tasks.spawn(work()) for _ in range(FIRST_WAVE))
+    for worker in workers:  # grows as it is read
+        await worker
+
+
+async def _reach(tracer: Tracer, tree: Tree, vantage: int) -> None:
+    for _ in range(ATTEMPTS):
+        trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
+        hop, guess = _aim(tracer, tree, vantage)
+        with suppress(Abandoned):
+            if guess is None:
+                await trace.probe(hop, "blind", tracer.blind[hop])
+            else:
+                await trace.probe(hop, "aim", tree.contexts["aim"], guess, 0.6)
+            await stitch(trace, tree, hop)
+            return
+
+
+def _aim(tracer: Tracer, tree: Tree, vantage: int) -> tuple[int, Address | None]:
+    """The interface in both stop sets that makes the shortest path, as far along it as possible:
+    the nearer the destination, the fewer other paths share a router."""
+    steps, onward = tracer.approaches.steps[vantage], tree.onward
+    best, best_score = None, 0.0
+    for address in steps.keys() & onward.keys():
+        score = steps[address].hop + 1.3 * onward[address].depth
+        if best is None or (score, address) < (best_score, best):
+            best, best_score = address, score
+    if best is None:
+        return max(1, round(tracer.usual_length) - 4), None
+    return steps[best].hop, best

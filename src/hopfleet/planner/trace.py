@@ -1,0 +1,298 @@
+"""One Paris trace: walking forward and backward along a flow, and what its silences mean."""
+
+from collections.abc import Callable, Container
+from typing import NamedTuple
+
+from hopfleet.budget.odds import Context
+from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.findings import Ending, Purpose
+from hopfleet.core.probes import Outcome, Result
+from hopfleet.planner.approaches import Hop
+from hopfleet.planner.graph import anonymous
+from hopfleet.planner.prober import Flow
+from hopfleet.planner.tracer import Tracer
+
+MAX_HOPS = 48
+
+# Hops of silence that end a path, after a router where few paths have ended, or many.
+GAP_LIMIT, FAMILIAR_GAP_LIMIT = 4, 2
+FAMILIAR_ENDS = 2
+
+# Tries at a hop before it counts as silent.
+TRIES, LOSSY_TRIES, DOUBTED_TRIES = 2, 4, 8
+
+UNSTABLE_CHECKS = 4
+
+
+class Abandoned(Exception):
+    """The vantage has no agent, the target is blocked, or the path changed under the trace."""
+
+
+class End(NamedTuple):
+    ending: Ending
+    code: int
+    hop: int  # of the last router, or 0 when none answered
+    address: Address | None
+    loop: tuple[Address, ...] = ()  # one turn, from the first interface that comes round again
+
+
+def distance(result: Result) -> int:
+    """How far away an error's sender is, by what was left of the hop limit. Only a hint."""
+    left = result.quoted_hop_limit
+    return result.hop_limit - left + 1 if 0 < left < result.hop_limit else result.hop_limit
+
+
+def ending_of(result: Result) -> Ending:
+    if result.outcome is Outcome.REACHED or result.responder == result.target:
+        return Ending.REACHED
+    return Ending.UNREACHABLE if result.outcome is Outcome.UNREACHABLE else Ending.PACKET_TOO_BIG
+
+
+class Trace:
+    __slots__ = ("flow", "misses", "results", "routers", "tracer")
+
+    def __init__(self, tracer: Tracer, flow: Flow) -> None:
+        self.tracer = tracer
+        self.flow = flow
+        self.results: dict[int, Result] = {}
+        self.routers: dict[int, Address] = {}
+        self.misses: dict[int, int] = {}
+
+    def hops(self, first: int, last: int) -> list[Hop]:
+        routers = self.routers
+        return [(hop, routers[hop]) for hop in range(first, last + 1) if hop in routers]
+
+    async def probe(
+        self,
+        hop: int,
+        pool: str,
+        context: Context | None,
+        guess: Address | None = None,
+        guess_chance: float = 1.0,
+        wait_s: float = 0.0,
+    ) -> Result:
+        future = self.tracer.prober.probe(
+            self.flow, hop, pool, context, guess, guess_chance, wait_s
+        )
+        return self._keep(hop, await future)
+
+    def _keep(self, hop: int, result: Result | None) -> Result:
+        if result is None:
+            raise Abandoned
+        self.results[hop] = result
+        if result.responder is None:
+            self.misses[hop] = self.misses.get(hop, 0) + 1
+        elif result.outcome is Outcome.TIME_EXCEEDED:
+            self.routers[hop] = result.responder
+            if self.flow.purpose is Purpose.MAP:
+                self.tracer.graph.hits[result.responder] += 1
+            if hop in self.misses:
+                self.tracer.ledger.lose_reply(result.responder)
+        return result
+
+    async def descend(self, hop: int, pool: str, context_at: Callable[[int], Context]) -> int:
+        """The first hop, from this one down, at which a router answers. 0 if none does."""
+        while hop and hop not in self.routers:
+            result = self.results.get(hop) or await self.probe(hop, pool, context_at(hop))
+            if result.responder is None:
+                hop -= 1
+            elif hop not in self.routers:
+                hop = min(hop - 1, distance(result))
+        return hop
+
+    async def forward(self, hop: int, stop_set: Container[Address] = ()) -> int | End:
+        """From a hop that answered, to one in the stop set or else to the path's end."""
+        routers = self.routers
+        seen: dict[Address, int] = {}
+        while (address := routers[hop]) not in stop_set or not is_identity(address):
+            # The same router at two hops in a row is no loop: the one before it forwarded a
+            # packet whose hop limit had run out.
+            first = seen.setdefault(address, hop)
+            if hop - first > 1 and is_identity(address) and await self._loops(first, hop):
+                return await self._end_of_loop(first, hop)
+            if hop >= MAX_HOPS:
+                return End(Ending.HOP_LIMIT, 0, hop, address)
+            ahead = await self._next(hop)
+            if ahead not in routers:
+                return self._end(hop, ahead)
+            self._link(hop, ahead)
+            hop = ahead
+        return hop
+
+    async def backward(self, hop: int, stops: Callable[[int, Address], object]) -> int:
+        """From a hop that answered, to one that `stops` or else to 0, the vantage."""
+        routers, graph = self.routers, self.tracer.graph
+        while not (stops(hop, routers[hop]) and is_identity(routers[hop])):
+            below = hop - 1
+            while below and below not in routers:
+                if below not in self.results:
+                    far = routers[hop]
+                    context = graph.before(far) if below == hop - 1 else graph.around(far, -2)
+                    await self.probe(below, "backward", context)
+                elif self.results[below].responder is None:
+                    below -= 1
+                else:
+                    raise Abandoned
+            if below < hop - 1 and not await self._is_silent(below, hop):
+                continue
+            if not below:
+                return 0
+            self._link(below, hop)
+            hop = below
+        return hop
+
+    async def _next(self, hop: int) -> int:
+        """The next hop at which anything answers, or 0 if the path goes dark."""
+        tracer, graph, results = self.tracer, self.tracer.graph, self.results
+        near = self.routers[hop]
+        if hop + 1 not in results:
+            await self.probe(hop + 1, "forward", graph.after(near))
+        while results[hop + 1].responder is None:
+            familiar = tracer.last_hops.get(near, 0) >= FAMILIAR_ENDS
+            limit = FAMILIAR_GAP_LIMIT if familiar else GAP_LIMIT
+            window = range(hop + 2, hop + max(limit, graph.longest_gap.get(near, 0) + 1) + 1)
+            ahead = await self._first_answer(near, hop, window)
+            if ahead:
+                if await self._is_silent(hop, ahead):
+                    return ahead
+            elif await self._is_dark(hop, familiar):
+                return 0
+        return hop + 1
+
+    async def _first_answer(self, near: Address, hop: int, window: range) -> int:
+        """Most silent runs are one hop long. Longer ones are waited for all at once."""
+        tracer, results = self.tracer, self.results
+        for hops in (window[:1], window[1:]):
+            asked = {
+                h: tracer.prober.probe(self.flow, h, "beyond", tracer.graph.around(near, h - hop))
+                for h in hops
+                if h not in results
+            }
+            for h, future in asked.items():
+                self._keep(h, await future)
+            for h in hops:
+                if results[h].responder is not None:
+                    return h
+        return 0
+
+    async def _is_dark(self, hop: int, familiar: bool) -> bool:
+        """Whether silence after this hop holds up, where a lost reply could explain it."""
+        graph, near = self.tracer.graph, self.routers[hop]
+        gap = graph.longest_gap.get(near)
+        if not self.tracer.lossy:
+            tries = 1 if gap is None or familiar else TRIES
+        else:
+            tries = (1 if familiar else TRIES) if gap is None else LOSSY_TRIES - familiar
+        return await self._stays_silent(near, range(hop + 1, hop + 2 + (gap or 0)), tries)
+
+    async def _is_silent(self, near_hop: int, far_hop: int) -> bool:
+        """Whether the hops between two that answered stay silent."""
+        graph, between = self.tracer.graph, range(near_hop + 1, far_hop)
+        near, far = self.routers.get(near_hop), self.routers.get(far_hop)
+        tries = LOSSY_TRIES if self.tracer.lossy else TRIES
+        if near and far:
+            if graph.joins(near, far, len(between)):
+                graph.after(near).answered(anonymous(near))
+                return True
+            if graph.has_answering_hop_between(near, far):
+                tries = DOUBTED_TRIES
+        return await self._stays_silent(near or far or self.flow.target, between, tries)
+
+    async def _stays_silent(self, neighbour: Address, hops: range, tries: int) -> bool:
+        context = self.tracer.graph.around(neighbour, 0)
+        for hop in hops:
+            while self.misses.get(hop, 0) < tries:
+                if (await self.probe(hop, "retry", context)).responder is not None:
+                    return False
+        return True
+
+    def _end(self, hop: int, ahead: int) -> End:
+        address = self.routers[hop]
+        if not ahead:
+            return End(Ending.DARK, 0, hop, address)
+        result = self.results[ahead]
+        ending, sender = ending_of(result), result.responder
+        # A router without a route may say so where others say Time Exceeded. One that was
+        # already passed quotes a hop limit with more left.
+        if ending is not Ending.REACHED and sender and result.quoted_hop_limit == 1:
+            identity = self.tracer.ledger.identity
+            if all(identity(sender) != identity(passed) for passed in self.routers.values()):
+                self.routers[ahead] = sender
+                self._link(hop, ahead)
+                return End(ending, result.code, ahead, sender)
+        return End(ending, result.code, hop, address)
+
+    async def _loops(self, first: int, again: int) -> bool:
+        """A per-packet balancer can also show one interface twice, but hardly a third time."""
+        address, third = self.routers[first], 2 * again - first
+        if address in self.tracer.loops:
+            return True
+        if third not in self.results:
+            await self.probe(third, "again", None, address)
+        return self.routers.get(third) == address or address not in self.tracer.graph.unstable
+
+    async def _end_of_loop(self, first: int, again: int) -> End:
+        """Go back to where the loop begins, and end the path at the last router new to it."""
+        routers, loops = self.routers, self.tracer.loops
+        if (last := loops.get(routers[first])) is None:
+            members = {address for _, address in self.hops(first, again)}
+            period = again - first
+            outside = await self.backward(first, lambda _, address: address not in members)
+            first = min(hop for hop in routers if hop > outside)
+            again = first + period
+        turn = self.hops(first, again - 1)
+        hop, address = next((item for item in turn if item[1] == last), turn[-1])
+        if last is None and len(turn) > 1 and turn[0][1][:8] == turn[-1][1][:8] and len(turn) == 2:
+            hop, address = turn[0]  # the other is the way back into the router before it
+        for _, member in turn:
+            loops.setdefault(member, address)
+        return End(Ending.LOOP, 0, hop, address, tuple(member for _, member in turn))
+
+    def _link(self, near_hop: int, far_hop: int) -> None:
+        graph = self.tracer.graph
+        link = near, far, gap = (
+            self.routers[near_hop],
+            self.routers[far_hop],
+            far_hop - near_hop - 1,
+        )
+        if link in graph.links or near == far or self.flow.purpose is not Purpose.MAP:
+            return
+        if graph.joins(near, far, gap) and far not in graph.unstable:
+            graph.confirm(link)
+        elif link not in graph.checking:
+            graph.checking.add(link)
+            self.tracer.tasks.spawn(self._confirm(near_hop, far_hop))
+
+    async def _confirm(self, near_hop: int, far_hop: int) -> None:
+        """Ask again at whichever end was asked first. If its answer has not changed, then no
+        single route change can lie between the two ends."""
+        graph, results = self.tracer.graph, self.results
+        link = near, far, gap = (
+            self.routers[near_hop],
+            self.routers[far_hop],
+            far_hop - near_hop - 1,
+        )
+        checks = [min(near_hop, far_hop, key=lambda hop: results[hop].id)]
+        if near in graph.unstable or far in graph.unstable:
+            checks = [near_hop, far_hop] * UNSTABLE_CHECKS
+        again = Trace(self.tracer, self.flow)
+        try:
+            if gap and not await again._stays_silent(near, range(near_hop + 1, far_hop), TRIES):
+                return
+            for hop in checks:
+                for _ in range(LOSSY_TRIES):
+                    result = await self.tracer.prober.probe(
+                        self.flow, hop, "again", None, self.routers[hop]
+                    )
+                    if result is None or result.responder is not None:
+                        break
+                if result is None or result.responder is None:
+                    return
+                if result.responder != self.routers[hop]:
+                    graph.doubt(link)
+                    return
+            graph.confirm(link)
+        except Abandoned:
+            pass  # the link is checked again when a trace next crosses it
+        finally:
+            graph.checking.discard(link)

@@ -1,0 +1,62 @@
+"""What all of a shard's traces share."""
+
+import random
+from collections import defaultdict
+
+from hopfleet.budget.odds import Context
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Purpose
+from hopfleet.core.job import Job
+from hopfleet.core.probes import Method
+from hopfleet.planner.approaches import Approaches
+from hopfleet.planner.graph import Graph
+from hopfleet.planner.prober import Flow, Prober
+
+FIRST_START_HOP = 6
+
+
+class Tracer:
+    def __init__(self, job: Job, prober: Prober, rng: random.Random) -> None:
+        self.job = job
+        self.prober = prober
+        self.tasks = prober.tasks
+        self.ledger = prober.ledger
+        self.notebook = prober.notebook
+        self.rng = rng
+        self.vantages = len(job.vantages)
+        self.method = Method[job.settings.protocol.upper()]
+        self.graph = Graph(prober.ledger, prober.notebook)
+        self.approaches = Approaches(self.vantages, prober.notebook)
+        self.blind: defaultdict[int, Context] = defaultdict(Context)  # by hop limit
+        self.last_hops: dict[Address, int] = {}  # how many traces ended at each
+        self.loops: dict[Address, Address] = {}  # each interface in a loop, and the loop's last hop
+        self.usual_length = FIRST_START_HOP + 3.0
+        self._addresses = job.targets.address.tobytes()
+        self._free_bits = job.targets.free_bits.tobytes()
+
+    @property
+    def lossy(self) -> bool:
+        """Whether replies are being lost, so that silence takes more tries to believe."""
+        return self.ledger.losses > 1 + self.ledger.replies / 20_000
+
+    def address(self, prefix: int) -> Address:
+        return self._addresses[16 * prefix : 16 * prefix + 16]
+
+    def flow(self, vantage: int, prefix: int, priority: int, *, roam: bool = True) -> Flow:
+        """A new random flow. To `roam` in the prefix also moves per-destination balancers."""
+        target, bits = self.address(prefix), self._free_bits[prefix]
+        draw = self.rng.getrandbits(32)
+        if roam and bits > 1:
+            mask = (1 << bits) - 1
+            low = int.from_bytes(target[14:]) & ~mask | (draw >> 16 & mask or 1)
+            target = target[:14] + low.to_bytes(2)
+        return Flow(vantage, self.method, target, draw & 0xFFFF, prefix, Purpose.MAP, priority)
+
+    async def any_vantage(self) -> int | None:
+        """One with a live agent, or None when the fleet has been without any for too long."""
+        prober = self.prober
+        while not prober.desk.alive:
+            if prober.deserted:
+                return None
+            await prober.sleep(0.1)
+        return self.rng.choice(prober.desk.alive)

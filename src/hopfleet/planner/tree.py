@@ -1,0 +1,68 @@
+"""Doubletree's global stop set for one group of prefixes: the tree of paths that lead to it."""
+
+from collections import defaultdict
+from itertools import pairwise
+from typing import NamedTuple
+
+from hopfleet.budget.odds import Context
+from hopfleet.core.addresses import Address
+from hopfleet.core.tasks import Future
+from hopfleet.planner.approaches import Hop
+from hopfleet.planner.tracer import Tracer
+
+
+class Onward(NamedTuple):
+    far: Address | None
+    gap: int
+    depth: int  # hops from here to the last router
+
+
+class Tree:
+    """Probes go to one prefix of the group, whose id the tree bears."""
+
+    def __init__(self, tracer: Tracer, prefix: int, priority: int) -> None:
+        self._tracer = tracer
+        self.prefix = prefix
+        self.priority = priority
+        self.onward: dict[Address, Onward] = {}
+        self.crossings: dict[int, Hop] = {}
+        self.base: Tree | None = None
+        self.ready: Future[None] = Future()  # it has a path for every vantage
+        self.sightings: dict[Address, list[tuple[int, int]]] = {}  # (vantage, hop) of rare ones
+        self.contexts: defaultdict[str, Context] = defaultdict(Context)
+
+    def extend(self, hops: list[Hop]) -> None:
+        """Add a run of hops whose last is in the tree, or ends a path."""
+        onward, note = self.onward, self._tracer.notebook.note
+        if hops[-1][1] not in onward:
+            onward[hops[-1][1]] = Onward(None, 0, 0)
+            note("onward", self.prefix, hops[-1][1], None, 0)
+        for (far_hop, far), (near_hop, near) in pairwise(reversed(hops)):
+            if near not in onward:
+                gap = far_hop - near_hop - 1
+                onward[near] = Onward(far, gap, onward[far].depth + gap + 1)
+                note("onward", self.prefix, near, far, gap)
+
+    def cross(self, vantage: int, at: Hop) -> None:
+        self.crossings[vantage] = at
+        self._tracer.notebook.note("crossings", self.prefix, vantage, *at)
+
+    def rest(self, hop: int, address: Address) -> list[Hop]:
+        """The hops that follow an interface of the tree."""
+        hops = []
+        far, gap, _ = self.onward[address]
+        while far is not None:
+            hop += gap + 1
+            hops.append((hop, far))
+            far, gap, _ = self.onward[far]
+        return hops
+
+    def path(self, vantage: int) -> list[Hop]:
+        """The answering hops from a vantage, or none if they are not known."""
+        if crossing := self.crossings.get(vantage):
+            return self._tracer.approaches.path(vantage, *crossing) + self.rest(*crossing)
+        shared = self.base.path(vantage) if self.base else []
+        for index, (hop, address) in enumerate(shared):
+            if address in self.onward:
+                return shared[: index + 1] + self.rest(hop, address)
+        return []
