@@ -28,7 +28,8 @@ class Responder:
             return rng.getrandbits(32)
         key = address if self.ids == "per-interface" else None
         self.drawn[key] += 1
-        return (self.start + self.drawn[key] + int(self.speed * now)) % 2**32
+        start = random.Random(key).randrange(self.start + 1) if key else self.start
+        return (start + self.drawn[key] + int(self.speed * now)) % 2**32
 
 
 def population(count, seed, start_below=2**32, max_speed=0.0):
@@ -37,9 +38,11 @@ def population(count, seed, start_below=2**32, max_speed=0.0):
     routers = []
     for index in range(count):
         size = 40 if index % 200 == 0 else 1 + int(rng.expovariate(1 / 4))
-        network = (0x24000000 + index // 6).to_bytes(4)
-        addresses = [network + rng.randbytes(12) for _ in range(size)]
-        router = Responder(addresses, rng.choice(["counter", "random", "none"]))
+        network = (0x20010DB80000 + index // 6).to_bytes(6)
+        addresses = [network + rng.randbytes(10) for _ in range(size)]
+        router = Responder(
+            addresses, rng.choice(["counter", "random", "none"] * 3 + ["per-interface"])
+        )
         router.start = rng.randrange(start_below)
         router.speed = max_speed * rng.random() ** 3
         router.source = addresses[0] if rng.random() < 0.2 else None

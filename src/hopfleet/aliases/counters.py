@@ -13,14 +13,15 @@ ID_SPACE = 2**32
 MAX_SPEED = 10_000  # ids a second; anything faster is taken for random
 # How far our own probes to a router's other addresses can move its counter between two readings.
 SLACK = 512
-NEIGHBOURHOOD = 4096  # ids each way, over which the density of counters is measured
+MAX_IDS = 1024  # remembered of each counter
+NEIGHBOURHOOD = 1 << 16  # ids each way, over which the density of counters is measured
 
-# How much likelier a counter is to be the one, given a hint or an address in the same /32.
+# How much likelier a counter is to be the one, given a hint, or an address in the same network.
 HINTED_ODDS = 1e4
-NEARBY_ODDS = 30.0
-NEW_ROUTER_ODDS = 30.0
-
-_COLUMNS = np.dtype([(name, "f8") for name in ("at", "answered", "speed", "slowest", "fastest")])
+NEARBY_ODDS = {32: 5.0, 48: 20.0}  # by prefix length
+NEW_ROUTER_ODDS = 3.0
+LEAST_CHANCE = 0.03  # of a candidate that is worth a probe
+SHORTLIST = 48
 
 
 class Reading(NamedTuple):
@@ -38,19 +39,28 @@ class Reading(NamedTuple):
         return (self.id - earlier.id) % ID_SPACE
 
     def follows(self, earlier: "Reading", speed: float = MAX_SPEED) -> bool:
-        """Whether one counter of at most that speed can have given both."""
-        return 0 < self.since(earlier) <= SLACK + speed * (self.answered - earlier.asked)
+        """Whether one counter of at most that speed can have given both, in this order."""
+        return 0 < self.since(earlier) <= SLACK + speed * abs(self.answered - earlier.asked)
+
+
+class Speed(NamedTuple):
+    """Ids a second that others use up: an estimate, and generous bounds."""
+
+    likely: float
+    least: float
+    most: float
 
 
 @dataclass(slots=True, eq=False)
 class Counter:
+    """An address's counter. Of those found to be one, the root holds all the readings."""
+
     row: int
-    address: Address  # where to read it
+    address: Address
     vantage: int  # that the router was told to fragment for
     first: Reading
     last: Reading
-    readings: int = 2
-    matched: bool = False  # it has been compared with the counters before it
+    ids: set[int]
     same_as: "Counter | None" = None
 
     @property
@@ -60,44 +70,53 @@ class Counter:
             counter = counter.same_as
         return counter
 
-    def speeds(self) -> tuple[float, float, float]:
-        """Ids a second that others use up: an estimate, and generous lower and upper bounds."""
+    @property
+    def speed(self) -> Speed:
         first, last = self.first, self.last
-        used = max(0, last.since(first) - self.readings + 1)
+        used = max(0, last.since(first) - len(self.ids) + 1)
         noise = 4 * sqrt(used) + 4
         span = max(last.at - first.at, 0.01)
         shortest = max(last.asked - first.answered, span / 4)
-        slowest = max(0, used - noise - SLACK) / (2 * span)
-        return used / span, slowest, 1.5 * (used + noise) / shortest
+        least = max(0, used - noise - SLACK) / (2 * span)
+        return Speed(used / span, least, 1.5 * (used + noise) / shortest)
+
+    def may_be(self, other: "Counter") -> bool:
+        """Whether two counters that are not known to be one could be. None gives an id twice."""
+        a, b = self.root, other.root
+        if a is b or not a.ids.isdisjoint(b.ids):
+            return False
+        speed = min(a.speed.most, b.speed.most)
+        return a.last.follows(b.last, speed) or b.last.follows(a.last, speed)
 
 
 class Counters:
-    """One row for each counter. A search is one pass over the columns."""
+    """One row for each root. A search is one pass over the columns."""
 
     def __init__(self) -> None:
         self._rows: list[Counter] = []
         self._ids = np.zeros(0, np.uint32)
-        self._networks = np.zeros(0, np.uint32)
-        self._motion = np.zeros(0, _COLUMNS)
+        self._networks = np.zeros(0, np.uint64)
+        self._motion = np.zeros((5, 0))  # of the last reading: `at`, `answered`; then `Speed`
 
     def add(self, address: Address, vantage: int, first: Reading, last: Reading) -> Counter:
-        counter = Counter(len(self._rows), address, vantage, first, last)
+        counter = Counter(len(self._rows), address, vantage, first, last, {first.id, last.id})
         if counter.row == len(self._ids):
-            size = counter.row * 2 + 64
-            self._ids, self._networks = np.resize(self._ids, size), np.resize(self._networks, size)
-            self._motion = np.resize(self._motion, size)
+            more = (0, counter.row + 64)
+            self._ids, self._networks = np.pad(self._ids, more), np.pad(self._networks, more)
+            self._motion = np.pad(self._motion, ((0, 0), more))
         self._rows.append(counter)
         self._store(counter)
         return counter
 
     def record(self, counter: Counter, reading: Reading) -> None:
         counter = counter.root
-        counter.readings += 1
         if reading.follows(counter.last):
             counter.last = reading
         elif reading.asked >= counter.last.answered:  # the router has restarted
             counter.first = counter.last = reading
-            counter.readings = 1
+            counter.ids.clear()
+        if len(counter.ids) < MAX_IDS:
+            counter.ids.add(reading.id)
         self._store(counter)
 
     def unite(self, a: Counter, b: Counter) -> None:
@@ -105,7 +124,9 @@ class Counters:
         if kept is gone:
             return
         gone.same_as = kept
-        kept.readings += gone.readings
+        if len(kept.ids) < MAX_IDS:
+            kept.ids |= gone.ids
+        gone.ids.clear()
         if gone.last.follows(kept.last):
             kept.last = gone.last
         moved = self._rows.pop()
@@ -115,45 +136,49 @@ class Counters:
             self._store(moved)
         self._store(kept)
 
-    def candidates(self, counter: Counter, hinted: Iterable[Counter], limit: int) -> list[Counter]:
-        """Other counters that could have given this one's last id, the likeliest first."""
-        counter = counter.root
+    def candidates(self, counter: Counter, hinted: Iterable[Counter]) -> list[Counter]:
+        """The counters that a new one may be, the likeliest first."""
         size, last = len(self._rows), counter.last
         gaps = (np.uint32(last.id) - self._ids[:size]).view(np.int32)
-        motion = self._motion[:size]
-        ages = last.at - motion["at"]
         margin = last.answered - last.asked + 1
-        (rows,) = np.nonzero(np.abs(gaps) <= SLACK + motion["fastest"] * (np.abs(ages) + margin))
-        gaps, motion, ages = gaps[rows].astype(float), motion[rows], ages[rows]
-        _, slowest, fastest = counter.speeds()
-        lowest = last.since(counter.first) + motion["slowest"] * np.maximum(ages - margin, 0)
-        possible = (gaps > lowest) | (motion["answered"] > counter.first.asked)
-        possible &= (motion["slowest"] <= fastest) & (motion["fastest"] >= slowest)
+        reach = SLACK + self._motion[4, :size] * (last.at + 2 * margin - self._motion[0, :size])
+        (rows,) = np.nonzero(np.abs(gaps) <= reach)
+        if len(rows) == 1:
+            return []
+        gaps, (at, answered, likely, least, most) = gaps[rows], self._motion[:, rows]
+        ages, own, speed = last.at - at, last.since(counter.first), counter.speed
+        possible = gaps > own + least * np.maximum(ages - margin, 0)
+        possible |= answered > counter.first.asked  # read at the same time, so in either order
+        possible &= (least <= speed.most) & (most >= speed.least) & (rows != counter.row)
         # Heavy tails, since lost replies and bursts of traffic move a counter unseen.
-        expected = motion["speed"] * ages + counter.readings
-        spread = 1 + motion["speed"] * (margin + np.abs(ages) / 4)
-        odds = spread / (spread**2 + (gaps - expected) ** 2)
-        odds[self._networks[rows] == self._networks[counter.row]] *= NEARBY_ODDS
+        spread = own + likely * (margin + np.abs(ages) / 4)
+        odds = possible * spread / (spread**2 + (gaps - likely * ages - own - 1) ** 2)
+        distance = self._networks[rows] ^ self._networks[counter.row]
+        for length, factor in NEARBY_ODDS.items():
+            odds[distance < 1 << 64 - length] *= factor
         for row in {other.root.row for other in hinted}:
             odds[rows == row] *= HINTED_ODDS
-        possible &= rows != counter.row
-        if not possible.any():
-            return []
-        # Past this, a router that has not been seen before is the better explanation.
-        possible &= odds > NEW_ROUTER_ODDS * self.density(last) / size
-        best = np.argsort(-odds[possible], kind="stable")[:limit]
-        return [self._rows[row] for row in rows[possible][best]]
+        best = np.argpartition(-odds, min(SHORTLIST, len(odds) - 1))[:SHORTLIST]
+        for index in best:
+            if odds[index] and not self._rows[rows[index]].ids.isdisjoint(counter.ids):
+                odds[index] = 0
+        best = best[np.argsort(-odds[best], kind="stable")]
+        # Of candidates that are all one router, each has but a small chance. Test some anyway.
+        rivals = odds.sum() if len(rows) > SLACK else odds[best[0]]
+        total = rivals + NEW_ROUTER_ODDS * self.density(last) / LEAST_CHANCE / size
+        return [self._rows[rows[index]] for index in best if odds[index] > LEAST_CHANCE * total]
 
     def density(self, reading: Reading) -> float:
-        """Counters per id around a reading. Many routers start near zero."""
-        size = len(self._rows)
-        near = self._ids[:size] - np.uint32((reading.id - NEIGHBOURHOOD) % ID_SPACE)
-        # Those still being compared are most likely this very router.
-        (rows,) = np.nonzero(near <= 2 * NEIGHBOURHOOD)
-        crowd = len(rows) if len(rows) > SLACK else sum(self._rows[row].matched for row in rows)
-        return max(size / ID_SPACE, (crowd - 1) / (2 * NEIGHBOURHOOD))
+        """Counters per id around a reading. Many start from zero, so low ids are always crowded."""
+        ids, span = self._ids[: len(self._rows)], min(2 * reading.id + 2, ID_SPACE - 1)
+        below = np.count_nonzero(ids < span) + SHORTLIST
+        near = np.count_nonzero(
+            ids - np.uint32((reading.id - NEIGHBOURHOOD) % ID_SPACE) < 2 * NEIGHBOURHOOD
+        )
+        # The nearest few are most likely this very router's other addresses.
+        return float(max(below / span, (near - SHORTLIST) / (2 * NEIGHBOURHOOD)))
 
     def _store(self, counter: Counter) -> None:
         self._ids[counter.row] = counter.last.id
-        self._networks[counter.row] = int.from_bytes(counter.address[:4])
-        self._motion[counter.row] = (counter.last.at, counter.last.answered, *counter.speeds())
+        self._networks[counter.row] = int.from_bytes(counter.address[:8])
+        self._motion[:, counter.row] = (counter.last.at, counter.last.answered, *counter.speed)

@@ -151,26 +151,28 @@ class Groups:
 
     def _mark_votes(self, group: Group) -> tuple[defaultdict[Group, float], float]:
         """What each group shares of this one's marks, and the weight of them all."""
-        subnet, egress = self.graph.subnet, self.graph.egress
-        lans = Counter(subnet[m] for m in group.marks if m >= 0 and subnet[m].may_be_lan)
+        witnesses = [self._witness(max(mark, ~mark)) for mark in group.marks]
+        repeats = Counter(witnesses)
         votes: defaultdict[Group, float] = defaultdict(float)
         total = 0.0
-        for mark in group.marks:
+        for mark, witness in zip(group.marks, witnesses, strict=True):
             bearers = self.bearers[mark]
             if len(bearers) > MAX_BEARERS:
                 continue
-            weight = 1 / (len(bearers) - 1 or 1)
-            if mark in egress:
+            weight = 1 / (len(bearers) - 1 or 1) / repeats[witness]
+            if mark in self.graph.egress:
                 weight *= EGRESS_WEIGHT
-            if mark >= 0:
-                # Any two routers on a LAN share all its addresses, so these count as one.
-                weight /= lans.get(subnet[mark], 1)
             total += weight
             for other in bearers:
                 votes[other] += weight
             self.work += len(bearers)
-        self.work += 20 + 3 * len(group.marks)
+        self.work += 20 + 4 * len(group.marks)
         return votes, total
+
+    def _witness(self, node: Node) -> object:
+        """Marks from one neighbour, or from one LAN, stand or fall together and count as one."""
+        subnet = self.graph.subnet[node]
+        return subnet if subnet.may_be_lan else self.of.get(node, node)
 
     def _tie_votes(self, nodes: list[Node]) -> dict[Group, float]:
         votes: defaultdict[Group, float] = defaultdict(float)

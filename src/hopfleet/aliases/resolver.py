@@ -1,7 +1,6 @@
 """Confirmed aliases, found by probing each address once, the hottest first."""
 
 import heapq
-from collections import deque
 from collections.abc import Callable
 from typing import TypeAlias
 
@@ -17,6 +16,7 @@ Emit: TypeAlias = Callable[[Address, int, Address | None], None]
 
 MAX_WORKERS = 4096  # each takes a few seconds over an address
 MAX_HINTS = 16  # for each address
+MAX_SUSPECTS = 3  # tested after each hint
 
 
 class Resolver:
@@ -34,7 +34,7 @@ class Resolver:
         self._done: set[Address] = set()
         self._unread: dict[Address, None] = {}  # restored: an address of each counter
         self._hints: dict[Address, list[Address]] = {}
-        self._pairs: deque[tuple[Address, Address]] = deque()
+        self._hinted: dict[Address, None] = {}  # done, but a hint may have led somewhere new
 
     def add(self, address: Address, heat: float) -> None:
         """An address has been seen, or has grown hotter."""
@@ -65,15 +65,19 @@ class Resolver:
             hints = self._hints.setdefault(one, [])
             hints.append(other)
             del hints[:-MAX_HINTS]
-        self._compare_later(a, b)
+        self._follow_later(a)
 
     @property
     def idle(self) -> bool:
         return not self._workers
 
-    def _compare_later(self, a: Address, b: Address) -> None:
-        if a in self._done and b in self._done and self._speedtrap.apart(a, b):
-            self._pairs.append((a, b))
+    def _leads(self, address: Address) -> list[Address]:
+        hints = self._hints.get(address, [])
+        return hints + [other for hint in hints for other in self._hints[hint]]
+
+    def _follow_later(self, address: Address) -> None:
+        if address in self._done and self._speedtrap.suspects(address, self._leads(address)):
+            self._hinted[address] = None
             self._hire()
 
     def _hire(self) -> None:
@@ -82,7 +86,7 @@ class Resolver:
             self._tasks.spawn(self._work())
 
     async def _work(self) -> None:
-        while self._unread or self._queue or self._pairs:
+        while self._unread or self._queue or self._hinted:
             if self._unread:
                 address, _ = self._unread.popitem()
                 _, alias = await self._by_counter(address)
@@ -93,9 +97,7 @@ class Resolver:
                 if self._waiting.pop(address, None) is not None:
                     await self._resolve(address)
             else:
-                a, b = self._pairs.popleft()
-                if self._speedtrap.apart(a, b) and await self._speedtrap.compare(a, b):
-                    self._emit(a, Signals.COUNTER, b)
+                await self._follow_hints(self._hinted.popitem()[0])
         self._workers -= 1
 
     async def _resolve(self, address: Address) -> None:
@@ -111,8 +113,12 @@ class Resolver:
         if alias is not None or not common:
             self._emit(address, signals, alias)
         self._done.add(address)
-        for other in self._hints.get(address, ()):
-            self._compare_later(address, other)
+        self._follow_later(address)
+
+    async def _follow_hints(self, address: Address) -> None:
+        for suspect in self._speedtrap.suspects(address, self._leads(address))[:MAX_SUSPECTS]:
+            if await self._speedtrap.compare(address, suspect):
+                self._emit(address, Signals.COUNTER, suspect.address)
 
     async def _source(self, address: Address) -> Address | None:
         source = await error_source(self._prober, address)
@@ -125,6 +131,4 @@ class Resolver:
         signals = await self._speedtrap.classify(address)
         if signals != Signals.COUNTER:
             return signals, None
-        hints = self._hints.get(address, [])
-        second_hand = [other for hint in hints for other in self._hints[hint]]
-        return signals, await self._speedtrap.find_alias(address, hints + second_hand)
+        return signals, await self._speedtrap.find_alias(address, self._leads(address))

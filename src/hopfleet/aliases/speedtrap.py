@@ -13,15 +13,16 @@ from hopfleet.aliases.signals import Signals
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Tasks
 
-MAX_CANDIDATES = 8
+MAX_CANDIDATES = 6
 REREADS = 2  # of an address that has given an id before
 
 MAX_DOUBT = 2e-4  # the chance that an unrelated counter would have read the same
+HINTED_DOUBT = 0.1
 # What is left of it after a further turn, for each id that passed between the two, and at most.
 TURN_DOUBT = 0.02
 MOST_TURN_DOUBT = 0.4
 # Ids drawn at once from a slow counter, which leaves an unrelated one at the same value behind.
-PUSH = 3
+PUSHES = 2
 SLOW_GAP = 32
 
 
@@ -50,55 +51,62 @@ class Speedtrap:
     async def find_alias(self, address: Address, hints: Iterable[Address]) -> Address | None:
         """Call as soon as `classify` finds a counter, or two addresses may miss each other."""
         counter = self._counters[address]
-        hinted = (self._counters[hint] for hint in hints if hint in self._counters)
-        candidates = self._table.candidates(counter, hinted, MAX_CANDIDATES)
+        hinted = self.suspects(address, hints)
+        candidates = self._table.candidates(counter, hinted)[:MAX_CANDIDATES]
         lead = counter.last
         # The likeliest is nearly always right. The others are read together, to save time.
-        for wave in candidates[:1], candidates[1:]:
+        for part in candidates[:1], candidates[1:]:
+            wave = [other for other in part if counter.may_be(other)]
             readings = await self._tasks.gather(self._read(other) for other in wave)
             for other, reading in zip(wave, readings, strict=True):
-                if await self._confirm(counter, lead, other, reading):
-                    counter.matched = True
+                if await self._confirm(counter, lead, other, reading, other in hinted):
                     return other.address
-        counter.matched = True
         return None
 
-    def apart(self, a: Address, b: Address) -> bool:
-        """Whether both have counters, not yet known to be one, that stand close enough to be."""
-        if a not in self._counters or b not in self._counters:
-            return False
-        one, other = self._counters[a].root, self._counters[b].root
-        earlier, later = sorted((one, other), key=lambda counter: counter.last.at)
-        return one is not other and later.last.follows(earlier.last, earlier.speeds()[2])
+    def suspects(self, address: Address, hints: Iterable[Address]) -> list[Counter]:
+        """The counters of the hinted addresses that may be this one's, and are not known to be."""
+        if (counter := self._counters.get(address)) is None:
+            return []
+        roots = dict.fromkeys(other.root for other in map(self._counters.get, hints) if other)
+        return [other for other in roots if counter.may_be(other)]
 
-    async def compare(self, a: Address, b: Address) -> bool:
-        """Test two addresses that are `apart`."""
-        one, other = self._counters[a], self._counters[b]
-        lead = await self._read(one)
-        return lead is not None and await self._confirm(one, lead, other, await self._read(other))
+    async def compare(self, address: Address, suspect: Counter) -> bool:
+        """Whether this proves that the suspect's address is an alias."""
+        counter = self._counters[address]
+        if not counter.may_be(suspect) or (lead := await self._read(counter)) is None:
+            return False
+        return await self._confirm(counter, lead, suspect, await self._read(suspect), hinted=True)
 
     async def _confirm(
-        self, leader: Counter, lead: Reading, follower: Counter, reading: Reading | None
+        self,
+        leader: Counter,
+        lead: Reading,
+        follower: Counter,
+        reading: Reading | None,
+        hinted: bool,
     ) -> bool:
-        """Read the two by turns, until a coincidence is ruled out or the ids go backward."""
-        speed = min(leader.root.speeds()[2], follower.root.speeds()[2])
-        if reading is None or not reading.follows(lead, speed):
-            return False
-        gap = reading.since(lead)
-        doubt = min(1.0, gap * self._table.density(reading))
-        while doubt > MAX_DOUBT:
-            leader, follower = follower, leader
-            leads = [reading]
-            if gap < SLOW_GAP:
-                pushed = await self._tasks.gather(self._read(leader) for _ in range(PUSH))
-                leads += filter(None, pushed)
-            reading = await self._read(follower)
+        """Read the two by turns, until a coincidence is ruled out or the ids disagree."""
+        speed = min(leader.root.speed.most, follower.root.speed.most)
+        leads, doubt = [lead], None
+        while True:
             if reading is None or not all(reading.follows(lead, speed) for lead in leads):
                 return False
+            if not leader.may_be(follower):  # or another test has joined them meanwhile
+                return False
             gap = min(reading.since(lead) for lead in leads)
-            doubt *= min(gap * TURN_DOUBT, MOST_TURN_DOUBT)
-        self._table.unite(leader, follower)
-        return True
+            if doubt is None:
+                doubt = min(1.0, gap * self._table.density(reading))
+                doubt *= HINTED_DOUBT if hinted else 1
+            else:
+                doubt *= min(gap * TURN_DOUBT, MOST_TURN_DOUBT)
+            if doubt <= MAX_DOUBT:
+                self._table.unite(leader, follower)
+                return True
+            leader, follower = follower, leader
+            pushes = PUSHES if gap < SLOW_GAP else 0
+            pushed = await self._tasks.gather(self._read(leader) for _ in range(pushes))
+            leads = [reading, *filter(None, pushed)]
+            reading = await self._read(follower)
 
     async def _read(self, counter: Counter) -> Reading | None:
         counter.vantage, reading = await self._reread(counter.address, counter.vantage)
