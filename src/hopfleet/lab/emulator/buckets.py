@@ -42,6 +42,7 @@ class Counters:
     malformed: int = 0
     overflows: int = 0  # datagrams that the emulator's sockets lost
     lag_s: float = 0.0  # the most that it fell behind
+    failed_links: tuple[int, ...] = ()
 
     @property
     def overruns(self) -> Table:
@@ -62,6 +63,7 @@ class Counters:
             sum(host.malformed for host in hosts),
             sum(host.overflows for host in hosts),
             max(host.lag_s for host in hosts),
+            max((host.failed_links for host in hosts), key=len),
         )
 
     def save(self, file: Path | BinaryIO) -> None:
@@ -74,7 +76,7 @@ class Counters:
                 if saved["format"] != FORMAT:
                     raise ValueError(f"their format is {saved['format']}, not {FORMAT}")
                 figures = (saved[n].item() for n in ("probes", "malformed", "overflows", "lag_s"))
-                return cls(saved["tallies"], *figures)
+                return cls(saved["tallies"], *figures, tuple(saved["failed_links"].tolist()))
         except (OSError, ValueError, KeyError) as error:
             raise InputError(f"{file} holds no router counters: {error}") from None
 

@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.core.addresses import parse
 from hopfleet.lab.emulator.interiors import build_interior
 from hopfleet.lab.emulator.internet import Interior, apportion, build_internet
-from hopfleet.lab.emulator.network import Network
+from hopfleet.lab.emulator.network import UDP, Network
 from hopfleet.lab.emulator.numbering import Numbered, number
 from hopfleet.lab.emulator.prefixes import announce
 from hopfleet.lab.emulator.routing import all_distances, choose_exits
@@ -15,6 +15,7 @@ from hopfleet.lab.emulator.shape import Shape
 from hopfleet.lab.emulator.tables import (
     DOMAIN,
     NEIGHBOUR,
+    Fate,
     Fragments,
     Hashed,
     PortReply,
@@ -28,6 +29,8 @@ from hopfleet.lab.emulator.wiring import Wiring
 
 ANONYMOUS_ADDRESSES = ("::", "fe80::1", "::ffff:10.0.0.1")
 PRIVATE_ASNS = 4_200_000_000
+LENGTH_SAMPLES = 300
+HOPS_TOLERANCE = 0.3
 MAX_INVENTORY = 0.02  # of all routers
 
 
@@ -65,10 +68,37 @@ def finish(wiring: Wiring) -> Network:
         **vars(numbered),
         **vars(announced),
     )
+    network = replace(network, vantages=_choose_vantages(network, rng))
     if shape.silent_hot_spots:
         routers["silent"][(network.router_loads() * network.core).argmax()] = True
         routers["silent"][np.bincount(network.prefixes["router"]).argmax()] = True
     return replace(network)  # without what it has cached
+
+
+def _choose_vantages(network: Network, rng: np.random.Generator) -> Table:
+    """Swap spare places in until paths have the wanted mean length, or none is left."""
+    shape = network.shape
+    ending = np.flatnonzero(network.prefixes["fate"] != Fate.LOOP)
+    targets = [network.target(p) for p in rng.choice(ending, LENGTH_SAMPLES if len(ending) else 0)]
+    if not targets:
+        return network.vantages[: shape.agents]
+    lengths = [
+        np.mean(
+            [
+                end[3] if (end := network.forwarder.walk(v, t, UDP, 1, 0, 255, 0)) else 0
+                for t in targets
+            ]
+        )
+        for v in range(len(network.vantages))
+    ]
+    chosen = list(range(shape.agents))
+    for spare in range(shape.agents, len(lengths)):
+        own = np.take(lengths, chosen)
+        excess = own.sum() - shape.mean_hops * shape.agents
+        after = np.abs(excess - own + lengths[spare])
+        if abs(excess) > HOPS_TOLERANCE * shape.agents and after.min() < abs(excess):
+            chosen[after.argmin()] = spare
+    return network.vantages[chosen]
 
 
 def _domains(wiring: Wiring, with_vantages: Table, rng: np.random.Generator) -> Table:

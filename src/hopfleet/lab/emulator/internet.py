@@ -12,6 +12,7 @@ Interior = Callable[[Wiring, Domain, int, Sequence[Place]], None]
 
 CENTRES = ((49, 8), (39, -92), (24, 112), (-18, -52))  # of the regions, the busiest first
 CITIES_PER_REGION = 15
+SPARE_VANTAGES = 24
 MAX_DOMAIN_ROUTERS = 2000  # distance tables grow with its square
 
 
@@ -87,7 +88,9 @@ def _connect(wiring: Wiring, one: int, other: int, relation: Relation, places: i
     for n, router in enumerate(
         dict.fromkeys(wiring.favourite(near.backbone) for _ in range(places))
     ):
-        landing = wiring.favourite(wiring.nearest(ports, wiring.places[router]))
+        landing = wiring.favourite(
+            wiring.nearest(ports, wiring.places[router]), wiring.shape.core_skew
+        )
         wiring.join(router, landing, redundant=n > 0)
 
 
@@ -100,7 +103,7 @@ def _buy_transit(wiring: Wiring) -> None:
         nearby = [t for t in regional[wiring.domains[number].region] if t <= wholesalers[-1]]
         for n in range(rng.choice((1, 2, 2, 3))):
             direct = number <= wholesalers[-1] or (n > 0 and wiring.chance(0.15))
-            provider = wiring.favourite(core if direct else nearby or wholesalers)
+            provider = wiring.favourite(core if direct else nearby or wholesalers, shape.core_skew)
             _connect(wiring, number, provider, Relation.PROVIDER, rng.randint(1, 4))
     for number in _of_tier(wiring, Tier.ORIGIN):
         domain = wiring.domains[number]
@@ -108,7 +111,9 @@ def _buy_transit(wiring: Wiring) -> None:
         for attempt in range(4 * wanted):
             if len(domain.neighbours) < wanted:
                 sellers = regional[domain.region] if attempt < wanted else transits
-                provider = wiring.favourite(core if wiring.chance(0.06) else sellers, 0.5)
+                provider = wiring.favourite(
+                    core if wiring.chance(shape.core_customers) else sellers, 0.5
+                )
                 places = 1 + min(3, len(domain.routers) // 8)
                 _connect(wiring, number, provider, Relation.PROVIDER, places)
 
@@ -143,6 +148,6 @@ def _open_exchange(wiring: Wiring, lan: int, city: Place) -> None:
 
 def _place_vantages(wiring: Wiring) -> None:
     transits, origins = _of_tier(wiring, Tier.TRANSIT), _of_tier(wiring, Tier.ORIGIN)
-    for _ in range(wiring.shape.agents):
+    for _ in range(2 * wiring.shape.agents + SPARE_VANTAGES):
         home = wiring.favourite(transits if wiring.chance(0.1) else origins, 0.4)
         wiring.vantages.append(wiring.rng.choice(wiring.domains[home].access))

@@ -78,6 +78,12 @@ class Network:
         """By router: whether it belongs to a tier-1 AS."""
         return np.asarray(self.domains["tier"][self.routers["domain"]] == Tier.CORE)
 
+    @property
+    def floor_s(self) -> float:
+        """The least time in which any fleet can measure every prefix's last hop."""
+        behind = np.bincount(self.prefixes["router"], minlength=len(self.routers))
+        return float((behind / self.routers["rate"]).max())
+
     def save(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         for name in _ARRAYS:

@@ -77,6 +77,7 @@ class Routers:
         self._buckets: dict[int, Bucket] = {}
         self._fragmented: dict[int | Address, int] = {}
         self._lowered_mtu: dict[tuple[int, int], float] = {}
+        self._failed: tuple[int, ...] = ()
         failures = self._shape.link_failures
         self._doomed = network.busiest_links(failures) if failures else []
         self._next_failure_s = -math.inf if self._doomed else math.inf
@@ -183,11 +184,12 @@ class Routers:
 
     def fail_link(self, link: int) -> None:
         self.network = self.network.without_link(link)
+        self._failed += (link,)
         self._walk = self.network.forwarder.walk
 
     def counters(self) -> Counters:
         tallies = [bucket.tally(router) for router, bucket in sorted(self._buckets.items())]
-        return Counters(np.array(tallies, TALLY), self._probes)
+        return Counters(np.array(tallies, TALLY), self._probes, failed_links=self._failed)
 
     def reset(self) -> None:
         """Start counting afresh, as for a new round."""

@@ -23,10 +23,13 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     transits: Annotated[int, Meta(ge=1, le=5_000)] = 800
     origins: Annotated[int, Meta(ge=1, le=50_000)] = 12_000
     core_routers: Annotated[int, Meta(ge=1, le=10_000)] = 300  # those of the tier-1 ASes
+    core_skew: Annotated[float, Meta(ge=0, le=2)] = 0.6  # Zipf's exponent for who is favoured
+    mean_hops: Annotated[float, Meta(ge=1, le=40)] = 15.0  # that the vantages are placed for
     transit_routers: Share = 0.35  # of the routers outside the core
-    resellers: Share = 0.5  # transit ASes that buy from other transit ASes
+    resellers: Share = 0.35  # transit ASes that buy from other transit ASes
     exchanges: Annotated[int, Meta(ge=0, le=60)] = 24
     peerings: Annotated[float, Meta(ge=0, le=50)] = 2.0  # that a transit AS opens, of each kind
+    core_customers: Share = 0.2  # of the origins' providers are tier-1 ASes
     multihomed: Share = 0.55
     # Among equally good routes an AS prefers by a hash of the destination, or takes the nearer
     # exit. The rest rank their neighbours once for all destinations.
@@ -37,6 +40,7 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     pop_routers: Annotated[int, Meta(ge=2, le=100)] = 6  # in a point of presence, on average
     meshing: Share = 0.7  # the chance of each link that is not needed for connectivity
     parallel_links: Share = 0.12
+    core_parallel_links: Share = 0.6
     widest_diamond: Annotated[int, Meta(ge=2, le=16)] = 16
 
     # Prefixes
@@ -119,9 +123,11 @@ SIZES = {
         routers=500,
         tier1s=3,
         transits=12,
-        origins=50,
+        origins=40,
         core_routers=18,
-        transit_routers=0.4,
+        transit_routers=0.45,
+        resellers=0.6,
+        core_customers=0.06,
         exchanges=2,
         peerings=0.5,
         pop_routers=4,
@@ -133,7 +139,9 @@ SIZES = {
         tier1s=6,
         transits=100,
         origins=1_100,
-        core_routers=72,
+        core_routers=60,
+        resellers=0.45,
+        core_customers=0.15,
         exchanges=8,
         peerings=1.0,
     ),

@@ -15,6 +15,8 @@ T = TypeVar("T")
 
 FIBRE_S_PER_RADIAN = 0.032  # the Earth's radius at two thirds of the speed of light
 SHORTEST_DELAY_S = 0.0001
+BUNDLES = (2, 3, 4, 8, 16)
+BUNDLE_SHARES, CORE_BUNDLE_SHARES = (66, 10, 18, 5, 1), (25, 10, 30, 25, 10)
 
 
 class Place(NamedTuple):
@@ -59,7 +61,8 @@ class Wiring:
         self.domains: list[Domain] = []
         self.places: list[Place] = []  # by router
         self.links: list[Link] = []
-        self.vantages: list[int] = []  # the router that each hangs on
+        self.core: set[int] = set()
+        self.vantages: list[int] = []  # the routers that they may hang on; more than needed
         self._zipf: dict[float, list[float]] = defaultdict(list)
 
     def add_domain(self, tier: Tier, region: int) -> Domain:
@@ -68,14 +71,17 @@ class Wiring:
 
     def add_router(self, place: Place) -> int:
         self.domains[-1].routers.append(len(self.places))
+        if self.domains[-1].tier == Tier.CORE:
+            self.core.add(len(self.places))
         self.places.append(place)
         return len(self.places) - 1
 
     def join(self, a: int, b: int, cost: int = 1, *, redundant: bool = False) -> None:
         """Add a link or, by chance, a bundle of parallel ones."""
         width = 1
-        if self.chance(self.shape.parallel_links):
-            width = self.rng.choices((2, 3, 4, 8, 16), (66, 10, 18, 5, 1))[0]
+        core = max(a, b) in self.core
+        if self.chance(self.shape.core_parallel_links if core else self.shape.parallel_links):
+            width = self.rng.choices(BUNDLES, CORE_BUNDLE_SHARES if core else BUNDLE_SHARES)[0]
         for n in range(min(width, self.shape.widest_diamond)):
             self.links.append(Link(a, b, cost, redundant or n > 0))
 

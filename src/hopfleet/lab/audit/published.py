@@ -1,0 +1,57 @@
+"""A map's public files, read without the fleet's own code and put in the network's terms."""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import duckdb
+import numpy as np
+
+from hopfleet.core.addresses import is_identity, parse, text
+from hopfleet.core.errors import InputError
+from hopfleet.lab.emulator.network import Network
+from hopfleet.lab.emulator.tables import Table
+
+NOWHERE, ANONYMOUS = -1, -2  # in place of an interface
+_ROWS_PER_FETCH = 100_000
+
+
+class Published:
+    def __init__(self, directory: Path, network: Network) -> None:
+        self.network = network
+        self.vantages = {network.vantage_name(n): n for n in range(len(network.vantages))}
+        self._database = duckdb.connect().execute("SET enable_progress_bar = false")
+        self._interfaces: dict[str, int] = {}
+        for name in ("destinations", "links", "interfaces", "hops"):
+            path = directory / f"{name}.parquet"
+            files = sorted(path.rglob("*.parquet")) if path.is_dir() else [path]
+            try:
+                self._database.read_parquet([str(file) for file in files]).create_view(name)
+            except duckdb.Error as error:
+                raise InputError(f"{path} cannot be read: {error}") from None
+
+    def rows(self, query: str, *parameters: object) -> Iterator[tuple[Any, ...]]:
+        cursor = self._database.execute(query, parameters)
+        while rows := cursor.fetchmany(_ROWS_PER_FETCH):
+            yield from rows
+
+    def interface(self, address: str) -> int:
+        if address not in self._interfaces:
+            packed = parse(address)
+            found = self.network.forwarder.locate(packed)[1]
+            self._interfaces[address] = found if is_identity(packed) else ANONYMOUS
+        return self._interfaces[address]
+
+    def router(self, address: str) -> int:
+        interface = self.interface(address)
+        return interface if interface < 0 else int(self.network.owners[interface])
+
+    def prefix(self, address_or_prefix: str) -> int:
+        return self.network.forwarder.locate(parse(address_or_prefix.partition("/")[0]))[0]
+
+    def routers(self) -> Table:
+        found = [self.router(address) for (address,) in self.rows("SELECT address FROM interfaces")]
+        return np.unique([router for router in found if router >= 0])
+
+    def describe(self, interface: int) -> str:
+        return f"{text(self.network.address(interface))} (router {self.network.owners[interface]})"

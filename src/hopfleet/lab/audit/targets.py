@@ -1,0 +1,75 @@
+"""Whether every target is accounted for, and its last hop measured rightly."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from hopfleet.core.addresses import parse
+from hopfleet.lab.audit.published import ANONYMOUS, Published
+from hopfleet.lab.audit.score import Examples, Ratio, Targets
+from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.truth import Flows, dark_ends
+
+_LAST_REPLIES = """
+    SELECT DISTINCT target, responder FROM hops
+    WHERE responder IN (SELECT last_hop FROM destinations)
+"""
+
+
+def audit_targets(map_: Published, states: Sequence[Flows], examples: Examples) -> Targets:
+    network = map_.network
+    count = len(network.prefixes)
+    rows, explained = [0] * count, [False] * count
+    claims: dict[int, tuple[str, str]] = {}
+    query = "SELECT prefix, status, reason, last_hop, vantage FROM destinations"
+    for name, status, reason, last_hop, vantage in map_.rows(query):
+        if (prefix := map_.prefix(name)) < 0:
+            continue
+        rows[prefix] += 1
+        explained[prefix] = status == "traced" or (status == "unfinished" and bool(reason))
+        if status == "traced" and last_hop and vantage in map_.vantages:
+            claims[prefix] = last_hop, vantage
+        else:
+            examples.add("wrong last hops", f"{name}: {status}, {reason}")
+    accounted = (np.array(rows) == 1) & explained
+    for prefix in np.flatnonzero(~accounted)[:1].tolist():
+        examples.add(
+            "targets unaccounted for", f"{network.prefix_text(prefix)}: {rows[prefix]} rows"
+        )
+
+    measured = [False] * count
+    for target, responder in map_.rows(_LAST_REPLIES):
+        if (prefix := map_.prefix(target)) in claims and claims[prefix][0] == responder:
+            measured[prefix] = True
+
+    right = 0
+    true_last = np.where(network.mute[network.prefixes["router"]], -9, network.prefixes["router"])
+    for prefix, (last_hop, vantage) in claims.items():
+        if not measured[prefix]:
+            why = "it answered no probe toward this prefix"
+        elif map_.router(last_hop) == true_last[prefix] or any(
+            _ends_at(map_, state, map_.vantages[vantage], prefix, last_hop) for state in states
+        ):
+            right += 1
+            continue
+        else:
+            router, fate = network.prefixes[["router", "fate"]][prefix].item()
+            why = f"the path ends at {'silent ' * int(network.mute[router])}router {router}"
+            why += f" ({Fate(fate).name.lower()})"
+        claim = f"{last_hop} (router {map_.router(last_hop)}) from {vantage}"
+        examples.add("wrong last hops", f"{network.prefix_text(prefix)}: {claim}, but {why}")
+    return Targets(Ratio.of(accounted.sum(), count), Ratio.of(right, count))
+
+
+def _ends_at(map_: Published, state: Flows, vantage: int, prefix: int, address: str) -> bool:
+    """Whether some flow's last answer comes from this address's router."""
+    layers = state.layers(vantage, prefix)
+    dark, router = dark_ends(layers), map_.router(address)
+    return any(
+        map_.network.address(step.interface) == parse(address)
+        if router == ANONYMOUS
+        else step.router == router
+        for layer in layers
+        for step in layer
+        if step.interface is not None and step.onward in dark
+    )

@@ -1,0 +1,107 @@
+"""What a perfect tracer would see, over all flows."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from hopfleet.lab.emulator.network import Network
+from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Table
+
+END = -1
+
+
+class Step(NamedTuple):
+    """One way in which a flow passes a hop."""
+
+    edge: int
+    router: int
+    interface: int | None  # that answers
+    onward: int  # the next edge, or END at the last hop
+
+
+def link_keys(near_routers: Table, far_interfaces: Table) -> Table:
+    return near_routers.astype(np.int64) << 32 | far_interfaces
+
+
+def visible_links(network: Network) -> Table:
+    """The `link_keys` of every link on some (vantage, prefix, flow) path, with both ends answering.
+
+    Balancers hash independently and a flow may use any address of its prefix, so some flow takes
+    each combination of branches.
+    """
+    edges, routers = network.edges, network.routers
+    slots = np.concatenate([[0], np.cumsum(routers["interfaces"][edges["far"]], dtype=np.int64)])
+    marks = np.zeros(slots[-1], np.uint8)
+    queue = np.zeros(3 * len(edges) + 1, np.int32)
+    spread = network.forwarder.spread
+    classes = list(_distinct_prefixes(network))
+    for region in np.unique(network.vantages["region"]).tolist():
+        starts = network.vantages["edge"][network.vantages["region"] == region]
+        for prefixes in classes:
+            queue[: len(starts)] = starts
+            count = spread(prefixes[0], region, True, queue, len(starts), slots, marks)
+            for prefix in prefixes:  # which leave the borders at the queue's front
+                spread(prefix, region, False, queue, count, slots, marks)
+
+    marked = np.flatnonzero(marks)
+    edge = np.searchsorted(slots, marked, "right") - 1
+    near, far = edges["near"][edge], edges["far"][edge]
+    interface = routers["first_interface"][far] + marked - slots[edge]
+    nameless = network.mute | (routers["quirks"] & Quirk.ANONYMOUS != 0)
+    seen = (near >= 0) & ~nameless[near] & ~nameless[far]
+    return np.unique(link_keys(near[seen], interface[seen]))
+
+
+def _distinct_prefixes(network: Network) -> Iterator[list[int]]:
+    """For each routing class, one prefix of each kind that is forwarded differently."""
+    prefixes = network.prefixes
+    kinds = prefixes["route"].astype(np.int64) << 32 | prefixes["router"] << 1
+    first = np.unique(kinds | (prefixes["fate"] == Fate.LOOP), return_index=True)[1]
+    for own in np.split(first, np.flatnonzero(np.diff(prefixes["route"][first])) + 1):
+        yield own.tolist()
+
+
+class Flows:
+    """All flows between a vantage and a prefix, hop by hop."""
+
+    def __init__(self, network: Network) -> None:
+        self.network = network
+        self._far: list[int] = network.edges["far"].tolist()
+        self._mute: list[bool] = network.mute.tolist()
+
+    def layers(self, vantage: int, prefix: int) -> list[list[Step]]:
+        """A loop is not followed past the last hop."""
+        network = self.network
+        start, region = network.vantages[["edge", "region"]][vantage].item()
+        last_hop = network.prefixes["router"][prefix]
+        layers, edges = [], {start}
+        while edges:
+            layer = [
+                Step(edge, router, None if mute else interface, END if last else onward)
+                for edge in edges
+                for router in [self._far[edge]]
+                for mute, last in [(self._mute[router], router == last_hop)]
+                for interface, onward in network.forwarder.steps(edge, prefix, region)
+            ]
+            layers.append(layer)
+            edges = {step.onward for step in layer} - {END}
+        return layers
+
+    def balanced(self, layers: list[list[Step]], only: Hashed | None = None) -> bool:
+        """Whether the flows part somewhere or, with `only`, at such a balancer."""
+        hashed = self.network.routers["hashed"]
+        for layer in layers:
+            first: dict[int, int] = {}
+            for edge, router, _, onward in layer:
+                if first.setdefault(edge, onward) != onward and (not only or hashed[router] & only):
+                    return True
+        return False
+
+
+def dark_ends(layers: list[list[Step]]) -> set[int]:
+    """The edges from which some flow meets no router that answers, and END."""
+    dark = {END}
+    for layer in reversed(layers):
+        dark.update(step.edge for step in layer if step.interface is None and step.onward in dark)
+    return dark

@@ -1,0 +1,213 @@
+"""A map made from the truth scores full marks, and each kind of damage to it is found."""
+
+import shutil
+from dataclasses import replace
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from hopfleet.core.addresses import text
+from hopfleet.core.errors import InputError
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Method
+from hopfleet.lab.audit import audit
+from hopfleet.lab.audit.paths import judge
+from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator.tables import Fate, Hashed
+from hopfleet.lab.emulator.truth import Flows
+from hopfleet.maps.answers import Hop
+from tests.support.lab import tiny
+from tests.support.maps import Sketch
+
+# Without balancers, one trace for each pair sees everything.
+NETWORK = tiny(meshing=0, parallel_links=0, core_parallel_links=0, widest_diamond=2, looping=0)
+
+
+def addresses(network, vantage, prefix, flow=1):
+    hops = network.path(vantage, network.target(prefix, flow), flow, flow)
+    path = [hop.address and text(hop.address) for hop in hops]
+    while path and path[-1] is None:
+        path.pop()
+    return path
+
+
+def trace_everything(network, directory, flows=1):
+    sketch = Sketch()
+    sketch.job = network.job()
+    for prefix in range(len(network.prefixes)):
+        for vantage in range(len(network.vantages)):
+            for flow in range(flows, 0, -1):
+                path = addresses(network, vantage, prefix, flow)
+                target = text(network.target(prefix, flow))
+                sketch.probe(vantage, prefix, path, target=target, flow=flow)
+                sketch.link(path)
+            sketch.approach(vantage, path)
+            sketch.onward(prefix, path)
+            first = next(hop for hop, address in enumerate(path) if address)
+            sketch.add("crossings", prefix, vantage, first + 1, path[first])
+        sketch.add("trees", prefix, None)
+        sketch.add("members", prefix, prefix)
+        sketch.add("ends", prefix, Ending.DARK, 0, vantage, len(path), path[-1])
+    sketch.build(directory)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def perfect(tmp_path_factory):
+    return trace_everything(NETWORK, tmp_path_factory.mktemp("perfect"), flows=2)
+
+
+@pytest.fixture
+def map_dir(perfect, tmp_path):
+    return shutil.copytree(perfect, tmp_path / "map")
+
+
+def score(map_dir, routers=None, network=NETWORK, **options):
+    return audit(network, map_dir, (routers or Routers(network)).counters(), pairs=200, **options)
+
+
+def edit(map_dir, name, change):
+    table = pq.read_table(map_dir / f"{name}.parquet")
+    rows = change(table.to_pylist())
+    pq.write_table(pa.Table.from_pylist(rows, table.schema), map_dir / f"{name}.parquet")
+
+
+def whole_path(network=NETWORK):
+    paths = (addresses(network, 0, prefix) for prefix in range(len(network.prefixes)))
+    return next(path for path in paths if len(path) > 5 and all(path[:5]))
+
+
+def test_a_perfect_map_passes_every_gate(perfect):
+    result = score(perfect)
+    assert result.failures() == []
+    assert result.links.recall.share == result.paths.accuracy.share == 1
+    assert result.targets.last_hops.part == len(NETWORK.prefixes)
+    assert result.aliases.precision.share == 1
+    assert "all passed" in result.render()
+
+
+def test_missed_links_lower_recall(map_dir):
+    edit(map_dir, "links", lambda rows: rows[10:])
+    result = score(map_dir)
+    assert result.failures() == ["link recall"]
+    assert "missed links" in result.render(examples=3)
+
+
+@pytest.mark.parametrize(("gap", "gate"), [(0, "false links"), (1, "false silent hops")])
+def test_a_link_over_an_answering_router_is_false(map_dir, gap, gate):
+    near, _, far, *_ = whole_path()
+    edit(map_dir, "links", lambda rows: [*rows, {"near": near, "far": far, "gap": gap}])
+    assert score(map_dir).failures() == [gate]
+
+
+def test_a_dropped_or_doubled_target_is_unaccounted_for(map_dir):
+    edit(map_dir, "destinations", lambda rows: [*rows[1:], rows[1]])
+    assert score(map_dir).targets.accounted.part == len(NETWORK.prefixes) - 2
+
+
+def test_a_last_hop_must_be_the_last_router_and_have_answered(map_dir):
+    def too_early(rows):
+        rows[0]["last_hop"] = addresses(NETWORK, 2, 0)[0]
+        return rows
+
+    edit(map_dir, "destinations", too_early)
+    assert score(map_dir).targets.last_hops.part == len(NETWORK.prefixes) - 1
+    for part in (map_dir / "hops.parquet").iterdir():
+        pq.write_table(pq.read_table(part).slice(0, 0), part)
+    result = score(map_dir)
+    assert result.targets.last_hops.part == result.links.recall.part == 0
+
+
+def test_false_aliases_lower_precision(map_dir):
+    edit(map_dir, "interfaces", lambda rows: [row | {"router": "one"} for row in rows])
+    aliases = score(map_dir).aliases
+    assert aliases.precision.share < 0.1
+    assert aliases.recall.share == 1
+
+
+def test_overruns_tell_known_routers_from_new_ones(perfect):
+    routers = Routers(NETWORK)
+    first = NETWORK.path(0, NETWORK.target(0))[0]
+    assert first.address and not NETWORK.routers["inventory"][first.router]
+    for _ in range(11):
+        routers.probe(0, Method.UDP, NETWORK.target(0), 1, 0, 1, 0.0)
+    result = score(perfect, routers)
+    assert (result.load.overruns, result.load.overruns_known) == (1, 0)
+    assert result.failures() == ["overruns"]
+    assert score(perfect, routers, previous=perfect).load.overruns_known == 1
+    for _ in range(11):
+        routers.probe(0, Method.UDP, NETWORK.target(0), 1, 0, 1, 60.0)
+    assert score(perfect, routers).load.overruns_known == 1
+
+
+@pytest.mark.parametrize("trouble", [{"lag_s": 1.0}, {"overflows": 1}])
+def test_a_struggling_emulator_voids_the_run(perfect, trouble):
+    counters = replace(Routers(NETWORK).counters(), **trouble)
+    assert "void" in audit(NETWORK, perfect, counters, pairs=10).failures()[0]
+
+
+def test_a_map_of_another_network_is_refused(perfect):
+    with pytest.raises(InputError):
+        score(perfect, network=tiny(agents=2))
+
+
+def test_false_links_behind_per_packet_balancers_count_apart(tmp_path):
+    network = tiny(per_packet=1.0, per_destination=0)
+    flows = Flows(network)
+    prefix = next(p for p in range(120) if flows.balanced(flows.layers(0, p), Hashed.PACKET))
+    near, *_, far = filter(None, addresses(network, 0, prefix))
+    sketch = Sketch()
+    sketch.job = network.job()
+    sketch.probe(0, prefix, [near, far], target=text(network.target(prefix)))
+    sketch.link([near, far])
+    sketch.build(tmp_path)
+    links = score(tmp_path, network=network).links
+    assert (links.false, links.false_per_packet) == (0, 1)
+
+
+def listed(path):
+    words = {None: "silent", "?": "unknown"}
+    return [
+        Hop(n, (), words[hop]) if hop in words else Hop(n, tuple(hop.split()), "inferred")
+        for n, hop in enumerate(path, 1)
+    ]
+
+
+def test_every_real_flow_is_a_right_path():
+    network = tiny(silent=0.2, looping=0.3, from_egress_to_destination=0.2)
+    flows = Flows(network)
+    for prefix in range(len(network.prefixes)):
+        for flow in range(1, 6):
+            path = listed(addresses(network, flow % 3, prefix, flow))
+            assert judge(flows, flow % 3, prefix, path).mistake == ""
+
+
+@pytest.mark.parametrize(
+    ("damage", "mistake", "false_silent"),
+    [
+        (lambda p: p[:-1], "too short", 0),
+        (lambda p: [*p, *p], "too long", 0),
+        (lambda p: [p[0], "?", *p[2:]], "unknown hop", 0),
+        (lambda p: [p[0], None, *p[2:]], "silent hop not at that hop", 1),
+        (lambda p: [p[0], *p[2:]], "address not at that hop", 0),
+        (lambda p: [f"{p[0]} {p[1]}", *p[1:]], "address not at that hop", 0),
+    ],
+)
+def test_wrong_paths_are_told_apart(damage, mistake, false_silent):
+    path = whole_path()
+    prefix = next(p for p in range(120) if addresses(NETWORK, 0, p) == path)
+    verdict = judge(Flows(NETWORK), 0, prefix, listed(damage(path)))
+    assert (verdict.mistake, verdict.false_silent) == (mistake, false_silent)
+
+
+def test_a_path_stitched_from_two_flows_is_wrong():
+    network = tiny(silent=0)
+    mistakes = set()
+    for prefix in np.flatnonzero(network.prefixes["fate"] != Fate.LOOP):
+        one, other = (addresses(network, 0, prefix, flow) for flow in (1, 2))
+        if len(one) == len(other):
+            stitched = [pair[n % 2] for n, pair in enumerate(zip(one, other, strict=True))]
+            mistakes.add(judge(Flows(network), 0, prefix, listed(stitched)).mistake)
+    assert mistakes == {"", "no one flow runs through"}
