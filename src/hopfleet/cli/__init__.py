@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from hopfleet.cli import credentials, fleet, maps, simulate
+from hopfleet.cli import credentials, demo, fleet, maps, operate, simulate
 from hopfleet.core.errors import HopfleetError, InputError
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -40,7 +40,9 @@ def main() -> None:
 
 
 # Commands: one `app.add_typer(module.app)` for each family, in the order that --help shows.
+app.add_typer(demo.app)
 app.add_typer(fleet.app)
+app.add_typer(operate.app)
 app.add_typer(credentials.app)
 app.add_typer(maps.app)
 app.add_typer(simulate.app)

@@ -1,30 +1,27 @@
 """Commands that run a fleet, or one role of it."""
 
-from enum import StrEnum
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
 from hopfleet.core.errors import InputError
-from hopfleet.core.job import Settings
+from hopfleet.core.job import Settings, Vantage
 
 app = typer.Typer()
 
 _DEFAULTS = Settings()
 
 
-class Control(StrEnum):
-    embedded = "embedded"
-    etcd = "etcd"
-
-
-class Protocol(StrEnum):
-    udp = "udp"
-    icmp = "icmp"
-    tcp = "tcp"
-
-
+ConfigFile = Annotated[
+    Path | None, typer.Option(metavar="FILE", envvar="HOPFLEET_CONFIG", help="The fleet's TOML.")
+]
+Coordinators = Annotated[
+    list[str] | None, typer.Option(metavar="HOST:PORT", help="A replica. Repeat it for each.")
+]
+Credentials = Annotated[
+    Path | None, typer.Option(metavar="DIR", help="As made by `hopfleet credentials`.")
+]
 RealNetwork = Annotated[
     bool,
     typer.Option(
@@ -56,18 +53,25 @@ def map_(
     share: Annotated[
         float, typer.Option(help="The part of each budget that the fleet may use.")
     ] = _DEFAULTS.share,
-    protocol: Annotated[Protocol, typer.Option(help="Of the probes.")] = Protocol.udp,
+    protocol: Annotated[
+        Literal["udp", "icmp", "tcp"], typer.Option(help="Of the probes.")
+    ] = _DEFAULTS.protocol,
     replicas: Annotated[int, typer.Option(min=1, max=7, help="Coordinator replicas.")] = 3,
     shards: Annotated[
         int | None, typer.Option(help="Planner processes.", show_default="by the job and the cores")
     ] = None,
-    control: Annotated[Control, typer.Option(help="The control store.")] = Control.embedded,
+    control: Annotated[
+        Literal["embedded", "etcd"], typer.Option(help="The control store.")
+    ] = "embedded",
     api: Annotated[
         str | None, typer.Option(metavar="HOST:PORT", help="Serve the HTTP API and the web page.")
     ] = None,
     keep_maps: Annotated[int, typer.Option(min=2, help="How many maps --state keeps.")] = 4,
     receipts: Receipts = None,
     real_network: RealNetwork = False,
+    dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Only estimate the round, from the map in --out.")
+    ] = False,
 ) -> None:
     """Run one round with a whole fleet on this machine, and write its map.
 
@@ -75,8 +79,11 @@ def map_(
     """
     import msgspec
 
+    from hopfleet.coordinator import render
     from hopfleet.coordinator.config import JobFiles
+    from hopfleet.coordinator.forecast import forecast
     from hopfleet.fleet.one_round import Order, map_once
+    from hopfleet.maps.reader import Map
 
     files = {"targets": targets, "vantages": vantages, "routers": routers, "blocklist": blocklist}
     for path in files.values():
@@ -84,15 +91,17 @@ def map_(
             raise InputError(f"{path} is not a regular file, which a failover could read again")
     numbers = {"rate": rate, "burst": burst, "share": share, "shards": shards}
     try:
-        job = msgspec.convert({**files, **numbers, "protocol": protocol.value}, JobFiles)
+        job = msgspec.convert({**files, **numbers, "protocol": protocol}, JobFiles)
     except msgspec.ValidationError as error:
         raise InputError(str(error).replace("`$.", "`--")) from None
+    if dry_run:
+        return print(*render.forecast(forecast(Map(out), job.load())), sep="\n")
     order = Order(
         job=job,
         state=state.absolute(),
         out=out,
         replicas=replicas,
-        control="etcd" if control is Control.etcd else "embedded",
+        control=control,
         api=api,
         receipts=receipts,
         real_network=real_network,
@@ -103,3 +112,55 @@ def map_(
         f"Map {map.version} is in {out}: {map.traced:,} of {map.targets:,} targets traced, "
         f"{map.links:,} links, {map.probes:,} probes."
     )
+
+
+@app.command()
+def coordinator(
+    name: Annotated[str, typer.Option(help="Which of the file's replicas this is.")],
+    config: ConfigFile,
+) -> None:
+    """Run one coordinator replica, with its control store member and its API."""
+    from hopfleet.coordinator.config import read_config
+    from hopfleet.fleet.machine import run_coordinator
+
+    assert config
+    run_coordinator(read_config(config), name)
+
+
+@app.command()
+def agent(
+    name: Annotated[str, typer.Option(help="The vantage's.")],
+    address: Annotated[str | None, typer.Option(help="The IPv6 source of its probes.")] = None,
+    gateway: Annotated[
+        str | None, typer.Option(metavar="HOST:PORT", help="The tunnel to an emulated network.")
+    ] = None,
+    coordinator: Coordinators = None,
+    credentials: Credentials = None,
+    config: ConfigFile = None,
+    receipts: Receipts = None,
+    real_network: RealNetwork = False,
+) -> None:
+    """Run one agent. What the options leave out comes from --config and its vantages file."""
+    import asyncio
+
+    from hopfleet.agent.process import run_agent
+    from hopfleet.coordinator.logs import log_to_stderr
+    from hopfleet.core import addresses
+    from hopfleet.net import TlsNetwork, agent_file
+
+    try:
+        vantage = Vantage(name, addresses.parse(address), gateway) if address else None
+    except ValueError as error:
+        raise InputError(f"--address: {error}") from None
+    if not (vantage and coordinator and credentials):
+        if config is None:
+            raise InputError("give --config, or --address, --coordinator and --credentials")
+        from hopfleet.coordinator.config import read_config
+
+        fleet = read_config(config)
+        vantage = vantage or fleet.vantage(name)
+        vantage = Vantage(name, vantage.address, gateway or vantage.gateway)
+        coordinator, credentials = coordinator or fleet.addresses, credentials or fleet.credentials
+    log_to_stderr(name)
+    network = TlsNetwork(agent_file(credentials, name))
+    asyncio.run(run_agent(vantage, coordinator, network, receipts, real_network))

@@ -6,11 +6,12 @@ import msgspec
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Result
-from hopfleet.core.reports import Advice, Report, ShardStatus
-from hopfleet.core.status import FleetStatus
+from hopfleet.core.reports import Advice, Report, RouterLoad, ShardStatus
+from hopfleet.core.status import FleetStatus, Forecast
 from hopfleet.net import Method, Role
 
 MAX_NEWS_BYTES = 256 << 20
+MAX_LISTING_BYTES = 256 << 20
 TRACE_TIMEOUT_S = 60.0
 
 _STAFF = Role.COORDINATOR, Role.OPERATOR
@@ -43,10 +44,16 @@ class WorkerStatus(msgspec.Struct):
 # Replicas. A command returns the number of the latest round, and only the leader takes one.
 COMMAND = Method("replica.command", Command, int, callers=_STAFF)
 FLEET_STATUS = Method("replica.status", type(None), FleetStatus, callers=_STAFF)
+FORECAST = Method("replica.forecast", type(None), Forecast, callers=_STAFF)
+IDENTITIES = Method(
+    "replica.identities", type(None), list[RouterLoad], callers=_STAFF, max_bytes=MAX_LISTING_BYTES
+)
+LEADS = Method("replica.leads", type(None), bool, callers=_STAFF)
 SERVING = Method("replica.serving", type(None), bool)
 
 # Workers. The number is the round that the caller means.
 REPORT = Method("keeper.report", RoundReport, Advice, max_bytes=MAX_NEWS_BYTES)
 DONE = Method("shard.done", int, bool)
 SHARD_STATUS = Method("shard.status", int, WorkerStatus)
+SHARD_IDENTITIES = Method("shard.identities", int, list[RouterLoad], max_bytes=MAX_LISTING_BYTES)
 TRACE = Method("shard.trace", Trace, list[Result])

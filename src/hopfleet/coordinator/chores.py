@@ -1,4 +1,4 @@
-"""The leader's long steps. Each runs in a process of its own, so that no tenure waits on it."""
+"""A replica's long steps. Each runs in a process of its own, so that no tenure waits on it."""
 
 import dataclasses
 import shutil
@@ -7,10 +7,13 @@ import time
 from msgspec.structs import replace
 
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.forecast import forecast
 from hopfleet.coordinator.state import Phase, Round
 from hopfleet.core.job import Job
+from hopfleet.core.status import Forecast
 from hopfleet.maps.build import build
 from hopfleet.maps.manifest import Manifest, read_manifest
+from hopfleet.maps.reader import Map
 
 
 async def prepare(config: Config, replica: str, epoch: int, number: int) -> Round:
@@ -40,6 +43,11 @@ def revised(job: Job, wanted: Job) -> Job:
         vantages=job.vantages + tuple(each for each in wanted.vantages if each.name not in names),
         settings=replace(job.settings, budget=wanted.settings.budget, share=wanted.settings.share),
     )
+
+
+async def dry_run(config: Config, replica: str, version: int) -> Forecast:
+    async with config.store(replica).open_map(version) as directory:
+        return forecast(Map(directory), config.current_job())
 
 
 async def publish(config: Config, replica: str, epoch: int, round: Round) -> Manifest:

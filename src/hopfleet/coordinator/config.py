@@ -13,8 +13,8 @@ from hopfleet.control.etcd import EtcdStore
 from hopfleet.control.member import Member
 from hopfleet.control.store import ControlStore
 from hopfleet.core.errors import InputError
-from hopfleet.core.job import Budget, Job, Settings
-from hopfleet.inputs import load_job
+from hopfleet.core.job import Budget, Job, Settings, Vantage
+from hopfleet.inputs import load_job, read_vantages
 from hopfleet.net import TlsNetwork, coordinator_file, join_address, split_address
 from hopfleet.net.identity import etcd_file
 from hopfleet.planner.shard import shard_count
@@ -87,6 +87,12 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
             if replica.name == name:
                 return replica
         raise InputError(f"{self.source}: no replica is named {name!r}")
+
+    def vantage(self, name: str) -> Vantage:
+        for vantage in read_vantages(self.job.vantages):
+            if vantage.name == name:
+                return vantage
+        raise InputError(f"{self.job.vantages}: no vantage is named {name!r}")
 
     def network(self) -> TlsNetwork:
         return TlsNetwork(coordinator_file(self.credentials))

@@ -1,6 +1,7 @@
 """Structured logs: one JSON object a line."""
 
 import logging
+import multiprocessing
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -36,8 +37,9 @@ class _SharedFile(logging.Handler):
             self.handleError(record)
 
 
-def log_to_stderr() -> None:
+def log_to_stderr(process: str) -> None:
     """For a service, whose manager keeps its output."""
+    multiprocessing.current_process().name = process
     handler = logging.StreamHandler()
     handler.setFormatter(JsonFormatter())
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
@@ -45,6 +47,7 @@ def log_to_stderr() -> None:
 
 def log_to_file(path: Path) -> None:
     """Keep the last run's log beside it. Errors, and remarks on input files, also go to stderr."""
+    multiprocessing.current_process().name = "supervisor"
     if path.exists():
         path.replace(path.with_suffix(".previous.log"))
     file, terminal = _SharedFile(path), logging.StreamHandler()

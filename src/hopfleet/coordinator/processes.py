@@ -53,7 +53,7 @@ def fork(name: str, target: Callable[[], object], keep: tuple[int, ...] = ()) ->
         return pid
     code = 1
     try:
-        _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+        die_with_parent()
         if os.getppid() == parent:
             _detach(keep)
             _run(name, target)
@@ -91,6 +91,10 @@ async def until_terminated(work: Awaitable[object]) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     with suppress(asyncio.CancelledError):
         await task
+
+
+def die_with_parent() -> None:
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 def adopt_orphans() -> None:

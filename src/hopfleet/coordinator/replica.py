@@ -11,15 +11,16 @@ import msgspec
 
 from hopfleet.agent.process import LOOK_UP
 from hopfleet.control.tenure import TERM_S, TenureLost, Vacancy, claim, wait_for_vacancy
-from hopfleet.coordinator import calls
+from hopfleet.coordinator import calls, chores
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import Died, ForkServer, Process
 from hopfleet.coordinator.state import LEADER, Duty, Seat
-from hopfleet.coordinator.status import gather_status
+from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.view import REFRESH_S, View
 from hopfleet.coordinator.worker import run_worker
 from hopfleet.core.errors import HopfleetError
+from hopfleet.core.status import Forecast
 from hopfleet.net import Peer, Refused, Server, Unavailable, split_address
 from hopfleet.store import Fenced, StoreServer
 
@@ -61,6 +62,9 @@ class _Replica:
         server.handle(LOOK_UP, lambda *_: view.directory())
         server.handle(calls.SERVING, lambda *_: store.serving)
         server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
+        server.handle(calls.IDENTITIES, lambda *_: gather_identities(view))
+        server.handle(calls.FORECAST, self._forecast)
+        server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.ready))
         server.handle(calls.COMMAND, self._command)
         await server.listen(self._me.listen_address(split_address(self._me.address)[1]))
         with closing(store), closing(server):
@@ -79,6 +83,15 @@ class _Replica:
             raise Unavailable(f"{self._name} is not the leader")
         try:
             return await self._leader.command(command)
+        except HopfleetError as error:
+            raise Refused(str(error)) from None
+
+    async def _forecast(self, _request: None, _peer: Peer) -> Forecast:
+        if not (version := self._view.state.version):
+            raise Refused("a dry run needs a map to go by, and there is none yet")
+        work = partial(chores.dry_run, self._config, self._name, version)
+        try:
+            return await self._children.run("loader", f"{self._name}.dry-run", work)
         except HopfleetError as error:
             raise Refused(str(error)) from None
 

@@ -12,8 +12,10 @@ from hopfleet.coordinator.state import LEADER, Phase, State
 from hopfleet.coordinator.view import View
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus
+from hopfleet.net import Unavailable
 
 MAX_HOTTEST = 50
+LISTING_TIMEOUT_S = 20.0
 MIN_PROGRESS = 0.02  # below this, the pace so far says little about the end
 
 _REPLICA_STATES = {True: "up", False: "catching up", None: "down"}
@@ -49,6 +51,13 @@ async def gather_status(view: View) -> FleetStatus:
             for replica, answer in zip(config.replicas, serving, strict=True)
         ],
     )
+
+
+async def gather_identities(view: View) -> list[RouterLoad]:
+    answers = await view.ask_shards(calls.SHARD_IDENTITIES, LISTING_TIMEOUT_S)
+    if not any(answer is not None for answer in answers):
+        raise Unavailable("no shard is running just now")
+    return await asyncio.to_thread(summed, (load for each in answers for load in each or ()))
 
 
 def round_status(

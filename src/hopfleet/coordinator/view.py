@@ -75,17 +75,25 @@ class View:
         return self._clients[address]
 
     async def ask(
-        self, address: str | None, method: Method[Request, Reply], request: Request
+        self,
+        address: str | None,
+        method: Method[Request, Reply],
+        request: Request,
+        timeout_s: float = ASK_TIMEOUT_S,
     ) -> Reply | None:
         """None unless it answers in time."""
         with suppress(RpcError):
             if address:
-                return await self.client(address).call(method, request, ASK_TIMEOUT_S)
+                return await self.client(address).call(method, request, timeout_s)
         return None
 
-    async def ask_shards(self, method: Method[int, Reply]) -> list[Reply | None]:
+    async def ask_shards(
+        self, method: Method[int, Reply], timeout_s: float = ASK_TIMEOUT_S
+    ) -> list[Reply | None]:
         found = self.directory()
-        return await asyncio.gather(*(self.ask(each, method, found.round) for each in found.shards))
+        return await asyncio.gather(
+            *(self.ask(each, method, found.round, timeout_s) for each in found.shards)
+        )
 
     async def all_done(self) -> bool:
         answers = await self.ask_shards(calls.DONE)

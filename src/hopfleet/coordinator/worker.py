@@ -17,9 +17,10 @@ from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mandate import Mandate
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
+from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Targets
 from hopfleet.core.probes import Ask, Grant, Result
-from hopfleet.core.reports import Advice
+from hopfleet.core.reports import Advice, RouterLoad
 from hopfleet.net import (
     Client,
     Denied,
@@ -31,7 +32,7 @@ from hopfleet.net import (
     split_address,
 )
 from hopfleet.planner.keeper import FOLLOWED, Keeper
-from hopfleet.planner.memory import recall
+from hopfleet.planner.memory import Memory, recall
 from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
 from hopfleet.store import Fenced
 
@@ -65,7 +66,7 @@ class _Worker:
         self.server = Server(self.network)
         self.store = config.store(replica)
 
-    async def start(self, previous: object) -> list[Coroutine[Any, Any, NoReturn]]:
+    async def start(self, previous: Memory | None) -> list[Coroutine[Any, Any, NoReturn]]:
         """Recover the planner, answer calls, and return the loops that drive it."""
         raise NotImplementedError
 
@@ -99,7 +100,7 @@ class _Worker:
             settings=msgspec.structs.replace(job.settings, shards=1),
         )
 
-    async def _recall(self) -> object:
+    async def _recall(self) -> Memory | None:
         if not (version := self.mandate.state.version):
             return None
         async with self.store.open_map(version) as directory:
@@ -117,7 +118,7 @@ class _Worker:
 class _KeeperWorker(_Worker):
     planner: Keeper
 
-    async def start(self, previous: object) -> list[Coroutine[Any, Any, NoReturn]]:
+    async def start(self, previous: Memory | None) -> list[Coroutine[Any, Any, NoReturn]]:
         duty, epoch = self.duty, self.mandate.tenure.epoch
         if duty.standby:
             self.planner = Keeper(self.job, epoch, monotonic(), (), previous)
@@ -142,7 +143,7 @@ class _KeeperWorker(_Worker):
 class _ShardWorker(_Worker):
     planner: Shard
 
-    async def start(self, previous: object) -> list[Coroutine[Any, Any, NoReturn]]:
+    async def start(self, previous: Memory | None) -> list[Coroutine[Any, Any, NoReturn]]:
         duty, index, epoch = self.duty, self.place - 1, self.mandate.tenure.epoch
         self._log = None if duty.standby else await self.store.take_over(duty.round, index, epoch)
         saved = self._log.saved if self._log else ()
@@ -151,6 +152,7 @@ class _ShardWorker(_Worker):
         self.server.handle(EXCHANGE, self._exchange)
         self.server.handle(calls.DONE, self._done)
         self.server.handle(calls.SHARD_STATUS, self._status)
+        self.server.handle(calls.SHARD_IDENTITIES, self._identities)
         self.server.handle(calls.TRACE, self._trace)
         return [self._plan(), self._save(), self._report()]
 
@@ -171,12 +173,19 @@ class _ShardWorker(_Worker):
         names = [vantage.name for vantage in self.job.vantages]
         return calls.WorkerStatus(self.planner.status(monotonic()), names, self.job.settings.share)
 
+    def _identities(self, round: int, _: Peer) -> list[RouterLoad]:
+        self.check_round(round)
+        return self.planner.identities()
+
     async def _trace(self, trace: calls.Trace, _: Peer) -> list[Result]:
         if self.mandate.state.paused:
             raise Refused("the fleet is paused")
         if self._traces >= MAX_TRACES:
             raise Refused(f"{MAX_TRACES} live traces are running already")
-        results = self.planner.trace(trace.vantage, trace.target)
+        try:
+            results = self.planner.trace(trace.vantage, trace.target)
+        except InputError as error:
+            raise Refused(str(error)) from None
         deadline = monotonic() + calls.TRACE_TIMEOUT_S
         self._traces += 1
         while not results.done and monotonic() < deadline:

@@ -43,3 +43,21 @@ class FleetStatus(msgspec.Struct, kw_only=True):
     share: float = 1.0  # of each budget, the most that the fleet may use
     agents: list[AgentStatus] = []
     replicas: list[ReplicaStatus] = []
+
+
+class RouterForecast(msgspec.Struct, kw_only=True):
+    router: str
+    rate: float  # its budget
+    replies: int
+    needed_s: float  # to give them within the fleet's share
+    load: float  # the mean part of its budget that the round would use
+
+
+class Forecast(msgspec.Struct, kw_only=True):
+    """The answer of a dry run."""
+
+    version: int  # of the map that it rests on
+    targets: int
+    probes: int
+    round_s: float
+    hottest: list[RouterForecast]

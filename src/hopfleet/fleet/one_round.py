@@ -1,25 +1,26 @@
 """`hopfleet map`: start a fleet on this machine, publish one map, and stop it."""
 
-import fcntl
 import logging
 import os
 import shutil
 import socket
-from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from collections.abc import Sequence
+from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
+from hopfleet.control.daemon import find_etcd
 from hopfleet.control.member import Member
 from hopfleet.coordinator.config import Config, JobFiles, Replica
 from hopfleet.coordinator.logs import log_to_file
+from hopfleet.coordinator.processes import Process
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Vantage
 from hopfleet.fleet.services import agent_service, control_dir, replica_services
-from hopfleet.fleet.supervisor import Supervisor
+from hopfleet.fleet.supervisor import Supervisor, exclusive
 from hopfleet.inputs import read_vantages
 from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
 from hopfleet.net import join_address, split_address
@@ -58,7 +59,7 @@ def map_once(order: Order) -> Manifest:
     vantages = read_vantages(order.job.vantages)
     _check(order, vantages)
     with ExitStack() as stack:
-        stack.enter_context(_exclusive(order.state))
+        stack.enter_context(exclusive(order.state / "lock"))
         record_path = order.state / "fleet.json"
         record = _read_record(record_path, order.replicas)
         log_to_file(order.state / LOG)
@@ -80,6 +81,13 @@ def map_once(order: Order) -> Manifest:
         return manifest
 
 
+def running_processes(state: Path) -> list[Process]:
+    try:
+        return msgspec.json.decode((state / PROCESSES).read_bytes(), type=list[Process])
+    except FileNotFoundError:
+        return []
+
+
 def _check(order: Order, vantages: Sequence[Vantage]) -> None:
     """Refuse now what would otherwise fail in a child, or after a whole round."""
     for vantage in vantages:
@@ -88,6 +96,10 @@ def _check(order: Order, vantages: Sequence[Vantage]) -> None:
                 f"{order.job.vantages}: {vantage.name} has no gateway, so it would probe this "
                 "machine's real network; pass --real-network to allow that"
             )
+    if order.control == "etcd":
+        find_etcd()
+        if order.replicas % 2 == 0:
+            raise InputError("--control etcd needs an odd number of --replicas")
     if order.api:
         host, port = split_address(order.api)
         try:
@@ -99,16 +111,6 @@ def _check(order: Order, vantages: Sequence[Vantage]) -> None:
         directory.mkdir(parents=True, exist_ok=True)
         if not os.access(directory, os.W_OK):
             raise InputError(f"{directory} is not writable")
-
-
-@contextmanager
-def _exclusive(state: Path) -> Iterator[None]:
-    with (state / "lock").open("w") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InputError(f"{state} is in use by another `hopfleet map`") from None
-        yield
 
 
 def _read_record(path: Path, replicas: int) -> _Record:

@@ -58,7 +58,7 @@ def _etcd(config: Config, replica: Replica) -> Service:
     def serve() -> object:
         return until_terminated(run_member(replica.name, members, directory, config.credentials))
 
-    return Service("etcd", directory.name, serve, directory, replica.member.client)
+    return Service("control", directory.name, serve, directory, replica.member.guard, runs="etcd")
 
 
 def _embedded(config: Config, replica: Replica) -> Service:

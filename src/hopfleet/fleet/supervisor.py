@@ -4,6 +4,7 @@ The supervisor has no event loop and forks its children directly, so that 600 ag
 copy of the interpreter and start in about a second.
 """
 
+import fcntl
 import gc
 import logging
 import os
@@ -11,8 +12,8 @@ import select
 import signal
 import socket
 import time
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Self
@@ -28,7 +29,7 @@ from hopfleet.coordinator.processes import (
     kill,
 )
 from hopfleet.coordinator.replica import Note
-from hopfleet.core.errors import HopfleetError
+from hopfleet.core.errors import HopfleetError, InputError
 
 POLL_S = 0.02
 RESTART_S = 0.1  # doubled for each failure in a row
@@ -48,10 +49,27 @@ class Service:
     target: Callable[[], object]
     data_dir: Path | None = None
     listen: str | None = None
+    runs: str | None = None  # the role of the program that it starts
     starts: int = 0
     started: float = 0.0
     due: float = 0.0
     failures: int = 0
+
+
+def _children(pid: int) -> list[int]:
+    with suppress(OSError):
+        return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_bytes().split()))
+    return []
+
+
+@contextmanager
+def exclusive(lock: Path) -> Iterator[None]:
+    with lock.open("w") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(f"{lock.parent} is in use by another hopfleet") from None
+        yield
 
 
 class Supervisor:
@@ -143,6 +161,12 @@ class Supervisor:
         processes = [
             *self._entries.values(),
             *(child for note in self._notes.values() for child in note.children),
+            *(
+                Process(service.runs, f"{service.name}.{service.runs}", child)
+                for pid, service in self._running.items()
+                if service.runs
+                for child in _children(pid)
+            ),
         ]
         if processes != self._listed:
             partial = self._listing.with_suffix(".partial")

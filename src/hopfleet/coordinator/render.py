@@ -1,0 +1,98 @@
+"""Status and forecasts, for a person at a terminal."""
+
+from collections.abc import Iterator, Sequence
+from datetime import datetime, timedelta
+
+from hopfleet.core.reports import RouterLoad
+from hopfleet.core.status import FleetStatus, Forecast, RoundStatus
+from hopfleet.maps.render import table
+
+MAX_ROWS = 10
+
+
+def status(fleet: FleetStatus) -> Iterator[str]:
+    missing = [agent.name for agent in fleet.agents if not agent.alive]
+    agents = f"{len(fleet.agents) - len(missing)} of {len(fleet.agents)} alive"
+    if missing:
+        agents += f"; missing {', '.join(missing[:MAX_ROWS])}{', ...' * (len(missing) > MAX_ROWS)}"
+    upcoming = _moment(fleet.next_round) if fleet.next_round else "on request"
+    rows = [
+        ("latest map", fleet.version or "none"),
+        *(_round(fleet.round) if fleet.round else [("round", "none running")]),
+        ("next round", "not while paused" if fleet.paused else upcoming),
+        *([("problem", fleet.problem)] if fleet.problem else []),
+        ("agents", agents if fleet.agents else "no shard has reported"),
+    ]
+    yield from table(rows, indent="")
+    yield "\nreplicas"
+    yield from table(
+        (each.name, each.state, "leader" * each.leader, _shards(each.shards))
+        for each in fleet.replicas
+    )
+    if fleet.round and fleet.round.hottest:
+        yield f"\nhottest routers; the fleet may use {fleet.share:.0%} of each budget"
+        yield from routers(fleet.round.hottest[:MAX_ROWS], fleet.time)
+
+
+def routers(loads: Sequence[RouterLoad], now: float) -> Iterator[str]:
+    header = "identity", "name", "interfaces", "replies", "a second", "waiting", "known since", ""
+    rows = (
+        (
+            load.identity,
+            load.name,
+            load.interfaces,
+            f"{load.replies:,}",
+            f"{load.replies_per_s:.0f} of {load.rate:g}",
+            f"{load.waiting:,}",
+            _moment(now - load.known_s),
+            "tighter than configured" * load.backed_off,
+        )
+        for load in loads
+    )
+    return table([header, *rows])
+
+
+def forecast(answer: Forecast) -> Iterator[str]:
+    yield (
+        f"Going by map {answer.version}, a round of {answer.targets:,} targets would take about "
+        f"{_span(answer.round_s)} and {answer.probes:,} probes."
+    )
+    rows = (
+        (
+            each.router,
+            f"{each.replies:,}",
+            _span(each.needed_s),
+            f"{each.load:.0%} of {each.rate:g}",
+        )
+        for each in answer.hottest
+    )
+    yield from table([("router", "replies", "needs", "mean load"), *rows])
+
+
+def _round(round: RoundStatus) -> Iterator[tuple[str, str]]:
+    yield "round", f"{round.number}, {round.phase}, since {_moment(round.started)}"
+    if round.targets:
+        yield (
+            "progress",
+            f"{round.progress:.0%}; {round.targets_done:,} of {round.targets:,} targets",
+        )
+        yield "probes", f"{round.probes:,}; {round.probes_per_s:,.0f} a second"
+        yield "deferred", f"{round.waiting:,} probes wait for budget"
+    if round.expected_end:
+        yield "expected end", _moment(round.expected_end)
+    if round.late_s:
+        held = sorted((each for each in round.hottest if each.waiting), key=lambda r: -r.waiting)
+        names = ", ".join(each.name or each.identity for each in held[:3])
+        yield "late", f"by {_span(round.late_s)}" + (f", held up by {names}" if names else "")
+
+
+def _shards(numbers: Sequence[int]) -> str:
+    return f"shards {', '.join(map(str, numbers))}" if numbers else ""
+
+
+def _moment(time: float) -> str:
+    return datetime.fromtimestamp(time).astimezone().strftime("%Y-%m-%d %H:%M:%S %Z")
+
+
+def _span(seconds: float) -> str:
+    return str(timedelta(seconds=round(seconds)))

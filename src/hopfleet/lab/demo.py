@@ -1,0 +1,170 @@
+"""Rounds of `hopfleet map` on an emulated network, in real time, audited against its truth."""
+
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from hopfleet.client import Client
+from hopfleet.coordinator.processes import die_with_parent
+from hopfleet.core.errors import HopfleetError
+from hopfleet.core.status import FleetStatus
+from hopfleet.fleet.one_round import running_processes
+from hopfleet.lab.audit import Score, audit
+from hopfleet.lab.emulator import Counters, Network, Shape, evolve, generate
+from hopfleet.lab.emulator.cluster import Emulator
+from hopfleet.lab.faults import Evidence, Fault, Injector, Readers, Verdict, check
+from hopfleet.lab.usage import Meter, Usage
+from hopfleet.maps.answers import DetailedRoute
+from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.reader import Map
+from hopfleet.net import free_addresses
+
+SAMPLE_S = 0.1
+PROGRESS_S = 1.0
+AGENTS_PER_HOST = 60  # an emulator process for each
+
+Progress = Callable[[str, FleetStatus], None]  # given the web page's address
+
+
+@dataclass(frozen=True, kw_only=True)
+class Scenario:
+    shape: Shape
+    seed: int
+    rounds: int = 1  # the network changes between them
+    inventory: bool = True
+    asn: bool = True
+    fault_every_s: float | None = None
+    options: tuple[str, ...] = ()  # for `hopfleet map`
+
+
+class Outcome(msgspec.Struct):
+    version: int
+    score: Score  # its round time is the whole of `hopfleet map`, start-up included
+    failures: list[str]
+    usage: Usage
+    sample: DetailedRoute
+    faults: list[Fault]
+    promises: list[Verdict]  # checked only when there are faults
+
+
+def run_demo(scenario: Scenario, directory: Path, progress: Progress | None) -> Iterator[Outcome]:
+    """Leaves the input files, `state`, and `network-N` and `map-N` for each round."""
+    network, maps = generate(scenario.shape, scenario.seed), list[Path]()
+    hosts = -(-scenario.shape.agents // AGENTS_PER_HOST)
+    for version in range(1, scenario.rounds + 1):
+        network = evolve(network) if maps else network
+        network.save(network_dir := directory / f"network-{version}")
+        run = _Run(scenario, directory, version)
+        with Emulator(network_dir, hosts=hosts) as emulator:
+            network.write_inputs(directory, emulator.gateways, asn=scenario.asn)
+            round_s = run.run(emulator, progress)
+            counters = emulator.counters()
+        previous = maps[-1] if maps else None
+        score = audit(
+            network, run.out, counters, previous, inventory=scenario.inventory, round_s=round_s
+        )
+        verdicts = run.verdicts(counters, maps) if scenario.fault_every_s else []
+        yield Outcome(
+            version=version,
+            score=score,
+            failures=score.failures() + [each.promise for each in verdicts if not each.kept],
+            usage=run.meter.usage(),
+            sample=_sample(network, run.out),
+            faults=run.faults,
+            promises=verdicts,
+        )
+        maps.append(run.out)
+
+
+class _Run:
+    """One `hopfleet map`, and what is seen of it from outside."""
+
+    def __init__(self, scenario: Scenario, directory: Path, version: int) -> None:
+        self.out = directory / f"map-{version}"
+        self.meter = Meter()
+        self.faults: list[Fault] = []
+        self._scenario, self._directory, self._version = scenario, directory, version
+        self._state, self._receipts = directory / "state", directory / f"receipts-{version}"
+        (self._api,) = free_addresses(1)
+        self._readers = Readers(self._api)
+
+    def run(self, emulator: Emulator, progress: Progress | None) -> float:
+        """Return the seconds that it took."""
+        scenario, began = self._scenario, time.monotonic()
+        with ExitStack() as stack:
+            fleet = stack.enter_context(
+                subprocess.Popen(
+                    self._command(), stdout=subprocess.DEVNULL, preexec_fn=die_with_parent
+                )
+            )
+            stack.callback(fleet.terminate)
+            roles = {fleet.pid: "supervisor"} | {h.pid: "emulator" for h in emulator.processes}
+            stack.enter_context(_repeating(partial(self._measure, roles), SAMPLE_S))
+            if progress:
+                stack.enter_context(_repeating(partial(self._report, progress), PROGRESS_S))
+            if scenario.fault_every_s:
+                seed = scenario.seed + self._version
+                injector = Injector(self._state, fleet.pid, seed, scenario.fault_every_s)
+                stack.enter_context(self._readers)
+                self.faults = stack.enter_context(injector).faults
+            if fleet.wait():
+                raise HopfleetError(f"`hopfleet map` ended with status {fleet.returncode}")
+            return time.monotonic() - began
+
+    def verdicts(self, counters: Counters, earlier_maps: list[Path]) -> list[Verdict]:
+        targets, readings = self._directory / "targets.csv", self._readers.readings
+        return check(Evidence(targets, self._receipts, self.out, counters, readings, earlier_maps))
+
+    def _command(self) -> list[str]:
+        scenario = self._scenario
+        options = {
+            "targets": self._directory / "targets.csv",
+            "vantages": self._directory / "vantages.csv",
+            "routers": self._directory / "routers.csv" if scenario.inventory else None,
+            "rate": scenario.shape.rate,
+            "burst": scenario.shape.burst,
+            "api": self._api,
+            "receipts": self._receipts if scenario.fault_every_s else None,
+            "state": self._state,
+            "out": self.out,
+        }
+        given = (f"--{name}={value}" for name, value in options.items() if value)
+        return [sys.executable, "-m", "hopfleet", "map", *given, *scenario.options]
+
+    def _measure(self, roles: dict[int, str]) -> None:
+        self.meter.sample(roles | {each.pid: each.role for each in running_processes(self._state)})
+
+    def _report(self, progress: Progress) -> None:
+        with suppress(HopfleetError):
+            progress(f"http://{self._api}", Client(self._api, timeout_s=2 * PROGRESS_S).status())
+
+
+@contextmanager
+def _repeating(action: Callable[[], None], every_s: float) -> Iterator[None]:
+    stop = threading.Event()
+
+    def repeat() -> None:
+        while not stop.wait(every_s):
+            action()
+
+    thread = threading.Thread(target=repeat)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+
+
+def _sample(network: Network, map_dir: Path) -> DetailedRoute:
+    map_ = Map(map_dir)
+    prefix = network.prefix_text(len(network.prefixes) // 2)
+    return detailed_route(map_, map_.vantages[0].name, prefix)
