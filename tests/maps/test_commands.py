@@ -62,3 +62,29 @@ def test_mistakes_are_named(run, tmp_path):
     (tmp_path / "pairs.csv").write_text("vantage,prefix\nv0,2001:db9::/32\n")
     with pytest.raises(InputError, match=r"pairs\.csv: .* covers 2001:db9::/32"):
         run("path", "--pairs", tmp_path / "pairs.csv")
+
+
+@pytest.mark.parametrize(
+    ("line", "text", "key", "value"),
+    [
+        (["crossing", "[core] 1"], "[core] 1: 2 paths, 16.67% of all", "prefix_count", 2),
+        (["crossing", ip(1), "[core] 1"], "v0  2 paths", "pairs", 2),
+        (["router", ip(2)], f"{ip(1)}  > * > {ip(2)} ([core] 1)", "name", "[core] 1"),
+        (["unfinished", "--limit", "1"], "and 2 more", "reasons", {"no_result": 3}),
+        (["unseen"], "1 of 2 inventory routers", 0, {"name": "idle", "addresses": [ip(50)]}),
+    ],
+)
+def test_questions_answer_in_text_and_json(run, line, text, key, value):
+    assert text in run(*line)
+    assert json.loads(run(*line, "--json"))[key] == value
+
+
+def test_diff_and_export(run, tmp_path):
+    later = Sketch()
+    later.route(0, 0, [1, None, 2, 4])
+    later.build(tmp_path / "later", version=2)
+    result = CliRunner().invoke(app, ["diff", str(tmp_path / "map"), str(tmp_path / "later")])
+    assert f"1 links are gone\n  {ip(2)} ([core] 1)  > {ip(3)}\n" in result.output
+    assert f"was {ip(3)}, now {ip(4)}" in result.output
+    run("export", "--format", "csv", "--out", tmp_path / "links.csv")
+    assert (tmp_path / "links.csv").read_text().startswith("near,far,gap\n")

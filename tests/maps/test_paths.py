@@ -3,7 +3,7 @@ import pytest
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome
-from hopfleet.maps import paths
+from hopfleet.maps import paths, walk
 from hopfleet.maps.explain import detailed_route
 from tests.support.maps import Sketch, ip, path_of, prefix
 
@@ -121,7 +121,7 @@ def test_bulk_answers_equal_single_ones(sketch, tmp_path, monkeypatch):
     sketch.probe(0, 1, [1, 42, 3])
     sketch.probe(2, 3, [7, 8])
     map_ = sketch.build(tmp_path)
-    monkeypatch.setattr(paths, "PAIRS_PER_CHUNK", 5)
+    monkeypatch.setattr(walk, "PAIRS_PER_CHUNK", 5)
     pairs = [(v, p) for p in (3, 1, 2, 0, 1) for v in range(3)]
     singly = [next(paths.routes(map_, [v], [p])) for v, p in pairs]
     assert list(paths.routes(map_, *zip(*pairs, strict=True))) == singly

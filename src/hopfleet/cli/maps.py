@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated, Literal, TypeVar
 
 import typer
 
@@ -14,6 +14,7 @@ app = typer.Typer()
 T = TypeVar("T")
 MapDir = Annotated[Path, typer.Option("--map", metavar="DIR", help="The map's directory.")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, one object on a line.")]
+Limit = Annotated[int, typer.Option(min=0, help="The most entries to show in each list.")]
 
 
 def _show(answers: Iterable[T], as_json: bool, render: Callable[[T], Iterable[str]]) -> None:
@@ -60,3 +61,102 @@ def path(
         _show([answer], as_json, lambda route: render.detailed_route(route, explain))
     else:
         raise InputError("give either --vantage NAME ADDRESS [--explain], or --pairs FILE")
+
+
+@app.command()
+def crossing(
+    map_dir: MapDir,
+    router: Annotated[str, typer.Argument(help="An inventory name, or any of its addresses.")],
+    far: Annotated[
+        str | None,
+        typer.Argument(help="For a link: the next interface, or the next router's name."),
+    ] = None,
+    limit: Limit = 20,
+    exact: Annotated[bool, typer.Option(help="Never sample, however busy the router.")] = False,
+    as_json: AsJson = False,
+) -> None:
+    """Show which vantages and prefixes cross a router or a link."""
+    from hopfleet.maps import render
+    from hopfleet.maps.reader import Map
+    from hopfleet.maps.traffic import through_link, through_router
+
+    if far is None:
+        answer = through_router(Map(map_dir), router, limit, exact)
+    else:
+        answer = through_link(Map(map_dir), router, far, limit, exact)
+    _show([answer], as_json, render.traffic)
+
+
+@app.command()
+def router(
+    map_dir: MapDir,
+    router: Annotated[str, typer.Argument(help="An inventory name, or any of its addresses.")],
+    as_json: AsJson = False,
+) -> None:
+    """Show a router's interfaces and neighbours."""
+    from hopfleet.maps import questions, render
+    from hopfleet.maps.reader import Map
+
+    _show([questions.neighbourhood(Map(map_dir), router)], as_json, render.neighbourhood)
+
+
+@app.command()
+def diff(
+    old: Annotated[Path, typer.Argument(help="The earlier map's directory.")],
+    new: Annotated[Path, typer.Argument(help="The later map's directory.")],
+    limit: Limit = 20,
+    as_json: AsJson = False,
+) -> None:
+    """Show what changed between two maps, leaving out what balancers explain."""
+    from hopfleet.maps import render
+    from hopfleet.maps.diff import diff
+    from hopfleet.maps.reader import Map
+
+    _show([diff(Map(old), Map(new), limit)], as_json, render.diff)
+
+
+@app.command()
+def unfinished(
+    map_dir: MapDir,
+    reason: Annotated[str | None, typer.Option(help="List only those with this reason.")] = None,
+    limit: Limit = 100,
+    as_json: AsJson = False,
+) -> None:
+    """List the targets that were not traced, and why."""
+    from hopfleet.maps import questions, render
+    from hopfleet.maps.reader import Map
+
+    _show([questions.unfinished(Map(map_dir), reason, limit)], as_json, render.unfinished)
+
+
+@app.command()
+def unseen(map_dir: MapDir, as_json: AsJson = False) -> None:
+    """List the inventory's routers that no probe met."""
+    from hopfleet.maps import questions, render
+    from hopfleet.maps.reader import Map
+
+    map_ = Map(map_dir)
+    _show(
+        [questions.unseen(map_)], as_json, lambda found: render.unseen(found, len(map_.inventory))
+    )
+
+
+@app.command()
+def export(
+    map_dir: MapDir,
+    format: Annotated[Literal["atlas", "scamper", "itdk", "graphml", "csv"], typer.Option()],
+    out: Annotated[
+        Path, typer.Option(help="A file, compressed by its suffix; for itdk, a directory.")
+    ],
+    table: Annotated[
+        Literal["links", "uncertain_links", "interfaces", "destinations", "hops"] | None,
+        typer.Option(help="Which table csv writes.", show_default="links"),
+    ] = None,
+) -> None:
+    """Write a map in another tool's format."""
+    from hopfleet.maps.export import export
+    from hopfleet.maps.reader import Map
+
+    if table and format != "csv":
+        raise InputError("--table goes with --format csv")
+    export(Map(map_dir), format, out, table or "links")

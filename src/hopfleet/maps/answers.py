@@ -84,6 +84,7 @@ class Traffic(msgspec.Struct):
     """The (vantage, prefix) pairs whose paths cross a router or a link."""
 
     subject: str
+    exact: bool  # else pairs are estimated from a sample, and the two counts are lower bounds
     pairs: int
     share: float  # of all pairs
     vantage_count: int

@@ -15,7 +15,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, distinct, gather
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.hops import Tally, write_hops
-from hopfleet.maps.labels import Labels, ending_word, is_traced, prefix_texts
+from hopfleet.maps.labels import Labels, ending_word, is_traced, prefix_texts, tracing_vantage
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
 
 # Arrow and numpy release the GIL. A thread holds about 200 MB while it writes a part of the hops.
@@ -38,8 +38,10 @@ def build(
     out_dir.mkdir(parents=True, exist_ok=True)
     found = compact.collect(batches)
     with ThreadPoolExecutor(min(MAX_THREADS, pa.cpu_count())) as pool:
-        found["hops"] = found["hops"].combine_chunks()
+        # Taking rows from a chunked column would join its chunks anew each time.
+        joined = pool.map(pa.ChunkedArray.combine_chunks, found["hops"].columns)
         book = AddressBook(found, job.inventory, pool)
+        found["hops"] = pa.table(list(joined), schema=found["hops"].schema)
         index, labels, tally = _index(job, found, book, out_dir, pool)
         fleet = ix.Fleet(job.vantages, job.inventory, job.settings)
         stored = pool.submit(ix.write_index, out_dir, index, fleet)
@@ -75,7 +77,7 @@ def _index(
 ) -> tuple[ix.Index, Labels, Tally]:
     approaches = pool.submit(compact.approaches, found["approaches"], book)
     onward = pool.submit(compact.onward, found["onward"], book)
-    crossings = pool.submit(compact.crossings, found["crossings"], book)
+    crossings = pool.submit(compact.crossings, found["crossings"], book, approaches, onward)
     siblings = pool.submit(compact.siblings, found["siblings"], book)
     prefixes = compact.prefixes(job, found, book)
     labels = Labels(
@@ -111,14 +113,13 @@ def _destinations(
     words = pa.array([ending_word(ending, cancelled) for ending in endings.tolist()])
     word = endings.searchsorted(prefixes.ending)
     answered = prefixes.last_hop != NONE
-    unprobed = np.isin(prefixes.ending, (Ending.BLOCKED, Ending.NO_VANTAGE))
     return pa.table(
         {
             "prefix": labels.prefixes,
             "status": pa.array(["unfinished", "traced"]).take(traced.astype(np.int8)),
             "reason": gather(words, np.where(traced, NONE, word)),
             "last_hop": gather(book.text, prefixes.last_hop),
-            "vantage": gather(labels.vantages, np.where(unprobed, NONE, prefixes.vantage)),
+            "vantage": gather(labels.vantages, tracing_vantage(prefixes)),
             "hop": pa.array(prefixes.hop, pa.int32(), mask=~answered),
             "ending": words.take(word),
             "code": pa.array(prefixes.code, pa.int32(), mask=prefixes.ending != Ending.UNREACHABLE),

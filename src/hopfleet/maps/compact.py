@@ -1,7 +1,7 @@
 """From the planners' findings to the index: one row for each key, and ids for addresses."""
 
 from collections.abc import Iterable
-from concurrent.futures import Executor
+from concurrent.futures import Executor, Future
 
 import numpy as np
 import pyarrow as pa
@@ -94,12 +94,17 @@ def onward(table: pa.Table, book: AddressBook) -> ix.Onward:
     return ix.Onward(key, far, found["gap"][rows], following.astype(np.int32))
 
 
-def crossings(table: pa.Table, book: AddressBook) -> ix.Crossings:
+def crossings(
+    table: pa.Table, book: AddressBook, back: Future[ix.Approaches], on: Future[ix.Onward]
+) -> ix.Crossings:
     found = book.columns(table)
     key = ix.pair_key(found["tree"], found["vantage"])
     rows = last_rows(key)
     rows = rows[found["address"][rows] != NONE]
-    return ix.Crossings(key[rows], found["hop"][rows], found["address"][rows])
+    key, hop, address = key[rows], found["hop"][rows], found["address"][rows]
+    approach = find(back.result().key, ix.approach_key(ix.low(key), hop, address))
+    step = find(on.result().key, ix.pair_key(ix.high(key), address))
+    return ix.Crossings(key, hop, address, approach.astype(np.int32), step.astype(np.int32))
 
 
 def prefixes(job: Job, found: Findings, book: AddressBook) -> ix.Prefixes:

@@ -104,6 +104,8 @@ class Crossings:
     key: Array  # tree, vantage
     hop: Array
     address: Array
+    approach: Array  # the row that leads to `address`
+    step: Array  # the onward row that leads on from it
 
 
 @dataclass(frozen=True)

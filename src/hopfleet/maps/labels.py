@@ -3,11 +3,12 @@
 from dataclasses import dataclass
 from enum import IntEnum
 
+import numpy as np
 import pyarrow as pa
 
 from hopfleet.core.findings import Ending
-from hopfleet.maps.arrays import Array, octets, strings, texts
-from hopfleet.maps.index import NO_ENDING
+from hopfleet.maps.arrays import NONE, Array, octets, strings, texts
+from hopfleet.maps.index import NO_ENDING, Prefixes
 
 
 @dataclass(frozen=True)
@@ -36,3 +37,9 @@ def ending_word(ending: int, cancelled: bool) -> str:
 
 def is_traced(ending: Array) -> Array:
     return ending < Ending.NO_REPLY
+
+
+def tracing_vantage(prefixes: Prefixes) -> Array:
+    """The vantage of each prefix's last hop. An `ends` row names one even if none probed."""
+    unprobed = np.isin(prefixes.ending, (Ending.BLOCKED, Ending.NO_VANTAGE))
+    return np.where(unprobed, NONE, prefixes.vantage)

@@ -12,9 +12,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
 from hopfleet.maps.arrays import NONE, Array, distinct, first_rows, run_starts, spans
 from hopfleet.maps.reader import Map
-from hopfleet.maps.walk import END, SILENT, UNKNOWN, WIDTH, lengths, walk
-
-PAIRS_PER_CHUNK = 20_000
+from hopfleet.maps.walk import END, SILENT, UNKNOWN, WIDTH, chunks, lengths, walk
 
 _EVIDENCE = np.array(["inferred", "measured", "silent", "unknown"], object)
 
@@ -104,8 +102,7 @@ def routes(
 ) -> Iterator[Route]:
     """The path of each (vantage id, prefix id), in order."""
     vantage_ids, prefix_ids = np.asarray(vantages, np.int64), np.asarray(prefixes, np.int64)
-    for start in range(0, len(prefix_ids), PAIRS_PER_CHUNK):
-        chunk = slice(start, start + PAIRS_PER_CHUNK)
+    for chunk in chunks(len(prefix_ids)):
         paths = infer(map_.index, vantage_ids[chunk], prefix_ids[chunk])
         names = [map_.vantages[vantage].name for vantage in vantage_ids[chunk].tolist()]
         yield from map(Route, names, map_.prefix_texts(prefix_ids[chunk]), hop_lists(map_, paths))

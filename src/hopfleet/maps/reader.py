@@ -11,9 +11,9 @@ from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Prefix
 from hopfleet.inputs import parse_prefix
-from hopfleet.maps.answers import Interface
-from hopfleet.maps.arrays import NONE, Array, find, octets, strings, texts
-from hopfleet.maps.index import read_index
+from hopfleet.maps.answers import Interface, Link
+from hopfleet.maps.arrays import NONE, Array, find, first_rows, octets, strings, texts
+from hopfleet.maps.index import DOUBTS, pair_key, read_index
 from hopfleet.maps.labels import prefix_texts
 from hopfleet.maps.manifest import read_manifest
 from hopfleet.maps.restore import restore
@@ -127,6 +127,22 @@ class Map:
         if found == NONE:
             raise InputError(f"map {self.manifest.version} has no interface {text}")
         return found
+
+    def physical_links(self, chosen: Array) -> Array:
+        """Of the chosen rows, the surest for each upstream router and downstream interface.
+
+        The interface by which a path entered the upstream router makes no other link.
+        """
+        links, rows = self.index.links, np.flatnonzero(chosen)
+        rows = rows[np.lexsort((links.gap[rows], links.doubt[rows]))]
+        near = self.index.addresses.router[links.near[rows]]
+        return rows[first_rows(pair_key(near, links.far[rows]))]
+
+    def links(self, rows: Array) -> list[Link]:
+        table = self.index.links
+        ends = self.interfaces(table.near[rows]), self.interfaces(table.far[rows])
+        doubts = [DOUBTS[doubt] for doubt in table.doubt[rows].tolist()]
+        return list(map(Link, *ends, table.gap[rows].tolist(), doubts))
 
     def asns(self, ids: Array) -> Array:
         """By longest match among the targets, and 0 when unknown."""

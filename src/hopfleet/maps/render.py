@@ -1,6 +1,6 @@
 """Answers as lines of text for a terminal."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence, Sized
 
 from hopfleet.maps import answers
 
@@ -59,3 +59,88 @@ def _reasons(hop: answers.DetailedHop) -> Iterator[str]:
         yield "a stop set joined it to this path, and no reply toward a related prefix is kept"
     if hop.likely:
         yield f"likely branches: {' '.join(hop.likely)}"
+
+
+def _named(interface: answers.Interface) -> str:
+    notes = " ".join(filter(None, [interface.name, _as(interface.asn)]))
+    return f"{interface.address} ({notes})" if notes else interface.address
+
+
+def _links(links: Iterable[answers.Link]) -> Iterator[str]:
+    return table(
+        (_named(link.near), "> " + "* > " * link.gap + _named(link.far), link.doubt)
+        for link in links
+    )
+
+
+def _more(count: int, shown: Sized) -> Iterator[str]:
+    if count > len(shown):
+        yield f"  and {count - len(shown):,} more (see --limit)"
+
+
+def traffic(answer: answers.Traffic) -> Iterator[str]:
+    about, at_least = ("", "") if answer.exact else ("about ", "at least ")
+    yield f"{answer.subject}: {about}{answer.pairs:,} paths, {answer.share:.2%} of all"
+    for what, count, shares in (
+        ("vantages", answer.vantage_count, answer.vantages),
+        ("prefixes", answer.prefix_count, answer.prefixes),
+    ):
+        yield f"{at_least}{count:,} {what}"
+        yield from table((share.name, f"{share.pairs:,} paths") for share in shares)
+        yield from _more(count, shares)
+    if not answer.exact:
+        yield "Estimated from a sample of the paths; --exact counts them all."
+
+
+def neighbourhood(answer: answers.Neighbourhood) -> Iterator[str]:
+    yield f"{answer.router}: {answer.replies:,} replies, ends {answer.last_hop_of:,} prefixes"
+    yield f"{len(answer.interfaces):,} interfaces seen"
+    yield from table((each.address, _as(each.asn)) for each in answer.interfaces)
+    for direction, links in (("in", answer.incoming), ("out", answer.outgoing)):
+        yield f"{len(links):,} links {direction}"
+        yield from _links(links)
+
+
+def unfinished(answer: answers.Unfinished) -> Iterator[str]:
+    reasons = ", ".join(f"{count:,} {reason}" for reason, count in answer.reasons.items())
+    yield f"unfinished targets: {reasons or 'none'}"
+    yield from table(
+        (
+            target.prefix,
+            target.reason,
+            target.last_hop and f"after {target.last_hop}",
+            target.vantage,
+        )
+        for target in answer.targets
+    )
+    yield from _more(answer.count, answer.targets)
+
+
+def unseen(routers: list[answers.UnseenRouter], inventory: int) -> Iterator[str]:
+    yield f"{len(routers):,} of {inventory:,} inventory routers were not seen"
+    yield from table((router.name, " ".join(router.addresses)) for router in routers)
+
+
+def diff(answer: answers.Diff) -> Iterator[str]:
+    yield f"map {answer.old} to map {answer.new}"
+    yield (
+        f"targets: {answer.targets_added:,} added, {answer.targets_removed:,} removed, "
+        f"{answer.newly_unfinished:,} newly unfinished, {answer.newly_traced:,} newly traced"
+    )
+    for what, changes in (
+        ("appeared", answer.appeared),
+        ("are gone", answer.gone),
+        (f"were not looked at in map {answer.new}", answer.not_looked_at),
+        (f"were not looked at in map {answer.old}", answer.first_seen),
+    ):
+        yield f"{changes.count:,} links {what}"
+        yield from _links(changes.links)
+        yield from _more(changes.count, changes.links)
+    yield f"{answer.moved_count:,} prefixes have another last router"
+    yield from table((m.prefix, _named(m.before), f"now {_named(m.after)}") for m in answer.moved)
+    yield from _more(answer.moved_count, answer.moved)
+    yield f"{answer.pairs_rerouted:,} of {answer.pairs_compared:,} paths compared were rerouted"
+    for change in answer.reroutes:
+        at = _named(change.at) if change.at else "the vantage"
+        yield f"  {change.pairs:,} after {at}, such as {change.vantage} to {change.prefix}"
+        yield f"      was {_named(change.before)}, now {_named(change.after)}"

@@ -3,6 +3,8 @@
 Paths are the rows of a matrix. Column 0 is hop 1, and a cell is an address id or a marker.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from hopfleet.core.findings import Ending
@@ -12,6 +14,7 @@ from hopfleet.maps.arrays import NONE, Array, find, spans
 
 END, SILENT, UNKNOWN = -1, -2, -3
 WIDTH = MAX_HOP_LIMIT + 1  # leaves room to say that a path goes on
+PAIRS_PER_CHUNK = 20_000  # the most to walk at once: more would leave the CPU's cache
 
 
 def walk(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
@@ -28,17 +31,36 @@ def walk(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
     paths = np.flatnonzero(crossing != NONE)
     crossing = crossing[paths]
     hop, address = index.crossings.hop[crossing].astype(np.int64), index.crossings.address[crossing]
-    _go_back(index.approaches, cells, paths, vantages[paths], hop, address)
-    steps = find(index.onward.key, ix.pair_key(ix.high(index.crossings.key[crossing]), address))
-    _go_on(index.onward, cells, paths, hop, steps, loops)
+    _fill(cells, paths, np.zeros_like(hop), hop, UNKNOWN)
+    cells[paths, hop - 1] = address
+    _go_back(index.approaches, cells, paths, hop, index.crossings.approach[crossing])
+    _go_on(index.onward, cells, paths, hop, index.crossings.step[crossing], loops)
     if len(grafted):
         _graft(index.onward, cells, grafted, trees[grafted], loops)
     return cells
 
 
+def chunks(pairs: int) -> Iterator[slice]:
+    return (slice(start, start + PAIRS_PER_CHUNK) for start in range(0, pairs, PAIRS_PER_CHUNK))
+
+
 def lengths(cells: Array) -> Array:
     counts: Array = (cells != END).sum(axis=1)
     return counts
+
+
+def is_complete(cells: Array) -> Array:
+    complete: Array = (cells != UNKNOWN).all(axis=1)
+    return complete
+
+
+def answering_before(cells: Array) -> Array:
+    """For each cell, the last one before it that is not SILENT, or END at the start."""
+    before = np.full_like(cells, END)
+    for column in range(1, lengths(cells).max(initial=0)):
+        last = cells[:, column - 1]
+        before[:, column] = np.where(last == SILENT, before[:, column - 1], last)
+    return before
 
 
 def _crossing(index: ix.Index, trees: Array, vantages: Array) -> Array:
@@ -51,17 +73,9 @@ def _fill(cells: Array, paths: Array, start: Array, stop: Array, marker: int) ->
 
 
 def _go_back(
-    approaches: ix.Approaches,
-    cells: Array,
-    paths: Array,
-    vantages: Array,
-    hop: Array,
-    address: Array,
+    approaches: ix.Approaches, cells: Array, paths: Array, hop: Array, rows: Array
 ) -> None:
-    """Fill in the hops up to `address`, which is at `hop`."""
-    _fill(cells, paths, np.zeros_like(hop), hop, UNKNOWN)
-    cells[paths, hop - 1] = address
-    rows = find(approaches.key, ix.approach_key(vantages, hop, address))
+    """Fill in the hops before `hop`, starting with the approaches in `rows`."""
     while (going := rows != NONE).any():
         paths, rows, hop = paths[going], rows[going], hop[going]
         near, gap = approaches.near[rows], approaches.gap[rows]

@@ -1,0 +1,36 @@
+"""A map in other tools' formats. Every writer streams, and compresses by the file's suffix."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from xopen import xopen
+
+from hopfleet.core.errors import InputError
+from hopfleet.maps.export import graphs, tables, traces
+from hopfleet.maps.reader import Map
+
+
+def export(map_: Map, format: str, out: Path, table: str = "links") -> None:
+    """For `itdk`, which is several files, `out` is a directory. `table` is for `csv`."""
+    if out.resolve().is_relative_to(map_.directory.resolve()):
+        raise InputError(f"{out} is inside the map, which must not change")
+    match format:
+        case "atlas":
+            _write(out, traces.atlas(map_))
+        case "scamper":
+            _write(out, traces.scamper(map_))
+        case "graphml":
+            _write(out, map(str.encode, graphs.graphml(map_)))
+        case "csv":
+            _write(out, tables.csv(map_, table))
+        case "itdk":
+            out.mkdir(exist_ok=True)
+            for name, lines in graphs.itdk(map_).items():
+                _write(out / f"hopfleet.{name}", map(str.encode, lines))
+        case _:
+            raise InputError(f"{format!r} is not a format")
+
+
+def _write(path: Path, pieces: Iterable[bytes]) -> None:
+    with xopen(path, "wb", threads=0) as file:
+        file.writelines(pieces)

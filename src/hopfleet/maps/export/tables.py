@@ -1,0 +1,32 @@
+"""The map's tables as CSV."""
+
+from collections.abc import Iterator
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+import pyarrow.dataset
+
+from hopfleet.maps.reader import Map
+
+_USERS_TEXT = ("vantage", "router")
+
+
+def csv(map_: Map, table: str) -> Iterator[bytes]:
+    dataset = pa.dataset.dataset(map_.directory / f"{table}.parquet")
+    yield (",".join(dataset.schema.names) + "\n").encode()
+    options = pa.csv.WriteOptions(include_header=False)
+    for batch in dataset.to_batches(fragment_readahead=1):
+        sink = pa.BufferOutputStream()
+        cells = {name: _cells(name, batch[name]) for name in batch.schema.names}
+        pa.csv.write_csv(pa.table(cells), sink, options)
+        yield sink.getvalue().to_pybytes()
+
+
+def _cells(name: str, column: pa.Array) -> pa.Array:
+    if pa.types.is_list(column.type):
+        return pc.binary_join(column.cast(pa.list_(pa.string())), " ")
+    if name in _USERS_TEXT:
+        # A spreadsheet would run a cell that starts like a formula.
+        return pc.replace_substring_regex(column, r"^([=+\-@])", r"'\1")
+    return column

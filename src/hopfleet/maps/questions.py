@@ -1,0 +1,77 @@
+"""Questions that one table answers."""
+
+import numpy as np
+
+from hopfleet.core import addresses
+from hopfleet.core.errors import InputError
+from hopfleet.core.findings import Ending
+from hopfleet.maps import index as ix
+from hopfleet.maps.answers import Neighbourhood, Unfinished, UnfinishedTarget, UnseenRouter
+from hopfleet.maps.arrays import NONE
+from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
+from hopfleet.maps.reader import Map
+
+
+def neighbourhood(map_: Map, name_or_address: str) -> Neighbourhood:
+    """A router's interfaces and links. One link stands for all from one router to one interface."""
+    router = map_.router_id(name_or_address)
+    table, links = map_.index.addresses, map_.index.links
+    own = table.router == router
+    (itself,) = map_.interfaces(np.array([router]))
+    last_hops = map_.index.prefixes.last_hop[is_traced(map_.index.prefixes.ending)]
+    return Neighbourhood(
+        itself.router,
+        itself.name,
+        interfaces=map_.interfaces(np.flatnonzero(own & table.seen)),
+        replies=int(table.replies[own].sum()),
+        last_hop_of=int(own[last_hops[last_hops != NONE]].sum()),
+        incoming=map_.links(map_.physical_links(own[links.far])),
+        outgoing=map_.links(map_.physical_links(own[links.near])),
+    )
+
+
+def unfinished(
+    map_: Map, reason: str | None = None, limit: int = 100, offset: int = 0
+) -> Unfinished:
+    """`reasons` counts every unfinished target; `count` and `targets` only those with `reason`."""
+    prefixes = map_.index.prefixes
+    words = {
+        ending: ending_word(ending, map_.manifest.cancelled)
+        for ending in [*Ending, ix.NO_ENDING]
+        if ending >= Ending.NO_REPLY
+    }
+    known = {*words.values(), ending_word(ix.NO_ENDING, not map_.manifest.cancelled)}
+    if reason is not None and reason not in known:
+        raise InputError(f"{reason!r} is not a reason; these are: {', '.join(sorted(known))}")
+    counts = np.bincount(prefixes.ending, minlength=ix.NO_ENDING + 1)
+    wanted = [ending for ending, word in words.items() if reason in (None, word)]
+    rows = np.flatnonzero(np.isin(prefixes.ending, wanted))
+    shown = rows[offset : offset + limit]
+    columns = prefixes.ending[shown], prefixes.last_hop[shown], tracing_vantage(prefixes)[shown]
+    return Unfinished(
+        count=len(rows),
+        reasons={word: int(counts[ending]) for ending, word in words.items() if counts[ending]},
+        targets=[
+            UnfinishedTarget(
+                prefix,
+                words[ending],
+                last_hop=None if last_hop == NONE else map_.texts(np.array([last_hop]))[0],
+                vantage=None if vantage == NONE else map_.vantages[vantage].name,
+            )
+            for prefix, ending, last_hop, vantage in zip(
+                map_.prefix_texts(shown), *(column.tolist() for column in columns), strict=True
+            )
+        ],
+    )
+
+
+def unseen(map_: Map) -> list[UnseenRouter]:
+    """The inventory's routers that answered from no interface, listed or found to be an alias."""
+    table = map_.index.addresses
+    answered = np.zeros(len(table.router), bool)
+    answered[table.router[table.seen & (table.inventory != NONE)]] = True
+    return [
+        UnseenRouter(router.name, list(map(addresses.text, router.addresses)))
+        for router in map_.inventory
+        if not answered[table.router[map_.address_ids(np.array(router.addresses, "S16"))]].any()
+    ]
