@@ -14,7 +14,7 @@ PREFIXES_AT_ONCE = 10_000
 
 class Doubletree:
     def __init__(
-        self, tracer: Tracer, blocks: list[Prefixes], vantages: int = 3, start_hop: int = 11
+        self, tracer: Tracer, blocks: list[Prefixes], vantages: int = 5, start_hop: int = 11
     ) -> None:
         self._tracer = tracer
         self._prefixes = [prefix for block in blocks for prefix in block.tolist()]
