@@ -1,14 +1,38 @@
-"""The HTTP server."""
+"""The HTTP server: routes, access, errors and the web page's files."""
 
+import asyncio
+import logging
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from functools import partial
 from pathlib import Path
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 
+from hopfleet.api import openapi
+from hopfleet.api.access import Access
+from hopfleet.api.answers import VERSION_HEADER, Problem
 from hopfleet.api.backend import Backend
+from hopfleet.api.calls import Call, Route
+from hopfleet.api.history import SAMPLE_S, Recorder
+from hopfleet.api.library import LOOKUP_TIMEOUT_S, Library
+from hopfleet.api.routes import ROUTES
+from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.net import join_address, split_address
+
+MAX_BODY_BYTES = 4096
+SHUTDOWN_S = 0.25  # for requests in flight
+
+PAGE = Path(__file__).parent / "page"
+_HEADERS = {
+    "Cache-Control": "no-cache",  # a cache must not answer with an older map
+    "Content-Security-Policy": "default-src 'self'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+}
+
+log = logging.getLogger(__name__)
 
 
 @asynccontextmanager
@@ -16,18 +40,83 @@ async def serving(
     backend: Backend, listen: str, credentials: Path | None = None
 ) -> AsyncIterator[str]:
     """Serve on HOST:PORT while the block runs, and yield the URL."""
-
-    async def latest(request: web.Request) -> web.Response:
-        if (manifest := await backend.latest()) is None:
-            raise web.HTTPNotFound
-        return web.Response(body=msgspec.json.encode(manifest), content_type="application/json")
-
-    app = web.Application()
-    app.router.add_get("/v1/maps/latest", latest)
-    runner = web.AppRunner(app, access_log=None)
+    host, port = split_address(listen)
+    access = Access(host, credentials)
+    server = _Server(backend, access)
+    runner = web.AppRunner(server.app(), access_log=None, shutdown_timeout=SHUTDOWN_S)
     await runner.setup()
+    recording = asyncio.create_task(server.record())
     try:
-        await web.TCPSite(runner, *split_address(listen)).start()
-        yield f"http://{join_address(*runner.addresses[0][:2])}"
+        await web.TCPSite(runner, host, port, ssl_context=access.tls).start()
+        yield f"{'https' if access.tls else 'http'}://{join_address(*runner.addresses[0][:2])}"
     finally:
+        recording.cancel()
         await runner.cleanup()
+        server.library.close()
+
+
+class _Server:
+    def __init__(self, backend: Backend, access: Access) -> None:
+        self.backend, self.access = backend, access
+        self.library, self.recorder = Library(backend), Recorder()
+
+    def app(self) -> web.Application:
+        app = web.Application(middlewares=[self._guard], client_max_size=MAX_BODY_BYTES)
+        for route in ROUTES:
+            app.router.add_route(route.method, route.path, partial(self._answer, route))
+        app.router.add_get("/v1/openapi.json", _description)
+        app.router.add_get("/", _index)
+        app.router.add_static("/page", PAGE)
+        app.on_response_prepare.append(_add_headers)
+        return app
+
+    async def record(self) -> None:
+        while True:
+            try:
+                async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+                    status = await self.backend.status()
+                if status is None:
+                    return
+                self.recorder.record(status)
+            except (HopfleetError, OSError) as error:
+                log.debug("no sample: %s", error)
+            await asyncio.sleep(SAMPLE_S)
+
+    @web.middleware
+    async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        try:
+            self.access.check(request)
+            return await handler(request)
+        except web.HTTPError as error:
+            kept = {name: text for name, text in error.headers.items() if name != "Content-Type"}
+            return _json(Problem(error.reason), error.status, kept)
+        except InputError as error:
+            return _json(Problem(str(error)), 400)
+        except (HopfleetError, OSError) as error:  # TimeoutError is an OSError
+            return _json(Problem(str(error) or "no answer in time"), 503, {"Retry-After": "1"})
+
+    async def _answer(self, route: Route, request: web.Request) -> web.StreamResponse:
+        call = Call(request, self.backend, self.library, self.recorder)
+        async with asyncio.timeout(route.timeout_s):
+            answer = await route.handler(call, **await route.arguments(request))
+        response = answer if isinstance(answer, web.StreamResponse) else _json(answer)
+        if call.answered_from is not None:
+            response.headers[VERSION_HEADER] = str(call.answered_from)
+        return response
+
+
+def _json(answer: object, status: int = 200, headers: dict[str, str] | None = None) -> web.Response:
+    body = msgspec.json.encode(answer) + b"\n"
+    return web.Response(body=body, status=status, headers=headers, content_type="application/json")
+
+
+async def _description(request: web.Request) -> web.Response:
+    return _json(openapi.describe(ROUTES))
+
+
+async def _index(request: web.Request) -> web.FileResponse:
+    return web.FileResponse(PAGE / "index.html")
+
+
+async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
+    response.headers.update(_HEADERS)

@@ -1,0 +1,65 @@
+"""Who may ask what. Reading on loopback is free; everything else needs the fleet's token."""
+
+import hmac
+import ipaddress
+import ssl
+from base64 import b64decode
+from contextlib import suppress
+from pathlib import Path
+
+from aiohttp import web
+
+from hopfleet.core.errors import InputError
+from hopfleet.net.identity import coordinator_file, token_file
+from hopfleet.net.network import join_address, split_address, tls_context
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def api_url(listen: str, host: str) -> str:
+    """Where others find an API that listens at `listen` on the machine `host`."""
+    bound, port = split_address(listen)
+    return f"http://{listen}" if is_loopback(bound) else f"https://{join_address(host, port)}"
+
+
+class Access:
+    def __init__(self, host: str, credentials: Path | None) -> None:
+        self.tls: ssl.SSLContext | None = None
+        self._token = b""
+        if credentials and token_file(credentials).exists():
+            self._token = token_file(credentials).read_bytes().strip()
+        if not is_loopback(host):
+            if not (credentials and self._token):
+                raise InputError(
+                    f"listening on {host} needs credentials that include an API token; "
+                    "`hopfleet credentials` makes them"
+                )
+            self.tls = tls_context(coordinator_file(credentials), server=True)
+            self.tls.verify_mode = ssl.CERT_NONE
+
+    def check(self, request: web.Request) -> None:
+        reading = request.method in ("GET", "HEAD")
+        # The Host test keeps out a web page that points its own name at loopback.
+        if reading and not self.tls and is_loopback(request.url.host or ""):
+            return
+        if not (self._token and hmac.compare_digest(_offered(request, reading), self._token)):
+            raise web.HTTPUnauthorized(
+                reason="this needs the token in the credentials' api.token",
+                headers={"WWW-Authenticate": 'Basic realm="hopfleet"' if reading else "Bearer"},
+            )
+
+
+def _offered(request: web.Request, reading: bool) -> bytes:
+    scheme, _, value = request.headers.get("Authorization", "").partition(" ")
+    with suppress(ValueError):
+        if scheme.lower() == "bearer":
+            return value.encode()
+        # A browser repeats a password by itself, even for another site's form, so it only reads.
+        if scheme.lower() == "basic" and reading:
+            return b64decode(value).partition(b":")[2]
+    return b""

@@ -1,0 +1,67 @@
+"""The API's own JSON. The answers to questions about a map are in `maps.answers`."""
+
+import msgspec
+
+VERSION_HEADER = "Map-Version"  # on every answer that comes from a map
+
+
+class Problem(msgspec.Struct):
+    error: str
+
+
+class Versions(msgspec.Struct):
+    versions: list[int]  # oldest first
+
+
+class File(msgspec.Struct):
+    name: str
+    bytes: int
+
+
+class Files(msgspec.Struct):
+    version: int
+    files: list[File]
+
+
+class Names(msgspec.Struct):
+    """What can be asked about."""
+
+    vantages: list[str]
+    routers: list[str]  # of the inventory
+    prefixes: list[str]  # a few of the targets
+
+
+class TraceRequest(msgspec.Struct, forbid_unknown_fields=True):
+    vantage: str
+    target: str
+
+
+class LiveHop(msgspec.Struct):
+    hop: int
+    address: str | None
+    rtt_ms: float | None
+    outcome: str
+    code: int
+    mpls_labels: tuple[int, ...]
+
+
+class LiveTrace(msgspec.Struct):
+    vantage: str
+    target: str
+    hops: list[LiveHop]  # one for each probe sent, so a retried hop appears again
+
+
+class LoadSeries(msgspec.Struct):
+    identity: str
+    name: str | None
+    rate: float
+    replies_per_s: list[float | None]  # null while it was not among the hottest
+
+
+class History(msgspec.Struct):
+    """Samples of the latest round. Every list is as long as `times`."""
+
+    round: int | None
+    times: list[float]
+    probes_per_s: list[float]
+    routers: list[LoadSeries]

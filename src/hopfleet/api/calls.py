@@ -1,0 +1,78 @@
+"""Routes as typed functions: a signature gives the query, the body and the answer."""
+
+import inspect
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, TypeAlias, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from hopfleet.api.backend import Backend
+from hopfleet.api.history import Recorder
+from hopfleet.api.library import Lane, Library
+from hopfleet.core.errors import InputError
+from hopfleet.maps.reader import Map
+
+T = TypeVar("T")
+Handler: TypeAlias = Callable[..., Awaitable[Any]]
+
+TIMEOUT_S = 120.0  # a map may first have to be fetched from another replica
+
+
+@dataclass
+class Call:
+    """One request, with what the server has to answer it."""
+
+    request: web.Request
+    backend: Backend
+    library: Library
+    recorder: Recorder
+    answered_from: int | None = None  # a map's version
+
+    async def version(self) -> int:
+        self.answered_from = await self.library.resolve(self.request.match_info["version"])
+        return self.answered_from
+
+    async def ask(self, lane: Lane, question: Callable[[Map], T]) -> T:
+        async with self.library.open(await self.version()) as map_:
+            return await lane.run(partial(question, map_))
+
+
+class Route:
+    """After the Call, a handler takes the query's parameters, or the JSON `body`."""
+
+    def __init__(self, method: str, path: str, handler: Handler, timeout_s: float) -> None:
+        self.method, self.path, self.handler, self.timeout_s = method, path, handler, timeout_s
+        signature = inspect.signature(handler)
+        _, *parameters = signature.parameters.values()
+        self.answer = signature.return_annotation
+        self.body = next((p.annotation for p in parameters if p.name == "body"), None)
+        fields = [
+            (p.name, p.annotation, msgspec.NODEFAULT if p.default is p.empty else p.default)
+            for p in parameters
+            if p.name != "body"
+        ]
+        self.query = msgspec.defstruct("Query", fields)
+
+    async def arguments(self, request: web.Request) -> dict[str, Any]:
+        try:
+            query = msgspec.convert(dict(request.query), self.query, strict=False)
+            arguments = msgspec.structs.asdict(query)
+            if self.body:
+                arguments["body"] = msgspec.json.decode(await request.read(), type=self.body)
+        except (msgspec.DecodeError, UnicodeError) as error:
+            raise InputError(str(error)) from None
+        return arguments
+
+
+class Routes(list[Route]):
+    def add(
+        self, path: str, method: str = "GET", timeout_s: float = TIMEOUT_S
+    ) -> Callable[[Handler], Handler]:
+        def register(handler: Handler) -> Handler:
+            self.append(Route(method, path, handler, timeout_s))
+            return handler
+
+        return register

@@ -1,0 +1,94 @@
+"""A status and a manifest as Prometheus metrics."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from hopfleet.core.status import FleetStatus, RoundStatus
+from hopfleet.maps.manifest import Manifest
+
+CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+
+@dataclass
+class Metrics:
+    status: FleetStatus | None
+    manifest: Manifest | None
+
+    def render(self) -> bytes:
+        return generate_latest(self)
+
+    def collect(self) -> Iterable[Metric]:
+        if self.manifest:
+            yield from _map(self.manifest)
+        if self.status:
+            yield from _fleet(self.status)
+            if self.status.round:
+                yield from _round(self.status.round)
+                yield from _routers(self.status.round)
+
+
+def _gauge(name: str, meaning: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"hopfleet_{name}", meaning, value)
+
+
+def _family(
+    name: str,
+    meaning: str,
+    label: str,
+    values: Mapping[str, float],
+    kind: type[GaugeMetricFamily | CounterMetricFamily] = GaugeMetricFamily,
+) -> Metric:
+    family = kind(f"hopfleet_{name}", meaning, labels=[label])
+    for key, value in values.items():
+        family.add_metric([key], value)
+    return family
+
+
+def _map(map_: Manifest) -> Iterator[Metric]:
+    yield _gauge("map_version", "The latest map's number.", map_.version)
+    yield _gauge("map_finished_timestamp_seconds", "When its round ended.", map_.finished)
+    yield _gauge("map_duration_seconds", "How long its round took.", map_.finished - map_.started)
+    yield _gauge("map_probes", "Probes that its round sent.", map_.probes)
+    yield _gauge("map_links", "Links in it.", map_.links)
+    yield _gauge("map_partial", "Whether its round was cut short.", map_.partial)
+    targets = {"traced": map_.traced, "unfinished": map_.targets - map_.traced}
+    yield _family("map_targets", "Its targets.", "status", targets)
+    if map_.estimate:
+        accuracy = map_.estimate.path_accuracy.value
+        yield _gauge("map_path_accuracy_ratio", "Its own estimate of right paths.", accuracy)
+
+
+def _fleet(status: FleetStatus) -> Iterator[Metric]:
+    agents = {agent.name: agent.alive for agent in status.agents}
+    replicas = {replica.name: replica.state == "up" for replica in status.replicas}
+    yield _family("agent_up", "Whether the agent is asking for work.", "agent", agents)
+    yield _family("replica_up", "Whether the replica is serving.", "replica", replicas)
+    yield _gauge("budget_share_ratio", "The most of a budget that may be used.", status.share)
+    yield _gauge("paused", "Whether probing is paused.", status.paused)
+    yield _gauge("round_refused", "Whether a due round could not start.", bool(status.problem))
+    yield _gauge("round_running", "Whether a round is under way.", status.round is not None)
+
+
+def _round(round_: RoundStatus) -> Iterator[Metric]:
+    yield _gauge("round_number", "The running round.", round_.number)
+    yield _family("round_phase", "1 for its phase.", "phase", {round_.phase: 1})
+    yield _gauge("round_progress_ratio", "How much of its work is done.", round_.progress)
+    yield _gauge("round_late_seconds", "Its expected overrun of the schedule.", round_.late_s)
+    yield _gauge("round_waiting_probes", "Probes deferred for want of budget.", round_.waiting)
+    yield CounterMetricFamily("hopfleet_round_probes", "Probes that it has sent.", round_.probes)
+    yield _family("round_events", "Its counters.", "event", round_.counters, CounterMetricFamily)
+
+
+def _routers(round_: RoundStatus) -> Iterator[Metric]:
+    routers = {load.name or load.identity: load for load in reversed(round_.hottest)}
+    for name, field, meaning in (
+        ("router_replies_per_second", "replies_per_s", "A hot router's load."),
+        ("router_budget_per_second", "rate", "Its budget."),
+        ("router_waiting_probes", "waiting", "Probes deferred for it."),
+        ("router_backed_off", "backed_off", "Whether it seems tighter than configured."),
+    ):
+        values = {router: getattr(load, field) for router, load in routers.items()}
+        yield _family(name, meaning, "router", values)

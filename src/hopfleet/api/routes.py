@@ -1,0 +1,233 @@
+"""Every route, declared once: the server and the OpenAPI description are both made from these."""
+
+import asyncio
+from contextlib import AsyncExitStack
+from pathlib import Path
+from typing import Annotated, TypeAlias
+
+import numpy as np
+from aiohttp import web
+from aiohttp.abc import AbstractStreamWriter
+from msgspec import Meta
+
+from hopfleet.api import answers, metrics
+from hopfleet.api.calls import Call, Routes
+from hopfleet.api.library import LOOKUP_TIMEOUT_S
+from hopfleet.core import addresses
+from hopfleet.core.errors import InputError
+from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.status import FleetStatus
+from hopfleet.maps import questions, traffic
+from hopfleet.maps.answers import (
+    DetailedRoute,
+    Diff,
+    Neighbourhood,
+    Traffic,
+    Unfinished,
+    UnseenRouter,
+)
+from hopfleet.maps.diff import diff
+from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.manifest import Manifest, read_manifest
+from hopfleet.maps.reader import Map
+
+MAX_ROWS = 10_000
+SAMPLE_PREFIXES = 50
+
+_MAP = "/v1/maps/{version:latest|[0-9]{1,12}}"
+
+Limit: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_ROWS, description="The most rows in a list.")]
+RouterName: TypeAlias = Annotated[str, Meta(description="An inventory name, or any address of it.")]
+
+
+ROUTES = Routes()
+route = ROUTES.add
+
+
+@route("/v1/maps")
+async def versions(call: Call) -> answers.Versions:
+    """The maps that are kept."""
+    return answers.Versions(await call.library.versions())
+
+
+@route(_MAP)
+async def manifest(call: Call) -> Manifest:
+    """A map's manifest."""
+    if call.request.match_info["version"] != "latest":
+        async with call.backend.open_map(await call.version()) as directory:
+            return read_manifest(directory)
+    async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+        latest = await call.backend.latest()
+    if latest is None:
+        raise web.HTTPNotFound(reason="no map has been published yet")
+    call.answered_from = latest.version
+    return latest
+
+
+@route(f"{_MAP}/files")
+async def files(call: Call) -> answers.Files:
+    """A map's files. Together they make a directory for `--map`."""
+    version = await call.version()
+    async with call.backend.open_map(version) as directory:
+        found = [
+            answers.File(name, path.stat().st_size) for name, path in _files(directory).items()
+        ]
+    return answers.Files(version, found)
+
+
+@route(f"{_MAP}/files/{{name:.+}}")
+async def file(call: Call) -> web.StreamResponse:
+    """One file, or a range of it. `latest` redirects to its number, so a retry cannot mix maps."""
+    version, name = await call.version(), call.request.match_info["name"]
+    if call.request.match_info["version"] == "latest":
+        url = call.request.match_info.route.url_for(version=str(version), name=name)
+        raise web.HTTPTemporaryRedirect(url)
+    async with AsyncExitStack() as stack:
+        directory = await stack.enter_async_context(call.backend.open_map(version))
+        if (path := _files(directory).get(name)) is None:
+            raise web.HTTPNotFound(reason=f"map {version} has no such file")
+        return _PinnedFile(path, stack.pop_all())
+
+
+def _files(directory: Path) -> dict[str, Path]:
+    paths = sorted(path for path in directory.rglob("*") if path.is_file())
+    return {path.relative_to(directory).as_posix(): path for path in paths}
+
+
+class _PinnedFile(web.FileResponse):
+    """Keeps its map from being pruned until the last byte is sent."""
+
+    def __init__(self, path: Path, pin: AsyncExitStack) -> None:
+        super().__init__(path)
+        self._pin = pin
+
+    async def prepare(self, request: web.BaseRequest) -> AbstractStreamWriter | None:
+        async with self._pin:
+            return await super().prepare(request)
+
+
+@route(f"{_MAP}/names")
+async def names(call: Call) -> answers.Names:
+    """The vantages, the inventory's routers, and a few targets."""
+
+    def question(map_: Map) -> answers.Names:
+        targets = map_.manifest.targets
+        return answers.Names(
+            [vantage.name for vantage in map_.vantages],
+            [router.name for router in map_.inventory],
+            map_.prefix_texts(np.arange(0, targets, targets // SAMPLE_PREFIXES + 1)),
+        )
+
+    return await call.ask(call.library.quick, question)
+
+
+@route(f"{_MAP}/path")
+async def path(
+    call: Call,
+    vantage: str,
+    target: Annotated[str, Meta(description="An address or a prefix.")],
+    explain: Annotated[bool, Meta(description="Add the replies behind each hop.")] = False,
+) -> DetailedRoute:
+    """The path from a vantage to the longest target that covers an address."""
+    return await call.ask(call.library.quick, lambda m: detailed_route(m, vantage, target, explain))
+
+
+@route(f"{_MAP}/neighbourhood")
+async def neighbourhood(call: Call, router: RouterName) -> Neighbourhood:
+    """A router's interfaces, and its links in both directions."""
+    return await call.ask(call.library.quick, lambda m: questions.neighbourhood(m, router))
+
+
+@route(f"{_MAP}/crossing/router")
+async def router_crossing(call: Call, router: RouterName, limit: Limit = 100) -> Traffic:
+    """The vantages and prefixes whose paths cross a router."""
+    return await call.ask(call.library.slow, lambda m: traffic.through_router(m, router, limit))
+
+
+@route(f"{_MAP}/crossing/link")
+async def link_crossing(
+    call: Call, near: RouterName, far: RouterName, limit: Limit = 100
+) -> Traffic:
+    """The vantages and prefixes whose paths cross a link."""
+    return await call.ask(call.library.slow, lambda m: traffic.through_link(m, near, far, limit))
+
+
+@route(f"{_MAP}/diff")
+async def changes(
+    call: Call,
+    since: Annotated[int, Meta(ge=0, description="The other map; 0 for the one before.")] = 0,
+    limit: Limit = 100,
+) -> Diff:
+    """What changed since an earlier map."""
+    library, version = call.library, await call.version()
+    since = since or max((v for v in await library.versions() if v < version), default=0)
+    if not since:
+        reason = f"no map before map {version} is kept"
+        raise web.HTTPNotFound(reason=reason, headers={answers.VERSION_HEADER: str(version)})
+    since = await library.resolve(str(since))
+    async with library.open(since) as old, library.open(version) as new:
+        return await library.slow.run(lambda: diff(old, new, limit))
+
+
+@route(f"{_MAP}/unfinished")
+async def unfinished(
+    call: Call,
+    reason: Annotated[str, Meta(description="List only the targets with this reason.")] = "",
+    limit: Limit = 100,
+    offset: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0,
+) -> Unfinished:
+    """The targets that were not traced, and why."""
+    return await call.ask(
+        call.library.quick, lambda m: questions.unfinished(m, reason or None, limit, offset)
+    )
+
+
+@route(f"{_MAP}/unseen")
+async def unseen(call: Call) -> list[UnseenRouter]:
+    """The inventory's routers that never answered."""
+    return await call.ask(call.library.quick, questions.unseen)
+
+
+@route("/v1/status", timeout_s=2 * LOOKUP_TIMEOUT_S)
+async def status(call: Call) -> FleetStatus:
+    """The running round, its hottest routers, and the health of agents and replicas."""
+    if (found := await call.backend.status()) is None:
+        raise web.HTTPNotFound(reason="this is a saved map, with no fleet")
+    return found
+
+
+@route("/v1/history")
+async def history(call: Call) -> answers.History:
+    """The hottest routers' load over the latest round, as this server saw it."""
+    return call.recorder.history()
+
+
+@route("/v1/traces", method="POST")
+async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
+    """A traceroute, now, under the fleet's leases. It enters no map."""
+    try:
+        target = addresses.parse(body.target.strip())
+    except ValueError as error:
+        raise InputError(str(error)) from None
+    results = await call.backend.trace(body.vantage, target)
+    sent = [r for r in results if r.outcome not in (Outcome.NOT_SENT, Outcome.LATE)]
+    hops = [_live_hop(result) for result in sorted(sent, key=lambda result: result.hop_limit)]
+    return answers.LiveTrace(body.vantage, addresses.text(target), hops)
+
+
+def _live_hop(result: Result) -> answers.LiveHop:
+    return answers.LiveHop(
+        result.hop_limit,
+        addresses.text(result.responder) if result.responder else None,
+        round(result.rtt_ms, 3) if result.responder else None,
+        result.outcome.name.lower().replace("_", " "),
+        result.code,
+        result.mpls_labels,
+    )
+
+
+@route("/metrics", timeout_s=2 * LOOKUP_TIMEOUT_S)
+async def prometheus(call: Call) -> web.Response:
+    """Metrics in Prometheus's text format."""
+    body = metrics.Metrics(await call.backend.status(), await call.backend.latest()).render()
+    return web.Response(body=body, headers={"Content-Type": metrics.CONTENT_TYPE})

@@ -1,0 +1,181 @@
+"""A client for the HTTP API.
+
+client = Client("http://127.0.0.1:8080")
+for hop in client.path("oslo", "2001:db8::1").hops:
+    print(hop.hop, hop.addresses, hop.evidence)
+"""
+
+import shutil
+import tempfile
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import quote, urlencode, urlsplit
+
+import msgspec
+
+from hopfleet.api.answers import VERSION_HEADER, Files, LiveTrace, Problem, TraceRequest, Versions
+from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.status import FleetStatus
+from hopfleet.maps import answers
+from hopfleet.maps.manifest import Manifest
+from hopfleet.net.identity import operator_file, token_file
+from hopfleet.net.network import tls_context
+
+T = TypeVar("T")
+
+
+class NotFound(HopfleetError):
+    """There is no such map, or none yet."""
+
+
+class Unavailable(HopfleetError):
+    """No replica gave a usable answer. Trying again later may help."""
+
+
+class Client:
+    """Asks one replica after another until one answers. Use one client for each thread.
+
+    A `version` of None means the latest map. Once the client has seen a version, it takes no
+    older one for the latest. A mistake in a question raises InputError.
+    """
+
+    def __init__(
+        self, urls: str | Sequence[str], credentials: Path | None = None, timeout_s: float = 130.0
+    ) -> None:
+        self.newest = 0  # the highest version seen
+        self._urls = [urls] if isinstance(urls, str) else list(urls)
+        self._credentials = credentials
+        self._timeout_s = timeout_s
+        self._headers = {"Content-Type": "application/json"}
+        if credentials:
+            token = token_file(credentials).read_text("ascii").strip()
+            self._headers["Authorization"] = f"Bearer {token}"
+
+    def status(self) -> FleetStatus:
+        return self._call(FleetStatus, "/v1/status")
+
+    def versions(self) -> list[int]:
+        return self._call(Versions, "/v1/maps").versions
+
+    def manifest(self, version: int | None = None) -> Manifest:
+        return self._ask(Manifest, version, "")
+
+    def path(
+        self, vantage: str, target: str, explain: bool = False, version: int | None = None
+    ) -> answers.DetailedRoute:
+        query = {"vantage": vantage, "target": target, "explain": int(explain)}
+        return self._ask(answers.DetailedRoute, version, "/path", **query)
+
+    def neighbourhood(self, router: str, version: int | None = None) -> answers.Neighbourhood:
+        return self._ask(answers.Neighbourhood, version, "/neighbourhood", router=router)
+
+    def through_router(
+        self, router: str, limit: int = 100, version: int | None = None
+    ) -> answers.Traffic:
+        return self._ask(answers.Traffic, version, "/crossing/router", router=router, limit=limit)
+
+    def through_link(
+        self, near: str, far: str, limit: int = 100, version: int | None = None
+    ) -> answers.Traffic:
+        query = {"near": near, "far": far, "limit": limit}
+        return self._ask(answers.Traffic, version, "/crossing/link", **query)
+
+    def diff(self, since: int = 0, limit: int = 100, version: int | None = None) -> answers.Diff:
+        """By default, since the map before."""
+        return self._ask(answers.Diff, version, "/diff", since=since, limit=limit)
+
+    def unfinished(
+        self, reason: str = "", limit: int = 100, offset: int = 0, version: int | None = None
+    ) -> answers.Unfinished:
+        query = {"reason": reason, "limit": limit, "offset": offset}
+        return self._ask(answers.Unfinished, version, "/unfinished", **query)
+
+    def unseen(self, version: int | None = None) -> list[answers.UnseenRouter]:
+        return self._ask(list[answers.UnseenRouter], version, "/unseen")
+
+    def trace(self, vantage: str, target: str) -> LiveTrace:
+        return self._call(LiveTrace, "/v1/traces", body=TraceRequest(vantage, target))
+
+    def download(self, directory: Path, version: int | None = None) -> int:
+        """Copy one whole map into a new directory, which appears when complete."""
+        if directory.exists():
+            raise InputError(f"{directory} already exists")
+        listing = self._ask(Files, version, "/files")
+        with tempfile.TemporaryDirectory(dir=directory.parent) as scratch:
+            root = Path(scratch, "map").resolve()
+            for file in listing.files:
+                path = (root / file.name).resolve()
+                if not path.is_relative_to(root):
+                    raise Unavailable(f"the server names a file outside the map: {file.name!r}")
+                path.parent.mkdir(parents=True, exist_ok=True)
+                route = f"/v1/maps/{listing.version}/files/{quote(file.name)}"
+                with self._open(route) as response, path.open("wb") as copy:
+                    shutil.copyfileobj(response, copy)
+                if path.stat().st_size != file.bytes:
+                    raise Unavailable(f"the download of {file.name} was cut short")
+            root.rename(directory)
+        return listing.version
+
+    def _ask(self, kind: type[T], version: int | None, question: str, **query: object) -> T:
+        name = "latest" if version is None else version
+        return self._call(kind, f"/v1/maps/{name}{question}?{urlencode(query)}")
+
+    def _call(self, kind: type[T], route: str, body: object = None) -> T:
+        with self._open(route, body) as response:
+            try:
+                return msgspec.json.decode(response.read(), type=kind)
+            except (OSError, HTTPException, msgspec.DecodeError) as error:
+                raise Unavailable(f"{self._urls[0]}: unreadable answer: {error}") from None
+
+    @contextmanager
+    def _open(self, route: str, body: object = None) -> Iterator[HTTPResponse]:
+        method, data = ("POST", msgspec.json.encode(body)) if body else ("GET", None)
+        failures = []
+        for url in list(self._urls):
+            with closing(self._connect(url)) as connection:
+                try:
+                    connection.request(method, route, data, self._headers)
+                    response = connection.getresponse()
+                    self._accept(response, latest=route.startswith("/v1/maps/latest"))
+                except (OSError, HTTPException, Unavailable) as error:
+                    failures.append(f"{url}: {error}")
+                    self._urls.append(self._urls.pop(0))
+                    continue
+                yield response
+                return
+        raise Unavailable("; ".join(failures))
+
+    def _connect(self, url: str) -> HTTPConnection:
+        try:
+            parts = urlsplit(url if "://" in url else f"http://{url}")
+            if parts.scheme == "http" and parts.hostname:
+                return HTTPConnection(parts.hostname, parts.port or 80, self._timeout_s)
+            if parts.scheme != "https" or not parts.hostname:
+                raise ValueError("it needs http or https, and a host")
+            context = None
+            if self._credentials:
+                # The fleet's authority lets only coordinators serve, whatever their host names.
+                context = tls_context(operator_file(self._credentials))
+                context.check_hostname = False
+            port = parts.port or 443
+            return HTTPSConnection(parts.hostname, port, timeout=self._timeout_s, context=context)
+        except (ValueError, HTTPException) as error:
+            raise InputError(f"{url!r} is not an API's address: {error}") from None
+
+    def _accept(self, response: HTTPResponse, latest: bool) -> None:
+        version = int(response.headers.get(VERSION_HEADER, 0))
+        if latest and response.status in (200, 404) and version < self.newest:
+            raise Unavailable(f"offered map {version} as the latest, after map {self.newest}")
+        if response.status == 200:
+            self.newest = max(self.newest, version)
+            return
+        try:
+            problem = msgspec.json.decode(response.read(), type=Problem).error
+        except msgspec.DecodeError:
+            problem = f"{response.status} {response.reason}"
+        if response.status == 404:
+            raise NotFound(problem)
+        raise (InputError if 400 <= response.status < 500 else Unavailable)(problem)

@@ -1,0 +1,188 @@
+import asyncio
+import base64
+import json
+import re
+import shutil
+import threading
+from contextlib import closing
+from http.client import HTTPConnection
+from urllib.parse import urlencode
+
+import jsonschema
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from hopfleet.api import access, routes
+from hopfleet.api.backend import SavedMaps
+from hopfleet.api.history import MAX_SAMPLES, Recorder
+from hopfleet.api.library import Lane
+from hopfleet.client import Client
+from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.net import Unavailable
+from hopfleet.net.identity import token_file
+from tests.support.maps import ip, prefix
+
+TRACE = json.dumps({"vantage": "v0", "target": "2001:db8:1::1"})
+
+
+def fetch(url, route, body=None, **headers):
+    with closing(HTTPConnection(url.removeprefix("http://"), timeout=60)) as connection:
+        connection.request("POST" if body else "GET", route, body, headers)
+        response = connection.getresponse()
+        response.body = response.read()
+        return response
+
+
+def bearer(credentials):
+    return f"Bearer {token_file(credentials).read_text()}"
+
+
+def test_latest_is_404_then_the_manifest_and_503_in_a_fault(url, fleet, maps):
+    fleet.published = 0
+    assert fetch(url, "/v1/maps/latest").status == 404
+    fleet.published = 1
+    manifest = json.loads((maps[0] / "manifest.json").read_text())
+    assert json.loads(fetch(url, "/v1/maps/latest").body) == manifest
+    assert fetch(url, "/v1/maps/2").status == 404  # on disk, but not yet published
+    for fleet.failure in Unavailable("no quorum"), TimeoutError():
+        response = fetch(url, "/v1/maps/latest")
+        assert response.status == 503
+        assert json.loads(response.body)["error"]
+
+
+def test_every_described_operation_answers_as_described(url, credentials):
+    description = json.loads(fetch(url, "/v1/openapi.json").body)
+    assert len(description["paths"]) == len(routes.ROUTES)
+    values = {"version": 2, "name": "manifest.json", "vantage": "v0", "target": prefix(0)}
+    values |= {"router": ip(2), "near": ip(1), "far": ip(2)}
+    for path, operations in description["paths"].items():
+        ((method, operation),) = operations.items()
+        parameters = operation["parameters"]
+        assert re.findall(r"{(\w+)}", path) == [p["name"] for p in parameters if p["in"] == "path"]
+        query = {
+            p["name"]: values[p["name"]] if p["required"] else p["schema"]["default"]
+            for p in parameters
+            if p["in"] == "query"
+        }
+        route = f"{path.format(**values)}?{urlencode(query)}"
+        body = TRACE if method == "post" else None
+        response = fetch(url, route, body, Authorization=bearer(credentials))
+        assert response.status == 200, (route, response.body)
+        assert response.headers["Map-Version"] == ("2" if "{version}" in path else None)
+        if content := operation["responses"]["200"]["content"].get("application/json"):
+            schema = content["schema"] | {"components": description["components"]}
+            jsonschema.validate(json.loads(response.body), schema)
+
+
+@pytest.mark.parametrize(
+    ("route", "status", "message"),
+    [
+        ("/v1/maps/2/path?vantage=v0", 400, "target"),
+        ("/v1/maps/2/path?vantage=nobody&target=2001:db8:1::1", 400, "no vantage 'nobody'"),
+        ("/v1/maps/2/path?vantage=v0&target=%00", 400, "IPv6"),
+        ("/v1/maps/2/unfinished?limit=10001", 400, "limit"),
+        ("/v1/maps/1/diff", 404, "no map before"),
+        ("/v1/maps/2/diff?since=7", 404, "map 7"),
+        ("/v1/maps/2/files/..%2F1%2Fmanifest.json", 404, "no such file"),
+        ("/v1/maps/newest", 404, "Not Found"),
+    ],
+)
+def test_mistakes_are_explained(url, route, status, message):
+    response = fetch(url, route)
+    assert response.status == status
+    assert message in json.loads(response.body)["error"]
+
+
+def test_files_come_from_a_numbered_map_and_in_ranges(url, maps):
+    moved = fetch(url, "/v1/maps/latest/files/links.parquet")
+    assert (moved.status, moved.headers["Location"]) == (307, "/v1/maps/2/files/links.parquet")
+    part = fetch(url, moved.headers["Location"], Range="bytes=4-")
+    assert part.body == (maps[1] / "links.parquet").read_bytes()[4:]
+
+
+def test_a_map_stays_pinned_during_a_download(serve, new_fleet, maps, tmp_path):
+    fleet, copy = new_fleet(), shutil.copytree(maps[1], tmp_path / "copy")
+    SavedMaps.__init__(fleet, [copy])
+    (copy / "large").write_bytes(bytes(64 << 20))  # more than the sockets' buffers hold
+    with closing(HTTPConnection(serve(fleet).removeprefix("http://"))) as connection:
+        connection.request("GET", "/v1/maps/2/files/large")
+        response = connection.getresponse()
+        assert fleet.pins == 1
+        assert len(response.read()) == 64 << 20
+        connection.request("GET", "/v1/maps")
+        connection.getresponse().read()
+        assert fleet.pins == 0
+
+
+def test_only_reading_on_loopback_is_free(url, credentials):
+    basic = "Basic " + base64.b64encode(b"any:" + token_file(credentials).read_bytes()).decode()
+    for wrong in "", "Bearer ", "Bearer é", "Basic %", basic:
+        assert fetch(url, "/v1/traces", TRACE, Authorization=wrong).status == 401
+    assert fetch(url, "/v1/maps", Host="localhost:1").status == 200
+    assert fetch(url, "/v1/maps", Host="elsewhere.invalid").status == 401
+    assert fetch(url, "/v1/maps", Host="elsewhere.invalid", Authorization=basic).status == 200
+
+
+def test_beyond_loopback_needs_tls_and_the_token(serve, fleet, credentials, tmp_path, monkeypatch):
+    with pytest.raises(InputError, match="needs credentials"):
+        access.Access("0.0.0.0", None)
+    monkeypatch.setattr(access, "is_loopback", lambda host: False)
+    url = serve(fleet)
+    assert url.startswith("https://")
+    assert Client(url, credentials).versions() == [1, 2]
+    stranger = shutil.copytree(credentials, tmp_path / "stranger")
+    token_file(stranger).write_text("guess")
+    with pytest.raises(InputError, match="needs the token"):
+        Client(url, stranger).versions()
+
+
+def test_a_slow_question_does_not_hold_up_a_path(url, monkeypatch):
+    started, release = threading.Event(), threading.Event()
+    monkeypatch.setattr(routes, "diff", lambda *_: started.set() or release.wait(60))
+    slow = threading.Thread(target=fetch, args=(url, "/v1/maps/2/diff"))
+    slow.start()
+    assert started.wait(60)
+    assert Client(url).path("v0", prefix(0)).hops
+    assert slow.is_alive()
+    release.set()
+    slow.join()
+
+
+def test_a_full_queue_refuses_at_once():
+    async def scenario():
+        lane, release = Lane(max_waiting=1), threading.Event()
+        first = asyncio.create_task(lane.run(release.wait))
+        await asyncio.sleep(0)
+        with pytest.raises(HopfleetError, match="too many"):
+            await lane.run(int)
+        release.set()
+        await first
+        assert await lane.run(int) == 0
+
+    asyncio.run(scenario())
+
+
+def test_metrics_parse_and_keep_names_as_text(url):
+    families = text_string_to_metric_families(fetch(url, "/metrics").body.decode())
+    samples = {(s.name, *s.labels.values()): s.value for f in families for s in f.samples}
+    assert samples["hopfleet_map_version",] == 2
+    assert samples["hopfleet_round_probes_total",] == 77
+    assert samples["hopfleet_agent_up", "v1"] == 0
+    assert samples["hopfleet_router_replies_per_second", '<b>"core'] == 42
+
+
+def test_history_spans_a_long_round_in_bounded_space(fleet):
+    async def statuses():
+        return [await fleet.status() for _ in range(5000)]
+
+    recorder = Recorder()
+    *earlier, last = asyncio.run(statuses())
+    for status in earlier:
+        recorder.record(status)
+    history = recorder.history()
+    assert MAX_SAMPLES / 2 <= len(history.times) <= MAX_SAMPLES
+    assert history.times[0] == earlier[0].time and history.times[-1] > last.time - 50
+    assert history.routers[0].replies_per_s == [42] * len(history.times)
+    last.round.number += 1
+    recorder.record(last)
+    assert recorder.history().times == [last.time]
