@@ -17,7 +17,7 @@ AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, one object on 
 Limit = Annotated[int, typer.Option(min=0, help="The most entries to show in each list.")]
 
 
-def _show(answers: Iterable[T], as_json: bool, render: Callable[[T], Iterable[str]]) -> None:
+def show(answers: Iterable[T], as_json: bool, render: Callable[[T], Iterable[str]]) -> None:
     import msgspec
 
     encode = msgspec.json.Encoder().encode
@@ -55,10 +55,10 @@ def path(
             prefixes = map_.covering([prefix for _, prefix in wanted])
         except InputError as error:
             raise InputError(f"{pairs}: {error}") from None
-        _show(routes(map_, vantages, prefixes), as_json, render.route)
+        show(routes(map_, vantages, prefixes), as_json, render.route)
     elif vantage and target and not pairs:
         answer = detailed_route(Map(map_dir), vantage, target, explain)
-        _show([answer], as_json, lambda route: render.detailed_route(route, explain))
+        show([answer], as_json, lambda route: render.detailed_route(route, explain))
     else:
         raise InputError("give either --vantage NAME ADDRESS [--explain], or --pairs FILE")
 
@@ -84,7 +84,7 @@ def crossing(
         answer = through_router(Map(map_dir), router, limit, exact)
     else:
         answer = through_link(Map(map_dir), router, far, limit, exact)
-    _show([answer], as_json, render.traffic)
+    show([answer], as_json, render.traffic)
 
 
 @app.command()
@@ -97,7 +97,7 @@ def router(
     from hopfleet.maps import questions, render
     from hopfleet.maps.reader import Map
 
-    _show([questions.neighbourhood(Map(map_dir), router)], as_json, render.neighbourhood)
+    show([questions.neighbourhood(Map(map_dir), router)], as_json, render.neighbourhood)
 
 
 @app.command()
@@ -112,7 +112,7 @@ def diff(
     from hopfleet.maps.diff import diff
     from hopfleet.maps.reader import Map
 
-    _show([diff(Map(old), Map(new), limit)], as_json, render.diff)
+    show([diff(Map(old), Map(new), limit)], as_json, render.diff)
 
 
 @app.command()
@@ -126,7 +126,7 @@ def unfinished(
     from hopfleet.maps import questions, render
     from hopfleet.maps.reader import Map
 
-    _show([questions.unfinished(Map(map_dir), reason, limit)], as_json, render.unfinished)
+    show([questions.unfinished(Map(map_dir), reason, limit)], as_json, render.unfinished)
 
 
 @app.command()
@@ -136,7 +136,7 @@ def unseen(map_dir: MapDir, as_json: AsJson = False) -> None:
     from hopfleet.maps.reader import Map
 
     map_ = Map(map_dir)
-    _show(
+    show(
         [questions.unseen(map_)], as_json, lambda found: render.unseen(found, len(map_.inventory))
     )
 
