@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -79,3 +80,13 @@ class Cluster:
             if status.get("leader") == status["header"]["member_id"]:
                 return name
         return None
+
+
+def etcd_pid(cluster, name):
+    """Of this member's etcd, which is a child of this thread; None if it is not running."""
+    flag = f"--data-dir={cluster.directory / name / 'etcd'}\0".encode()
+    for pid in Path("/proc/thread-self/children").read_text().split():
+        with contextlib.suppress(OSError):
+            if flag in Path(f"/proc/{pid}/cmdline").read_bytes():
+                return int(pid)
+    return None

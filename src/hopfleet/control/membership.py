@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager, suppress
 
 from hopfleet.control.daemon import Member
 from hopfleet.control.etcd import EtcdStore, Json
-from hopfleet.control.tenure import POLL_S, claim, wait_for_vacancy
+from hopfleet.control.tenure import RETRY_S, claim, wait_for_vacancy
 from hopfleet.net import Unavailable
 
 ROLE = "etcd-membership"
@@ -50,7 +50,7 @@ async def promote(store: EtcdStore, me: Member) -> None:
             if seat is not None:
                 await store.send("cluster/member/promote", {"ID": seat["ID"]})
                 return
-        await asyncio.sleep(POLL_S)
+        await asyncio.sleep(RETRY_S)
 
 
 async def _seats(store: EtcdStore) -> dict[str, Json]:

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 
 import msgspec
 
-from hopfleet.control.wal import LogEnd
+from hopfleet.control.wal import UNREADABLE, LogEnd
 
 _BOOTSTRAP_TERM = 1  # a log that ends in it has never followed a leader
 
@@ -40,12 +40,12 @@ def majority(members: int) -> int:
 def plan_restart(disks: Mapping[str, Disk]) -> Plan:
     """`disks` has every member, by name. Equal input gives every member the same plan."""
     logs = {name: disk.log for name, disk in sorted(disks.items()) if disk.log}
-    if all(log.term <= _BOOTSTRAP_TERM for log in logs.values()):
-        return Plan(frozenset(disk.visit for disk in disks.values()), new_cluster=True)
-
     needed = majority(len(disks))
-    [(cluster, copies)] = Counter(log.cluster for log in logs.values()).most_common(1)
+    clusters = Counter(log.cluster for log in logs.values() if log.cluster != UNREADABLE)
+    cluster, copies = max(clusters.items(), key=lambda item: item[1], default=(0, 0))
     if copies < needed:
+        if all(log.term == _BOOTSTRAP_TERM for log in logs.values()):
+            return Plan(frozenset(disk.visit for disk in disks.values()), new_cluster=True)
         raise NoSafeRestart(f"only {copies} of {len(disks)} members still hold the cluster's data")
     logs = {name: log for name, log in logs.items() if log.cluster == cluster}
     ranked = sorted(logs, key=logs.__getitem__, reverse=True)

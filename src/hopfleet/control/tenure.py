@@ -24,7 +24,8 @@ from hopfleet.net import Unavailable
 
 TERM_S = 4.0
 RENEW_S = 0.5
-POLL_S = 0.1
+WATCH_S = 0.2
+RETRY_S = 0.1
 MAX_DRIFT = 0.01  # between two clocks; quartz and NTP's slewing stay under 0.001
 # No more of the time between two reads counts as the holder's silence, so that the holder gets
 # a chance to renew after the store's own outage.
@@ -77,7 +78,7 @@ class Tenure:
                 try:
                     await self._renew()
                 except Unavailable:
-                    await asyncio.sleep(POLL_S)
+                    await asyncio.sleep(RETRY_S)
                 else:
                     await asyncio.sleep(RENEW_S)
 
@@ -161,7 +162,7 @@ async def wait_for_vacancy(store: ControlStore, role: str, term_s: float = TERM_
             wait_s = holder.term_s if trusted else max(holder.term_s, term_s)
             if silent_s >= wait_s * (1 + MAX_DRIFT):
                 return Vacancy(role, epoch, seen)
-        await asyncio.sleep(POLL_S)
+        await asyncio.sleep(WATCH_S)
 
 
 async def claim(
@@ -185,7 +186,7 @@ async def claim(
             # This also settles whether an earlier, unanswered try succeeded.
             await tenure._renew()
         except Unavailable:
-            await asyncio.sleep(POLL_S)
+            await asyncio.sleep(RETRY_S)
         except TenureLost:
             return None
         else:

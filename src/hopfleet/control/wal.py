@@ -13,6 +13,8 @@ from typing import Any
 
 import msgspec
 
+UNREADABLE = 0  # in place of a cluster's id
+
 _METADATA, _ENTRY, _SNAPSHOT = 1, 2, 5  # record types
 _WORD = struct.Struct("<Q")
 
@@ -26,10 +28,10 @@ class LogEnd(msgspec.Struct, frozen=True, order=True):
 
 
 def read_log_end(data_dir: Path) -> LogEnd | None:
-    """None if there is no log. A torn or damaged one counts as far as it can be read."""
-    cluster, term, index = 0, 0, 0
-    # A new segment may have no entry yet.
-    for path in sorted((data_dir / "member" / "wal").glob("*.wal"))[-2:]:
+    """None if the log is absent or empty. A torn or damaged one counts as far as it can be read."""
+    cluster, term, index = UNREADABLE, 0, 0
+    segments = sorted((data_dir / "member" / "wal").glob("*.wal"))
+    for path in segments[-2:]:  # the newest may have no entry yet
         with suppress(ValueError, LookupError, TypeError):
             for kind, record in _records(path):
                 fields = _fields(_fields(record).get(3, b""))
@@ -39,7 +41,9 @@ def read_log_end(data_dir: Path) -> LogEnd | None:
                     term, index = int(fields[2]), int(fields[3])
                 elif fields[1] > index:
                     term, index = int(fields[2]), int(fields[1])
-    return LogEnd(cluster, term, index) if cluster else None
+    if segments and cluster == UNREADABLE:
+        return LogEnd(UNREADABLE, 0, 0)
+    return LogEnd(cluster, term, index) if term else None
 
 
 def _records(path: Path) -> list[tuple[int, bytes]]:

@@ -1,6 +1,7 @@
 """Authenticated byte streams: the seam at which tests replace the network."""
 
 import asyncio
+import asyncio.sslproto
 import socket
 import ssl
 from collections.abc import Callable
@@ -18,6 +19,9 @@ HANDSHAKE_S = 10.0
 # Unacknowledged data ends a connection after this long. Without it, TCP's back-off would keep
 # a healed partition shut for about as long as it lasted.
 DEAD_PEER_S = 5
+
+# asyncio gives each TLS connection a 256 KiB buffer, and offers no argument to change it.
+asyncio.sslproto.SSLProtocol.max_size = 32 << 10
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -1,0 +1,45 @@
+import itertools
+
+import pytest
+
+from hopfleet.control.restart import Disk, NoSafeRestart, plan_restart
+from hopfleet.control.wal import UNREADABLE, LogEnd
+
+
+def log(term, index, cluster=7):
+    return LogEnd(cluster, term, index)
+
+
+def plan(*logs, learner="", crashed=""):
+    named = zip("abcde", logs, strict=False)
+    return plan_restart({n: Disk(n, end, n in learner, n in crashed) for n, end in named})
+
+
+@pytest.mark.parametrize("size", [1, 3, 5])
+def test_a_bare_majority_starts_and_has_the_most_advanced_log(size):
+    for logs in itertools.product([None, log(2, 90), log(3, 5), log(3, 6)], repeat=size):
+        held = [end for end in logs if end]
+        for crashed in "", "a", "bc":
+            if len(held) > size // 2:
+                chosen = plan(*logs, crashed=crashed)
+                assert len(chosen.visits) == size // 2 + 1 and not chosen.new_cluster
+                assert max(logs["abcde".index(name)] for name in chosen.visits) == max(held)
+            elif held:
+                with pytest.raises(NoSafeRestart, match=f"only {len(held)} of {size}"):
+                    plan(*logs, crashed=crashed)
+
+
+def test_a_cluster_is_new_only_if_none_ever_had_a_leader():
+    assert plan(None, None, None).new_cluster
+    assert plan(None, log(1, 3), None).visits == set("abc")
+    assert not plan(log(1, 3), log(1, 3), None).new_cluster  # as a restored backup looks
+    with pytest.raises(NoSafeRestart):
+        plan(*[log(0, 0, UNREADABLE)] * 3)
+
+
+def test_learners_crashes_and_other_clusters_are_passed_over():
+    assert plan(log(2, 9), log(2, 9), log(2, 8), learner="a").visits == set("bc")
+    assert plan(log(2, 9), log(2, 9), log(2, 8), crashed="a").visits == set("bc")
+    assert plan(log(9, 9, cluster=8), log(2, 9), log(2, 8)).visits == set("bc")
+    with pytest.raises(NoSafeRestart, match="may have no vote"):
+        plan(log(2, 10), log(2, 9), log(2, 8), learner="a")

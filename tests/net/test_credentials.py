@@ -1,0 +1,54 @@
+import shutil
+
+import pytest
+from cryptography import x509
+from typer.testing import CliRunner
+
+from hopfleet.cli import app
+from hopfleet.core.errors import InputError
+from hopfleet.net import TlsNetwork, agent_file, coordinator_file, etcd_file
+from hopfleet.net.authority import make_credentials
+
+
+def certificates(path):
+    return x509.load_pem_x509_certificates(path.read_bytes())
+
+
+def test_a_second_run_adds_agents_and_hosts_under_the_same_authorities(tmp_path):
+    keys, vantages = tmp_path / "keys", tmp_path / "vantages.csv"
+    make_credentials(keys, ["oslo"])
+    oslo, etcd_authority = agent_file(keys, "oslo").read_bytes(), certificates(etcd_file(keys))[1]
+
+    vantages.write_text("name,address\noslo,2001:db8::1\nlima,2001:db8::2\n")
+    options = ["--vantages", str(vantages), "--host", "replica-1", "--host", "2001:db8::9"]
+    assert CliRunner().invoke(app, ["credentials", str(keys), *options]).exit_code == 0
+
+    assert agent_file(keys, "oslo").read_bytes() == oslo
+    lima = certificates(agent_file(keys, "lima"))[0]
+    lima.verify_directly_issued_by(certificates(coordinator_file(keys))[1])
+    member = certificates(etcd_file(keys))[0]
+    member.verify_directly_issued_by(etcd_authority)
+    names = member.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    assert {str(name.value) for name in names} == {"127.0.0.1", "replica-1", "2001:db8::9"}
+
+
+def test_only_the_owner_can_read_them(tmp_path):
+    make_credentials(tmp_path / "keys", ["oslo"])
+    assert {path.stat().st_mode & 0o077 for path in tmp_path.rglob("*")} == {0}
+
+
+def test_a_lost_authority_is_not_silently_replaced(tmp_path):
+    make_credentials(tmp_path, ["oslo"])
+    shutil.rmtree(tmp_path / "authority")
+    make_credentials(tmp_path, ["oslo"])
+    with pytest.raises(InputError, match=r"fleet\.pem is missing"):
+        make_credentials(tmp_path, ["lima"])
+
+
+def test_bad_input_is_named(tmp_path):
+    with pytest.raises(InputError, match="'replica:2379' is not a host name"):
+        make_credentials(tmp_path, hosts=["replica:2379"])
+    (tmp_path / "junk.pem").write_text("junk")
+    for name in "junk.pem", "absent.pem":
+        with pytest.raises(InputError, match=f"{name}: not usable"):
+            TlsNetwork(tmp_path / name)
