@@ -4,22 +4,23 @@ import asyncio
 import itertools
 import logging
 from asyncio import to_thread
-from collections.abc import Awaitable, Callable, Collection, Sequence
-from contextlib import suppress
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Sequence
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from hopfleet.net import Client, Method, Network, Peer, Server, Unavailable
 from hopfleet.net.wire import Reply, Request
 from hopfleet.store import protocol, transfer
 from hopfleet.store.disk import Disk
 from hopfleet.store.errors import PASSING, Corrupt, Fenced
-from hopfleet.store.marks import MAP, Marks
+from hopfleet.store.marks import MAP, Bundle, Marks, Segment
 from hopfleet.store.protocol import CALL_S, Held, Holdings, Offer, Progress, Receipt, Record
 from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved, merged
 
 REPAIR_S = 1.0  # between comparisons, with one peer after another
+COPIES_AT_ONCE = 4  # so that reading, sending and syncing overlap
 SWEEP_S = 5.0
 SCRUB_S = 1800.0
 # How long to wait for absent replicas before taking the word of disks that stopped cleanly.
@@ -67,17 +68,9 @@ class StoreServer:
 
     async def run(self) -> None:
         """Catch up, then repair, prune and scrub until cancelled."""
-        chores = [
-            asyncio.create_task(self._stay_current()),
-            asyncio.create_task(self._every(SWEEP_S, Disk.sweep)),
-            asyncio.create_task(self._every(SCRUB_S, Disk.scrub)),
-        ]
-        try:
-            await asyncio.gather(*chores)
-        finally:
-            for chore in chores:
-                chore.cancel()
-            self._replicas.close()
+        sweep, scrub = self._every(SWEEP_S, Disk.sweep), self._every(SCRUB_S, Disk.scrub)
+        with closing(self._replicas):
+            await _together([self._stay_current(), sweep, scrub])
 
     def close(self) -> None:
         """Record a clean stop, after which a bare majority can start. Cancel `run` first."""
@@ -197,11 +190,27 @@ class StoreServer:
 
 
 async def _copy_missing(peer: Client, holdings: Holdings, disk: Disk) -> None:
-    for segment, held in holdings.segments.items():
-        if disk.marks.keeps(segment.log):
-            missing = held.beyond(disk.held.get(segment, Held()))
-            async for payloads in transfer.fetch(peer, segment, missing):
-                await disk.append(segment, payloads)
-    for bundle in sorted(holdings.bundles - disk.shelf.bundles()):
-        if disk.marks.keeps(bundle):
-            await transfer.download(peer, bundle, disk.shelf)
+    bundles = sorted(holdings.bundles - disk.shelf.bundles())
+    queue: Iterable[Bundle | Segment] = itertools.chain(bundles, holdings.segments)
+
+    async def copy() -> None:
+        for item in queue:
+            if isinstance(item, Bundle):
+                if disk.marks.keeps(item):
+                    await transfer.download(peer, item, disk.shelf)
+            elif disk.marks.keeps(item.log):
+                missing = holdings.segments[item].beyond(disk.held.get(item, Held()))
+                async for payloads in transfer.fetch(peer, item, missing):
+                    await disk.append(item, payloads)
+
+    await _together(copy() for _ in range(COPIES_AT_ONCE))
+
+
+async def _together(work: Iterable[Coroutine[Any, Any, None]]) -> None:
+    """Like a task group, but the first failure is raised as it is."""
+    tasks = list(map(asyncio.create_task, work))
+    try:
+        await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
