@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from hopfleet.cli import credentials, demo, fleet, maps, operate, serve, simulate
+from hopfleet.cli import credentials, demo, fleet, lab, maps, operate, serve, simulate
 from hopfleet.core.errors import HopfleetError, InputError
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -47,3 +47,4 @@ app.add_typer(credentials.app)
 app.add_typer(maps.app)
 app.add_typer(serve.app)
 app.add_typer(simulate.app)
+app.add_typer(lab.app)

@@ -8,9 +8,8 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta
 
+from hopfleet.control.daemon import Member
 from hopfleet.control.embedded import EmbeddedStore
-from hopfleet.control.etcd import EtcdStore
-from hopfleet.control.member import Member
 from hopfleet.control.store import ControlStore
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Budget, Job, Settings, Vantage
@@ -100,6 +99,8 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     def control_store(self, near: str) -> ControlStore:
         if self.control == "embedded":
             return EmbeddedStore(self.network(), self.replicas[0].member.client)
+        from hopfleet.control.etcd import EtcdStore  # its HTTP client is slow to import
+
         replicas = sorted(self.replicas, key=lambda replica: replica.name != near)
         return EtcdStore([each.member.client for each in replicas], etcd_file(self.credentials))
 

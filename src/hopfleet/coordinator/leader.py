@@ -23,7 +23,7 @@ from hopfleet.maps.manifest import read_manifest
 from hopfleet.net import Refused, Unavailable
 from hopfleet.store import Fenced
 
-STEP_S = 0.05
+STEP_S = 0.1
 RETRY_S = 1.0  # after a chore has failed
 REREAD_S = 60.0  # after the operator's files could not be used
 
@@ -154,6 +154,8 @@ class Leader:
         while not await _insist(write):
             await asyncio.sleep(STEP_S)
         self._state = state
+        with suppress(Unavailable):
+            await self._view.refresh()
 
     async def _chore(self, role: str, chore: Callable[..., Awaitable[T]], subject: object) -> T:
         """Try until it succeeds, unless the operator's files are at fault."""

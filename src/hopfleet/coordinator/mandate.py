@@ -12,14 +12,14 @@ from typing import NoReturn
 
 import msgspec
 
-from hopfleet.control.store import ControlStore
 from hopfleet.control.tenure import TERM_S, Tenure, Vacancy, claim
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.mirror import Mirror
 from hopfleet.coordinator.state import KEEPER, Duty, Seat, State, read_seats, read_state
 from hopfleet.net import Unavailable
 
-FOLLOW_S = 0.25
-EAGER_S = 0.02  # while the round has no keeper
+FOLLOW_S = 0.5
+EAGER_S = 0.05  # while the round has no keeper
 
 log = logging.getLogger(__name__)
 
@@ -64,14 +64,15 @@ class Mandate:
             _stop("another took the role first")
         self.tenure = tenure
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._watch(control))
+            tasks.create_task(self._watch(Mirror(control)))
             await tenure.keep()
             _stop("another holds its role")
 
-    async def _watch(self, control: ControlStore) -> None:
+    async def _watch(self, control: Mirror) -> None:
         while True:
             with suppress(Unavailable):
                 asked = time.monotonic()
+                await control.refresh()
                 self.state = state = await read_state(control)
                 if state.duty != self._duty:
                     _stop("its round is over")

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
@@ -17,7 +18,7 @@ from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import Died, ForkServer, Process
 from hopfleet.coordinator.state import LEADER, Duty, Seat
 from hopfleet.coordinator.status import gather_identities, gather_status
-from hopfleet.coordinator.view import REFRESH_S, View
+from hopfleet.coordinator.view import View
 from hopfleet.coordinator.worker import run_worker
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.status import Forecast
@@ -25,6 +26,9 @@ from hopfleet.net import Peer, Refused, Server, Unavailable, split_address
 from hopfleet.store import Fenced, StoreServer
 
 STAGGER_S = 0.4  # between one replica's turn to take a vacant role and the next one's
+
+GLANCE_S = 0.05  # between looks at what this process already knows
+REPEAT_S = 1.0  # an unchanged note
 
 log = logging.getLogger(__name__)
 
@@ -99,7 +103,7 @@ class _Replica:
         view = self._view
         seat = msgspec.json.encode(Seat(self._name, self._me.address)).decode()
         while True:
-            vacancy = await wait_for_vacancy(view.control, LEADER)
+            vacancy = await wait_for_vacancy(view.mirror, LEADER)
             floor = (await view.store.highest()).epoch
             if (tenure := await claim(view.control, vacancy, seat, floor=floor)) is None:
                 continue
@@ -121,26 +125,32 @@ class _Replica:
                 roles = duty.roles if duty else []
                 tasks = [group.create_task(self._cover(duty, role)) for role in roles if duty]
                 while self._view.duty == duty:
-                    await asyncio.sleep(REFRESH_S)
+                    await asyncio.sleep(GLANCE_S)
                 for task in tasks:
                     task.cancel()
 
     async def _cover(self, duty: Duty, role: str) -> None:
         """Start a worker whenever the role is vacant, even if our own frozen one holds it."""
-        replicas, control = self._config.replicas, self._view.control
+        replicas, control = self._config.replicas, self._view.mirror
         turn = (replicas.index(self._me) - duty.roles.index(role)) % len(replicas)
         async with asyncio.TaskGroup() as group:
             worker: asyncio.Task[None] | None = None
             while True:
                 vacancy = await wait_for_vacancy(control, role)
                 await asyncio.sleep(turn * STAGGER_S)
+                if not await self._still_vacant(vacancy):
+                    await asyncio.sleep(GLANCE_S)
+                    continue
                 if worker:
                     worker.cancel()
                     await asyncio.wait([worker])
-                with suppress(Unavailable):
-                    if await control.swap(vacancy.seen, {}):
-                        worker = group.create_task(self._work(duty, vacancy))
-                        await asyncio.sleep(TERM_S)  # its time to claim the role
+                worker = group.create_task(self._work(duty, vacancy))
+                await asyncio.sleep(TERM_S)  # its time to claim the role
+
+    async def _still_vacant(self, vacancy: Vacancy) -> bool:
+        with suppress(Unavailable):
+            return await self._view.control.swap(vacancy.seen, {})
+        return False
 
     async def _work(self, duty: Duty, vacancy: Vacancy) -> None:
         kind = vacancy.role.partition("-")[0]
@@ -156,15 +166,17 @@ class _Replica:
         if (version := self._config.only_round) is None:
             return
         while self._view.state.version < version:
-            await asyncio.sleep(REFRESH_S / 2)
+            await asyncio.sleep(GLANCE_S)
         async with self._view.store.open_map(self._view.state.version) as directory:
             self._map_dir = str(directory)
             await asyncio.Event().wait()
 
     async def _keep_telling(self, tell: Callable[[Note], None]) -> NoReturn:
+        children, told, repeat_at = self._children, None, 0.0
         while True:
-            state, children = self._view.state, self._children
-            tell(
-                Note(self._name, children.listing(), self._map_dir, state.problem, children.failing)
-            )
-            await asyncio.sleep(REFRESH_S)
+            problem = self._view.state.problem
+            note = Note(self._name, children.listing(), self._map_dir, problem, children.failing)
+            if note != told or time.monotonic() >= repeat_at:
+                tell(note)
+                told, repeat_at = note, time.monotonic() + REPEAT_S
+            await asyncio.sleep(GLANCE_S)

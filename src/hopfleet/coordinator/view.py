@@ -8,11 +8,12 @@ from typing import NoReturn, TypeVar
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.mirror import Mirror
 from hopfleet.coordinator.state import Duty, Seat, State, read_seats, read_state, shard_role
 from hopfleet.core.directory import Directory
 from hopfleet.net import Client, Method, RpcError, Unavailable
 
-REFRESH_S = 0.05
+REFRESH_S = 0.1
 STALE_S = 1.0
 ASK_TIMEOUT_S = 1.0
 MAX_CLIENTS = 256
@@ -27,6 +28,7 @@ class View:
     def __init__(self, config: Config, replica: str) -> None:
         self.config, self.replica = config, replica
         self.control = config.control_store(replica)
+        self.mirror = Mirror(self.control)
         self.store = config.store(replica)
         self.network = config.network()
         self.state = State()
@@ -41,8 +43,9 @@ class View:
             await asyncio.sleep(REFRESH_S)
 
     async def refresh(self) -> None:
-        self.state = await read_state(self.control)
-        self.seats = await read_seats(self.control)
+        await self.mirror.refresh()
+        self.state = await read_state(self.mirror)
+        self.seats = await read_seats(self.mirror)
         self._read_at = time.monotonic()
 
     @property

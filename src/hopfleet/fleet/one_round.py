@@ -12,8 +12,7 @@ from typing import Literal
 
 import msgspec
 
-from hopfleet.control.daemon import find_etcd
-from hopfleet.control.member import Member
+from hopfleet.control.daemon import Member, find_etcd
 from hopfleet.coordinator.config import Config, JobFiles, Replica
 from hopfleet.coordinator.logs import log_to_file
 from hopfleet.coordinator.processes import Process

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from hopfleet.agent.process import run_agent
 from hopfleet.control import embedded
-from hopfleet.control.member import run_member
 from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.coordinator.config import Config, Replica
 from hopfleet.coordinator.processes import ForkServer, until_terminated
@@ -53,6 +52,8 @@ def control_dir(config: Config, replica: Replica) -> Path:
 
 
 def _etcd(config: Config, replica: Replica) -> Service:
+    from hopfleet.control.member import run_member  # slow to import
+
     directory, members = control_dir(config, replica), [each.member for each in config.replicas]
 
     def serve() -> object:

@@ -31,7 +31,8 @@ from hopfleet.coordinator.processes import (
 from hopfleet.coordinator.replica import Note
 from hopfleet.core.errors import HopfleetError, InputError
 
-POLL_S = 0.02
+POLL_S = 0.1
+STOP_POLL_S = 0.005
 RESTART_S = 0.1  # doubled for each failure in a row
 MAX_RESTART_S = 5.0
 GRACE_S = 1.0  # between SIGTERM and SIGKILL
@@ -179,7 +180,7 @@ class Supervisor:
             kill(pid, signal.SIGTERM)
         deadline = time.monotonic() + GRACE_S
         while self._running:
-            time.sleep(POLL_S / 4)
+            time.sleep(STOP_POLL_S)
             self._ended()
             if time.monotonic() > deadline:
                 for pid in self._running:
