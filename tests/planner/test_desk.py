@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from hopfleet.agent.session import MAX_ASK_RESULTS, Session
+from hopfleet.agent.session import MAX_ASK_RESULTS, SETTLE_S, Session
 from hopfleet.core.job import Job, Vantage
 from hopfleet.core.probes import Method, Outcome, Probe, Result
 from hopfleet.planner.desk import DEAD_AFTER_S, NO_VANTAGE, Desk, poll_period
@@ -27,6 +27,9 @@ class Bench:
     def join(self, name, delay_s=0.0):
         session = Session(name, 1, self.random)
         for _ in range(2):
+            self.exchange(session, delay_s=delay_s)
+        if delay_s:
+            self.now += SETTLE_S + 2 * delay_s
             self.exchange(session, delay_s=delay_s)
         return session
 
@@ -181,8 +184,17 @@ def test_the_lead_is_short_nearby_and_reaches_one_distant_agent(bench):
         bench.join(name)
     assert bench.desk.lead_s < 0.035
     bench.join(NAMES[-1], delay_s=0.1)
-    assert bench.desk.early_s == pytest.approx(0.2)
+    assert bench.desk.early_s == pytest.approx(0.2, abs=0.01)
     assert bench.desk.lead_s > 0.4
+
+
+def test_a_slow_first_connection_leaves_no_doubt(bench):
+    session = Session("v1", 1, bench.random)
+    bench.exchange(session, delay_s=0.15)
+    bench.exchange(session)
+    assert bench.desk.alive == [0]
+    bench.exchange(session)
+    assert (bench.desk.alive, bench.desk.early_s) == ([0, 1], 0)
 
 
 def test_an_agent_unsure_of_the_time_is_not_alive(bench):

@@ -4,7 +4,6 @@ from collections import deque
 
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import SLOT_WIDTH_S, Method, Outcome, Probe
-from hopfleet.core.reports import Advice, Report
 from hopfleet.planner.desk import Desk
 from hopfleet.planner.notebook import Notebook, to_findings
 
@@ -18,7 +17,7 @@ class SweepShard:
 
     def __init__(self, job, round, index, epoch, now, saved, previous, rate=40.0):
         self.desk, self.notebook = Desk(job, round, epoch, now), Notebook()
-        self.index, self.epoch, self.gap_s, self.slot = index, epoch, 1 / rate, now
+        self.gap_s, self.slot = 1 / rate, now
         self.next_id, self.leased, self.saving = epoch << 40 | index << 32, {}, False
         rows = [row for batch in saved for row in batch["hops"].to_pylist()]
         had = {(row["target"], row["hop_limit"]) for row in rows}
@@ -68,7 +67,7 @@ class SweepShard:
         self.desk.mark_saved()
 
     def report(self, now):
-        return Report(self.index, self.epoch, 0, 0, [], {}, {}, self.done)
+        return "report"
 
     def follow(self, advice, now):
         pass
@@ -79,10 +78,10 @@ class SweepShard:
 
 class IdleKeeper:
     def __init__(self, job, epoch, now, saved, previous):
-        self.epoch = epoch
+        pass
 
     def exchange(self, report, now, authority_until):
-        return Advice(self.epoch, 0, [], {}, 0.0, True, False)
+        return "advice"
 
     def tick(self, now):
         pass

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import math
 from collections.abc import Sequence
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -26,10 +27,12 @@ EXCHANGE = Method(directory.EXCHANGE, Ask, Grant, callers={Role.AGENT})
 
 CALL_TIMEOUT_S = 2.0
 CONNECT_TIMEOUT_S = 4.0  # a new owner shakes hands with every agent at once
+LOOK_UP_TIMEOUT_S = 1.0
 RETRY_S = 0.2
 CALM_LOOK_UP_S = 2.0  # while every shard answers
 IDLE_LOOK_UP_S = 1.0  # once something has been missing for EAGER_S, as between rounds
 EAGER_S = 15.0
+COMPLAIN_EVERY_S = 300.0
 
 log = logging.getLogger(__name__)
 
@@ -66,56 +69,53 @@ class _Agent:
     ) -> None:
         self._name, self._network, self._sender, self._receipts = name, network, sender, receipts
         self._directory = Directory(0, ())
-        self._round = 0
-        self._pollers: list[asyncio.Task[NoReturn]] = []
+        self._round = 0  # the last in which a shard answered
+        self._pollers: dict[int, list[asyncio.Task[NoReturn]]] = {0: []}  # by round
         self._answering: set[Session] = set()
-        self._complaint = ""
+        self._complain_at = clock() + EAGER_S
 
     async def run(self, coordinators: list[Client]) -> NoReturn:
         """Keep the directory fresh. A stale or dead coordinator is left behind by moving on."""
-        turns = itertools.count(randrange(len(coordinators)))
-        turn, calm_at, look_at = next(turns), clock(), 0.0
+        turn, calm_at, looked_at = randrange(len(coordinators)), clock(), -math.inf
         try:
             while True:
                 now = clock()
-                calm = 0 < len(self._answering) == len(self._pollers)
-                if calm:
-                    calm_at = now
-                if now >= look_at + (CALM_LOOK_UP_S if calm else 0.0):
-                    turn = turn if calm else next(turns)
+                if calm := 0 < len(self._answering) == len(self._pollers[self._round]):
+                    calm_at, interval_s = now, CALM_LOOK_UP_S
+                else:
+                    interval_s = IDLE_LOOK_UP_S if now > calm_at + EAGER_S else 0.0
+                if now >= looked_at + interval_s:
+                    turn, looked_at = turn + (not calm), now
                     await self._look_up(coordinators[turn % len(coordinators)])
-                    look_at = now + (IDLE_LOOK_UP_S if now - calm_at > EAGER_S else 0.0)
-                for poller in self._pollers:
+                for poller in itertools.chain(*self._pollers.values()):
                     if poller.done():
                         poller.result()  # raises what ended it
                 await asyncio.sleep(RETRY_S)
         finally:
-            for poller in self._pollers:
-                poller.cancel()
+            self._keep_only()
 
     async def _look_up(self, coordinator: Client) -> None:
         try:
-            found = await coordinator.call(LOOK_UP, Lookup(self._name), CALL_TIMEOUT_S)
+            found = await coordinator.call(LOOK_UP, Lookup(self._name), LOOK_UP_TIMEOUT_S)
         except RpcError as error:
-            if not self._answering and str(error) != self._complaint:
-                self._complaint = str(error)
-                log.info("no directory yet: %s", error)
+            if clock() > self._complain_at:
+                self._complain_at = clock() + COMPLAIN_EVERY_S
+                log.warning("no coordinator answers: %s", error)
             return
-        self._directory = found
-        # While a shard of our round still answers, word of another round may be stale.
-        if found.round not in (0, self._round) and not self._answering:
-            self._join(found)
+        self._directory, self._complain_at = found, clock() + EAGER_S
+        # Word of another round may be stale. So it is tried only when ours has gone quiet, and
+        # our unsaved results are kept until one of its shards answers.
+        if found.round and found.round not in self._pollers and not self._answering:
+            self._keep_only(self._round)
+            self._pollers[found.round] = [
+                asyncio.create_task(self._follow(shard, Session(self._name, found.round, Random())))
+                for shard in range(len(found.shards))
+            ]
 
-    def _join(self, found: Directory) -> None:
-        if self._round:
-            log.info("leaving round %d; so far %s", self._round, dict(self._sender.prober.counters))
-        for poller in self._pollers:
-            poller.cancel()
-        self._round, self._answering = found.round, set()
-        self._pollers = [
-            asyncio.create_task(self._follow(shard, Session(self._name, found.round, Random())))
-            for shard in range(len(found.shards))
-        ]
+    def _keep_only(self, kept: int | None = None) -> None:
+        for round in self._pollers.keys() - {kept}:
+            for poller in self._pollers.pop(round):
+                poller.cancel()
 
     async def _follow(self, shard: int, session: Session) -> NoReturn:
         """Stay with a shard's owner for as long as it answers, whatever the directory says."""
@@ -127,14 +127,16 @@ class _Agent:
                         await self._poll(client, session)
                     except RpcError as error:
                         log.debug("lost shard %d: %s", shard, error)
-                self._answering.discard(session)
+                    finally:
+                        self._answering.discard(session)
             await asyncio.sleep(RETRY_S)
 
     async def _poll(self, client: Client, session: Session) -> None:
-        sender, timeout_s = self._sender, CONNECT_TIMEOUT_S
+        sender = self._sender
         while True:
             sender.settle()
             ask = session.ask(clock())
+            timeout_s = CALL_TIMEOUT_S if session in self._answering else CONNECT_TIMEOUT_S
             grant = await client.call(EXCHANGE, ask, timeout_s)
             if grant.round != session.round:
                 return
@@ -143,6 +145,13 @@ class _Agent:
                 sender.schedule(session, probes)
             if saved and self._receipts:
                 self._receipts.append(saved)
-            self._answering.add(session)
-            timeout_s = CALL_TIMEOUT_S
+            if session not in self._answering:
+                self._enter(session)
             await asyncio.sleep(session.ask_at - clock())
+
+    def _enter(self, session: Session) -> None:
+        self._answering.add(session)
+        self._keep_only(session.round)
+        if session.round != self._round:
+            self._round = session.round
+            log.debug("in round %d; so far %s", self._round, dict(self._sender.prober.counters))

@@ -10,6 +10,11 @@ MAX_ASK_RESULTS = 4_096
 MAX_UNSAVED = 100_000  # with this many results waiting, leases are left unused
 NO_EPOCH = -1
 
+# First exchanges include connecting, amid every other agent's. Until this long after them, only
+# a good reading of the shard's clock is owned up to, so that a passing doubt slows nobody.
+SETTLE_S = 1.0
+GOOD_DOUBT_S = 0.02
+
 _ROUND_TRIP_DECAY = 0.8  # for each exchange, so that one slow answer is soon forgotten
 _MAX_ROUND_TRIP_S = 1.0
 
@@ -24,7 +29,7 @@ class Session:
         self.clock = ShardClock()
         self._random = random
         self._pending: Ask | None = None
-        self._asked_at = self._round_trip_s = 0.0
+        self._asked_at = self._settled_at = self._round_trip_s = 0.0
         self._serial = self._heard = 0
         self._epoch, self._id = NO_EPOCH, 0
         self._received = self._saved = 0  # counts of this session's results
@@ -34,6 +39,7 @@ class Session:
         self._serial += 1
         self._asked_at = now
         start = self._received - self._saved
+        doubt_s = self.clock.latest - self.clock.earliest
         self._pending = ask = Ask(
             self.vantage,
             self.round,
@@ -45,7 +51,7 @@ class Session:
             self.unsaved[start : start + MAX_ASK_RESULTS],
             self._saved,
             self._round_trip_s,
-            self.clock.latest - self.clock.earliest,
+            doubt_s if doubt_s <= GOOD_DOUBT_S or now >= self._settled_at else math.inf,
         )
         return ask
 
@@ -59,14 +65,14 @@ class Session:
             return [], []
         new_owner = grant.epoch != self._epoch or grant.received < self._received
         if new_owner:
-            self._restart(grant.epoch)
+            self._restart(grant.epoch, now)
         self._heard = ask.serial
         self.clock.observe(grant.clock, self._asked_at, now)
-        peak = max(now - self._asked_at, self._round_trip_s * _ROUND_TRIP_DECAY)
-        self._round_trip_s = min(peak, _MAX_ROUND_TRIP_S)
         if new_owner:
             return [], []
 
+        peak = max(now - self._asked_at, self._round_trip_s * _ROUND_TRIP_DECAY)
+        self._round_trip_s = min(peak, _MAX_ROUND_TRIP_S)
         self._received = grant.received
         saved = self.unsaved[: grant.saved - self._saved]
         del self.unsaved[: len(saved)]
@@ -75,8 +81,8 @@ class Session:
             self.ask_at = now
         return grant.probes if len(self.unsaved) < MAX_UNSAVED else [], saved
 
-    def _restart(self, epoch: int) -> None:
+    def _restart(self, epoch: int, now: float) -> None:
         """A new owner has another clock, and none of the results that were not saved."""
         self._epoch, self._id = epoch, self._random.getrandbits(63)
         self._received = self._saved = 0
-        self.clock = ShardClock()
+        self.clock, self._settled_at = ShardClock(), now + SETTLE_S

@@ -87,5 +87,7 @@ def _report(run: "Run", as_json: bool) -> bool:
             f"Round {run.manifest.version} took {run.round_s:.1f} s of virtual time "
             f"({run.cpu_s:.1f} s of CPU), with {run.failovers} failovers."
         )
-        print(run.score.render(), *(f"FAILED: {failure}" for failure in failures), sep="\n")
+        print(run.score.render())
+        for failure in failures[len(run.score.failures()) :]:
+            print(f"FAILED: {failure}")
     return not failures

@@ -8,13 +8,13 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property, partial
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import numpy as np
 
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.reports import ShardStatus
+from hopfleet.lab.audit import Score, audit
 from hopfleet.lab.emulator import Counters, Network, Routers
 from hopfleet.lab.simulator.agents import AgentProcess
 from hopfleet.lab.simulator.coordinators import Fleet
@@ -26,9 +26,6 @@ from hopfleet.planner.keeper import Keeper
 from hopfleet.planner.memory import recall
 from hopfleet.planner.shard import Shard
 
-if TYPE_CHECKING:
-    from hopfleet.lab.audit import Score
-
 ROUND_LIMIT_S = 6 * 3600.0
 STEP_S = 0.1
 QUIET = Conditions()
@@ -37,6 +34,7 @@ QUIET = Conditions()
 @dataclass(frozen=True)
 class Run:
     network: Network
+    job: Job
     map_dir: Path
     previous_map: Path | None
     manifest: Manifest
@@ -52,14 +50,13 @@ class Run:
     keeper: Keeper
 
     @cached_property
-    def score(self) -> "Score":
-        from hopfleet.lab.audit import audit
-
-        return audit(self.network, self.map_dir, self.counters, self.previous_map)
+    def score(self) -> Score:
+        evidence = self.network, self.map_dir, self.counters, self.previous_map
+        return audit(*evidence, inventory=bool(self.job.inventory))
 
     def failures(self) -> list[str]:
         """The audit's, and those that only the simulator can see."""
-        failures = list(self.score.failures())
+        failures = self.score.failures()
         if not self.finished:
             failures.append(f"the round had not ended after {self.round_s:.0f} s")
         if self.lost_results:
@@ -103,6 +100,7 @@ def simulate(
     cancelled = bool(fleet.unfinished)
     return Run(
         network=network,
+        job=job,
         map_dir=out_dir,
         previous_map=previous_map,
         manifest=build(job, batches, out_dir, round, began, began + world.now, cancelled),

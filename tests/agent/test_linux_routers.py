@@ -1,0 +1,107 @@
+"""Raw sockets against real Linux routers."""
+
+import json
+import sys
+
+import pyarrow.parquet as pq
+import pytest
+
+from hopfleet.core.probes import Method, Outcome
+from tests.support.namespaces import ANSWERING, LINKS, ROUTERS, VANTAGES, address, linux_routers
+
+# Sends each (method, hop limit) of its argument in turn, and prints what came of it.
+PROBE = """
+import asyncio, json, random, sys
+from hopfleet.agent import fence, links, sender, session
+from hopfleet.core import addresses, probes
+
+async def main(source, target, plan):
+    agent = sender.Sender(source, links.raw(source))
+    shard = session.Session("a", 1, random.Random())
+    for method, hop_limit in plan:
+        while not shard.unsaved or (result := shard.unsaved.pop()).outcome.name == "NOT_SENT":
+            shard.clock.observe(0.0, fence.clock(), fence.clock())
+            wait_s = 0.1 if method == probes.Method.TOO_BIG else 5.0
+            agent.schedule(shard, [probes.Probe(1, method, target, 0, hop_limit, 0.0, wait_s)])
+            while not shard.unsaved:
+                await asyncio.sleep(0.02)
+                agent.settle()
+        responder = result.responder and addresses.text(result.responder)
+        print(json.dumps([result.outcome, responder, result.fragment_id]))
+
+asyncio.run(main(*map(addresses.parse, sys.argv[1:3]), json.loads(sys.argv[3])))
+"""
+
+
+@pytest.fixture
+def lab():
+    with linux_routers() as lab:
+        yield lab
+
+
+def send(lab, plan):
+    arguments = "2001:db8:b::1", ANSWERING[0], json.dumps(plan)
+    output = lab.run_as_agent(sys.executable, "-c", PROBE, *arguments)
+    return [tuple(json.loads(line)) for line in output.splitlines()]
+
+
+def test_every_method_works_through_the_kernel(lab):
+    core, host = address("core", "east"), ANSWERING[0]
+    tracing = Method.UDP, Method.ICMP, Method.TCP
+    assert send(lab, [(m, 2) for m in tracing]) == [(Outcome.TIME_EXCEEDED, core, None)] * 3
+    assert send(lab, [(m, 64) for m in tracing]) == [
+        (Outcome.UNREACHABLE, host, None),
+        (Outcome.REACHED, host, None),
+        (Outcome.REACHED, host, None),
+    ]
+    whole, _, split = send(
+        lab, [(m, 64) for m in (Method.BIG_ECHO, Method.TOO_BIG, Method.BIG_ECHO)]
+    )
+    assert whole == (Outcome.REACHED, host, None)
+    assert split[:2] == (Outcome.REACHED, host)
+    assert split[2] is not None
+
+
+def test_the_drop_counters_notice_a_burst(lab):
+    burst = """
+import socket
+sock = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
+sock.bind(("2001:db8:b::1", 0))
+sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_UNICAST_HOPS, 1)
+for _ in range(40):
+    sock.sendto(b"", ("2001:db8:100::1", 33434))
+"""
+    send(lab, [(Method.UDP, 1)])  # so that neighbours are known
+    lab.run_as_agent(sys.executable, "-c", burst)
+    assert lab.drops("east") > 0
+
+
+def test_the_map_equals_the_wiring_and_no_router_drops_a_reply(lab, tmp_path):
+    last_hops = {
+        f"2001:db8:{block + n:x}::/48": address(router, "join")
+        for block, router in [(0x100, "north"), (0x200, "south")]
+        for n in range(60)
+    }
+    (tmp_path / "targets").write_text("\n".join(last_hops))
+    rows = (f"v{n},{source}\n" for n, source in enumerate(VANTAGES))
+    (tmp_path / "vantages").write_text("name,address\n" + "".join(rows))
+    options = [f"--{name}={tmp_path / name}" for name in ("targets", "vantages", "state", "out")]
+    lab.run_as_agent(
+        sys.executable, "-m", "hopfleet", "map", *options, "--real-network", timeout_s=300
+    )
+
+    def rows_of(name, *columns):
+        table = pq.read_table(tmp_path / "out" / f"{name}.parquet").to_pydict()
+        return set(zip(*(table[column] for column in columns), strict=True))
+
+    # Linux answers from the interface that the probe came in by.
+    assert rows_of("links", "near", "far", "gap") == {
+        (address(near, before), address(far, near), 0)
+        for before, near in LINKS
+        for start, far in LINKS
+        if start == near and far in ROUTERS
+    }
+    assert rows_of("destinations", "prefix", "status", "last_hop") == {
+        (prefix, "traced", last_hop) for prefix, last_hop in last_hops.items()
+    }
+    assert {router: lab.drops(router) for router in ROUTERS} == dict.fromkeys(ROUTERS, 0)

@@ -1,0 +1,132 @@
+"""The whole agent, against shards that are only desks."""
+
+import asyncio
+import json
+import socket
+import subprocess
+import sys
+from time import monotonic
+
+import pytest
+
+from hopfleet.agent.process import EXCHANGE, LOOK_UP, run_agent
+from hopfleet.agent.receipts import ReceiptFile
+from hopfleet.core import addresses
+from hopfleet.core.directory import Directory
+from hopfleet.core.errors import InputError
+from hopfleet.core.job import Job, Vantage
+from hopfleet.core.probes import Method, Outcome, Probe, Result
+from hopfleet.net import Role, Server
+from hopfleet.planner.desk import Desk
+from tests.support.network import Switch
+
+SOURCE, TARGET = addresses.parse("2001:db8:a::1"), addresses.parse("2001:db8:f::1")
+
+
+class Fleet:
+    def __init__(self, vantage):
+        self.job, self.switch = Job(None, (vantage,)), Switch()
+        self.directory = Directory(0, ())
+
+    async def coordinator(self, host, stale=None):
+        server = Server(self.switch.network(host))
+        server.handle(LOOK_UP, lambda *_: stale or self.directory)
+        return await server.listen(f"{host}:1")
+
+    async def shard(self, host, round, epoch):
+        desk = self.desk = Desk(self.job, round, epoch, monotonic())
+        results = self.results = []
+
+        def exchange(ask, _):
+            results.extend(desk.receive(ask, monotonic())[1])
+            return desk.grant(ask, monotonic())
+
+        server = Server(self.switch.network(host))
+        server.handle(EXCHANGE, exchange)
+        self.directory = Directory(round, (await server.listen(f"{host}:1"),))
+
+    def sent(self):
+        return {r.hop_limit for r in self.results if r.outcome == Outcome.UNANSWERED}
+
+    async def probe(self, hop_limit):
+        while hop_limit not in self.sent():  # a loaded machine may miss a slot
+            now = monotonic()
+            self.desk.lease(
+                0, Probe(int(now * 1e6), Method.UDP, TARGET, 0, hop_limit, now + 0.1, 0)
+            )
+            await asyncio.sleep(0.3)
+
+    async def save(self):
+        self.desk.cut()
+        self.desk.mark_saved()
+        while self.desk.unsaved_acks:
+            await asyncio.sleep(0.01)
+
+
+def test_an_agent_joins_late_and_follows_failovers_and_rounds(tmp_path):
+    def receipts():
+        lines = (tmp_path / "oslo.jsonl").read_text().splitlines()
+        return {json.loads(line)["hop_limit"] for line in lines}
+
+    async def scenario(vantage):
+        fleet = Fleet(vantage)
+        stale = await fleet.coordinator("stale", Directory(7, ("gone:1",)))
+        coordinators = ["dead:1", stale, await fleet.coordinator("good")]
+        network = fleet.switch.network("oslo", Role.AGENT)
+        agent = asyncio.create_task(run_agent(vantage, coordinators, network, tmp_path))
+        await fleet.shard("first", round=1, epoch=1)
+        await fleet.probe(1)
+        await fleet.save()
+        await fleet.probe(2)
+        assert receipts() == {1}
+
+        fleet.switch.reset("first")
+        await fleet.shard("second", round=1, epoch=2)
+        await fleet.probe(3)
+        assert {2, 3} <= fleet.sent()
+        await fleet.save()
+        assert receipts() == {1, 2, 3}
+
+        await fleet.probe(4)
+        fleet.switch.reset("second")
+        await fleet.shard("third", round=2, epoch=3)
+        await fleet.probe(5)
+        assert fleet.sent() == {5}
+        agent.cancel()
+
+    with socket.socket(type=socket.SOCK_DGRAM) as gateway:
+        gateway.bind(("127.0.0.1", 0))
+        vantage = Vantage("oslo", SOURCE, f"127.0.0.1:{gateway.getsockname()[1]}")
+        asyncio.run(asyncio.wait_for(scenario(vantage), 60))
+
+
+def test_a_real_network_is_never_probed_by_default():
+    with pytest.raises(InputError, match="--real-network"):
+        asyncio.run(run_agent(Vantage("oslo", SOURCE), ["nowhere:1"], Switch().network("oslo")))
+
+
+def test_the_agent_imports_nothing_heavy():
+    code = "import sys, hopfleet.agent.process; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert {"numpy", "pyarrow", "aiohttp", "cryptography"}.isdisjoint(modules)
+
+
+def test_receipts_hold_only_hops_and_survive_a_torn_line(tmp_path):
+    (tmp_path / "oslo.jsonl").write_text('{"old": 1}\n{"vantage": "os')
+    file = ReceiptFile(tmp_path, "oslo")
+    file.append(
+        [
+            Result(1, Method.UDP, TARGET, 3, 4, Outcome.TIME_EXCEEDED, SOURCE, 1.234),
+            Result(2, Method.TCP, TARGET, 3, 5, Outcome.UNANSWERED),
+            Result(2, Method.TCP, TARGET, 3, 5, Outcome.LATE, SOURCE),
+            Result(3, Method.UDP, TARGET, 3, 6, Outcome.NOT_SENT),
+            Result(4, Method.BIG_ECHO, TARGET, 0, 64, Outcome.REACHED, TARGET),
+        ]
+    )
+    file.close()
+    probe = {"vantage": "oslo", "target": "2001:db8:f::1", "flow": 3}
+    assert [json.loads(line) for line in (tmp_path / "oslo.jsonl").read_text().splitlines()] == [
+        {"old": 1},
+        probe | {"hop_limit": 4, "responder": "2001:db8:a::1", "rtt_ms": 1.234},
+        probe | {"hop_limit": 5, "responder": None, "rtt_ms": None},
+    ]
