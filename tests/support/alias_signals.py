@@ -80,7 +80,7 @@ class World:
             return future
 
         def arrive():
-            result = self._answer(method, address, vantage)
+            result = self.answer(method, address, vantage)
             waits = result.outcome == Outcome.UNANSWERED and method != Method.TOO_BIG
             delay = self.rng.uniform(0.05, 0.3) + 0.8 * waits
             self.after(delay, lambda: self.tasks.resolve(future, result))
@@ -89,7 +89,7 @@ class World:
         self.after(self.rng.uniform(0.15, 0.4), arrive)
         return future
 
-    def _answer(self, method, address, vantage):
+    def answer(self, method, address, vantage):
         result = Result(0, method, address, 0, 64, Outcome.UNANSWERED)
         router = self.router.get(address)
         if router is None or self.rng.random() < self.loss:

@@ -1,7 +1,7 @@
 """Fragment-id counters: where each stood, how fast it runs, and which could have given an id."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import sqrt
 from typing import NamedTuple
 
@@ -13,7 +13,10 @@ ID_SPACE = 2**32
 MAX_SPEED = 10_000  # ids a second; anything faster is taken for random
 # How far our own probes to a router's other addresses can move its counter between two readings.
 SLACK = 512
-MAX_IDS = 1024  # remembered of each counter
+# Counters start from zero or at random. Far from zero, two that gave the same id are likelier to
+# be one that raced with itself, so only ids below this are remembered.
+LOW_IDS = 1 << 24
+MAX_IDS = 1024  # of each counter
 NEIGHBOURHOOD = 1 << 16  # ids each way, over which the density of counters is measured
 
 # How much likelier a counter is to be the one, given a hint, or an address in the same network.
@@ -60,7 +63,8 @@ class Counter:
     vantage: int  # that the router was told to fragment for
     first: Reading
     last: Reading
-    ids: set[int]
+    readings: int = 0
+    ids: set[int] = field(default_factory=set)
     same_as: "Counter | None" = None
 
     @property
@@ -73,12 +77,17 @@ class Counter:
     @property
     def speed(self) -> Speed:
         first, last = self.first, self.last
-        used = max(0, last.since(first) - len(self.ids) + 1)
+        used = max(0, last.since(first) - self.readings + 1)
         noise = 4 * sqrt(used) + 4
         span = max(last.at - first.at, 0.01)
         shortest = max(last.asked - first.answered, span / 4)
         least = max(0, used - noise - SLACK) / (2 * span)
         return Speed(used / span, least, 1.5 * (used + noise) / shortest)
+
+    def count(self, reading: Reading) -> None:
+        self.readings += 1
+        if reading.id < LOW_IDS and len(self.ids) < MAX_IDS:
+            self.ids.add(reading.id)
 
     def may_be(self, other: "Counter") -> bool:
         """Whether two counters that are not known to be one could be. None gives an id twice."""
@@ -99,7 +108,9 @@ class Counters:
         self._motion = np.zeros((5, 0))  # of the last reading: `at`, `answered`; then `Speed`
 
     def add(self, address: Address, vantage: int, first: Reading, last: Reading) -> Counter:
-        counter = Counter(len(self._rows), address, vantage, first, last, {first.id, last.id})
+        counter = Counter(len(self._rows), address, vantage, first, last)
+        counter.count(first)
+        counter.count(last)
         if counter.row == len(self._ids):
             more = (0, counter.row + 64)
             self._ids, self._networks = np.pad(self._ids, more), np.pad(self._networks, more)
@@ -114,9 +125,8 @@ class Counters:
             counter.last = reading
         elif reading.asked >= counter.last.answered:  # the router has restarted
             counter.first = counter.last = reading
-            counter.ids.clear()
-        if len(counter.ids) < MAX_IDS:
-            counter.ids.add(reading.id)
+            counter.readings, counter.ids = 0, set()
+        counter.count(reading)
         self._store(counter)
 
     def unite(self, a: Counter, b: Counter) -> None:
@@ -124,6 +134,7 @@ class Counters:
         if kept is gone:
             return
         gone.same_as = kept
+        kept.readings += gone.readings
         if len(kept.ids) < MAX_IDS:
             kept.ids |= gone.ids
         gone.ids.clear()

@@ -15,7 +15,7 @@ from hopfleet.aliases.signals import Signals, contradict
 SHARE = 0.4
 ROOT = 0.6
 EGRESS_WEIGHT = 0.25  # of the mark of an address that is known to follow any neighbour
-MAX_BEARERS = 48  # a mark that more groups bear says nothing
+MAX_BEARERS = 16  # that one mark gives votes to; by then they are tiny
 MAX_TIE_VOTES = 3.0
 
 # Votes that contrary facts take away. Each can be wrong, so enough shared marks outweigh it.
@@ -157,15 +157,13 @@ class Groups:
         total = 0.0
         for mark, witness in zip(group.marks, witnesses, strict=True):
             bearers = self.bearers[mark]
-            if len(bearers) > MAX_BEARERS:
-                continue
             weight = 1 / (len(bearers) - 1 or 1) / repeats[witness]
             if mark in self.graph.egress:
                 weight *= EGRESS_WEIGHT
             total += weight
-            for other in bearers:
+            for other in bearers[:MAX_BEARERS]:
                 votes[other] += weight
-            self.work += len(bearers)
+            self.work += min(len(bearers), MAX_BEARERS)
         self.work += 20 + 4 * len(group.marks)
         return votes, total
 

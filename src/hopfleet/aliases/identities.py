@@ -15,8 +15,9 @@ from hopfleet.aliases.signals import contradict
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.job import Router
 
-WORK_PER_CALL = 150_000  # in the units of `Groups.work`
+WORK_PER_CALL = 400_000  # in the units of `Groups.work`: some 60 ms
 REVIEW_GROWTH = 1.3
+FEW_MARKS = 4  # up to which an address may bring its group new marks without being doubted
 FEW_BEARERS = 4  # a mark's other bearers vote again only while it is this rare
 
 # Votes between two addresses.
@@ -177,11 +178,14 @@ class Identities:
             return
         groups.marks[node][mark] = None
         group = groups.of[node]
-        if groups.bear(group, mark) and len(bearers := groups.bearers[mark]) > 1:
-            if len(group.kins) > 1:
+        if groups.bear(group, mark):
+            bearers = groups.bearers[mark]
+            contested = len(bearers) > 1
+            if len(group.kins) > 1 and (contested or len(groups.marks[node]) > FEW_MARKS):
                 self._to_seat.add(node)
-            for bearer in bearers if len(bearers) <= FEW_BEARERS else (group,):
-                self._to_match.add(bearer.kins[0].nodes[0])
+            if contested:
+                for bearer in bearers if len(bearers) <= FEW_BEARERS else (group,):
+                    self._to_match.add(bearer.kins[0].nodes[0])
         self._review_if_due(group)
 
     def _revise(self, node: Node) -> None:

@@ -1,0 +1,118 @@
+"""Score both alias relations in a simulated cold round, against the emulator's truth.
+
+    python bench/aliases.py medium --seed 1 --no-inventory core_routers=20
+
+For each stretch of the round it takes the routers and the identities that drew the most replies:
+
+    whole      the part of a router's replies that went to its largest identity: mean, and least
+    stray      the most replies in one second that any router gave outside its largest identity
+    inflation  an identity's replies over those of its busiest router: mean, and that of the hottest
+    routers    the most routers that shared one identity
+"""
+
+import argparse
+import tempfile
+from collections import Counter, defaultdict
+from functools import cache, partial
+from pathlib import Path
+from statistics import mean
+
+from hopfleet.core.findings import Purpose
+from hopfleet.core.probes import Outcome
+from hopfleet.lab.emulator import SIZES, generate
+from hopfleet.lab.simulator import simulate
+from hopfleet.planner.shard import Shard
+
+HOTTEST = 20
+FIRST_STRETCH_S = 5
+ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE)
+
+
+class Watched(Shard):
+    """Counts each reply under the identity that was charged for it."""
+
+    def __init__(self, replies, router_of, *args):
+        super().__init__(*args)
+        self.replies, self.router_of, self.began = replies, router_of, args[4]
+
+    def exchange(self, ask, now):
+        second = self.replies[int(now - self.began)]
+        for result in ask.results:
+            if (
+                result.outcome in ERRORS
+                and (router := self.router_of(result.responder)) is not None
+            ):
+                second[router, self.tracer.ledger.identity(result.responder)] += 1
+        return super().exchange(ask, now)
+
+
+def split(replies, side):
+    """Replies by router (side 0) or identity (side 1), then by the other; the busiest first."""
+    parts = defaultdict(Counter)
+    for pair, count in replies.items():
+        parts[pair[side]][pair[1 - side]] += count
+    return sorted(parts.values(), key=Counter.total, reverse=True)
+
+
+def describe(seconds):
+    replies = Counter()
+    for second in seconds:
+        replies.update(second)
+    # An identity's name changes as it grows, so shares are taken second by second.
+    whole, totals, stray = Counter(), Counter(), 0
+    for second in seconds:
+        largest, total = Counter(), Counter()
+        for (router, _), count in second.items():
+            largest[router] = max(largest[router], count)
+            total[router] += count
+        whole.update(largest)
+        totals.update(total)
+        stray = max([stray, *(total - largest).values()])
+    shares = [whole[router] / total for router, total in totals.most_common(HOTTEST)]
+    identities = split(replies, 1)
+    inflation = [routers.total() / max(routers.values()) for routers in identities[:HOTTEST]]
+    return (
+        f"{totals.total():>9,} replies  whole {mean(shares):.2f} {min(shares):.2f}  "
+        f"stray {stray:>2}  inflation {mean(inflation):.2f} {inflation[0]:.2f}  "
+        f"routers {max(map(len, identities))}"
+    )
+
+
+def measure(network, job, seed):
+    replies = defaultdict(Counter)
+    watched = partial(Watched, replies, cache(network.router_of))
+    with tempfile.TemporaryDirectory() as out:
+        run = simulate(network, job, Path(out), seed=seed, make_shard=watched)
+        aliases, load = run.score.aliases, run.score.load
+    start, end = 0, FIRST_STRETCH_S
+    while start <= max(replies):
+        if seconds := [replies[second] for second in range(start, end) if replies[second]]:
+            print(f"{start:>5} s {describe(seconds)}")
+        start, end = end, 2 * end
+    tables = {name: [b[name] for b in run.batches if name in b] for name in ("hops", "aliases")}
+    probes = sum(table["purpose"].to_pylist().count(Purpose.ALIAS) for table in tables["hops"])
+    addresses = {address for table in tables["aliases"] for address in table["address"].to_pylist()}
+    print(f"round {run.round_s:.0f} s, {load.overruns} overruns, peak {load.highest_peak:.0%}")
+    print(f"{probes / len(addresses):.2f} alias probes for each of {len(addresses):,} addresses")
+    print(
+        f"pairs right {aliases.precision}, found where there is a signal",
+        aliases.recall_with_signal,
+    )
+    return run, replies
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("size", choices=SIZES)
+    parser.add_argument("changes", nargs="*", help="network parameters, such as core_routers=20")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--rough", action="store_true")
+    parser.add_argument("--no-inventory", action="store_true")
+    options = parser.parse_intermixed_args()
+    shape = SIZES[options.size].changed(options.changes)
+    network = generate(shape.rough() if options.rough else shape, options.seed)
+    measure(network, network.job(inventory=not options.no_inventory), options.seed)
+
+
+if __name__ == "__main__":
+    main()
