@@ -29,7 +29,7 @@ class Bench:
         for _ in range(2):
             self.exchange(session, delay_s=delay_s)
         if delay_s:
-            self.now += SETTLE_S + 2 * delay_s
+            self.now += SETTLE_S + 3 * delay_s
             self.exchange(session, delay_s=delay_s)
         return session
 
