@@ -20,6 +20,7 @@ from hopfleet.coordinator.state import LEADER, Duty, Seat
 from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.view import View
 from hopfleet.coordinator.worker import run_worker
+from hopfleet.core.directory import Directory, Lookup
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.status import Forecast
 from hopfleet.net import Peer, Refused, Server, Unavailable, split_address
@@ -28,6 +29,7 @@ from hopfleet.store import Fenced, StoreServer
 STAGGER_S = 0.4  # between one replica's turn to take a vacant role and the next one's
 
 GLANCE_S = 0.05  # between looks at what this process already knows
+HOLD_S = 1.0  # less than an agent waits for a directory
 REPEAT_S = 1.0  # an unchanged note
 
 log = logging.getLogger(__name__)
@@ -63,7 +65,7 @@ class _Replica:
         config, index = self._config, self._config.replicas.index(self._me)
         store = StoreServer(view.network, config.addresses, index, config.store_dir(self._name))
         store.mount(server)
-        server.handle(LOOK_UP, lambda *_: view.directory())
+        server.handle(LOOK_UP, self._look_up)
         server.handle(calls.SERVING, lambda *_: store.serving)
         server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
         server.handle(calls.IDENTITIES, lambda *_: gather_identities(view))
@@ -81,6 +83,13 @@ class _Replica:
                 self._hold_final_map(),
                 self._keep_telling(tell),
             )
+
+    async def _look_up(self, _request: Lookup, _peer: Peer) -> Directory:
+        """Hold back an answer that would only be asked for again."""
+        if not self._view.staffed.is_set():
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._view.staffed.wait(), HOLD_S)
+        return self._view.directory()
 
     async def _command(self, command: calls.Command, _: Peer) -> int:
         if self._leader is None or not self._leader.ready:

@@ -16,6 +16,7 @@ from hopfleet.control.tenure import Vacancy
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mandate import Mandate
+from hopfleet.coordinator.ports import reserve
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Targets
@@ -29,7 +30,6 @@ from hopfleet.net import (
     RpcError,
     Server,
     join_address,
-    split_address,
 )
 from hopfleet.planner.keeper import FOLLOWED, Keeper
 from hopfleet.planner.memory import Memory, recall
@@ -73,13 +73,17 @@ class _Worker:
     async def run(self) -> NoReturn:
         replica = self.config.replica(self.replica)
         port = replica.worker_port and replica.worker_port + self.place
-        _, port = split_address(await self.server.listen(replica.listen_address(port)))
+        # Listening waits until the planner is ready, or hundreds of agents' handshakes would
+        # hold up its recovery.
+        reserved = reserve(replica.listen_address(port))
+        port = reserved.getsockname()[1]
         seat = Seat(self.replica, join_address(replica.host, port), self.duty.round)
         self.mandate = Mandate(self.config, seat, self.duty)
         await self.mandate.claim(self.vacancy, floor=(await self.store.highest()).epoch)
         began = monotonic()
         self.job = await self._load_job()
         loops = await self.start(await self._recall())
+        await self.server.listen(replica.listen_address(port))
         log.info("ready in epoch %d after %.1f s", self.mandate.tenure.epoch, monotonic() - began)
         await asyncio.gather(self._revise(), *loops)
         raise AssertionError("the loops never end")

@@ -3,7 +3,6 @@
 import logging
 import os
 import shutil
-import socket
 from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -15,6 +14,7 @@ import msgspec
 from hopfleet.control.daemon import Member, find_etcd
 from hopfleet.coordinator.config import Config, JobFiles, Replica
 from hopfleet.coordinator.logs import log_to_file
+from hopfleet.coordinator.ports import reserve
 from hopfleet.coordinator.processes import Process
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Vantage
@@ -22,7 +22,7 @@ from hopfleet.fleet.services import agent_service, control_dir, replica_services
 from hopfleet.fleet.supervisor import Supervisor, exclusive
 from hopfleet.inputs import read_vantages
 from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
-from hopfleet.net import join_address, split_address
+from hopfleet.net import join_address
 from hopfleet.net.authority import make_credentials
 from hopfleet.net.network import LOOPBACK
 
@@ -100,10 +100,8 @@ def _check(order: Order, vantages: Sequence[Vantage]) -> None:
         if order.replicas % 2 == 0:
             raise InputError("--control etcd needs an odd number of --replicas")
     if order.api:
-        host, port = split_address(order.api)
         try:
-            family = socket.AF_INET6 if ":" in host else socket.AF_INET
-            socket.create_server((host, port), family=family).close()
+            reserve(order.api).close()
         except OSError as error:
             raise InputError(f"--api {order.api}: {error.strerror}") from None
     for directory in filter(None, (order.state, order.out, order.receipts)):
@@ -133,19 +131,14 @@ def _write_record(path: Path, record: _Record) -> None:
 
 
 def _configure(order: Order, round: int, stack: ExitStack) -> Config:
-    def reserve() -> str:
-        # Bound but not listening: our own servers may use the port, and while one of them is
-        # down, the kernel hands it to nobody else.
-        held = stack.enter_context(socket.socket())
-        held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        held.bind((LOOPBACK, 0))
-        return join_address(*held.getsockname())
+    def free() -> str:
+        return join_address(*stack.enter_context(reserve(f"{LOOPBACK}:0")).getsockname())
 
     replicas = []
     for index in range(order.replicas):
         name = f"coordinator-{index}"
-        member = Member(name, reserve(), reserve(), reserve())
-        replicas.append(Replica(name, reserve(), member, api=None if index else order.api))
+        member = Member(name, free(), free(), free())
+        replicas.append(Replica(name, free(), member, api=None if index else order.api))
     return Config(
         credentials=order.state / CREDENTIALS,
         data=order.state,
