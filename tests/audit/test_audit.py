@@ -2,6 +2,7 @@
 
 import shutil
 from dataclasses import replace
+from itertools import count
 
 import numpy as np
 import pyarrow as pa
@@ -21,8 +22,15 @@ from hopfleet.maps.answers import Hop
 from tests.support.lab import tiny
 from tests.support.maps import Sketch
 
-# Without balancers, one trace for each pair sees everything.
-NETWORK = tiny(meshing=0, parallel_links=0, core_parallel_links=0, widest_diamond=2, looping=0)
+# So plain that two traces for each pair see everything, and addresses do not depend on the vantage.
+NETWORK = tiny(
+    meshing=0,
+    parallel_links=0,
+    core_parallel_links=0,
+    widest_diamond=2,
+    looping=0,
+    from_egress_to_source=0,
+)
 
 
 def addresses(network, vantage, prefix, flow=1):
@@ -211,3 +219,21 @@ def test_a_path_stitched_from_two_flows_is_wrong():
             stitched = [pair[n % 2] for n, pair in enumerate(zip(one, other, strict=True))]
             mistakes.add(judge(Flows(network), 0, prefix, listed(stitched)).mistake)
     assert mistakes == {"", "no one flow runs through"}
+
+
+@pytest.mark.parametrize(("spacing_s", "passes"), [(0.2, True), (0.0001, False)])
+def test_a_tracer_without_leases_overruns_routers_and_sees_false_silent_hops(
+    tmp_path, spacing_s, passes
+):
+    routers, sketch, clock = Routers(NETWORK), Sketch(), count()
+    sketch.job = NETWORK.job()
+    for prefix in range(len(NETWORK.prefixes)):
+        target, path = NETWORK.target(prefix), []
+        for hop_limit in range(1, len(NETWORK.path(0, target)) + 1):
+            answer = routers.probe(0, Method.UDP, target, 1, 0, hop_limit, next(clock) * spacing_s)
+            path.append(answer and text(answer.responder))
+        sketch.probe(0, prefix, path, target=text(target))
+        sketch.link(path)
+    sketch.build(tmp_path)
+    result = score(tmp_path, routers)
+    assert (result.load.overruns == 0, result.false_silent_hops == 0) == (passes, passes)

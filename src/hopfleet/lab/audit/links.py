@@ -16,7 +16,8 @@ from hopfleet.lab.emulator.truth import Flows, link_keys, visible_links
 _WITNESSES = """
     WITH suspects AS (SELECT unnest($1) AS near, unnest($2) AS far, unnest($3) AS gap),
     involved AS (
-        SELECT * FROM hops WHERE responder IN (SELECT near FROM suspects UNION SELECT far FROM suspects)
+        SELECT * FROM hops
+        WHERE responder IN (SELECT near FROM suspects UNION SELECT far FROM suspects)
     )
     SELECT near, far, gap, a.vantage, a.target FROM involved a
     JOIN involved b USING (vantage, target, flow)
@@ -27,7 +28,7 @@ _WITNESSES = """
 
 
 def audit_links(map_: Published, states: Sequence[Flows], examples: Examples) -> Links:
-    """A link must be visible in all of the round's `states` to be missed, and in none to be false."""
+    """Only a link that was visible in all of the round's `states` can be missed."""
     network = states[0].network
     joined = _adjacency(network)
     answered = {address for (address,) in map_.rows("SELECT DISTINCT responder FROM hops")}

@@ -148,9 +148,10 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
     int vantage, protocol, hop_limit, found[MAX_BRANCHES];
     unsigned long long label, ports, nonce;
     const uint8_t *target;
+    PyObject *trail = NULL;
     Py_ssize_t size;
-    if (!PyArg_ParseTuple(args, "iy#iKKiK", &vantage, &target, &size, &protocol, &label, &ports,
-                          &hop_limit, &nonce) ||
+    if (!PyArg_ParseTuple(args, "iy#iKKiK|O!", &vantage, &target, &size, &protocol, &label, &ports,
+                          &hop_limit, &nonce, &PyList_Type, &trail) ||
         !is_address(size) || !in_range(vantage, ROWS(VANTAGES)))
         return NULL;
     Prefix to = {0};
@@ -179,14 +180,21 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
             if (router->hashed & HASH_PACKET) hash = mix(hash + nonce);
             next = found[hash % count];
         }
+        if (trail) {
+            int interface = answering(self, edge, next, from->region);
+            PyObject *step = Py_BuildValue("iiid", edge->far, interface, e, delay_s);
+            int failed = !step || PyList_Append(trail, step) < 0;
+            Py_XDECREF(step);
+            if (failed) return NULL;
+        }
         int stop = -1;
         if (edge->far == to.router && probed >= 0) stop = ARRIVED;
         else if (hop >= hop_limit && !(router->quirks & FORWARDS_EXPIRED)) stop = EXPIRED;
         else if (edge->far == to.router && !count) stop = DELIVERED;
         if (stop >= 0) {
             int interface = stop == ARRIVED ? probed : answering(self, edge, next, from->region);
-            return Py_BuildValue("iiiidiiiK", stop, edge->far, interface, hop, delay_s,
-                                 edge->far == to.router ? to.fate : 0, to.code, e, label);
+            return Py_BuildValue("iiiidiiK", stop, edge->far, interface, hop, delay_s,
+                                 edge->far == to.router ? to.fate : 0, to.code, label);
         }
         if (!count) break;
         if (router->quirks & ZEROES_LABEL) label = 0;

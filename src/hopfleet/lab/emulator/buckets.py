@@ -47,7 +47,7 @@ class Counters:
     @property
     def overruns(self) -> Table:
         """The tallies of the routers that were overrun."""
-        return self.tallies[np.isfinite(self.tallies["first_overrun_s"])]
+        return np.compress(np.isfinite(self.tallies["first_overrun_s"]), self.tallies)
 
     @property
     def void(self) -> bool:
@@ -75,8 +75,12 @@ class Counters:
             with np.load(file) as saved:
                 if saved["format"] != FORMAT:
                     raise ValueError(f"their format is {saved['format']}, not {FORMAT}")
-                figures = (saved[n].item() for n in ("probes", "malformed", "overflows", "lag_s"))
-                return cls(saved["tallies"], *figures, tuple(saved["failed_links"].tolist()))
+                figures = {
+                    n: saved[n].item() for n in ("probes", "malformed", "overflows", "lag_s")
+                }
+                return cls(
+                    saved["tallies"], failed_links=tuple(saved["failed_links"].tolist()), **figures
+                )
         except (OSError, ValueError, KeyError) as error:
             raise InputError(f"{file} holds no router counters: {error}") from None
 

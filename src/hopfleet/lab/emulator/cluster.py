@@ -15,7 +15,7 @@ from hopfleet.lab.emulator.sockets import Sockets, resolve
 
 
 class Emulator(Hosts):
-    """A context manager. The hosts listen on free loopback ports, and end when their parent does."""
+    """A context manager. The hosts take free loopback ports, and end with their parent."""
 
     def __init__(self, network_dir: Path, hosts: int = 1) -> None:
         super().__init__([])
@@ -64,7 +64,12 @@ def _run_child(network_dir: Path) -> None:
     if not (gateways := sys.stdin.readline().split()):
         return
     host = Host(Network.load(network_dir), sockets, [resolve(gateway) for gateway in gateways])
-    threading.Thread(target=lambda: (sys.stdin.read(), stop.set()), daemon=True).start()
+
+    def watch_parent() -> None:
+        sys.stdin.read()
+        stop.set()
+
+    threading.Thread(target=watch_parent, daemon=True).start()
     print("ready", flush=True)
     serve(host, sockets, stop)
 

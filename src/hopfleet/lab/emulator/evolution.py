@@ -58,9 +58,9 @@ def _change_policies(network: Network, count: int, rng: np.random.Generator) -> 
     routes, announcements = network.routes.copy(), network.announcements.copy()
     sizes = np.bincount(network.prefixes["route"], minlength=len(routes))
     offers = np.bincount(announcements["route"], minlength=len(routes))
-    for route in rng.permutation(np.flatnonzero((offers > 1) & (sizes > 0))):
+    for route in rng.permutation(np.flatnonzero((offers > 1) & (sizes > 0))).tolist():
         if sizes[route] <= count:
-            count -= sizes[route]
+            count -= int(sizes[route])
             rows = np.flatnonzero(announcements["route"] == route)
             preferred = rng.choice(rows[rows != rows[announcements["prepends"][rows].argmin()]])
             announcements["prepends"][rows] = np.where(rows == preferred, 0, 3)

@@ -113,7 +113,7 @@ def _domains(wiring: Wiring, with_vantages: Table, rng: np.random.Generator) -> 
     forwards[with_vantages] = True
     domains["row"] = np.where(forwards, np.cumsum(forwards) - 1, -1)
     domains["asn"] = PRIVATE_ASNS + rng.permutation(len(domains))
-    ties = {Ties.HASHED: shape.hashed_ties, Ties.NEAREST: shape.nearest_ties}
+    ties: dict[int, float] = {Ties.HASHED: shape.hashed_ties, Ties.NEAREST: shape.nearest_ties}
     domains["ties"] = _deal(len(domains), rng, ties, Ties.RANKED)
     return domains
 

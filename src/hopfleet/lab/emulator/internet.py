@@ -19,7 +19,7 @@ MAX_DOMAIN_ROUTERS = 2000  # distance tables grow with its square
 def apportion(total: int, weights: Table, least: int) -> Table:
     """Whole numbers in proportion to `weights` that add up to `total`."""
     bounds = np.round(np.cumsum(weights) / weights.sum() * (total - least * len(weights)))
-    return least + np.diff(bounds.astype(np.int64), prepend=0)
+    return np.diff(bounds.astype(np.int64), prepend=0) + least
 
 
 def zipf(count: int, exponent: float) -> Table:

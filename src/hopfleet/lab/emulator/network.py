@@ -13,10 +13,11 @@ import numpy as np
 from hopfleet.core.addresses import Address, text
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Budget, Job, Router, Settings, Targets, Vantage
+from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.lab.emulator._forwarding import Forwarder
 from hopfleet.lab.emulator.routing import domain_distances
 from hopfleet.lab.emulator.shape import Shape
-from hopfleet.lab.emulator.tables import Quirk, Stop, Table, Tier
+from hopfleet.lab.emulator.tables import Quirk, Table, Tier
 
 FORMAT = 1
 UDP = 17
@@ -140,23 +141,15 @@ class Network:
         self, vantage: int, target: Address, label: int = 1, ports: int = 0, protocol: int = UDP
     ) -> list[Hop]:
         """The routers that one flow crosses, up to the last one that is new to it."""
-        hops: list[Hop] = []
-        for hop_limit in range(1, 256):
-            end = self.forwarder.walk(vantage, target, protocol, label, ports, hop_limit, 0)
-            if end is None:
-                break
-            stop, router, interface, hop, delay_s, _, _, edge, _ = end
-            if hop > hop_limit:  # the router before forwards expired packets
-                edge = int(self.edges["reverse"][edge])
-                hops.append(Hop(int(self.edges["far"][edge]), None, edge, delay_s))
-                continue
-            if hop < hop_limit or any(router == passed.router for passed in hops):
+        trail: list[tuple[int, int, int, float]] = []
+        self.forwarder.walk(vantage, target, protocol, label, ports, MAX_HOP_LIMIT, 0, trail)
+        hops: dict[int, Hop] = {}
+        for router, interface, edge, delay_s in trail:
+            if router in hops:
                 break
             address = None if self.mute[router] else self.address(interface)
-            hops.append(Hop(router, address, edge, delay_s))
-            if stop != Stop.EXPIRED:
-                break
-        return hops
+            hops[router] = Hop(router, address, edge, min(delay_s, self.shape.longest_delay_s))
+        return list(hops.values())
 
     @cached_property
     def sample_paths(self) -> list[list[Hop]]:

@@ -8,7 +8,6 @@ from hopfleet.lab.emulator.tables import EDGE, ROUTER, VANTAGE, Table
 from hopfleet.lab.emulator.wiring import SHORTEST_DELAY_S, Wiring
 
 INFRASTRUCTURE = 0x20010DB8 << 96  # 2001:db8::/32, a /48 for each AS and each exchange
-SPARE_LINKS = 0.03  # of the redundant ones start out down, so that links can appear later
 
 
 @dataclass
@@ -109,7 +108,7 @@ def _link_edges(
         else:
             at_a, at_b = interfaces.on_lan(lan, a), interfaces.on_lan(lan, b)
         delay_s = wiring.places[a].delay_s(wiring.places[b])
-        up = not (redundant and wiring.chance(SPARE_LINKS))
+        up = not (redundant and wiring.chance(wiring.spare_links))
         for near, far, egress, ingress in ((a, b, at_a, at_b), (b, a, at_b, at_a)):
             goal = goals[domain_of[near]].get(domain_of[far], cost)
             rows.append(

@@ -121,7 +121,7 @@ class Routers:
         end = self._walk(vantage, target, PROTOCOLS[method], label, ports, hop_limit, self._probes)
         if end is None or (shape.loss and chance() < shape.loss / 2):
             return None
-        stop, router, interface, hop, delay_s, fate, code, _, label = end
+        stop, router, interface, hop, delay_s, fate, code, label = end
         traits = self._traits[router]
         by_host = stop != _EXPIRED and fate == _ANSWERS
         if not by_host and (traits.silent or (stop == _DELIVERED and fate in (_DARK, _LOOP))):

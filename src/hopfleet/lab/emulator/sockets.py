@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 
 from hopfleet.core.errors import InputError
+from hopfleet.net.network import split_address
 
 Endpoint = tuple[str, int]
 
@@ -25,13 +26,11 @@ _CONTROL_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
 
 
 def resolve(address: str) -> Endpoint:
-    host, _, port = address.rpartition(":")
+    host, port = split_address(address)
     try:
-        if not 0 <= int(port) <= 0xFFFF or not host:
-            raise ValueError
-        return socket.gethostbyname(host), int(port)
-    except (OSError, ValueError):
-        raise InputError(f"{address!r} is no HOST:PORT with an IPv4 address") from None
+        return socket.gethostbyname(host), port
+    except OSError as error:
+        raise InputError(f"{host!r} has no IPv4 address: {error.strerror}") from None
 
 
 class Sockets:

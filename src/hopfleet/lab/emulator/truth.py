@@ -21,7 +21,7 @@ class Step(NamedTuple):
 
 
 def link_keys(near_routers: Table, far_interfaces: Table) -> Table:
-    return near_routers.astype(np.int64) << 32 | far_interfaces
+    return np.asarray(near_routers.astype(np.int64) << 32 | far_interfaces)
 
 
 def visible_links(network: Network) -> Table:

@@ -61,6 +61,7 @@ class Wiring:
         self.domains: list[Domain] = []
         self.places: list[Place] = []  # by router
         self.links: list[Link] = []
+        self.spare_links = 0.03  # of the redundant ones start out down, so that they can appear
         self.core: set[int] = set()
         self.vantages: list[int] = []  # the routers that they may hang on; more than needed
         self._zipf: dict[float, list[float]] = defaultdict(list)
