@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Callable, Iterable
+from itertools import islice
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
 
@@ -10,6 +11,8 @@ import typer
 from hopfleet.core.errors import InputError
 
 app = typer.Typer()
+
+ANSWERS_PER_WRITE = 200
 
 T = TypeVar("T")
 MapDir = Annotated[Path, typer.Option("--map", metavar="DIR", help="The map's directory.")]
@@ -20,12 +23,12 @@ Limit = Annotated[int, typer.Option(min=0, help="The most entries to show in eac
 def show(answers: Iterable[T], as_json: bool, render: Callable[[T], Iterable[str]]) -> None:
     import msgspec
 
-    encode = msgspec.json.Encoder().encode
-    for answer in answers:
+    remaining = iter(answers)
+    while some := list(islice(remaining, ANSWERS_PER_WRITE)):
         if as_json:
-            sys.stdout.buffer.write(encode(answer) + b"\n")
+            sys.stdout.buffer.write(msgspec.json.Encoder().encode_lines(some))
         else:
-            print(*render(answer), sep="\n")
+            print("\n".join(line for answer in some for line in render(answer)))
 
 
 @app.command()
@@ -55,6 +58,7 @@ def path(
             prefixes = map_.covering([prefix for _, prefix in wanted])
         except InputError as error:
             raise InputError(f"{pairs}: {error}") from None
+        del wanted  # or the garbage collector would walk it again and again
         show(routes(map_, vantages, prefixes), as_json, render.route)
     elif vantage and target and not pairs:
         answer = detailed_route(Map(map_dir), vantage, target, explain)

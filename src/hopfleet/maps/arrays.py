@@ -11,13 +11,23 @@ from hopfleet.core import addresses
 Array: TypeAlias = NDArray[Any]
 
 NONE = -1  # in any column of ids or row numbers
+_FEW = 1_000
+
+
+def search(keys: Array, wanted: Array, sorter: Array | None = None) -> Array:
+    """searchsorted. Many values are looked up in order, which spares most cache misses."""
+    if len(wanted) < _FEW:
+        return keys.searchsorted(wanted, sorter=sorter)
+    order, places = wanted.argsort(), np.empty(len(wanted), np.intp)
+    places[order] = keys.searchsorted(wanted[order], sorter=sorter)
+    return places
 
 
 def find(keys: Array, wanted: Array) -> Array:
     """The row of each wanted value in sorted `keys`, or NONE."""
     if not len(keys):
         return np.full(wanted.shape, NONE)
-    rows = np.minimum(keys.searchsorted(wanted), len(keys) - 1)
+    rows = np.minimum(search(keys, wanted), len(keys) - 1)
     return np.where(keys[rows] == wanted, rows, NONE)
 
 

@@ -225,7 +225,8 @@ def _moved(
             strict=True,
         )
     ]
-    return old_ids[rows].compress(np.array(moved, bool))
+    ids: Array = old_ids[rows[np.array(moved, bool)]]
+    return ids
 
 
 def _reroutes(

@@ -10,7 +10,7 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
-from hopfleet.maps.arrays import NONE, Array, distinct, first_rows, run_starts, spans
+from hopfleet.maps.arrays import NONE, Array, distinct, first_rows, run_starts, search, spans
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import END, SILENT, UNKNOWN, WIDTH, chunks, lengths, walk
 
@@ -28,7 +28,7 @@ class Paths:
 def replies_of(replies: ix.Replies, vantages: Array, prefixes: Array) -> tuple[Array, Array]:
     """The rows that each pair got, after the number of the pair."""
     start = ix.reply_key(prefixes, vantages, 0, 0)
-    return spans(replies.key.searchsorted(start), replies.key.searchsorted(start + (1 << 16)))
+    return spans(search(replies.key, start), search(replies.key, start + (1 << 16)))
 
 
 def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:

@@ -12,7 +12,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.job import Prefix
 from hopfleet.inputs import parse_prefix
 from hopfleet.maps.answers import Interface, Link
-from hopfleet.maps.arrays import NONE, Array, find, first_rows, octets, strings, texts
+from hopfleet.maps.arrays import NONE, Array, find, first_rows, octets, search, strings, texts
 from hopfleet.maps.index import DOUBTS, pair_key, read_index
 from hopfleet.maps.labels import prefix_texts
 from hopfleet.maps.manifest import read_manifest
@@ -79,7 +79,7 @@ class Map:
         prefixes = self.index.prefixes
         if not len(prefixes.key):
             return np.full(len(keys), NONE)
-        places = prefixes.key.searchsorted(keys, sorter=prefixes.order)
+        places = search(prefixes.key, keys, prefixes.order)
         ids = prefixes.order[np.minimum(places, len(prefixes.key) - 1)]
         return np.where(prefixes.key[ids] == keys, ids, NONE)
 
