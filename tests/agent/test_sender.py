@@ -74,3 +74,12 @@ def test_a_reply_lost_to_an_overflow_is_not_silence():
 def test_a_gateway_needs_a_port():
     with pytest.raises(InputError, match="HOST:PORT"):
         links.tunnel("127.0.0.1")
+
+
+@pytest.mark.parametrize("step_s", [-3600, 3600])
+def test_a_stepped_wall_clock_loses_no_hop_and_gives_no_absurd_rtt(monkeypatch, step_s):
+    wall_ns = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: wall_ns() + step_s * 10**9)
+    result, _, _ = after_a_pause(lambda probe: [time_exceeded(probe)])
+    assert result.outcome == Outcome.TIME_EXCEEDED
+    assert 0 <= result.rtt_ms < 60_000

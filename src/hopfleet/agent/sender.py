@@ -21,7 +21,11 @@ log = logging.getLogger(__name__)
 
 
 class Sender:
-    """Owns the link. Make it inside the event loop."""
+    """Owns the link. Make it inside the event loop.
+
+    Waking up is most of what an agent costs. So replies wait in the socket, with the kernel's
+    timestamps, until the agent is awake anyway, unless the socket has ever overflowed.
+    """
 
     def __init__(self, source: Address, link: Link) -> None:
         self.prober = Prober(Random())
@@ -31,7 +35,6 @@ class Sender:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
         self._errors: set[int | None] = set()
-        self._loop.add_reader(link.receiver, self._read)
 
     def schedule(self, session: Session, probes: list[Probe]) -> None:
         self.prober.schedule(session, probes)
@@ -40,11 +43,12 @@ class Sender:
     def settle(self) -> None:
         """Bring every session's results up to date."""
         now = clock()
+        self._read()
         if self.prober.timeout_at <= now:
-            # However long we were paused, a reply that came by `now` is read or counted as dropped.
-            self._read()
+            # However long we were paused, a reply that came by `now` was read or counted as lost.
             if self._link.overflowed():
                 self.prober.deafened(clock())
+                self._loop.add_reader(self._link.receiver, self._read)
             self.prober.expire(now)
 
     def close(self) -> None:
@@ -68,6 +72,7 @@ class Sender:
             else:
                 self.prober.sent(flight, sent_at)
         self._timer, self._timer_at = None, math.inf
+        self._read()
         self._wake_for_next()
 
     def _send(self, flight: Flight) -> float | None:
