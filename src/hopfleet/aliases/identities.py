@@ -247,6 +247,7 @@ class Identities:
 
     def _touch(self, group: Group) -> None:
         self._touched.update(kin.nodes[0] for kin in group.kins[:2])
+        self._groups.work += 20 + len(group.kins)  # to publish it
 
     def _publish(self) -> dict[Address, Address]:
         addresses, representatives = self._graph.addresses, self._representative
