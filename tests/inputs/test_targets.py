@@ -5,10 +5,11 @@ import lzma
 import shutil
 import struct
 import subprocess
+from unittest import mock
 
 import numpy as np
 import pytest
-from hypothesis import HealthCheck, given, settings
+from hypothesis import HealthCheck, assume, given, settings
 from hypothesis import strategies as st
 from xopen import xopen
 
@@ -16,7 +17,7 @@ from hopfleet.core import addresses
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Prefix
-from hopfleet.inputs import parse_prefix, read_blocklist, read_targets
+from hopfleet.inputs import parse_prefix, read_blocklist, read_targets, source
 
 seeded = settings(
     derandomize=True, deadline=None, suppress_health_check=list(HealthCheck), max_examples=200
@@ -67,8 +68,10 @@ SPELLINGS = {
 }
 
 
+@pytest.mark.parametrize("block", [1, 40, source.BLOCK])
 @pytest.mark.parametrize("spelling", SPELLINGS)
-def test_every_spelling_gives_the_same_targets(saved, spelling):
+def test_every_spelling_gives_the_same_targets(saved, spelling, block, monkeypatch):
+    monkeypatch.setattr(source, "BLOCK", block)
     assert rows(read_targets(saved(SPELLINGS[spelling]))) == EXPECTED
 
 
@@ -106,6 +109,8 @@ def test_a_mixed_list_counts_ipv4_and_locates_a_typo(saved, caplog, read):
         ("prefix,asn\n2001:db8::/48,64,500", "line 2: 3 fields"),
         ("prefix,asn\n2001:db8::/48,64.500", "line 2: .* ambiguous"),
         ("prefix,asn\n2001:db8::/48,4294967296", "line 2: .* 32-bit"),
+        ("pfx,asn\n2001:db8::/48,1", "line 1: .* no column named prefix"),
+        ("prefix,address\n2001:db8::/48,192.0.2.1", "line 2: 192.0.2.1 is IPv4"),
         ("prefix,prefix\n", "line 1: two columns"),
         (DUMP.format("2001:db8:1::/48", "1")[:56], "line 1: the line is cut short"),
         pytest.param("x" * 100_000, "line 1: the line is longer", id="endless"),
@@ -114,6 +119,38 @@ def test_a_mixed_list_counts_ipv4_and_locates_a_typo(saved, caplog, read):
 def test_errors_name_the_place_and_the_cause(saved, content, message):
     with pytest.raises(InputError, match=message):
         read_targets(saved(content))
+
+
+FORMS = [
+    ("", "2001:db8:{n}::/48"),
+    ("", "2001:db8:{n}::1"),
+    ("", "2001:db8:{n}::\t48\t{n}"),
+    ("ip\n", "2001:db8:{n}::1"),
+    ("asn;note;prefix;address\n", "{n};x;2001:db8:{n}::/48;2001:db8:{n}::5"),
+    ("network,length,address\n", "2001:db8:{n}::,48,"),
+]
+
+
+@settings(seeded, max_examples=1000)
+@given(
+    st.sampled_from(FORMS),
+    st.integers(0, 250),
+    st.text('\n,;\t "#/:._1x', max_size=2),
+    st.booleans(),
+)
+def test_whole_blocks_read_like_single_lines(saved, form, at, typed, overtype):
+    def outcome(block):
+        with mock.patch.object(source, "BLOCK", block):
+            try:
+                return rows(read_targets(path))
+            except InputError as error:
+                return str(error)
+
+    header, line = form
+    lines = "".join(line.format(n=n) + "\n" for n in range(1, 9))
+    assume(header == "" or '"' not in typed)  # an open quote swallows whatever follows
+    path = saved(header + lines[:at] + typed + lines[at + overtype :])
+    assert outcome(block=30) == outcome(block=10_000)
 
 
 def test_a_missing_file_is_an_input_error(tmp_path):

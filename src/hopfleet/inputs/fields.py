@@ -11,7 +11,7 @@ from hopfleet.core.job import Prefix
 MAX_NAME_BYTES = 200  # names become parts of file names
 MAX_ASN = 0xFFFFFFFF
 
-_LENGTHS = {str(length): length for length in range(129)}
+LENGTHS = {str(length): length for length in range(129)}
 _NOTHING = {"", "-", "na", "n/a", "nan", "none", "null", "unknown"}
 _NUMBER = re.compile(r"\d+([.,]\d+)?(e[+-]?\d{1,2})?", re.IGNORECASE)
 _THOUSANDS = re.compile(r"[1-9]\d{0,2}[.,]\d{3}")
@@ -29,7 +29,7 @@ def split_prefix(text: str) -> tuple[Address, int]:
     """The address and length as written. A bare address is a /128."""
     address, slash, length = text.strip().partition("/")
     try:
-        return inet_pton(AF_INET6, address), _LENGTHS[length] if slash else 128
+        return inet_pton(AF_INET6, address), LENGTHS[length] if slash else 128
     except KeyError:
         raise ValueError(f"{quote(text.strip())} needs a length from 0 to 128") from None
     except (OSError, ValueError):

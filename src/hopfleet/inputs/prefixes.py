@@ -4,15 +4,16 @@ import re
 from array import array
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
 from itertools import chain, islice
+from socket import AF_INET6, inet_pton
 
 import numpy as np
 from numpy.typing import NDArray
 
 from hopfleet.core.addresses import Address
 from hopfleet.inputs import mrt
-from hopfleet.inputs.fields import IPv4Error, parse_asn, quote, split_prefix
+from hopfleet.inputs.fields import LENGTHS, IPv4Error, parse_asn, quote, split_prefix
 from hopfleet.inputs.source import Source
 from hopfleet.inputs.table import Table
 
@@ -30,6 +31,9 @@ _COLUMNS = {
 _BGPDUMP = ("TABLE_DUMP", "BGP4MP")
 _WORD = re.compile(r'[^\s,;|"]+')
 _NO_ADDRESS = bytes(16)
+_NOT_PUNCTUATION = bytes(set(range(256)) - set(b'\n,;\t| "#/'))
+
+_pack = partial(inet_pton, AF_INET6)
 
 
 @dataclass(frozen=True)
@@ -42,29 +46,94 @@ class Listing:
     asn: NDArray[np.uint32]
 
 
-def read_listing(source: Source) -> Listing:
-    networks, named, lengths = bytearray(), bytearray(), bytearray()
-    asns, positions = array("I"), array("Q")
-    for network, length, address, asn in islice(_entries(source), MAX_PREFIXES + 1):
-        networks += network
-        named += address
-        lengths.append(length)
-        asns.append(asn)
-        positions.append(source.position)
-    if len(lengths) > MAX_PREFIXES:
-        raise ValueError(f"more than {MAX_PREFIXES:,} prefixes")
+class _Entries:
+    """A listing as it grows."""
 
-    written = np.frombuffer(networks, np.uint8).reshape(-1, 16)
-    masks = MASKS[np.frombuffer(lengths, np.uint8)]
-    listing = Listing(
-        written & masks,
-        np.frombuffer(lengths, np.uint8),
-        np.frombuffer(named, np.uint8).reshape(-1, 16),
-        np.frombuffer(asns, np.uint32),
-    )
+    def __init__(self) -> None:
+        self.networks, self.lengths, self.addresses = bytearray(), bytearray(), bytearray()
+        self.asns, self.positions = array("I"), array("Q")
+        self._asn = cache(parse_asn)
+
+    def add(self, network: Address, length: int, address: Address, asn: int, position: int) -> None:
+        if len(self.lengths) >= MAX_PREFIXES:
+            raise ValueError(f"more than {MAX_PREFIXES:,} prefixes")
+        self.networks += network
+        self.lengths.append(length)
+        self.addresses += address
+        self.asns.append(asn)
+        self.positions.append(position)
+
+    def add_row(self, cells: Sequence[str], position: int) -> None:
+        prefix, bits, address, asn = map(str.strip, cells)
+        if not prefix:
+            prefix, address = address, ""
+        if bits and "/" not in prefix:
+            prefix += "/" + bits.removeprefix("/")
+        network, length = split_prefix(prefix)
+        try:
+            named, named_length = split_prefix(address) if address else (_NO_ADDRESS, 128)
+        except IPv4Error as error:  # beside an IPv6 prefix, it is a mistake and no line to skip
+            raise ValueError(error) from None
+        if named_length != 128:
+            raise ValueError(f"{quote(address)} is a prefix, where an address belongs")
+        self.add(network, length, named, self._asn(asn), position)
+
+    def add_block(
+        self, separator: str, width: int, places: Sequence[int], block: str, position: int
+    ) -> bool:
+        """Take lines that a program wrote, all alike, column by column: four times as fast.
+
+        Anything else, mistakes included, is left to `add_row`.
+        """
+        count = block.count("\n")
+        shape = block.encode().translate(None, _NOT_PUNCTUATION).decode()
+        row = shape[: shape.find("\n") + 1]
+        plain = row.replace("/", "") == separator * (width - 1) + "\n" and row.count("/") <= 1
+        alike = shape == row * count and block.endswith("\n")
+        if not (plain and alike) or len(self.lengths) + count > MAX_PREFIXES:
+            return False
+        cells = block[:-1].replace("\n", separator).split(separator)
+        prefixes, bits, named, origins = (cells[at::width] if at >= 0 else [] for at in places)
+        if not prefixes:
+            prefixes, named = named, []
+        if "/" in prefixes[0]:
+            halves = "/".join(prefixes).split("/")
+            prefixes, bits = halves[::2], halves[1::2]
+        try:
+            networks = b"".join(map(_pack, prefixes))
+            lengths = bytes(map(LENGTHS.__getitem__, bits)) or b"\x80" * count
+            addresses = b"".join([_pack(text) if text else _NO_ADDRESS for text in named])
+            asns = list(map(self._asn, origins)) or [0] * count
+        except (KeyError, OSError, ValueError):
+            return False
+        self.networks += networks
+        self.lengths += lengths
+        self.addresses += addresses or _NO_ADDRESS * count
+        self.asns.fromlist(asns)
+        self.positions.extend(range(position, position + count))
+        return True
+
+
+def read_listing(source: Source) -> Listing:
+    entries = _Entries()
+    if mrt.is_mrt(source.stream.peek()):
+        for network, length, origin in mrt.routes(source):
+            entries.add(network, length, _NO_ADDRESS, origin, source.position)
+    else:
+        for cells in _rows(source, entries):
+            try:
+                entries.add_row(cells, source.position)
+            except IPv4Error:
+                source.notes["IPv4 lines skipped"] += 1
+
+    written = np.frombuffer(entries.networks, np.uint8).reshape(-1, 16)
+    lengths = np.frombuffer(entries.lengths, np.uint8)
+    masks = MASKS.take(lengths, axis=0)
+    addresses = np.frombuffer(entries.addresses, np.uint8).reshape(-1, 16)
+    listing = Listing(written & masks, lengths, addresses, np.frombuffer(entries.asns, np.uint32))
     outside = nonzero(listing.address) & nonzero(listing.address & masks ^ listing.network)
     if outside.any():
-        source.position = positions[int(outside.argmax())]
+        source.position = entries.positions[int(outside.argmax())]
         raise ValueError("the address lies outside its prefix")
     if sloppy := int(nonzero(written ^ listing.network).sum()):
         source.notes["prefixes whose host bits were cleared"] = sloppy
@@ -76,40 +145,23 @@ def nonzero(addresses: NDArray[np.uint8]) -> NDArray[np.bool_]:
     return np.asarray((halves[:, 0] | halves[:, 1]) != 0)
 
 
-def _entries(source: Source) -> Iterator[tuple[Address, int, Address, int]]:
-    if mrt.is_mrt(source.stream.peek()):
-        for network, length, origin in mrt.routes(source):
-            yield network, length, _NO_ADDRESS, origin
-        return
-    asn_of = cache(parse_asn)
-    for prefix, bits, address, asn in _rows(source):
-        prefix, address = prefix.strip() or address, address.strip()
-        try:
-            network, length = split_prefix(_with_length(prefix, bits) if bits else prefix)
-        except IPv4Error:
-            source.notes["IPv4 lines skipped"] += 1
-            continue
-        named = _NO_ADDRESS
-        if address and address != prefix:
-            named, named_length = split_prefix(address)
-            if named_length != 128:
-                raise ValueError(f"{quote(address)} is a prefix, where an address belongs")
-        yield network, length, named, asn_of(asn)
-
-
-def _with_length(prefix: str, length: str) -> str:
-    length = length.strip(" /")
-    return prefix if "/" in prefix or not length else f"{prefix}/{length}"
-
-
-def _rows(source: Source) -> Iterable[Sequence[str]]:
-    """Every text format, as the cells of `_COLUMNS`."""
+def _rows(source: Source, entries: _Entries) -> Iterable[Sequence[str]]:
+    """Every text format, as the cells of `_COLUMNS`. Plain blocks go straight to `entries`."""
     table = Table(source, _COLUMNS)
     if table.found:
+        if table.places[0] < 0 and table.places[2] < 0:
+            raise ValueError("the header has no column named prefix or address")
+        source.shortcut = partial(entries.add_block, table.separator, table.width, table.places)
         return table.rows()
-    first = list(islice(table.lines, 1))
-    lines = chain(first, table.lines)
-    return _bgpdump(lines) if first and first[0].startswith(_BGPDUMP) else map(_list_line, lines)
+    first = "".join(islice(table.lines, 1))
+    lines = chain([first] if first else [], table.lines)
+    if first.startswith(_BGPDUMP):
+        return _bgpdump(lines)
+    if "\t" in first and _list_line(first)[1]:
+        source.shortcut = partial(entries.add_block, "\t", 3, (0, 1, -1, 2))
+    else:
+        source.shortcut = partial(entries.add_block, "\t", 1, (0, -1, -1, -1))
+    return map(_list_line, lines)
 
 
 def _list_line(line: str) -> tuple[str, str, str, str]:

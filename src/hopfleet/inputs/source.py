@@ -5,15 +5,15 @@ import json
 import logging
 import re
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from functools import partial
 from pathlib import Path
 
 from xopen import xopen
 
 from hopfleet.core.errors import HopfleetError, InputError
 
+BLOCK = 1 << 15  # characters read at a time, and then the rest of the line
 MAX_LINE = 1 << 16  # characters; bgpdump lines with many communities reach a few thousand
 
 # A whole line, or a tail that is set off by spaces and is not inside quotes.
@@ -31,18 +31,27 @@ class Source:
         self.unit = "line"
         self.position = 0
         self.notes: Counter[str] = Counter()
+        # Offered each block and the number of its first line. `lines` leaves out those it takes.
+        self.shortcut: Callable[[str, int], bool] | None = None
 
     def lines(self) -> Iterator[str]:
         """The lines that are neither blank nor comments."""
         encoding = json.detect_encoding(self.stream.peek())
         with io.TextIOWrapper(self.stream, encoding, errors="replace") as text:
-            for self.position, line in enumerate(iter(partial(text.readline, MAX_LINE), ""), 1):
-                if len(line) == MAX_LINE:
+            done = 0
+            while block := text.read(BLOCK):
+                tail = text.readline(MAX_LINE)
+                if len(tail) == MAX_LINE:
+                    self.position = done + block.count("\n") + 1
                     raise ValueError(f"the line is longer than {MAX_LINE:,} characters")
-                if "#" in line:
-                    line = _COMMENT.sub("", line)
-                if line.strip(' \t\n\xa0,;|"'):
-                    yield line
+                block += tail
+                if not (self.shortcut and self.shortcut(block, done + 1)):
+                    for self.position, line in enumerate(io.StringIO(block), done + 1):
+                        if "#" in line:
+                            line = _COMMENT.sub("", line)
+                        if line.strip(' \t\n\xa0,;|"'):
+                            yield line
+                done += block.count("\n")
 
     def error(self, cause: object) -> InputError:
         place = f", {self.unit} {self.position}" if self.position else ""

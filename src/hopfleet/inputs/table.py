@@ -27,7 +27,7 @@ class Table:
         self._source = source
         self._columns = columns
         self._required = required
-        self._separator = ","
+        self.separator = ","
         self._header: list[str] = []
         self.lines = source.lines()
         above = []
@@ -44,20 +44,28 @@ class Table:
     def found(self) -> bool:
         return bool(self._header)
 
+    @property
+    def width(self) -> int:
+        return len(self._header)
+
+    @property
+    def places(self) -> list[int]:
+        """Where each of `columns` stands in a row, or -1."""
+        return [self._index(name) for name in self._columns]
+
     def rows(self) -> Iterator[Sequence[str]]:
         """Cells in the order of `columns`, not yet stripped; an absent one is empty."""
         if not self.found:
             self._source.position = 0
             raise ValueError(f"no header with the columns {', '.join(self._required)}")
-        width = len(self._header)
-        pick = itemgetter(*(self._index(name, absent=width) for name in self._columns))
+        width, pick = self.width, itemgetter(*self.places)
         try:
-            for cells in csv.reader(self.lines, delimiter=self._separator, skipinitialspace=True):
+            for cells in csv.reader(self.lines, delimiter=self.separator, skipinitialspace=True):
                 if len(cells) != width:
                     if "".join(cells[width:]).strip():
                         raise ValueError(f"{len(cells)} fields, but the header has {width}")
                     cells = (cells + [""] * width)[:width]
-                cells.append("")
+                cells.append("")  # at place -1
                 yield pick(cells)
         except csv.Error as error:
             raise ValueError(f"{error}; is a quote left open?") from None
@@ -66,22 +74,22 @@ class Table:
         for separator in SEPARATORS:
             cells = next(csv.reader([line.rstrip()], delimiter=separator, skipinitialspace=True))
             self._header = [re.sub(r"[\s_-]+", " ", cell).strip().lower() for cell in cells]
-            named = {name for name in self._columns if self._index(name, absent=-1) >= 0}
+            named = {name for name in self._columns if self._index(name) >= 0}
             # A title has spaces too, so a header split at them must consist of columns alone.
             is_title = separator == " " and len(named) < len(cells)
             if named and named.issuperset(self._required) and not is_title:
-                self._separator = separator
+                self.separator = separator
                 return True
         self._header = []
         return False
 
-    def _index(self, name: str, absent: int) -> int:
+    def _index(self, name: str) -> int:
         for spelling in (name, *self._columns[name]):
             if self._header.count(spelling) > 1:
                 raise ValueError(f"two columns are named {spelling!r}")
             if spelling in self._header:
                 return self._header.index(spelling)
-        return absent
+        return -1
 
     def _replay(self, lines: list[tuple[int, str]]) -> Iterator[str]:
         for self._source.position, line in lines:

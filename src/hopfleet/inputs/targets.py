@@ -1,6 +1,6 @@
 """From a listing to distinct targets, each with an address to probe."""
 
-from bisect import bisect_left
+from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 from functools import cached_property
 from pathlib import Path
@@ -55,20 +55,26 @@ def _address_order(network: NDArray[np.uint8], length: NDArray[np.uint8]) -> NDA
 
 def _distinct(listing: Listing, rows: NDArray[np.intp]) -> Listing:
     """Merge duplicates. The first address and the first origin given for a prefix stand."""
-    rows = rows[_address_order(listing.network[rows], listing.length[rows])]
-    network, length = listing.network[rows], listing.length[rows]
+    rows = rows[_address_order(listing.network.take(rows, axis=0), listing.length[rows])]
+    network, length = listing.network.take(rows, axis=0), listing.length[rows]
     new = np.ones(len(rows), bool)
     new[1:] = nonzero(network[1:] ^ network[:-1]) | (length[1:] != length[:-1])
     group = new.cumsum() - 1
 
     def first_given(values: NDArray[_Value], given: NDArray[np.bool_]) -> NDArray[_Value]:
-        merged = values[rows[new]]
-        groups, first = np.unique(group[given[rows]], return_index=True)
-        merged[groups] = values[rows[given[rows]][first]]
+        merged = values.take(rows[new], axis=0)
+        late = given[rows] & ~given[rows[new]][group]
+        groups, first = np.unique(group[late], return_index=True)
+        merged[groups] = values[rows[late][first]]
         return merged
 
     address = first_given(listing.address, nonzero(listing.address))
-    return Listing(network[new], length[new], address, first_given(listing.asn, listing.asn != 0))
+    return Listing(
+        network.compress(new, axis=0),
+        length[new],
+        address,
+        first_given(listing.asn, listing.asn != 0),
+    )
 
 
 def _aim(targets: Listing, blocklist: Sequence[Prefix]) -> Targets:
@@ -86,17 +92,27 @@ def _aim(targets: Listing, blocklist: Sequence[Prefix]) -> Targets:
         np.concatenate((blocked.length, targets.length)),
     )
     crowded = np.flatnonzero(taken.crowded()[len(blocklist) :] & ~named)
-    for row, length in zip(crowded.tolist(), targets.length[crowded].tolist(), strict=True):
-        network = int.from_bytes(block[row])
-        start, bits = taken.free_block(network, length)
+    starts, sizes = bytearray(), bytearray()
+    for key in _keys(block[crowded], targets.length[crowded]):
+        start, bits = taken.free_block(key)
         if bits < 0:  # nothing is its own, so probe it through a more specific prefix
-            start, bits = blocked.free_block(network, length)
+            start, bits = blocked.free_block(key)
             start, bits = start + (bits > 0), 0
-        block[row], free_bits[row] = np.frombuffer(start.to_bytes(16), np.uint8), bits
+        starts += start.to_bytes(16)
+        sizes.append(bits)
+    block[crowded] = np.frombuffer(starts, np.uint8).reshape(-1, 16)
+    free_bits[crowded] = np.frombuffer(sizes, np.uint8)
 
     block[:, 15] |= free_bits > 0  # address 0 is the routers' anycast address
-    block[named], free_bits[named] = targets.address[named], 0
+    np.copyto(block, targets.address, where=named[:, None])
+    free_bits[named] = 0
     return Targets(targets.network, targets.length, block, free_bits, targets.asn)
+
+
+def _keys(network: NDArray[np.uint8], length: NDArray[np.uint8]) -> list[int]:
+    """Each prefix as `network << 8 | length`, which sorts in address order."""
+    packed = np.column_stack((network, length)).view("V17").ravel()
+    return list(map(int.from_bytes, packed.tolist()))
 
 
 class _Space:
@@ -108,35 +124,35 @@ class _Space:
 
     def crowded(self) -> NDArray[np.bool_]:
         """Which prefixes have another within their first block."""
-        network, length = self.network[self._order], self.length[self._order]
-        block_mask = MASKS[np.maximum(length[:-1], 128 - MAX_FREE_BITS)]
+        network, length = self.network.take(self._order, axis=0), self.length[self._order]
+        block_mask = MASKS.take(np.maximum(length[:-1], 128 - MAX_FREE_BITS), axis=0)
         crowded = np.zeros(len(length), bool)
         crowded[self._order[:-1]] = ~nonzero(network[1:] & block_mask ^ network[:-1])
         return crowded
 
     @cached_property
-    def _keys(self) -> list[int]:
-        """`network << 8 | length` in order. Most files never need them."""
-        keys = np.column_stack((self.network, self.length))[self._order]
-        return list(map(int.from_bytes, keys.view("V17").ravel().tolist()))
+    def _sorted_keys(self) -> list[int]:
+        return _keys(self.network[self._order], self.length[self._order])
 
-    def free_block(self, network: int, length: int) -> tuple[int, int]:
+    def free_block(self, key: int) -> tuple[int, int]:
         """(start, bits) of the first largest aligned block outside all more specific prefixes.
 
         Blocks have at most MAX_FREE_BITS. Where there is none, `bits` is -1.
         """
-        keys, end = self._keys, network + (1 << 128 - length)
-        best = network, -1
-        start, at = network, bisect_left(keys, network << 8 | length + 1)
-        while start < end and best[1] < MAX_FREE_BITS:
+        keys, start = self._sorted_keys, key >> 8
+        end = start + (1 << 128 - (key & 0xFF))
+        best = start, -1
+        at = bisect_right(keys, key)
+        while True:
             stop = min(keys[at] >> 8, end) if at < len(keys) else end
             for bits in range(MAX_FREE_BITS, best[1], -1) if stop > start else ():
                 aligned = -(-start >> bits) << bits
                 if aligned + (1 << bits) <= stop:
                     best = aligned, bits
                     break
-            if stop == end:
-                break
+            if stop == end or best[1] == MAX_FREE_BITS:
+                return best
             start = stop + (1 << 128 - (keys[at] & 0xFF))
-            at = bisect_left(keys, start << 8, at)
-        return best
+            at += 1
+            if at < len(keys) and keys[at] >> 8 < start:  # skip what that one holds
+                at = bisect_left(keys, start << 8, at)
