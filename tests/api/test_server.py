@@ -148,9 +148,16 @@ def test_a_slow_question_does_not_hold_up_a_path(url, monkeypatch):
     slow.join()
 
 
+def test_a_slow_answer_is_worked_out_once(url, monkeypatch):
+    asked = []
+    monkeypatch.setattr(routes, "diff", lambda old, new, limit: asked.append(limit) or limit)
+    answers = [int(fetch(url, f"/v1/maps/2/diff?limit={limit}").body) for limit in (1, 2, 1)]
+    assert (answers, asked) == ([1, 2, 1], [1, 2])
+
+
 def test_a_full_queue_refuses_at_once():
     async def scenario():
-        lane, release = Lane(max_waiting=1), threading.Event()
+        lane, release = Lane(threads=1, max_waiting=1), threading.Event()
         first = asyncio.create_task(lane.run(release.wait))
         await asyncio.sleep(0)
         with pytest.raises(HopfleetError, match="too many"):

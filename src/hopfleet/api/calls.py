@@ -1,9 +1,8 @@
 """Routes as typed functions: a signature gives the query, the body and the answer."""
 
 import inspect
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Hashable
 from dataclasses import dataclass
-from functools import partial
 from typing import Any, TypeAlias, TypeVar
 
 import msgspec
@@ -11,9 +10,8 @@ from aiohttp import web
 
 from hopfleet.api.backend import Backend
 from hopfleet.api.history import Recorder
-from hopfleet.api.library import Lane, Library
+from hopfleet.api.library import Library
 from hopfleet.core.errors import InputError
-from hopfleet.maps.reader import Map
 
 T = TypeVar("T")
 Handler: TypeAlias = Callable[..., Awaitable[Any]]
@@ -35,9 +33,11 @@ class Call:
         self.answered_from = await self.library.resolve(self.request.match_info["version"])
         return self.answered_from
 
-    async def ask(self, lane: Lane, question: Callable[[Map], T]) -> T:
-        async with self.library.open(await self.version()) as map_:
-            return await lane.run(partial(question, map_))
+    async def ask(self, question: Callable[..., T], *arguments: object) -> T:
+        return await self.library.ask(question, await self.version(), *arguments)
+
+    async def study(self, question: Callable[..., T], *arguments: Hashable) -> T:
+        return await self.library.study(question, [await self.version()], *arguments)
 
 
 class Route:

@@ -1,11 +1,12 @@
 """Published maps by version, and the threads that answer questions about them."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack
 from functools import lru_cache
-from typing import TypeVar
+from pathlib import Path
+from typing import TypeVar, cast
 
 from aiohttp import web
 
@@ -16,32 +17,34 @@ from hopfleet.maps.reader import Map
 T = TypeVar("T")
 
 OPEN_MAPS = 3  # an open map keeps its files on disk even after pruning
+KEPT_ANSWERS = 32
 LOOKUP_TIMEOUT_S = 3.0
 
 
 class Lane:
-    """One thread and a bounded queue, so that slow questions hold up only each other."""
+    """Threads and a bounded queue, so that slow questions hold up only each other."""
 
-    def __init__(self, max_waiting: int) -> None:
-        self._thread = ThreadPoolExecutor(1)
+    def __init__(self, threads: int, max_waiting: int) -> None:
+        self._threads = ThreadPoolExecutor(threads)
         self._room = asyncio.Semaphore(max_waiting)
 
     async def run(self, work: Callable[[], T]) -> T:
         if self._room.locked():
             raise HopfleetError("too many questions are waiting")
         async with self._room:
-            return await asyncio.wrap_future(self._thread.submit(work))
+            return await asyncio.wrap_future(self._threads.submit(work))
 
     def close(self) -> None:
-        self._thread.shutdown(wait=False, cancel_futures=True)
+        self._threads.shutdown(wait=False, cancel_futures=True)
 
 
 class Library:
     def __init__(self, backend: Backend) -> None:
-        self.quick = Lane(max_waiting=1024)
-        self.slow = Lane(max_waiting=16)
+        self._quick = Lane(threads=3, max_waiting=1024)
+        self._slow = Lane(threads=1, max_waiting=16)
         self._backend = backend
         self._load = lru_cache(OPEN_MAPS)(Map)
+        self._kept = lru_cache(KEPT_ANSWERS)(self._work_out)
 
     async def versions(self) -> list[int]:
         async with asyncio.timeout(LOOKUP_TIMEOUT_S):
@@ -58,11 +61,26 @@ class Library:
             raise web.HTTPNotFound(reason=f"map {version} is not published, or no longer kept")
         return int(version)
 
-    @asynccontextmanager
-    async def open(self, version: int) -> AsyncIterator[Map]:
+    async def ask(self, question: Callable[..., T], version: int, *arguments: object) -> T:
+        """`question(map, *arguments)`, for one that takes milliseconds."""
         async with self._backend.open_map(version) as directory:
-            yield self._load(directory)
+            return await self._quick.run(lambda: question(self._load(directory), *arguments))
+
+    async def study(
+        self, question: Callable[..., T], versions: Sequence[int], *arguments: Hashable
+    ) -> T:
+        """`question(*maps, *arguments)`, for one that takes seconds. Maps never change, so its
+        answer is kept."""
+        async with AsyncExitStack() as pins:
+            opened = [await pins.enter_async_context(self._backend.open_map(v)) for v in versions]
+            answer = await self._slow.run(lambda: self._kept(question, tuple(opened), arguments))
+            return cast(T, answer)
+
+    def _work_out(
+        self, question: Callable[..., object], maps: Sequence[Path], arguments: Sequence[object]
+    ) -> object:
+        return question(*map(self._load, maps), *arguments)
 
     def close(self) -> None:
-        self.quick.close()
-        self.slow.close()
+        self._quick.close()
+        self._slow.close()

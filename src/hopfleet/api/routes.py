@@ -118,7 +118,7 @@ async def names(call: Call) -> answers.Names:
             map_.prefix_texts(np.arange(0, targets, targets // SAMPLE_PREFIXES + 1)),
         )
 
-    return await call.ask(call.library.quick, question)
+    return await call.ask(question)
 
 
 @route(f"{_MAP}/path")
@@ -129,19 +129,19 @@ async def path(
     explain: Annotated[bool, Meta(description="Add the replies behind each hop.")] = False,
 ) -> DetailedRoute:
     """The path from a vantage to the longest target that covers an address."""
-    return await call.ask(call.library.quick, lambda m: detailed_route(m, vantage, target, explain))
+    return await call.ask(detailed_route, vantage, target, explain)
 
 
 @route(f"{_MAP}/neighbourhood")
 async def neighbourhood(call: Call, router: RouterName) -> Neighbourhood:
     """A router's interfaces, and its links in both directions."""
-    return await call.ask(call.library.quick, lambda m: questions.neighbourhood(m, router))
+    return await call.ask(questions.neighbourhood, router)
 
 
 @route(f"{_MAP}/crossing/router")
 async def router_crossing(call: Call, router: RouterName, limit: Limit = 100) -> Traffic:
     """The vantages and prefixes whose paths cross a router."""
-    return await call.ask(call.library.slow, lambda m: traffic.through_router(m, router, limit))
+    return await call.study(traffic.through_router, router, limit)
 
 
 @route(f"{_MAP}/crossing/link")
@@ -149,7 +149,7 @@ async def link_crossing(
     call: Call, near: RouterName, far: RouterName, limit: Limit = 100
 ) -> Traffic:
     """The vantages and prefixes whose paths cross a link."""
-    return await call.ask(call.library.slow, lambda m: traffic.through_link(m, near, far, limit))
+    return await call.study(traffic.through_link, near, far, limit)
 
 
 @route(f"{_MAP}/diff")
@@ -165,8 +165,7 @@ async def changes(
         reason = f"no map before map {version} is kept"
         raise web.HTTPNotFound(reason=reason, headers={answers.VERSION_HEADER: str(version)})
     since = await library.resolve(str(since))
-    async with library.open(since) as old, library.open(version) as new:
-        return await library.slow.run(lambda: diff(old, new, limit))
+    return await library.study(diff, [since, version], limit)
 
 
 @route(f"{_MAP}/unfinished")
@@ -177,15 +176,13 @@ async def unfinished(
     offset: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0,
 ) -> Unfinished:
     """The targets that were not traced, and why."""
-    return await call.ask(
-        call.library.quick, lambda m: questions.unfinished(m, reason or None, limit, offset)
-    )
+    return await call.ask(questions.unfinished, reason or None, limit, offset)
 
 
 @route(f"{_MAP}/unseen")
 async def unseen(call: Call) -> list[UnseenRouter]:
     """The inventory's routers that never answered."""
-    return await call.ask(call.library.quick, questions.unseen)
+    return await call.ask(questions.unseen)
 
 
 @route("/v1/status", timeout_s=2 * LOOKUP_TIMEOUT_S)

@@ -8,8 +8,8 @@ import { leadsTo, pathLink, routerLink } from "./place.js";
 const LINE = 22; // pixels, as in the style sheet
 const PAD = 7;
 const SPINE = 10;
-const WIDTH = 76;
-const LANE = 13;
+const WIDTH = 96;
+const LANE = 16;
 
 const MEANINGS = {
   measured: "answered this vantage toward this prefix",

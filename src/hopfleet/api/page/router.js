@@ -60,9 +60,10 @@ function graph(router, upstream, downstream) {
     { class: "neighbours", viewBox: `0 0 ${WIDTH} ${height}` },
     fan(upstream, -1, cy),
     fan(downstream, 1, cy),
+    svg("path", { class: "leader", d: `M${cx} 18V${cy}` }),
     svg("circle", { class: "halo", cx, cy, r: 17 }),
     svg("circle", { class: "node measured", cx, cy, r: 9 }),
-    svg("text", { class: "centre", x: cx, y: cy + 36, "text-anchor": "middle" }, name),
+    svg("text", { class: "centre", x: cx, y: 12, "text-anchor": "middle" }, name),
   );
 }
 
@@ -121,7 +122,7 @@ function drawCrossing(_, traffic) {
     html(
       "div",
       { class: "stats" },
-      stat(count(traffic.pairs), "paths"),
+      stat(count(traffic.pairs), traffic.exact ? "paths" : "paths, from a sample"),
       stat(percent(traffic.share), "of all"),
       stat(count(traffic.vantage_count), "vantages"),
       stat(count(traffic.prefix_count), "prefixes"),
