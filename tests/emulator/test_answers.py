@@ -9,7 +9,7 @@ from scapy.layers.inet6 import ICMPv6EchoReply, ICMPv6EchoRequest, IPv6, defragm
 
 from hopfleet.core.addresses import is_identity, text
 from hopfleet.core.probes import Method, Outcome, Probe
-from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator import SIZES, Routers, generate
 from hopfleet.lab.emulator.codec import read_probe, write_replies
 from hopfleet.lab.emulator.tables import Fate, Fragments, PortReply, Quirk
 from hopfleet.packets import probes, replies
@@ -88,7 +88,9 @@ def test_loss_strikes_before_and_after_the_bucket():
 
 
 def test_links_fail_on_schedule():
-    probe = Prober(tiny(link_failures=2, failure_interval_s=10))
+    probe = Prober(
+        generate(SIZES["small"].changed(["link_failures=2", "failure_interval_s=10"]), 1)
+    )
     failed = []
     for _ in range(40):
         probe(PLAIN.target(0))

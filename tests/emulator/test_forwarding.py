@@ -49,9 +49,9 @@ def test_engineered_prefixes_enter_through_one_provider(network):
     entries = {}
     for prefix, path in random_paths(network):
         route, crossed = network.prefixes["route"][prefix], domains_of(network, path)
-        if network.routes["engineered"][route] and len(crossed) > 1:
-            if (crossed[-1], crossed[-2]) not in customers:
-                entries.setdefault(route, set()).add(crossed[-2])
+        from_outside = len(crossed) > 1 and (crossed[-1], crossed[-2]) not in customers
+        if network.routes["engineered"][route] and from_outside:
+            entries.setdefault(route, set()).add(crossed[-2])
     assert len(entries) > 10
     assert all(len(providers) == 1 for providers in entries.values())
 

@@ -11,11 +11,13 @@ from hopfleet.lab.emulator.graphs import from_graph, from_operators, read_graph,
 ZOO = Path(topohub.__file__).parent / "data" / "topozoo"
 
 
-@pytest.mark.parametrize("write", [nx.write_graphml, nx.write_gml])
-def test_a_graph_becomes_one_as_with_shortest_paths(tmp_path, write):
+@pytest.mark.parametrize(
+    ("name", "write"), [("a.graphml", nx.write_graphml), ("a.gml", nx.write_gml)]
+)
+def test_a_graph_becomes_one_as_with_shortest_paths(tmp_path, name, write):
     graph = nx.MultiGraph(nx.petersen_graph())
     graph.add_edges_from([(0, 1), (2, 2), (10, 11)])  # a parallel link, a self-loop and an island
-    path = tmp_path / f"petersen.{write.__name__.removeprefix('write_')}"
+    path = tmp_path / name
     write(graph, path)
     network = from_graph(read_graph(path), SIZES["small"], 1)
     edges = network.edges[network.edges["link"] >= 0]
@@ -27,7 +29,8 @@ def test_a_graph_becomes_one_as_with_shortest_paths(tmp_path, write):
 
 
 def test_gml_as_operators_publish_it(tmp_path):
-    nodes = 'node [ id 0 label "A" Latitude 0 Longitude 0 ] node [ id 1 label "A" Latitude 0 Longitude 90.0 ]'
+    nodes = 'node [ id 0 label "A" Latitude 0 Longitude 0 ] '
+    nodes += 'node [ id 1 label "A" Latitude 0 Longitude 90.0 ]'
     (tmp_path / "two.GML").write_text(
         f"\ufeffgraph [\r\n{nodes}" + " edge [ source 0 target 1 ]" * 2 + "]"
     )

@@ -25,7 +25,7 @@ STATED = {
     "paths.longest_delay_s": (0.12, 0.15),
     "paths.found_by_one_trace_a_prefix": (0, 0.95),
     "core.routers": [18, 60, 300],
-    "core.with_40_interfaces": [(1, ANY), (8, ANY), (100, ANY)],
+    "core.with_40_interfaces": [(4, ANY), (15, ANY), (75, ANY)],
     "core.paths_through_hottest": (0.08, 1),
     "prefixes.behind_largest_origin": (0.05, 0.2),
     "prefixes.behind_largest_last_hop": [(0.01, 0.015), 0.01, 0.01],

@@ -7,7 +7,14 @@ from msgspec.structs import replace
 from hopfleet.lab.emulator import SIZES, generate
 
 TINY = replace(
-    SIZES["small"], agents=3, prefixes=120, routers=120, transits=5, origins=10, core_routers=9
+    SIZES["small"],
+    agents=3,
+    prefixes=120,
+    routers=120,
+    transits=5,
+    origins=10,
+    core_routers=9,
+    hubs=0,
 )
 
 

@@ -1,5 +1,6 @@
 """The graph of ASes: who buys from whom, who peers, and where their links land."""
 
+from collections import Counter
 from collections.abc import Callable, Sequence
 
 import numpy as np
@@ -12,6 +13,7 @@ Interior = Callable[[Wiring, Domain, int, Sequence[Place]], None]
 
 CENTRES = ((49, 8), (39, -92), (24, 112), (-18, -52))  # of the regions, the busiest first
 CITIES_PER_REGION = 15
+HUB_INTERFACES = 40
 SPARE_VANTAGES = 24
 MAX_DOMAIN_ROUTERS = 2000  # distance tables grow with its square
 
@@ -19,7 +21,7 @@ MAX_DOMAIN_ROUTERS = 2000  # distance tables grow with its square
 def apportion(total: int, weights: Table, least: int) -> Table:
     """Whole numbers in proportion to `weights` that add up to `total`."""
     bounds = np.round(np.cumsum(weights) / weights.sum() * (total - least * len(weights)))
-    return np.diff(bounds.astype(np.int64), prepend=0) + least
+    return np.asarray(least + np.diff(bounds.astype(np.int64), prepend=0))
 
 
 def zipf(count: int, exponent: float) -> Table:
@@ -43,6 +45,7 @@ def build_internet(wiring: Wiring, interior: Interior) -> None:
     _peer(wiring)
     for lan, city in enumerate(cities[: wiring.shape.exchanges]):
         _open_exchange(wiring, lan, city)
+    _grow_hubs(wiring)
     _place_vantages(wiring)
 
 
@@ -144,6 +147,25 @@ def _open_exchange(wiring: Wiring, lan: int, city: Place) -> None:
             if one != other and other not in wiring.domains[one].neighbours:
                 wiring.relate(one, other, Relation.PEER)
                 wiring.links.append(Link(ports[one], ports[other], 1, False, lan))
+
+
+def _grow_hubs(wiring: Wiring) -> None:
+    """Widen the bundles of the best-connected core routers until they have many interfaces."""
+    shape = wiring.shape
+    bundles: dict[int, Counter[Link]] = {router: Counter() for router in wiring.core}
+
+    def note(link: Link) -> None:
+        for router in bundles.keys() & {link.a, link.b}:
+            bundles[router][link._replace(redundant=True)] += 1
+
+    for link in wiring.links:
+        note(link)
+    ranked = sorted(bundles, key=lambda router: -bundles[router].total())
+    for own in (bundles[router] for router in ranked[: round(len(ranked) * shape.hubs)]):
+        for link in list(own):
+            while own.total() < HUB_INTERFACES and own[link] < shape.widest_diamond:
+                wiring.links.append(link)
+                note(link)
 
 
 def _place_vantages(wiring: Wiring) -> None:

@@ -5,6 +5,7 @@ from itertools import pairwise
 import numpy as np
 
 from hopfleet.core.probes import MAX_HOP_LIMIT
+from hopfleet.lab.emulator.internet import HUB_INTERFACES
 from hopfleet.lab.emulator.network import UDP, Network
 from hopfleet.lab.emulator.tables import (
     Fate,
@@ -19,7 +20,6 @@ from hopfleet.lab.emulator.tables import (
 from hopfleet.lab.emulator.truth import END, Flows, visible_links
 
 SAMPLED_PAIRS = 2000
-MANY_INTERFACES = 40
 
 Figures = dict[str, float]  # an int is a count; a float is a share, unless its name has a unit
 
@@ -104,7 +104,7 @@ def _core(network: Network) -> Figures:
     interfaces = network.routers["interfaces"][network.core]
     return {
         "routers": len(interfaces),
-        "with_40_interfaces": int((interfaces >= MANY_INTERFACES).sum()),
+        "with_40_interfaces": int((interfaces >= HUB_INTERFACES).sum()),
         "paths_through_hottest": float((network.router_loads() * network.core).max()),
     }
 

@@ -24,6 +24,7 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     origins: Annotated[int, Meta(ge=1, le=50_000)] = 12_000
     core_routers: Annotated[int, Meta(ge=1, le=10_000)] = 300  # those of the tier-1 ASes
     core_skew: Annotated[float, Meta(ge=0, le=2)] = 0.6  # Zipf's exponent for who is favoured
+    hubs: Share = 0.25  # of the core, at least, has 40 or more interfaces
     mean_hops: Annotated[float, Meta(ge=1, le=40)] = 15.0  # that the vantages are placed for
     transit_routers: Share = 0.35  # of the routers outside the core
     resellers: Share = 0.35  # transit ASes that buy from other transit ASes
@@ -128,7 +129,6 @@ SIZES = {
         transit_routers=0.45,
         resellers=0.6,
         core_customers=0.1,
-        core_parallel_links=0.9,
         exchanges=2,
         peerings=0.5,
         pop_routers=4,
