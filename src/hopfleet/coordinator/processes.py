@@ -13,11 +13,12 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
+from pathlib import Path
 from typing import NoReturn, TypeVar
 
 import msgspec
 
-from hopfleet.core.errors import HopfleetError
+from hopfleet.core.errors import HopfleetError, InputError
 
 MAX_ORDER_BYTES = 1 << 16
 MAX_FAILURES = 5  # in a row, not counting kills, before a process is held to be broken
@@ -71,11 +72,9 @@ def _detach(keep: tuple[int, ...]) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # Ctrl-C is for the parent to act on
-    first = 3
-    for kept in sorted(keep):
-        os.closerange(first, kept)
-        first = kept + 1
-    os.closerange(first, os.sysconf("SC_OPEN_MAX"))
+    for file in {int(path.name) for path in Path("/proc/self/fd").iterdir()} - {0, 1, 2, *keep}:
+        with suppress(OSError):  # the listing's own is closed already
+            os.close(file)
 
 
 def _run(name: str, target: Callable[[], object]) -> None:
@@ -137,7 +136,8 @@ class ForkServer:
         if not answer:
             raise Died(f"{name} died")
         outcome: T | HopfleetError = pickle.loads(answer)
-        if isinstance(outcome, HopfleetError) and time.monotonic() - began < STABLE_S:
+        failed = isinstance(outcome, HopfleetError) and not isinstance(outcome, InputError)
+        if failed and time.monotonic() - began < STABLE_S:
             self._failures[name] += 1
             if self._failures[name] >= MAX_FAILURES:
                 self.failing = str(outcome)

@@ -45,8 +45,8 @@ log = logging.getLogger(__name__)
 
 async def run_worker(config: Config, replica: str, duty: Duty, vacancy: Vacancy) -> None:
     """Hold one role until the round is over or another takes it."""
-    # Planners hold tens of millions of objects, and one collection would outlast every lease.
-    gc.disable()
+    if not duty.standby:
+        gc.disable()  # one pass over tens of millions of objects would outlast every lease
     kind = _KeeperWorker if vacancy.role == KEEPER else _ShardWorker
     try:
         await kind(config, replica, duty, vacancy).run()
@@ -70,7 +70,7 @@ class _Worker:
         """Recover the planner, answer calls, and return the loops that drive it."""
         raise NotImplementedError
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
         replica = self.config.replica(self.replica)
         port = replica.worker_port and replica.worker_port + self.place
         # Listening waits until the planner is ready, or hundreds of agents' handshakes would
@@ -83,10 +83,12 @@ class _Worker:
         began = monotonic()
         self.job = await self._load_job()
         loops = await self.start(await self._recall())
+        gc.freeze()
         await self.server.listen(replica.listen_address(port))
         log.info("ready in epoch %d after %.1f s", self.mandate.tenure.epoch, monotonic() - began)
-        await asyncio.gather(self._revise(), *loops)
-        raise AssertionError("the loops never end")
+        tasks = map(asyncio.create_task, (self._revise(), *loops))
+        ended, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
+        ended.pop().result()
 
     def check_round(self, round: int) -> None:
         if round != self.duty.round:
@@ -108,12 +110,19 @@ class _Worker:
         if not (version := self.mandate.state.version):
             return None
         async with self.store.open_map(version) as directory:
-            return await asyncio.to_thread(recall, directory, self.job)
+            try:
+                return await asyncio.to_thread(recall, directory, self.job)
+            except InputError as error:  # such as a format from before an upgrade
+                log.warning("this round is cold: %s", error)
+                return None
 
-    async def _revise(self) -> NoReturn:
+    async def _revise(self) -> None:
+        """A planner's vantages are fixed. So return if they change: a successor will know them."""
         while True:
             if (revision := self.mandate.state.revision) != self.mandate.revision:
-                self.job = await self._load_job()
+                vantages, self.job = self.job.vantages, await self._load_job()
+                if self.job.vantages != vantages:
+                    return log.info("stopping: there are new vantages")
                 self.planner.revise(self.job)
                 self.mandate.revision = revision
             await asyncio.sleep(REPORT_S)

@@ -8,6 +8,7 @@ import fcntl
 import gc
 import logging
 import os
+import resource
 import select
 import signal
 import socket
@@ -88,6 +89,9 @@ class Supervisor:
 
     def __enter__(self) -> Self:
         adopt_orphans()
+        # Every agent connects to every shard, and the usual soft limit is 1,024 files.
+        _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         for number in _STOP_SIGNALS:
             signal.signal(number, lambda number, _: self._signals.append(number))
         return self

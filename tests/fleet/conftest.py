@@ -1,0 +1,66 @@
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+
+import psutil
+import pytest
+
+from hopfleet.core.errors import HopfleetError
+from hopfleet.lab.emulator.cluster import Emulator
+from tests.support.lab import tiny
+
+PATIENCE_S = 240
+
+
+class Site:
+    """An emulated network, its input files, and `hopfleet` commands run in their directory."""
+
+    def __init__(self, directory, stack):
+        self.directory, self._stack = directory, stack
+        self.network = tiny()
+        self.network.save(directory / "network")
+        self.emulator = stack.enter_context(Emulator(directory / "network"))
+        self.network.write_inputs(directory, self.emulator.gateways)
+
+    def start(self, *arguments, **options):
+        command = [sys.executable, "-m", "hopfleet", *arguments]
+        process = subprocess.Popen(command, cwd=self.directory, text=True, **options)
+        self._stack.enter_context(process)
+        self._stack.callback(process.kill)
+        return process
+
+    def run(self, *arguments, status=0):
+        """What it printed, or its complaint if it is meant to fail."""
+        process = self.start(*arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+        out, err = process.communicate(timeout=PATIENCE_S)
+        assert process.returncode == status, err
+        assert "Traceback" not in err
+        return err if status else out
+
+    def eventually(self, attempt):
+        """The first outcome of `attempt()` that is true, and no refusal."""
+        deadline = time.monotonic() + PATIENCE_S
+        while True:
+            try:
+                if outcome := attempt():
+                    return outcome
+            except HopfleetError as error:
+                outcome = error
+            assert time.monotonic() < deadline, outcome
+            time.sleep(0.05)
+
+    def wait_until_gone(self, processes):
+        def gone(process):
+            try:
+                return not process.is_running() or process.status() == psutil.STATUS_ZOMBIE
+            except psutil.NoSuchProcess:
+                return True
+
+        self.eventually(lambda: all(map(gone, processes)))
+
+
+@pytest.fixture
+def site(tmp_path):
+    with ExitStack() as stack:
+        yield Site(tmp_path, stack)
