@@ -14,6 +14,7 @@ import sys
 import aiohttp
 import pytest
 
+from hopfleet.control import membership
 from hopfleet.control.daemon import run_etcd
 from hopfleet.control.wal import UNREADABLE, read_log_end
 from hopfleet.net import Unavailable, coordinator_file, etcd_file
@@ -138,6 +139,35 @@ def test_a_whole_restart_passes_over_a_disk_that_etcd_cannot_use(tmp_path):
             await cluster.settle()
             await cluster.kill(*"abc")
             spoil(cluster, "a", "corrupt")
+            cluster.start()
+            await cluster.settle()
+            assert set(await everything(cluster)) == {"k/1"}
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("how", ["old", "empty"])
+def test_a_whole_restart_that_catches_a_learner_survives_a_bad_disk(tmp_path, monkeypatch, how):
+    async def run():
+        async with Cluster(tmp_path) as cluster:
+            cluster.start()
+            await cluster.settle()
+            with frozen(etcd_pid(cluster, "b")):
+                back_up(cluster, "b")
+            await cluster.put("k/1", b".")
+            await cluster.kill("a")
+            caught_up = asyncio.Event()
+
+            async def never_promote(*_):
+                caught_up.set()
+                await asyncio.Event().wait()
+
+            with monkeypatch.context() as patch:
+                patch.setattr(membership, "promote", never_promote)
+                cluster.start("a")
+                await eventually(lambda: asyncio.sleep(0, caught_up.is_set()))
+            await cluster.kill(*"abc")
+            spoil(cluster, "b", how)
             cluster.start()
             await cluster.settle()
             assert set(await everything(cluster)) == {"k/1"}

@@ -41,5 +41,14 @@ def test_learners_crashes_and_other_clusters_are_passed_over():
     assert plan(log(2, 9), log(2, 9), log(2, 8), learner="a").visits == set("bc")
     assert plan(log(2, 9), log(2, 9), log(2, 8), crashed="a").visits == set("bc")
     assert plan(log(9, 9, cluster=8), log(2, 9), log(2, 8)).visits == set("bc")
-    with pytest.raises(NoSafeRestart, match="may have no vote"):
-        plan(log(2, 10), log(2, 9), log(2, 8), learner="a")
+    assert "a" in plan(log(2, 10), log(2, 9), log(2, 8), learner="a").visits
+
+
+def test_only_a_disk_that_adds_nothing_is_emptied_to_stand_in_for_a_learner():
+    for spare in None, log(2, 8):
+        chosen = plan(log(2, 9), log(2, 9), spare, learner="a")
+        assert (chosen.visits, chosen.blank) == (set("bc"), set("c"))
+    assert plan(None, log(2, 9), None, learner="a").blank == {"c"}
+    assert plan(log(2, 5), log(2, 9), None, crashed="a").blank == {"c"}
+    assert not plan(log(2, 9), log(2, 9), log(2, 9), learner="a").blank
+    assert not plan(log(2, 8), log(2, 9), log(2, 9), learner="a", crashed="c").blank

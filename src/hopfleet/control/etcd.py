@@ -130,3 +130,6 @@ def _operation(key: str, value: bytes | None) -> Json:
     if value is None:
         return {"request_delete_range": {"key": _key(key)}}
     return {"request_put": {"key": _key(key), "value": b64encode(value).decode()}}
+
+
+NO_OP = {"success": [_operation("", None)]}  # a transaction that only adds an entry to the log

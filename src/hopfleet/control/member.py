@@ -18,7 +18,7 @@ import msgspec
 
 from hopfleet.control import membership
 from hopfleet.control.daemon import Member, find_etcd, run_etcd
-from hopfleet.control.etcd import EtcdStore, Gateway
+from hopfleet.control.etcd import NO_OP, WRITE_TIMEOUT_S, EtcdStore, Gateway, Json
 from hopfleet.control.restart import Disk, NoSafeRestart, Plan, majority, plan_restart
 from hopfleet.control.wal import read_log_end
 from hopfleet.core.errors import InputError
@@ -39,6 +39,7 @@ WAITING_POLL_S = 0.05
 RUNNING_POLL_S = 0.5
 SURVEY_TIMEOUT_S = 2.0
 CRASH_PAUSE_S = 0.5
+HEAD_START_S = 1.0
 CATCH_UP_S = 60.0  # then a learner starts over
 QUIET_WAIT_S = 5.0  # a longer wait is explained in the log
 
@@ -99,7 +100,8 @@ class _Guard:
             self._status = _Status(waiting=disk)
             plan = await _first(self._wait_for_plan(disk), self._wait_for_quorum())
             self._status = _Status(voting=plan is not None, plan=plan)
-            await _first(self._start(plan) if plan else self._rejoin(), self._until_outnumbered())
+            work = self._start(plan, disk) if plan else self._rejoin()
+            await _first(work, self._until_outnumbered())
             self._status = _Status()
             await asyncio.sleep(CRASH_PAUSE_S if self._crashed else WAITING_POLL_S)
 
@@ -137,7 +139,7 @@ class _Guard:
             plans = [status.plan for status in statuses.values() if status.plan]
             disks = {name: status.waiting for name, status in statuses.items() if status.waiting}
             absent = [member.name for member in self._members if member.name not in statuses]
-            reason = f"no word from {', '.join(absent)}" if absent else "the others are starting"
+            reason = f"no word from {', '.join(absent)}" if absent else "the others have no leader"
             # Two equal surveys prove that all were stopped at one instant between them.
             if len(disks) == len(self._members) and disks == before:
                 try:
@@ -168,9 +170,11 @@ class _Guard:
                 log.warning("%s stops its etcd, to compare logs with the others", self._me.name)
                 return
 
-    async def _start(self, plan: Plan) -> None:
-        if plan.new_cluster:
+    async def _start(self, plan: Plan, disk: Disk) -> None:
+        if disk.visit in plan.blank:
             self._empty_directory()
+            if not plan.new_cluster:  # etcd gives up at once if nobody can tell it its seat
+                await asyncio.sleep(HEAD_START_S)
         await self._run_etcd(min(plan.visits) if plan.new_cluster else None)
 
     async def _rejoin(self) -> None:
@@ -193,15 +197,22 @@ class _Guard:
 
     async def _catch_up(self) -> None:
         # etcd serves no client before it has applied the log up to its own arrival.
+        await self._call_own_etcd("maintenance/status", {})
+        await membership.promote(self._cluster, self._me)
+        self._status = _Status(voting=True)
+        # A member writes down that the promotion was committed only with a later entry. Until
+        # then it would restart as a learner. The second entry proves that the first was written.
+        for _ in range(2):
+            await self._call_own_etcd("kv/txn", NO_OP)
+        self._learner_mark.unlink(missing_ok=True)
+        log.info("%s has caught up with etcd, and votes again", self._me.name)
+
+    async def _call_own_etcd(self, path: str, body: Json) -> None:
         while True:
             with suppress(Unavailable):
-                await self._gateway.post(self._me.client, "maintenance/status", {}, CATCH_UP_S)
-                break
+                await self._gateway.post(self._me.client, path, body, WRITE_TIMEOUT_S)
+                return
             await asyncio.sleep(WAITING_POLL_S)
-        await membership.promote(self._cluster, self._me)
-        self._learner_mark.unlink(missing_ok=True)
-        self._status = _Status(voting=True)
-        log.info("%s has caught up with etcd, and votes again", self._me.name)
 
     async def _run_etcd(self, new_cluster: str | None = None) -> None:
         self._crashed = False

@@ -6,7 +6,7 @@ needs every one of their votes, and Raft gives none to a log that is behind the 
 """
 
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -20,13 +20,14 @@ class Disk(msgspec.Struct, frozen=True):
 
     visit: str  # random, and new after every stop, so that a plan cannot be used twice
     log: LogEnd | None
-    learner: bool = False  # it was not seen to be promoted
+    learner: bool = False  # it may not record its own promotion
     crashed: bool = False  # etcd gave up on it, or on something else
 
 
 class Plan(msgspec.Struct, frozen=True):
-    visits: frozenset[str]  # of the disks to start
-    new_cluster: bool
+    visits: frozenset[str]  # of the members to start
+    blank: frozenset[str]  # those of them that start with an empty directory
+    new_cluster: bool = False
 
 
 class NoSafeRestart(Exception):
@@ -39,19 +40,42 @@ def majority(members: int) -> int:
 
 def plan_restart(disks: Mapping[str, Disk]) -> Plan:
     """`disks` has every member, by name. Equal input gives every member the same plan."""
-    logs = {name: disk.log for name, disk in sorted(disks.items()) if disk.log}
-    needed = majority(len(disks))
-    clusters = Counter(log.cluster for log in logs.values() if log.cluster != UNREADABLE)
-    cluster, copies = max(clusters.items(), key=lambda item: item[1], default=(0, 0))
-    if copies < needed:
-        if all(log.term == _BOOTSTRAP_TERM for log in logs.values()):
-            return Plan(frozenset(disk.visit for disk in disks.values()), new_cluster=True)
-        raise NoSafeRestart(f"only {copies} of {len(disks)} members still hold the cluster's data")
-    logs = {name: log for name, log in logs.items() if log.cluster == cluster}
-    ranked = sorted(logs, key=logs.__getitem__, reverse=True)
-    ranked.sort(key=lambda name: (disks[name].learner, disks[name].crashed))
+
+    def visits(names: Iterable[str]) -> frozenset[str]:
+        return frozenset(disks[name].visit for name in names)
+
+    needed, logs = majority(len(disks)), _comparable_logs(disks)
+    if len(logs) < needed:
+        if all(disk.log is None or disk.log.term == _BOOTSTRAP_TERM for disk in disks.values()):
+            return Plan(visits(disks), blank=visits(disks), new_cluster=True)
+        raise NoSafeRestart(f"only {len(logs)} of {len(disks)} members hold the cluster's data")
+
+    ranked = sorted(logs, key=lambda name: (logs[name], not disks[name].learner), reverse=True)
+    ranked.sort(key=lambda name: disks[name].crashed)
     furthest = max(ranked, key=logs.__getitem__)
-    if disks[furthest].learner:
-        raise NoSafeRestart(f"{furthest} has the most advanced log, but may have no vote")
-    ranked.sort(key=lambda name: name != furthest)
-    return Plan(frozenset(disks[name].visit for name in ranked[:needed]), new_cluster=False)
+    ranked.remove(furthest)
+    others, blank = ranked[: needed - 1], []
+
+    # Where one of them may be unable to vote, a member that was passed over lends its vote. Its
+    # own log may be too old to know the present members, and is dropped if it adds nothing.
+    unfit = [name for name in others if disks[name].learner or disks[name].crashed]
+    spares = [
+        name for name in sorted(disks.keys() - {furthest, *others}) if not disks[name].learner
+    ]
+    for name, spare in zip(unfit, spares, strict=False):
+        others[others.index(name)] = spare
+        if spare not in logs or logs[spare] <= logs[name]:
+            blank.append(spare)
+    return Plan(visits([furthest, *others]), blank=visits(blank))
+
+
+def _comparable_logs(disks: Mapping[str, Disk]) -> dict[str, LogEnd]:
+    """Those of the cluster that most members belong to."""
+    logs = {name: disk.log for name, disk in sorted(disks.items()) if disk.log}
+    clusters = Counter(log.cluster for log in logs.values() if log.cluster != UNREADABLE)
+    if not clusters:
+        return {}
+    [(cluster, _)] = clusters.most_common(1)
+    # A learner that has received nothing yet has lost nothing: it gave its log up.
+    given_up = {name: LogEnd(cluster, 0, 0) for name in sorted(disks) if disks[name].learner}
+    return given_up | {name: log for name, log in logs.items() if log.cluster == cluster}
