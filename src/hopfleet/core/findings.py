@@ -84,6 +84,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "siblings": _schema(a=ADDRESS, b=ADDRESS, terminal=pa.bool_()),
     # Interfaces whose balancer branches have been enumerated.
     "explored": _schema(address=ADDRESS),
+    # Whether the path that `tree` gave a pair of the sample held up when it was measured.
+    "checks": _schema(vantage=_U16, prefix=_U32, tree=_U32, right=pa.bool_()),
     # What alias probes showed. `alias` is a confirmed alias, or null.
     "aliases": _schema(address=ADDRESS, signals=_U8, alias=ADDRESS),
 }

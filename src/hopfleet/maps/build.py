@@ -14,6 +14,7 @@ from hopfleet.maps import compact
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, distinct, gather
 from hopfleet.maps.compact import AddressBook
+from hopfleet.maps.estimate import estimate
 from hopfleet.maps.hops import Tally, write_hops
 from hopfleet.maps.labels import Labels, ending_word, is_traced, prefix_texts, tracing_vantage
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
@@ -52,6 +53,7 @@ def build(
         }
         for name, table in tables.items():
             pq.write_table(table, out_dir / f"{name}.parquet", compression="zstd")
+        quality = estimate(index, len(job.vantages), found["checks"], tally.sample, book)
         stored.result()
     manifest = Manifest(
         format=FORMAT,
@@ -67,6 +69,7 @@ def build(
         links=len(tables["links"]),
         interfaces=len(tables["interfaces"]),
         routers=len(distinct(index.addresses.router[index.addresses.seen])),
+        estimate=quality,
     )
     write_manifest(out_dir, manifest)
     return manifest

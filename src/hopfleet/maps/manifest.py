@@ -19,11 +19,11 @@ class Interval(msgspec.Struct, frozen=True):
 
 
 class Estimate(msgspec.Struct, frozen=True):
-    """How the map fares against `pairs` full traces that took no part in making it."""
+    """How the map fared on `pairs` random pairs, by probes that took no part in making it."""
 
     pairs: int
     path_accuracy: Interval
-    link_coverage: Interval
+    link_coverage: Interval | None
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):

@@ -39,7 +39,7 @@ class Map:
     def findings(self, name: str) -> pa.Table:
         """The standing rows of a findings table, with this map's vantage and prefix ids.
 
-        For `hops`, read hops.parquet.
+        `hops` is in hops.parquet, and `checks` is not kept.
         """
         return restore(self.index, name)
 
