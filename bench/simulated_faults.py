@@ -1,23 +1,62 @@
-"""Many seeded rounds under faults, in virtual time. Prints each seed that breaks a promise.
+"""Seeded rounds on tiny networks in virtual time, with an incident every few seconds.
 
-python -m bench.simulated_faults [--first 0] [--seeds 200] [--jobs 4]
+Prints each seed that breaks a promise. To replay one: --first SEED --seeds 1 --keep DIR.
 """
 
 import argparse
+import multiprocessing
+import os
 import sys
 import tempfile
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
-from tests.support.stormy import broken_promises, stormy_round
+import pyarrow.parquet as pq
+
+from hopfleet.core.job import Settings
+from hopfleet.lab.audit import audit
+from hopfleet.lab.emulator import SIZES, generate
+from hopfleet.lab.simulator import random_conditions, simulate
+
+TINY = SIZES["small"].changed(
+    ["agents=4", "prefixes=100", "routers=100", "core_routers=9", "transits=4", "origins=10"]
+)
 
 
-def check(seed):
-    with tempfile.TemporaryDirectory() as directory:
+def stormy_round(seed, out_dir):
+    network, shards = generate(TINY, seed), 1 + seed % 3
+    job = network.job(inventory=seed % 2 == 0, settings=Settings(shards=shards, seed=seed))
+    conditions = random_conditions(seed, TINY.agents, shards, during_s=40, mean_gap_s=3)
+    return simulate(network, job, out_dir, seed=seed, conditions=conditions, limit_s=1800)
+
+
+def broken_promises(run):
+    score = audit(run.network, run.map_dir, run.counters, pairs=200)
+    reasons = set(pq.read_table(run.map_dir / "destinations.parquet")["reason"].to_pylist())
+
+    def shown(word):
+        return [cases[0] for kind, cases in score.examples.items() if word in kind]
+
+    kept = {
+        "the round did not end": run.finished,
+        "saved results were lost": run.lost_results == 0,
+        f"overruns {shown('overrun')}": score.load.overruns == 0,
+        "targets are missing": score.targets.accounted.share == 1,
+        f"targets are unfinished {reasons - {None}}": reasons == {None},
+        f"false links {shown('false')}": score.links.false == 0,
+        f"false silent hops {shown('false')}": score.false_silent_hops == 0,
+    }
+    return [promise for promise, held in kept.items() if not held]
+
+
+def check(seed, maps):
+    with tempfile.TemporaryDirectory() as scratch:
         try:
-            run = stormy_round(seed, Path(directory))
+            run = stormy_round(seed, (maps or Path(scratch)) / str(seed))
         except Exception as error:
-            return seed, [repr(error)], 0, 0
+            error.add_note(f"with seed {seed}")
+            raise
         return seed, broken_promises(run), run.failovers, run.round_s
 
 
@@ -26,11 +65,14 @@ def main():
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--keep", type=Path, metavar="DIR", help="for the maps")
     options = parser.parse_args()
+    # The order of a set of addresses is part of a run, so the workers' hashes are seeded too.
+    os.environ.update(PYTHONHASHSEED="0", OPENBLAS_NUM_THREADS="1")
+    seeds = range(options.first, options.first + options.seeds)
     failed = failovers = longest_s = 0
-    with ProcessPoolExecutor(options.jobs) as pool:
-        seeds = range(options.first, options.first + options.seeds)
-        for seed, broken, count, round_s in pool.map(check, seeds):
+    with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
+        for seed, broken, count, round_s in pool.map(partial(check, maps=options.keep), seeds):
             failed += bool(broken)
             failovers, longest_s = failovers + count, max(longest_s, round_s)
             if broken:
