@@ -23,7 +23,8 @@ def test_a_bare_majority_starts_and_has_the_most_advanced_log(size):
             if len(held) > size // 2:
                 chosen = plan(*logs, crashed=crashed)
                 assert len(chosen.visits) == size // 2 + 1 and not chosen.new_cluster
-                assert max(logs["abcde".index(name)] for name in chosen.visits) == max(held)
+                kept = [logs["abcde".index(name)] for name in chosen.visits - chosen.blank]
+                assert max(kept) == max(held)
             elif held:
                 with pytest.raises(NoSafeRestart, match=f"only {len(held)} of {size}"):
                     plan(*logs, crashed=crashed)
