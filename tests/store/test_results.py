@@ -11,7 +11,7 @@ import pytest
 
 from hopfleet.core.errors import HopfleetError
 from hopfleet.store import Fenced, NotKept, Sealed, files, protocol, segments, server
-from tests.support.store import Cluster, batch, flip_bit, numbers, stalls
+from tests.support.store import Cluster, batch, flip_bit, map_text, numbers, stalls
 
 
 async def owner(cluster, *saved, epoch=1, shard=0, host="owner"):
@@ -152,6 +152,21 @@ async def test_full_disks_acknowledge_nothing_until_there_is_room(cluster, monke
     cluster.crash()
     await cluster.start()
     assert numbers(await cluster.client().seal(1)) == [1, 2, 3]
+
+
+async def test_a_reader_with_a_full_disk_fails_and_does_not_wait(cluster, monkeypatch):
+    await cluster.start()
+    await owner(cluster, 1)
+    await cluster.client().publish(1, 1, cluster.built("a"), epoch=1)
+
+    def full(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(os, "write", full)
+    monkeypatch.setattr(os, "pwrite", full)
+    for reading in cluster.client().read(1), map_text(cluster.client(), 1):
+        with pytest.raises(HopfleetError, match="disk is full"):
+            await reading
 
 
 @pytest.mark.parametrize("loss", ["empty", "old"])

@@ -8,13 +8,14 @@ from collections.abc import AsyncIterator, Sequence
 from contextlib import ExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.net import Client, Network
 from hopfleet.store import batches, files, transfer
 from hopfleet.store.batches import Batches
-from hopfleet.store.errors import PASSING, Corrupt, NotKept
+from hopfleet.store.errors import PASSING, Corrupt, NotKept, raise_if_full
 from hopfleet.store.jobs import read_job, write_job
 from hopfleet.store.logs import Logs, Writer
 from hopfleet.store.marks import JOB, MAP, Bundle, Log, Marks
@@ -59,6 +60,7 @@ class Store:
         self._logs = Logs(self._replicas, directory)
         self._shelf = Shelf(directory)
         self._marks = Marks()  # as last heard
+        self._downloads: WeakValueDictionary[Bundle, asyncio.Lock] = WeakValueDictionary()
 
     def close(self) -> None:
         self._replicas.close()
@@ -172,19 +174,23 @@ class Store:
                 else:
                     yield self._shelf.content(bundle)
                     return
-            await self._download(bundle)
+            async with self._downloads.setdefault(bundle, asyncio.Lock()):
+                await self._download(bundle)
 
     async def _download(self, bundle: Bundle) -> None:
-        while True:
-            held = await self._merge(Marks())
-            holders = [client for client, bundles in held.items() if bundle in bundles]
-            if not holders and not self._marks.keeps(bundle):
-                raise NotKept(f"{bundle.kind} {bundle.number} was pruned")
-            with suppress(OSError):
-                await to_thread(self._shelf.sweep, self._marks)  # a cache has no other sweeper
-            for client in holders:
-                try:
-                    return await transfer.download(client, bundle, self._shelf)
-                except PASSING as error:
-                    log.warning("fetching %s from %s: %s", bundle.name, client.address, error)
-            await asyncio.sleep(RETRY_S)
+        """Try each holder once, unless another reader has fetched it meanwhile."""
+        if self._shelf.folder(bundle).exists():
+            return await asyncio.sleep(RETRY_S)
+        held = await self._merge(Marks())
+        holders = [client for client, bundles in held.items() if bundle in bundles]
+        if not holders and not self._marks.keeps(bundle):
+            raise NotKept(f"{bundle.kind} {bundle.number} was pruned")
+        with suppress(OSError):
+            await to_thread(self._shelf.sweep, self._marks)  # a cache has no other sweeper
+        for client in holders:
+            try:
+                return await transfer.download(client, bundle, self._shelf)
+            except PASSING as error:
+                raise_if_full(error)
+                log.info("fetching %s from %s: %s", bundle.name, client.address, error)
+        await asyncio.sleep(RETRY_S)

@@ -1,5 +1,7 @@
 """How a store call can fail. A lack of replicas is no failure: the call waits."""
 
+import errno
+
 from hopfleet.core.errors import HopfleetError
 from hopfleet.net import RpcError
 
@@ -21,3 +23,9 @@ class Corrupt(HopfleetError):
 
 
 PASSING = (RpcError, OSError, Corrupt)  # another try, or another replica, may do better
+
+
+def raise_if_full(error: Exception) -> None:
+    """A reader whose own disk is full must fail, so that one on another machine can take over."""
+    if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
+        raise HopfleetError(f"this machine's disk is full: {error}") from error

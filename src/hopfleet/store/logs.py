@@ -20,7 +20,7 @@ from hopfleet.core.errors import HopfleetError
 from hopfleet.net import Client, Unavailable
 from hopfleet.store import protocol, segments, transfer
 from hopfleet.store.disk import SEGMENTS
-from hopfleet.store.errors import PASSING, NotKept
+from hopfleet.store.errors import PASSING, NotKept, raise_if_full
 from hopfleet.store.files import Scratch
 from hopfleet.store.marks import MAP, Log, Marks, Segment, Term
 from hopfleet.store.protocol import TRANSFER_S, Holdings, Receipt, Record
@@ -168,5 +168,6 @@ class Logs:
                     await snapshot.add(segment, self._replicas)
                 return snapshot
             except PASSING as error:
+                raise_if_full(error)
                 logger.warning("reading again: %s", error)
                 await asyncio.sleep(RETRY_S)

@@ -4,6 +4,7 @@ Nothing is ever truncated. A reader steps over torn or corrupt bytes to the next
 any process may read a file while a replica appends to it.
 """
 
+import errno
 import os
 import struct
 import zlib
@@ -31,7 +32,7 @@ def append(path: Path, payloads: Iterable[tuple[int, bytes]]) -> Offsets:
             record = _HEADER.pack(_MAGIC, sequence, len(payload), checksum) + payload
             # One write each, so that the records of concurrent appends cannot interleave.
             if os.write(descriptor, record) < len(record):
-                raise OSError(f"{path}: short write; is the disk full?")
+                raise OSError(errno.ENOSPC, "short write", str(path))
             offsets[sequence] = os.lseek(descriptor, 0, os.SEEK_CUR) - len(record)
         os.fsync(descriptor)
     return offsets

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import shutil
 from asyncio import to_thread
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Sequence
 from contextlib import closing, suppress
@@ -23,6 +24,7 @@ REPAIR_S = 1.0  # between comparisons, with one peer after another
 COPIES_AT_ONCE = 4  # so that reading, sending and syncing overlap
 SWEEP_S = 5.0
 SCRUB_S = 1800.0
+ROOM_BYTES = 256 << 20
 # How long to wait for absent replicas before taking the word of disks that stopped cleanly.
 PATIENCE_S = 10.0
 
@@ -65,6 +67,13 @@ class StoreServer:
             and disk.sound
             and disk.marks.incarnations.get(self._index, 0) == self._incarnation
         )
+
+    @property
+    def has_room(self) -> bool:
+        """Whether this machine should take on work that reads or builds in its directory."""
+        with suppress(OSError):
+            return shutil.disk_usage(self._directory).free >= ROOM_BYTES
+        return False
 
     async def run(self) -> None:
         """Catch up, then repair, prune and scrub until cancelled."""
