@@ -25,7 +25,7 @@ from hopfleet.net import (
 )
 from hopfleet.net.authority import make_credentials
 from hopfleet.net.server import MAX_CONNECTIONS
-from hopfleet.net.wire import MAX_CALLS, Framer, frame
+from hopfleet.net.wire import MAX_CALLS, MAX_UNSENT_BYTES, Framer, frame
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
 
@@ -195,6 +195,25 @@ async def test_both_ends_limit_calls_in_flight(client, _):
         await client.call(NAP, 0.0)
     await asyncio.sleep(100)
     assert await client.call(NAP, 0.0) == 0.0
+
+
+@in_memory
+async def test_neither_end_queues_without_limit_for_a_peer_that_does_not_read(client, switch):
+    chunk = bytes(MAX_UNSENT_BYTES // 5)
+
+    async def flood(*cut):
+        await client.call(NAP, 0.0)
+        switch.cut(*cut)
+        calls = []
+        for _ in range(7):
+            calls.append(asyncio.create_task(client.call(ECHO, chunk)))
+            await asyncio.sleep(0.1)
+        switch.heal()
+        outcomes = await asyncio.gather(*calls, return_exceptions=True)
+        return [str(outcome) for outcome in outcomes if isinstance(outcome, Unavailable)]
+
+    assert ["not reading" in error for error in await flood("client", "server")] == [True, True]
+    assert "hung up" in (await flood("server", "client"))[0]
 
 
 @in_memory

@@ -30,8 +30,8 @@ def credentials(
     make_credentials(directory, agents, host or ())
     print(
         f"Credentials are in {directory}. Copy to\n"
-        "  each replica    coordinator.pem, etcd.pem, etcd-trust.pem\n"
+        "  each replica    coordinator.pem, etcd.pem, etcd-trust.pem, api.token\n"
         f"  each agent      agents/NAME.pem ({len(list(directory.glob('agents/*.pem')))} there)\n"
-        "  each operator   operator.pem\n"
+        "  each operator   operator.pem, api.token\n"
         "Keep authority/ off the fleet's machines: it can issue any credential."
     )
