@@ -6,6 +6,7 @@ from math import sqrt
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from hopfleet.core.addresses import Address
 
@@ -18,13 +19,16 @@ SLACK = 512
 LOW_IDS = 1 << 24
 MAX_IDS = 1024  # of each counter
 NEIGHBOURHOOD = 1 << 16  # ids each way, over which the density of counters is measured
+UNSEEN_COUNTERS = 48  # assumed near any id, so that a round's first tests are no laxer
+INTERFACES = 48  # of a large router
 
 # How much likelier a counter is to be the one, given a hint, or an address in the same network.
 HINTED_ODDS = 1e4
 NEARBY_ODDS = {32: 5.0, 48: 20.0}  # by prefix length
 NEW_ROUTER_ODDS = 3.0
-LEAST_CHANCE = 0.03  # of a candidate that is worth a probe
-SHORTLIST = 48
+LEAST_CHANCE = 0.03  # that is worth a probe
+SHORTLIST = 48  # checked for repeated ids
+MAX_CANDIDATES = 6
 
 
 class Reading(NamedTuple):
@@ -148,46 +152,55 @@ class Counters:
         self._store(kept)
 
     def candidates(self, counter: Counter, hinted: Iterable[Counter]) -> list[Counter]:
-        """The counters that a new one may be, the likeliest first."""
-        size, last = len(self._rows), counter.last
-        gaps = (np.uint32(last.id) - self._ids[:size]).view(np.int32)
-        margin = last.answered - last.asked + 1
-        reach = SLACK + self._motion[4, :size] * (last.at + 2 * margin - self._motion[0, :size])
-        (rows,) = np.nonzero(np.abs(gaps) <= reach)
-        if len(rows) == 1:
+        """The few counters that a new one may well be, the likeliest first."""
+        rows, odds = self._fits(counter)
+        if not len(rows):
             return []
-        gaps, (at, answered, likely, least, most) = gaps[rows], self._motion[:, rows]
-        ages, own, speed = last.at - at, last.since(counter.first), counter.speed
-        possible = gaps > own + least * np.maximum(ages - margin, 0)
-        possible |= answered > counter.first.asked  # read at the same time, so in either order
-        possible &= (least <= speed.most) & (most >= speed.least) & (rows != counter.row)
-        # Heavy tails, since lost replies and bursts of traffic move a counter unseen.
-        spread = own + likely * (margin + np.abs(ages) / 4)
-        odds = possible * spread / (spread**2 + (gaps - likely * ages - own - 1) ** 2)
         distance = self._networks[rows] ^ self._networks[counter.row]
         for length, factor in NEARBY_ODDS.items():
             odds[distance < 1 << 64 - length] *= factor
-        for row in {other.root.row for other in hinted}:
-            odds[rows == row] *= HINTED_ODDS
-        best = np.argpartition(-odds, min(SHORTLIST, len(odds) - 1))[:SHORTLIST]
-        for index in best:
-            if odds[index] and not self._rows[rows[index]].ids.isdisjoint(counter.ids):
+        for other in hinted:
+            odds[rows == other.row] *= HINTED_ODDS
+        shortlist = np.argpartition(-odds, min(SHORTLIST, len(odds) - 1))[:SHORTLIST]
+        for index in shortlist:
+            if not self._rows[rows[index]].ids.isdisjoint(counter.ids):
                 odds[index] = 0
-        best = best[np.argsort(-odds[best], kind="stable")]
-        # Of candidates that are all one router, each has but a small chance. Test some anyway.
-        rivals = odds.sum() if len(rows) > SLACK else odds[best[0]]
-        total = rivals + NEW_ROUTER_ODDS * self.density(last) / LEAST_CHANCE / size
-        return [self._rows[rows[index]] for index in best if odds[index] > LEAST_CHANCE * total]
+        best = shortlist[np.argsort(-odds[shortlist], kind="stable")[:MAX_CANDIDATES]]
+        if odds[best].sum() <= LEAST_CHANCE * odds.sum():
+            return []  # too many fit equally well; a hint may come later
+        new_router = NEW_ROUTER_ODDS * self.density(counter.last) / len(self._rows)
+        best = best[odds[best] > LEAST_CHANCE * odds[best[0]] + new_router]
+        return [self._rows[row] for row in rows[best]]
+
+    def _fits(self, counter: Counter) -> tuple[NDArray[np.intp], NDArray[np.float64]]:
+        """The rows that can have given a new counter's two ids, and how likely each is to."""
+        size, first, last = len(self._rows), counter.first, counter.last
+        at, answered, _, _, most = self._motion[:, :size]
+        gaps = (np.uint32(last.id) - self._ids[:size]).view(np.int32)
+        own, margin = last.since(first), last.answered - last.asked + 1
+        meanwhile = answered > first.asked  # so the ids may come in either order
+        fits = np.abs(gaps) <= SLACK + most * (last.at + 2 * margin - at)
+        fits &= (gaps > own) | meanwhile
+        fits[counter.row] = False
+        (rows,) = np.nonzero(fits)
+
+        gaps, (at, _, likely, least, most) = gaps[rows], self._motion[:, rows]
+        ages, speed = last.at - at, counter.speed
+        fits = meanwhile[rows] | (gaps > least * (ages - margin))
+        fits &= (least <= speed.most) & (most >= speed.least)
+        # Heavy tails, since lost replies and bursts of traffic move a counter unseen.
+        spread = own + likely * (margin + np.abs(ages) / 4)
+        return rows, fits * spread / (spread**2 + (gaps - likely * ages - own - 1) ** 2)
 
     def density(self, reading: Reading) -> float:
         """Counters per id around a reading. Many start from zero, so low ids are always crowded."""
         ids, span = self._ids[: len(self._rows)], min(2 * reading.id + 2, ID_SPACE - 1)
-        below = np.count_nonzero(ids < span) + SHORTLIST
+        below = np.count_nonzero(ids < span) + UNSEEN_COUNTERS
         near = np.count_nonzero(
             ids - np.uint32((reading.id - NEIGHBOURHOOD) % ID_SPACE) < 2 * NEIGHBOURHOOD
         )
-        # The nearest few are most likely this very router's other addresses.
-        return float(max(below / span, (near - SHORTLIST) / (2 * NEIGHBOURHOOD)))
+        # The nearest few may be this very router's addresses, not yet joined.
+        return float(max(below / span, (near - INTERFACES) / (2 * NEIGHBOURHOOD)))
 
     def _store(self, counter: Counter) -> None:
         self._ids[counter.row] = counter.last.id

@@ -18,6 +18,7 @@ Mark: TypeAlias = int
 
 # Bounds the work that one address can cause. No router has this many neighbours.
 MAX_NEIGHBOURS = 2048
+LAN_NODES_PER_INNER = 8  # a member that answers from its egress shows the LAN twice
 
 
 @dataclass(slots=True, eq=False)
@@ -25,11 +26,12 @@ class Subnet:
     """A /64: one link, a LAN, or a pool of links or loopbacks."""
 
     nodes: list[Node] = field(default_factory=list)
-    crossed_twice: bool = False  # by consecutive hops, as a pool is and a LAN is not
+    inner: set[Node] = field(default_factory=set)  # those that have a successor in it
 
     @property
     def may_be_lan(self) -> bool:
-        return len(self.nodes) > 2 and not self.crossed_twice
+        """Paths cross a pool at several hops in a row, and a LAN once."""
+        return len(self.nodes) > 2 + LAN_NODES_PER_INNER * len(self.inner)
 
 
 class Graph:
@@ -39,6 +41,7 @@ class Graph:
         self.subnet: list[Subnet] = []
         self.egress: set[Node] = set()
         self.revised: set[Node] = set()  # whose marks changed, but for what `add_step` returned
+        self._shared: set[Node] = set()
         self._subnets: dict[bytes, Subnet] = {}
         self._mate: dict[Node, Node] = {}
         # Dicts of integers serve as ordered sets that the garbage collector need not visit.
@@ -70,22 +73,37 @@ class Graph:
             before[near] = None
         mate = self._mate.get(near)
         if mate != far and self.subnet[near] is self.subnet[far]:
-            self.subnet[near].crossed_twice = True
+            self.subnet[near].inner.add(near)
         if mate is not None and mate in after:
             self._classify(near)
             self._classify(mate)
+        if near in self._shared and len(after) == 2:
+            self.revised.add(near)
         conferred = [] if near in self.egress else [(near, far)]
-        if far in self.egress:
+        if self._may_be_egress(far):
             conferred.append((far, ~near))
         return conferred
 
+    def set_shared(self, node: Node, shared: bool) -> None:
+        """Whether the address follows more than one router."""
+        if shared != (node in self._shared):
+            self._shared ^= {node}
+            self.revised.add(node)
+
     def marks(self, node: Node) -> dict[Mark, None]:
-        if node in self.egress:
-            return dict.fromkeys(~near for near in self._before[node])
-        mate = self._mate.get(node)
-        if mate is None or mate in self.egress:
-            return dict(self._after[node])
-        return {**self._after[node], mate: None}
+        marks: dict[Mark, None] = {}
+        if self._may_be_egress(node):
+            marks = dict.fromkeys(~near for near in self._before[node])
+        if node not in self.egress:
+            marks |= self._after[node]
+            if (mate := self._mate.get(node)) is not None and mate not in self.egress:
+                marks[mate] = None
+        return marks
+
+    def _may_be_egress(self, node: Node) -> bool:
+        """The next router may hide an egress's mate. It still has many ways in and one way out."""
+        funnel = node in self._shared and len(self._after[node]) <= 1
+        return node in self.egress or (funnel and not self.subnet[node].may_be_lan)
 
     def _quad(self, address: Address) -> list[Node | None]:
         """The four addresses of the /126 around this one."""

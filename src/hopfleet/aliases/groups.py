@@ -13,7 +13,7 @@ from hopfleet.aliases.signals import Signals, contradict
 
 # A group whose marks weigh n joins another with min(SHARE * n, ROOT * sqrt(n)) of votes.
 SHARE = 0.4
-ROOT = 0.6
+ROOT = 0.5
 EGRESS_WEIGHT = 0.25  # of the mark of an address that is known to follow any neighbour
 MAX_BEARERS = 16  # that one mark gives votes to; by then they are tiny
 MAX_TIE_VOTES = 3.0
@@ -32,20 +32,14 @@ class Kin:
     listed: Node | None = None  # the first address of an inventory router
     signals: int = 0
 
-    @property
-    def traits(self) -> int:
-        # The common source itself answers from its own address.
-        common = self.signals & Signals.COMMON_SOURCE.value
-        return self.signals & ~Signals.OWN_SOURCE.value if common else self.signals
-
 
 @dataclass(slots=True, eq=False)
 class Group:
     kins: list[Kin] = field(default_factory=list)  # empty once the group has gone
     marks: dict[Mark, int] = field(default_factory=dict)  # and how many members bear each
     listed: Node | None = None
-    traits: int = 0
-    confirmed: bool = False  # probing has joined some of its addresses
+    signals: int = 0
+    counter: bool = False  # some of its addresses have been shown to share one
     weight: int = 0  # the evidence that it rests on
     reviewed_weight: int = 0
 
@@ -53,8 +47,8 @@ class Group:
         return [node for kin in self.kins for node in kin.nodes]
 
     def describe(self, kin: Kin) -> None:
-        self.traits |= kin.traits
-        self.confirmed |= len(kin.nodes) > 1 and kin.traits != 0
+        self.signals |= kin.signals
+        self.counter |= len(kin.nodes) > 1 and bool(kin.signals & Signals.COUNTER.value)
         if kin.listed is not None:
             self.listed = kin.listed
 
@@ -105,7 +99,7 @@ class Groups:
             for mark in self.marks[node]:
                 self.shed(group, mark)
         group.kins.remove(kin)
-        group.listed, group.traits, group.confirmed = None, 0, False
+        group.listed, group.signals, group.counter = None, 0, False
         for other in group.kins:
             group.describe(other)
         self.work += 2 * len(group.kins)
@@ -189,6 +183,6 @@ class Groups:
         adjacent = any(self.of.get(max(mark, ~mark)) is other for mark in group.marks) or any(
             node in other.marks or ~node in other.marks for node in nodes
         )
-        contrary = contradict(group.traits, other.traits) or (group.confirmed and other.confirmed)
+        contrary = contradict(group.signals, other.signals) or (group.counter and other.counter)
         listed = group.listed is not None or other.listed is not None
         return ADJACENT * adjacent + CONTRARY_SIGNALS * contrary + UNLISTED * listed

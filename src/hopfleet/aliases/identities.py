@@ -57,6 +57,7 @@ class Identities:
         self._kin: list[Kin] = []
         self._representative: list[Node] = []
         self._to_seat, self._to_match, self._to_review = _Agenda(), _Agenda(), _Agenda()
+        self._contested: set[Node] = set()  # whose mark had several bearers before the votes
         self._touched: set[Node] = set()  # a member of each group that may have changed
         for router in inventory:
             first, *rest = (self._node(address) for address in router.addresses)
@@ -86,7 +87,7 @@ class Identities:
         if alias is not None and is_identity(alias):
             self._join(node, self._node(alias))
         kin, group = self._kin[node], self._groups.of[node]
-        if contradict(kin.traits, group.traits):
+        if contradict(kin.signals, group.signals):
             self._to_review.add(group.kins[0].nodes[0])
         group.describe(kin)
 
@@ -127,6 +128,10 @@ class Identities:
         while self._to_review and groups.work < start + WORK_PER_CALL:
             if (group := groups.of[self._to_review.pop()]) not in reviewed:
                 reviewed.update(self._review(group))
+        if not self._to_match:
+            while self._contested:
+                node = self._contested.pop()
+                self._graph.set_shared(node, len(groups.bearers[node]) > 1)
         return self._publish()
 
     def _node(self, address: Address) -> Node:
@@ -183,6 +188,8 @@ class Identities:
             contested = len(bearers) > 1
             if len(group.kins) > 1 and (contested or len(groups.marks[node]) > FEW_MARKS):
                 self._to_seat.add(node)
+            if contested and mark >= 0:
+                self._contested.add(mark)
             if contested:
                 for bearer in bearers if len(bearers) <= FEW_BEARERS else (group,):
                     self._to_match.add(bearer.kins[0].nodes[0])

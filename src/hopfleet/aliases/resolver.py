@@ -1,7 +1,7 @@
 """Confirmed aliases, found by probing each address once, the hottest first."""
 
 import heapq
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import TypeAlias
 
 from hopfleet.aliases.probing import Prober, Retries, error_source
@@ -71,9 +71,11 @@ class Resolver:
     def idle(self) -> bool:
         return not self._workers
 
-    def _leads(self, address: Address) -> list[Address]:
-        hints = self._hints.get(address, [])
-        return hints + [other for hint in hints for other in self._hints[hint]]
+    def _leads(self, address: Address) -> Iterator[Address]:
+        """Hints, and theirs in turn, since an identity's addresses are all hinted to one."""
+        for hint in self._hints.get(address, ()):
+            yield hint
+            yield from self._hints[hint]
 
     def _follow_later(self, address: Address) -> None:
         if address in self._done and self._speedtrap.suspects(address, self._leads(address)):

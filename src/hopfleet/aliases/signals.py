@@ -10,12 +10,14 @@ class Signals(IntFlag):
     OWN_SOURCE = 8
 
 
-_OPPOSITES = (
-    (Signals.COUNTER.value, Signals.RANDOM_IDS.value),
-    (Signals.COMMON_SOURCE.value, Signals.OWN_SOURCE.value),
-)
+_FRAGMENTS = (Signals.COUNTER.value, Signals.RANDOM_IDS.value)
 
 
 def contradict(a: int, b: int) -> bool:
-    """Whether two sets of addresses behave as one router would not."""
-    return any({a & (x | y), b & (x | y)} == {x, y} for x, y in _OPPOSITES)
+    """Whether two sets of addresses behave as one router would not.
+
+    Error sources prove nothing: a router may answer from the interface that faces the vantage,
+    which is the probed address for some and not for others.
+    """
+    counter, random = _FRAGMENTS
+    return {a & (counter | random), b & (counter | random)} == {counter, random}

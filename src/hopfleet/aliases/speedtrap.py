@@ -13,7 +13,6 @@ from hopfleet.aliases.signals import Signals
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Tasks
 
-MAX_CANDIDATES = 6
 REREADS = 2  # of an address that has given an id before
 
 MAX_DOUBT = 2e-4  # the chance that an unrelated counter would have read the same
@@ -52,7 +51,7 @@ class Speedtrap:
         """Call as soon as `classify` finds a counter, or two addresses may miss each other."""
         counter = self._counters[address]
         hinted = self.suspects(address, hints)
-        candidates = self._table.candidates(counter, hinted)[:MAX_CANDIDATES]
+        candidates = self._table.candidates(counter, hinted)
         lead = counter.last
         # The likeliest is nearly always right. The others are read together, to save time.
         for part in candidates[:1], candidates[1:]:
