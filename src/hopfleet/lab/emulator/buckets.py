@@ -132,14 +132,17 @@ class Bucket:
     def _take(self, at_s: float) -> bool:
         granted, full_at = self._granted, self._full_at
         place = bisect_right(granted, at_s, 1)
-        full, updated = full_at[place - 1], []
-        for taken_s in (at_s, *granted[place:]):
+        full, taken_s, end, updated = full_at[place - 1], at_s, place, []
+        while True:  # push the later tokens back, until one is not affected
             if full - taken_s > self._tolerance_s:
                 return False
             full = (full if full > taken_s else taken_s) + self._interval_s
             updated.append(full)
+            if end == len(granted) or full <= (taken_s := granted[end]):
+                break
+            end += 1
         granted.insert(place, at_s)
-        full_at[place:] = updated
+        full_at[place:end] = updated
         return True
 
     def _overrun(self, at_s: float) -> None:

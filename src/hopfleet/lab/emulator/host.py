@@ -22,7 +22,7 @@ from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.routers import DROPPED, HOST, WHOLE, Answer, Routers
 from hopfleet.lab.emulator.sockets import Endpoint, Sockets
 
-TICK_S = 0.001  # work gathers this long, so that hosts exchange batches
+TICK_S = 0.002  # work gathers this long, so that hosts exchange batches
 IDLE_S = 0.1
 MAX_WAITING = 1_000_000  # answers; more count as overflows
 CLAIMS_PER_DATAGRAM = 256
