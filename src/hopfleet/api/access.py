@@ -21,10 +21,12 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def api_url(listen: str, host: str) -> str:
+def api_url(listen: str, host: str | None = None) -> str:
     """Where others find an API that listens at `listen` on the machine `host`."""
     bound, port = split_address(listen)
-    return f"http://{listen}" if is_loopback(bound) else f"https://{join_address(host, port)}"
+    if is_loopback(bound):
+        return f"http://{listen}"
+    return f"https://{join_address(host or bound, port)}"
 
 
 class Access:

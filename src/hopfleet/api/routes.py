@@ -32,6 +32,7 @@ from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.maps.reader import Map
 
 MAX_ROWS = 10_000
+MAX_DOWNLOAD_S = 3600.0  # or a stalled reader would keep its map from being pruned for good
 SAMPLE_PREFIXES = 50
 
 _MAP = "/v1/maps/{version:latest|[0-9]{1,12}}"
@@ -102,7 +103,7 @@ class _PinnedFile(web.FileResponse):
         self._pin = pin
 
     async def prepare(self, request: web.BaseRequest) -> AbstractStreamWriter | None:
-        async with self._pin:
+        async with self._pin, asyncio.timeout(MAX_DOWNLOAD_S):
             return await super().prepare(request)
 
 

@@ -8,6 +8,7 @@ import typer
 
 from hopfleet.cli.fleet import ConfigFile, Credentials
 from hopfleet.cli.maps import AsJson, show
+from hopfleet.cli.operate import State
 from hopfleet.core.errors import InputError
 
 if TYPE_CHECKING:
@@ -46,6 +47,7 @@ def trace(
     target: Annotated[str, typer.Argument(help="An IPv6 address.")],
     vantage: Annotated[str, typer.Option(help="The agent that sends the probes.")],
     config: ConfigFile = None,
+    state: State = None,
     api: Annotated[
         list[str] | None, typer.Option(metavar="URL", help="A replica's API. Repeat it for each.")
     ] = None,
@@ -55,16 +57,29 @@ def trace(
     """Trace a path now, under the running fleet's leases. The result enters no map."""
     from hopfleet.client import Client
 
-    if config and not (api and credentials):
-        from hopfleet.api.access import api_url
-        from hopfleet.coordinator.config import read_config
-
-        fleet = read_config(config)
-        api = api or [api_url(each.api, each.host) for each in fleet.replicas if each.api]
-        credentials = credentials or fleet.credentials
     if not (api and credentials):
-        raise InputError("give --api and --credentials, or a --config whose replicas have an api")
+        urls, directory = _find_api(config, state)
+        api, credentials = api or urls, credentials or directory
+    if not api:
+        raise InputError("a live trace goes through the HTTP API, and this fleet serves none")
     show([Client(api, credentials).trace(vantage, target)], as_json, _render_trace)
+
+
+def _find_api(config: Path | None, state: Path | None) -> tuple[list[str], Path]:
+    """The API's URLs, and the credentials."""
+    from hopfleet.api.access import api_url
+    from hopfleet.coordinator.config import read_config
+    from hopfleet.fleet.one_round import CREDENTIALS, running_processes
+
+    if state:
+        if not (running := running_processes(state)):
+            raise InputError(f"no `hopfleet map` is running on {state}")
+        urls = [api_url(each.listen) for each in running if each.role == "api" and each.listen]
+        return urls, state / CREDENTIALS
+    if config:
+        fleet = read_config(config)
+        return [api_url(r.api, r.host) for r in fleet.replicas if r.api], fleet.credentials
+    raise InputError("name the fleet with --config, --state, or --api and --credentials")
 
 
 def _render_trace(trace: "LiveTrace") -> Iterator[str]:
