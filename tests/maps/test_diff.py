@@ -1,7 +1,7 @@
 import pytest
 
 from hopfleet.core.findings import Ending
-from hopfleet.maps.diff import diff
+from hopfleet.maps.diff import ENOUGH_FLOWS, diff
 from tests.support.maps import Sketch, ip, prefix, short
 
 
@@ -24,7 +24,7 @@ def links(changes):
 
 def test_a_reroute_shows_where_the_paths_part(compare):
     answer = compare(traced([1, 2, 3, 9], [1, 2, 8]), traced([1, 2, 4, 9], [1, 2, 8]))
-    assert (links(answer.gone), links(answer.appeared)) == ([(2, 3), (3, 9)], [(2, 4), (4, 9)])
+    assert (links(answer.gone), links(answer.appeared)) == ([(2, 3)], [(2, 4)])
     assert (answer.pairs_compared, answer.pairs_rerouted, answer.moved_count) == (2, 1, 0)
     (change,) = answer.reroutes
     assert [short(i.address) for i in (change.at, change.before, change.after)] == [2, 3, 4]
@@ -43,8 +43,20 @@ def test_another_branch_of_an_uneven_balancer_is_no_change(compare):
 def test_a_branch_is_gone_once_the_balancer_was_enumerated_without_it(compare):
     old, new = traced([1, 2, 3, 9]), traced([1, 2, 4, 9])
     old.add("siblings", 3, 4, False)
-    new.add("explored", 2)
+    for flow in range(ENOUGH_FLOWS):
+        new.probe(0, 0, [1, 2, 4], flow=flow)
     assert links(compare(old, new).gone) == [(2, 3)]
+
+
+@pytest.mark.parametrize(
+    ("other", "rerouted"), [([4], 0), ([4, 5], 0), (["2001:db8:bbbb::4", 5], 1)]
+)
+def test_a_detour_that_both_rounds_saw_must_leave_the_network(compare, other, rerouted):
+    old, new = traced([1, 3, 8, 9]), traced([1, *other, 8, 9])
+    old.route(1, 1, [1, *other, 8])
+    new.route(1, 1, [1, 3, 8])
+    new.add("ends", 1, Ending.BLOCKED, 0, 0, 0, None)
+    assert compare(old, new).pairs_rerouted == rerouted
 
 
 def test_a_change_after_a_balancer_still_counts(compare):

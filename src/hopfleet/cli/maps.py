@@ -140,9 +140,7 @@ def unseen(map_dir: MapDir, as_json: AsJson = False) -> None:
     from hopfleet.maps.reader import Map
 
     map_ = Map(map_dir)
-    show(
-        [questions.unseen(map_)], as_json, lambda found: render.unseen(found, len(map_.inventory))
-    )
+    show([questions.unseen(map_)], as_json, lambda found: render.unseen(found, len(map_.inventory)))
 
 
 @app.command()

@@ -2,15 +2,16 @@
 
 import math
 from collections import Counter
-from itertools import groupby, pairwise
+from itertools import groupby
 from operator import itemgetter
 
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import Array, distinct, find, last_rows, to_numpy
+from hopfleet.maps.arrays import distinct, last_rows, to_numpy
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.manifest import Estimate, Interval
 from hopfleet.maps.walk import is_complete, walk
@@ -20,15 +21,13 @@ Z_95 = 1.96
 
 
 def wilson(hits: int, trials: int, scale: float = 1.0) -> Interval:
-    """Wilson's score interval, which unlike the normal one holds near 100%.
-
-    >>> wilson(98, 100)
-    Interval(value=0.98, low=0.93, high=0.9945)
-    """
+    """Wilson's score interval, which unlike the normal one holds near 100%."""
     share, spread = hits / trials, Z_95**2 / trials
     centre = (share + spread / 2) / (1 + spread)
     half = math.sqrt(spread * (share * (1 - share) + spread / 4)) / (1 + spread)
-    return Interval(*(round(scale * value, 4) for value in (share, centre - half, centre + half)))
+    return Interval(
+        *(round(scale * value, 4) for value in (share, max(centre - half, 0), centre + half))
+    )
 
 
 def estimate(
@@ -48,42 +47,51 @@ def estimate(
         random.integers(n, size=PAIRS_WALKED) for n in (vantage_count, len(index.prefixes.key))
     )
     whole = float(is_complete(walk(index, *drawn)).mean())
-    held = _rare_links_held(index, sample, book)
     return Estimate(
         pairs=len(rows),
         path_accuracy=wilson(int(right[rows].sum()), len(rows), whole),
-        link_coverage=wilson(int(held.sum()), len(held)) if len(held) else None,
+        link_coverage=_link_coverage(index, _rare_links(index, sample, book)),
     )
 
 
-def _rare_links_held(index: ix.Index, sample: pa.Table, book: AddressBook) -> Array:
-    """For each link that just one full trace crossed, whether the map has it.
+def _rare_links(index: ix.Index, sample: pa.Table, book: AddressBook) -> list[tuple[int, int]]:
+    """The (router, next interface) of the links whose far end just one full trace met.
 
     Random traces mostly cross busy links, which no map misses. The rare ones stand for the rest.
     """
     columns = book.columns(sample.select(["prefix", "vantage", "flow", "hop_limit", "responder"]))
-    answered = to_numpy(sample["outcome"]) == Outcome.TIME_EXCEEDED
-    results = sorted(
-        zip(*(column.tolist() for column in (*columns.values(), answered)), strict=True)
-    )
+    exceeded = to_numpy(sample["outcome"]) == Outcome.TIME_EXCEEDED
+    results = sorted(zip(*(each.tolist() for each in (*columns.values(), exceeded)), strict=True))
     router = index.addresses.router
-    crossings = Counter[tuple[int, int]]()
+    links: list[tuple[int, int]] = []
     for _, rows in groupby(results, itemgetter(0, 1, 2)):
-        flow = list(rows)
-        # A flow that was joined midway was picked for following the map.
-        if flow[0][3] == 1:
-            hops = {hop: address for *_, hop, address, is_router in flow if is_router}
-            crossings.update(
-                {
-                    (int(router[near]), far)
-                    for (before, near), (hop, far) in pairwise(hops.items())
-                    if hop == before + 1 and router[near] != router[far]
-                }
-            )
-    near, far = np.array([k for k, n in crossings.items() if n == 1], np.int64).reshape(-1, 2).T
-    named = book.is_identity[near] & book.is_identity[far]
-    links = index.links
-    plain = (links.doubt == 0) & (links.gap == 0)
-    held = distinct(ix.pair_key(router[links.near[plain]], links.far[plain]))
-    found: Array = find(held, ix.pair_key(near[named], far[named])) >= 0
-    return found
+        flow = [row[3:] for row in rows]
+        # A flow that begins midway was picked for following the map.
+        if flow[0][0] == 1:
+            hops = {hop: at for hop, at, is_router in flow if is_router and book.is_identity[at]}
+            links += {
+                (int(router[hops[hop - 1]]), far)
+                for hop, far in hops.items()
+                if hop - 1 in hops and router[hops[hop - 1]] != router[far]
+            }
+    met = Counter(far for _, far in links)
+    return [(near, far) for near, far in links if met[far] == 1]
+
+
+def _link_coverage(index: ix.Index, links: list[tuple[int, int]]) -> Interval | None:
+    """The map may hold a link under an unconfirmed alias of its near end.
+
+    Routers that share a successor are taken for one, except in the interval's low end.
+    """
+    if not links:
+        return None
+    table = index.links
+    plain = (table.doubt == 0) & (table.gap == 0)
+    near, far = index.addresses.router[table.near[plain]], table.far[plain]
+    forward, backward = distinct(ix.pair_key(near, far)), distinct(ix.pair_key(far, near))
+    surely = likely = 0
+    for router, address in links:
+        before, after = set(ix.partners(backward, address)), set(ix.partners(forward, router))
+        surely += router in before
+        likely += any(after.intersection(ix.partners(forward, other)) for other in before)
+    return replace(wilson(likely, len(links)), low=wilson(surely, len(links)).low)

@@ -45,6 +45,13 @@ def low(key: Array) -> Array:
     return key & 0xFFFFFFFF
 
 
+def partners(keys: Array, first: int) -> list[int]:
+    """The low halves of the sorted pair keys whose high half is `first`."""
+    start, stop = keys.searchsorted([first << 32, first + 1 << 32])
+    found: list[int] = low(keys[start:stop]).tolist()
+    return found
+
+
 class Fleet(msgspec.Struct):
     """The small parts of the round's job."""
 

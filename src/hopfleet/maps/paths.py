@@ -10,7 +10,7 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
-from hopfleet.maps.arrays import NONE, Array, distinct, first_rows, run_starts, search, spans
+from hopfleet.maps.arrays import NONE, Array, first_rows, run_starts, search, spans
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import END, SILENT, UNKNOWN, WIDTH, chunks, lengths, walk
 
@@ -83,9 +83,9 @@ def hop_lists(map_: Map, paths: Paths) -> list[list[Hop]]:
     evidence = np.select(
         [cells == SILENT, cells == UNKNOWN], [2, 3], paths.measured.ravel()[places]
     )
-    ids = distinct(cells[cells >= 0])
-    singles = np.fromiter([*zip(map_.texts(ids)), ()], object)
-    addresses = singles[np.where(cells >= 0, ids.searchsorted(cells), len(ids))]
+    addresses = np.empty(len(cells), object)
+    addresses.fill(())
+    addresses[cells >= 0] = map_.singles(cells[cells >= 0])
     branches, starts = map_.texts(paths.branches), run_starts(paths.branch_cells)
     bounds = pairwise([*starts.tolist(), len(branches)])
     for at, (start, stop) in zip(

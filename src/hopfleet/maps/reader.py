@@ -12,7 +12,17 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.job import Prefix
 from hopfleet.inputs import parse_prefix
 from hopfleet.maps.answers import Interface, Link
-from hopfleet.maps.arrays import NONE, Array, find, first_rows, octets, search, strings, texts
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    distinct,
+    find,
+    first_rows,
+    octets,
+    search,
+    strings,
+    texts,
+)
 from hopfleet.maps.index import DOUBTS, pair_key, read_index
 from hopfleet.maps.labels import prefix_texts
 from hopfleet.maps.manifest import read_manifest
@@ -104,6 +114,19 @@ class Map:
 
     def texts(self, ids: Array) -> list[str]:
         return texts(self.index.addresses.address[ids])
+
+    def singles(self, ids: Array) -> Array:
+        """Each address's text in a tuple. They are kept, since paths share most of their hops."""
+        made, singles = self._singles
+        fresh = distinct(ids[~made[ids]])
+        singles[fresh] = np.fromiter(zip(self.texts(fresh)), object, len(fresh))
+        made[fresh] = True
+        return singles.take(ids)
+
+    @cached_property
+    def _singles(self) -> tuple[Array, Array]:
+        count = len(self.index.addresses.address)
+        return np.zeros(count, bool), np.empty(count, object)
 
     def address_ids(self, values: Array) -> Array:
         return find(self.index.addresses.address, values)

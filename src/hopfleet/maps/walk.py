@@ -14,7 +14,7 @@ from hopfleet.maps.arrays import NONE, Array, find, spans
 
 END, SILENT, UNKNOWN = -1, -2, -3
 WIDTH = MAX_HOP_LIMIT + 1  # leaves room to say that a path goes on
-PAIRS_PER_CHUNK = 20_000  # the most to walk at once: more would leave the CPU's cache
+PAIRS_PER_CHUNK = 5_000  # the most to walk at once: more would leave the CPU's cache
 
 
 def walk(index: ix.Index, vantages: Array, prefixes: Array) -> Array:

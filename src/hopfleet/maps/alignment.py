@@ -1,0 +1,123 @@
+"""Two maps side by side: which of their differences an alias or a balancer explains."""
+
+from collections.abc import Iterator
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, components, distinct, find, packed
+from hopfleet.maps.reader import Map
+from hopfleet.maps.walk import chunks, is_complete, walk
+
+NETWORK_BYTES = 6  # a /48 stands for its AS, which the targets rarely give for a router's address
+
+
+class Path(NamedTuple):
+    """The answering hops of one map's path."""
+
+    addresses: list[int]  # by that map's ids
+    routers: list[int]  # by the ids that both maps share
+
+
+class Side:
+    """One of the two maps. `shared` and `router` give its addresses ids common to both."""
+
+    def __init__(self, map_: Map, shared: Array, router: Array) -> None:
+        self.map, self.index = map_, map_.index
+        self.shared, self.router = shared, router
+        self._seen = shared[self.index.addresses.seen]
+        links = self.index.links
+        self.links = ix.pair_key(router[links.near], shared[links.far])  # by row
+        self.forward = distinct(self.links)
+        self.backward = distinct(ix.pair_key(ix.low(self.forward), ix.high(self.forward)))
+
+    def paths(self, vantages: Array, prefixes: Array) -> Iterator[Path | None]:
+        """None where a part of the path is unknown."""
+        for chunk in chunks(len(prefixes)):
+            cells = walk(self.index, vantages[chunk], prefixes[chunk])
+            answering, start = cells >= 0, 0
+            addresses, routers = cells[answering].tolist(), self.router[cells[answering]].tolist()
+            columns = is_complete(cells), answering.sum(axis=1).cumsum()
+            for whole, end in zip(*(column.tolist() for column in columns), strict=True):
+                yield Path(addresses[start:end], routers[start:end]) if whole else None
+                start = end
+
+    def vantages_in(self, other: "Side", vantages: Array) -> Array:
+        """The other map's ids for these, or NONE."""
+        ids = [other.map.vantage_ids.get(vantage.name, NONE) for vantage in self.map.vantages]
+        found: Array = np.array(ids, np.int64)[vantages]
+        return found
+
+    def prefixes_in(self, other: "Side", prefixes: Array) -> Array:
+        return other.map.exact(self.index.prefixes.key[prefixes])
+
+    def saw(self, shared: Array) -> Array:
+        """Whether each interface answered in this map's round."""
+        seen: Array = find(self._seen, shared) != NONE
+        return seen
+
+    def networks(self, addresses: list[int]) -> set[bytes]:
+        return {
+            address[:NETWORK_BYTES] for address in packed(self.index.addresses.address[addresses])
+        }
+
+    def joins(self, router: int, far: int) -> bool:
+        """Whether it has the link, perhaps from an unconfirmed alias with a common successor."""
+        after = set(ix.partners(self.forward, router))
+        return any(
+            after.intersection(ix.partners(self.forward, other))
+            for other in ix.partners(self.backward, far)
+        )
+
+
+class Alignment:
+    def __init__(self, old: Map, new: Map) -> None:
+        tables = old.index.addresses, new.index.addresses
+        # A stable sort merges the two sorted runs in one pass.
+        union = np.sort(np.concatenate([table.address for table in tables]), kind="stable")
+        shared = [union.searchsorted(table.address) for table in tables]
+        # An alias that either round confirmed holds for both.
+        lowest = [ids[table.router] for ids, table in zip(shared, tables, strict=True)]
+        router = components(len(union), np.concatenate(shared), np.concatenate(lowest))
+        self.old = Side(old, shared[0], router[shared[0]])
+        self.new = Side(new, shared[1], router[shared[1]])
+        pairs = [(side.router, side.index.siblings) for side in (self.old, self.new)]
+        siblings = distinct(np.concatenate([ix.pair_key(r[s.a], r[s.b]) for r, s in pairs]))
+        self.branches = cache(lambda router: frozenset([router, *ix.partners(siblings, router)]))
+
+    def alike(self, a: int, b: int) -> bool:
+        """Whether two routers are one, or branches of one balancer in either map."""
+        # A balancer's branches are recorded in pairs, and not in every pairing.
+        return a == b or not self.branches(a).isdisjoint(self.branches(b))
+
+    def parting(self, was: Path, now: Path) -> tuple[int, int] | None:
+        """The places at which an old and a new path first part, other than at a balancer."""
+        old, new = was.routers, now.routers
+        same_end = self.alike(old[-1], new[-1])
+        i = j = 0
+        while i < len(old) and j < len(new):
+            if old[i] != new[j]:
+                rest = set(new[j:])
+                k = next((k for k in range(i, len(old)) if old[k] in rest), len(old))
+                if k == len(old):
+                    return None if same_end else (i, j)
+                m = new.index(old[k], j)
+                detours = was.addresses[i:k], now.addresses[j:m]
+                if not (self.alike(old[i], new[j]) or self._is_diamond(*detours)):
+                    return i, j
+                i, j = k, m
+            i, j = i + 1, j + 1
+        return None if same_end else (len(old) - 1, len(new) - 1)
+
+    def _is_diamond(self, left: list[int], taken: list[int]) -> bool:
+        """Whether two ways between the same routers look like a balancer's branches.
+
+        Busy balancers get no `siblings`, since traces enumerate them in passing. But both rounds
+        then saw both ways, and these are equally long or run through the same networks.
+        """
+        old, new = self.old, self.new
+        if not (new.saw(old.shared[left]).all() and old.saw(new.shared[taken]).all()):
+            return False
+        return len(left) == len(taken) or old.networks(left) == new.networks(taken)
