@@ -1,10 +1,13 @@
 """Commands that run a fleet, or one role of it."""
 
+import os
+import sys
 from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
 
+from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Settings, Vantage
 
@@ -141,26 +144,31 @@ def agent(
     real_network: RealNetwork = False,
 ) -> None:
     """Run one agent. What the options leave out comes from --config and its vantages file."""
-    import asyncio
-
-    from hopfleet.agent.process import run_agent
-    from hopfleet.coordinator.logs import log_to_stderr
-    from hopfleet.core import addresses
-    from hopfleet.net import TlsNetwork, agent_file
-
-    try:
-        vantage = Vantage(name, addresses.parse(address), gateway) if address else None
-    except ValueError as error:
-        raise InputError(f"--address: {error}") from None
-    if not (vantage and coordinator and credentials):
+    if not (address and coordinator and credentials):
         if config is None:
             raise InputError("give --config, or --address, --coordinator and --credentials")
         from hopfleet.coordinator.config import read_config
 
         fleet = read_config(config)
-        vantage = vantage or fleet.vantage(name)
-        vantage = Vantage(name, vantage.address, gateway or vantage.gateway)
-        coordinator, credentials = coordinator or fleet.addresses, credentials or fleet.credentials
+        found = [] if coordinator else [f"--coordinator={each}" for each in fleet.addresses]
+        found.append(f"--credentials={credentials or fleet.credentials}")
+        if not address:
+            listed = fleet.vantage(name)
+            found.append(f"--address={addresses.text(listed.address)}")
+            found += [f"--gateway={listed.gateway}"] if listed.gateway and not gateway else []
+        # The files' readers are most of an agent's memory, so start again without them.
+        os.execv(sys.executable, [sys.executable, "-m", "hopfleet", *sys.argv[1:], *found])
+
+    import asyncio
+
+    from hopfleet.agent.process import run_agent
+    from hopfleet.coordinator.logs import log_to_stderr
+    from hopfleet.net import TlsNetwork, agent_file
+
+    try:
+        vantage = Vantage(name, addresses.parse(address), gateway)
+    except ValueError as error:
+        raise InputError(f"--address: {error}") from None
     log_to_stderr(name)
     network = TlsNetwork(agent_file(credentials, name))
     asyncio.run(run_agent(vantage, coordinator, network, receipts, real_network))

@@ -55,15 +55,11 @@ class Replica(msgspec.Struct, frozen=True):
     address: str  # HOST:PORT, as the others reach it
     member: Member  # with the embedded control store, the first replica's `client` is its address
     worker_port: int = 0  # the keeper's, and the shards' follow it; 0 for any free ones
-    bind: str | None = None  # where to listen, if not on the address's own host
     api: str | None = None
 
-    @property
-    def host(self) -> str:
-        return split_address(self.address)[0]
-
-    def listen_address(self, port: int) -> str:
-        return join_address(self.bind or self.host, port)
+    def worker_address(self, place: int) -> str:
+        host, _ = split_address(self.address)
+        return join_address(host, self.worker_port and self.worker_port + place)
 
 
 class Config(msgspec.Struct, frozen=True, kw_only=True):
@@ -96,13 +92,15 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     def network(self) -> TlsNetwork:
         return TlsNetwork(coordinator_file(self.credentials))
 
-    def control_store(self, near: str) -> ControlStore:
+    def control_store(self, near: str, *, alone: bool = False) -> ControlStore:
+        """Through the member of the replica `near`, and unless `alone`, the others if it fails."""
         if self.control == "embedded":
             return EmbeddedStore(self.network(), self.replicas[0].member.client)
         from hopfleet.control.etcd import EtcdStore  # its HTTP client is slow to import
 
         replicas = sorted(self.replicas, key=lambda replica: replica.name != near)
-        return EtcdStore([each.member.client for each in replicas], etcd_file(self.credentials))
+        endpoints = [each.member.client for each in replicas[: 1 if alone else None]]
+        return EtcdStore(endpoints, etcd_file(self.credentials))
 
     def store(self, name: str) -> Store:
         return Store(self.network(), self.addresses, self.store_dir(name))
@@ -119,7 +117,6 @@ class _ReplicaTable(msgspec.Struct, forbid_unknown_fields=True):
     name: Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$")]
     host: str
     port: Annotated[int, Meta(ge=1, lt=0xFFFF - _FIRST_WORKER_PORT - MAX_SHARDS)] = 7400
-    bind: str | None = None
     api: str | None = None
 
     def replica(self) -> Replica:
@@ -129,7 +126,6 @@ class _ReplicaTable(msgspec.Struct, forbid_unknown_fields=True):
             join_address(self.host, self.port),
             Member(self.name, client, peer, guard),
             self.port + _FIRST_WORKER_PORT,
-            self.bind,
             self.api,
         )
 
@@ -159,6 +155,8 @@ def read_config(path: Path) -> Config:
     for field in "name", "address":
         if len({getattr(replica, field) for replica in replicas}) < len(replicas):
             raise InputError(f"{path}: two replicas have the same {field}")
+    if file.control == "etcd" and len(replicas) % 2 == 0:
+        raise InputError(f"{path}: etcd needs an odd number of replicas")
     return Config(
         credentials=file.credentials,
         data=file.data,

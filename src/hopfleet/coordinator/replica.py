@@ -16,14 +16,14 @@ from hopfleet.coordinator import calls, chores
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import Died, ForkServer, Process
-from hopfleet.coordinator.state import LEADER, Duty, Seat
+from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat
 from hopfleet.coordinator.status import gather_identities, gather_status
-from hopfleet.coordinator.view import View
+from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.coordinator.worker import run_worker
 from hopfleet.core.directory import Directory, Lookup
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.status import Forecast
-from hopfleet.net import Peer, Refused, Server, Unavailable, split_address
+from hopfleet.net import Peer, Refused, Server, Unavailable
 from hopfleet.store import Fenced, StoreServer
 
 STAGGER_S = 0.4  # between one replica's turn to take a vacant role and the next one's
@@ -56,6 +56,7 @@ class _Replica:
         self._config, self._name, self._children = config, name, children
         self._me = config.replica(name)
         self._view = View(config, name)
+        self._own_member = config.control_store(name, alone=True)
         self._leader: Leader | None = None
         self._map_dir: str | None = None
 
@@ -66,13 +67,13 @@ class _Replica:
         store = StoreServer(view.network, config.addresses, index, config.store_dir(self._name))
         store.mount(server)
         server.handle(LOOK_UP, self._look_up)
-        server.handle(calls.SERVING, lambda *_: store.serving)
+        server.handle(calls.SERVING, lambda *_: self._is_serving(store))
         server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
         server.handle(calls.IDENTITIES, lambda *_: gather_identities(view))
         server.handle(calls.FORECAST, self._forecast)
         server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.ready))
         server.handle(calls.COMMAND, self._command)
-        await server.listen(self._me.listen_address(split_address(self._me.address)[1]))
+        await server.listen(self._me.address)
         with closing(store), closing(server):
             await asyncio.gather(
                 store.run(),
@@ -83,6 +84,13 @@ class _Replica:
                 self._hold_final_map(),
                 self._keep_telling(tell),
             )
+
+    async def _is_serving(self, store: StoreServer) -> bool:
+        """Both of its stores count toward a majority, so another replica may be taken down."""
+        with suppress(Unavailable, TimeoutError):
+            await asyncio.wait_for(self._own_member.get(STATE_KEY), ASK_TIMEOUT_S / 2)
+            return store.serving
+        return False
 
     async def _look_up(self, _request: Lookup, _peer: Peer) -> Directory:
         """Hold back an answer that would only be asked for again."""

@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import gc
 import logging
-from collections.abc import Coroutine
+from collections.abc import Awaitable, Coroutine
 from contextlib import closing
 from time import monotonic
 from typing import Any, NoReturn
@@ -30,6 +30,7 @@ from hopfleet.net import (
     RpcError,
     Server,
     join_address,
+    split_address,
 )
 from hopfleet.planner.keeper import FOLLOWED, Keeper
 from hopfleet.planner.memory import Memory, recall
@@ -39,6 +40,10 @@ from hopfleet.store import Fenced
 SAVE_S = 0.05  # the least between the starts of two batches
 REPORT_TIMEOUT_S = 2.0
 MAX_TRACES = 64  # live ones at once
+YOUNG_OBJECTS = 50_000
+LAPSE_HOLD_S = 1.5  # less than an agent waits for a grant
+
+_NEVER = 2**31 - 1
 
 log = logging.getLogger(__name__)
 
@@ -46,7 +51,9 @@ log = logging.getLogger(__name__)
 async def run_worker(config: Config, replica: str, duty: Duty, vacancy: Vacancy) -> None:
     """Hold one role until the round is over or another takes it."""
     if not duty.standby:
-        gc.disable()  # one pass over tens of millions of objects would outlast every lease
+        # One pass over a planner's tens of millions of objects would outlast every lease. Young
+        # ones are still collected, because a closed TLS connection is a cycle.
+        gc.set_threshold(YOUNG_OBJECTS, _NEVER)
     kind = _KeeperWorker if vacancy.role == KEEPER else _ShardWorker
     try:
         await kind(config, replica, duty, vacancy).run()
@@ -71,20 +78,19 @@ class _Worker:
         raise NotImplementedError
 
     async def run(self) -> None:
-        replica = self.config.replica(self.replica)
-        port = replica.worker_port and replica.worker_port + self.place
         # Listening waits until the planner is ready, or hundreds of agents' handshakes would
         # hold up its recovery.
-        reserved = reserve(replica.listen_address(port))
-        port = reserved.getsockname()[1]
-        seat = Seat(self.replica, join_address(replica.host, port), self.duty.round)
+        address = self.config.replica(self.replica).worker_address(self.place)
+        reserved = reserve(address)
+        address = join_address(split_address(address)[0], reserved.getsockname()[1])
+        seat = Seat(self.replica, address, self.duty.round)
         self.mandate = Mandate(self.config, seat, self.duty)
         await self.mandate.claim(self.vacancy, floor=(await self.store.highest()).epoch)
         began = monotonic()
         self.job = await self._load_job()
         loops = await self.start(await self._recall())
         gc.freeze()
-        await self.server.listen(replica.listen_address(port))
+        await self.server.listen(address)
         log.info("ready in epoch %d after %.1f s", self.mandate.tenure.epoch, monotonic() - began)
         tasks = map(asyncio.create_task, (self._revise(), *loops))
         ended, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
@@ -169,11 +175,18 @@ class _ShardWorker(_Worker):
         self.server.handle(calls.TRACE, self._trace)
         return [self._plan(), self._save(), self._report()]
 
-    def _exchange(self, ask: Ask, peer: Peer) -> Grant:
+    def _exchange(self, ask: Ask, peer: Peer) -> Grant | Awaitable[Grant]:
         if ask.vantage != peer.name:
             raise Denied(f"these credentials are for {peer.name}, not {ask.vantage}")
         now = monotonic()
-        if now > self.mandate.tenure.authority_until:  # so that the agent looks for a successor
+        if now > self.mandate.tenure.authority_until:
+            return self._exchange_after_lapse(ask)
+        return self.planner.exchange(ask, now)
+
+    async def _exchange_after_lapse(self, ask: Ask) -> Grant:
+        """Send the agent to look for a successor, but not so fast that all reconnect in a storm."""
+        await asyncio.sleep(LAPSE_HOLD_S)
+        if (now := monotonic()) > self.mandate.tenure.authority_until:
             raise Refused("this shard's tenure has lapsed")
         return self.planner.exchange(ask, now)
 

@@ -2,8 +2,11 @@
 
 from typing import NoReturn
 
+from hopfleet.control.daemon import find_etcd
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.logs import log_to_stderr
+from hopfleet.coordinator.ports import reserve
+from hopfleet.core.errors import InputError
 from hopfleet.fleet.services import replica_services
 from hopfleet.fleet.supervisor import Supervisor, exclusive
 
@@ -11,12 +14,18 @@ from hopfleet.fleet.supervisor import Supervisor, exclusive
 def run_coordinator(config: Config, name: str) -> NoReturn:
     replica = config.replica(name)
     config.network()  # so that bad credentials are one clear error
+    if config.control == "etcd":
+        find_etcd()
     config.data.mkdir(parents=True, exist_ok=True)
     log_to_stderr(f"{name}.supervisor")
     with (
         exclusive(config.data / f"{name}.lock"),
         Supervisor(config.data / f"{name}.processes.json") as supervisor,
     ):
+        try:
+            reserve(replica.address).close()
+        except OSError as error:
+            raise InputError(f"cannot listen on {replica.address}: {error.strerror}") from None
         supervisor.add(replica_services(config, replica, supervisor.tell))
         while True:
             supervisor.step()

@@ -1,0 +1,41 @@
+groups:
+  - name: hopfleet
+    rules:
+      - alert: HopfleetHasNoQuorum
+        expr: absent(hopfleet_replica_up)
+        for: 2m
+        annotations:
+          summary: No replica can read the fleet's state, so nothing is being probed.
+      - alert: HopfleetReplicaDown
+        expr: max by (replica) (hopfleet_replica_up) == 0
+        for: 5m
+        annotations:
+          summary: "Replica {{ $labels.replica }} is down or still catching up."
+      - alert: HopfleetAgentsDown
+        expr: avg(max by (agent) (hopfleet_agent_up)) < 0.95
+        for: 10m
+        annotations:
+          summary: More than 5% of the agents are not asking for work.
+      - alert: HopfleetMapIsStale
+        expr: time() - max(hopfleet_map_finished_timestamp_seconds) > 7 * 3600
+        annotations:
+          summary: The latest map is more than seven hours old.
+      - alert: HopfleetRoundIsLate
+        expr: max(hopfleet_round_late_seconds) > 0
+        for: 15m
+        annotations:
+          summary: The round will run into the next one's time. `hopfleet status` names the routers.
+      - alert: HopfleetRoundCannotStart
+        expr: max(hopfleet_round_refused) == 1
+        annotations:
+          summary: The job's files cannot be used. `hopfleet status` gives the cause.
+      - alert: HopfleetLeftPaused
+        expr: max(hopfleet_paused) == 1
+        for: 2h
+        annotations:
+          summary: The fleet has been paused for two hours.
+      - alert: HopfleetRouterIsTighterThanConfigured
+        expr: max by (router) (hopfleet_router_backed_off) == 1
+        for: 5m
+        annotations:
+          summary: "{{ $labels.router }} drops replies within its budget. Lower its rate in the inventory."

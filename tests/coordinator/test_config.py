@@ -1,0 +1,40 @@
+from pathlib import Path
+
+import pytest
+
+from hopfleet.coordinator.config import read_config
+from hopfleet.core.errors import InputError
+
+EXAMPLE = Path(__file__).parents[2] / "deploy" / "fleet.toml"
+
+
+def test_the_example_is_valid_as_an_editor_saves_it(tmp_path):
+    path = tmp_path / "fleet.toml"
+    path.write_text(EXAMPLE.read_text(), "utf-8-sig", newline="\r\n")
+    config = read_config(path)
+    assert config.job.targets == tmp_path / "targets.csv"
+    assert config.data == Path("/var/lib/hopfleet")
+    assert config.every_s == 6 * 3600
+    replica = config.replica("b")
+    assert replica.member.peer == "b.hopfleet.example:7402"
+    assert replica.worker_address(2) == "b.hopfleet.example:7406"
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "cause"),
+    [
+        ("share = 0.5", "share = 50", "job.share"),
+        ("share = 0.5", "shares = 0.5", "unknown field `shares`"),
+        ("rate = 100", "rate = ", "line 13"),
+        ('targets = "targets.csv"', "targets = 7", "job.targets"),
+        ('name = "b"', 'name = "a"', "same name"),
+        ('name = "b"', 'name = "../b"', "name"),
+        ('host = "b.', 'host = "a.', "same address"),
+        ("[job]", '[[replica]]\nname = "d"\nhost = "d"\n[job]', "odd number"),
+    ],
+)
+def test_a_mistake_names_the_file_and_the_cause(tmp_path, old, new, cause):
+    path = tmp_path / "fleet.toml"
+    path.write_text(EXAMPLE.read_text().replace(old, new))
+    with pytest.raises(InputError, match=f"fleet.toml: .*{cause}"):
+        read_config(path)

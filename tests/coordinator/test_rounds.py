@@ -1,0 +1,91 @@
+"""The parts of a round's life that need no process."""
+
+import asyncio
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from hopfleet.control.tenure import ERA_KEY
+from hopfleet.coordinator import render
+from hopfleet.coordinator.chores import revised
+from hopfleet.coordinator.forecast import forecast
+from hopfleet.coordinator.state import STATE_KEY, Phase, Round, State, read_state
+from hopfleet.coordinator.status import round_status
+from hopfleet.core.job import Budget, Settings
+from hopfleet.core.reports import RouterLoad, ShardStatus
+from hopfleet.core.status import FleetStatus
+from hopfleet.net import Unavailable
+from tests.support.maps import Sketch
+
+PROBING = State(round=Round(3, Phase.PROBING, started=1000.0, shards=2))
+
+
+def load(identity, replies_per_s, waiting=0, rate=100.0):
+    return RouterLoad(identity, None, 1, rate, 10, replies_per_s, waiting, False, 5.0)
+
+
+def shard(progress, *hottest):
+    return ShardStatus(0, False, 100, 10, progress, 500, 50.0, 0, [], {"late": 1}, list(hottest))
+
+
+def test_a_state_from_an_earlier_era_is_not_believed():
+    class Store(dict):
+        async def get_all(self, _prefix):
+            return self
+
+    store = Store({STATE_KEY: msgspec.json.encode(PROBING)})
+    assert asyncio.run(read_state(store)) == PROBING
+    store[ERA_KEY] = b"after a restart"
+    with pytest.raises(Unavailable):
+        asyncio.run(read_state(store))
+
+
+def test_workers_of_one_phase_never_serve_another(tmp_path):
+    manifest = Sketch().build(tmp_path, version=3).manifest
+    published = PROBING.sealed().published(manifest, keep_maps=2)
+    assert PROBING.duty.roles == ["keeper", "shard-0", "shard-1"]
+    assert PROBING.sealed().duty is None
+    assert published.duty.standby and published.duty.round not in (3, 4)
+    assert (published.oldest, published.version) == (2, 3)
+
+
+def test_status_says_how_late_a_round_is_and_why():
+    shards = [shard(0.2, load("a", 20), load("b", 4, 70, rate=10.0)), shard(0.3, load("a", 15))]
+    status = round_status(PROBING, shards, now=1100.0, every_s=300)
+    assert (status.expected_end, status.late_s) == (1400.0, 100.0)
+    assert [(each.identity, each.replies_per_s) for each in status.hottest] == [("b", 4), ("a", 35)]
+    assert status.counters == {"late": 2}
+    assert "by 0:01:40, held up by b" in "".join(render.status(FleetStatus(time=1, round=status)))
+
+
+def test_a_round_that_has_got_nowhere_is_late_once_the_next_is_due():
+    status = round_status(PROBING, [], now=1350.0, every_s=300)
+    assert (status.expected_end, status.late_s) == (None, 50.0)
+
+
+def test_a_revision_keeps_the_ids_that_findings_use():
+    running = replace(Sketch(prefixes=4, vantages=2).job, settings=Settings(shards=2, started=7))
+    wanted = Sketch(prefixes=9, vantages=3, inventory={"core": [1]}).job
+    settings = Settings(budget=Budget(10, 2), share=0.1, protocol="tcp", shards=5)
+    job = revised(running, replace(wanted, vantages=wanted.vantages[:0:-1], settings=settings))
+    assert job.targets is running.targets
+    assert [vantage.name for vantage in job.vantages] == ["v0", "v1", "v2"]
+    assert job.inventory == wanted.inventory
+    assert job.settings == Settings(budget=Budget(10, 2), share=0.1, shards=2, started=7)
+
+
+def test_a_dry_run_follows_targets_and_budgets(tmp_path):
+    sketch = Sketch(prefixes=4, inventory={"core": [2, 3]})
+    for prefix in range(4):
+        sketch.route(0, prefix, [10 + prefix, 2, 3, 20 + prefix])
+    last = sketch.build(tmp_path)
+    assert forecast(last, sketch.job).round_s == pytest.approx(60)
+
+    (core,) = sketch.job.inventory
+    slow = msgspec.structs.replace(core, budget=Budget(rate=1))
+    answer = forecast(last, replace(Sketch(prefixes=8).job, inventory=(slow,)))
+    hottest = answer.hottest[0]
+    assert (hottest.router, hottest.replies) == ("core", 16)
+    assert hottest.needed_s == 16 / Settings().share
+    assert answer.round_s == pytest.approx(120 + hottest.needed_s, abs=1)
