@@ -210,6 +210,13 @@ def test_wrong_paths_are_told_apart(damage, mistake, false_silent):
     assert (verdict.mistake, verdict.false_silent) == (mistake, false_silent)
 
 
+def test_a_silent_hop_in_a_shifted_path_counts_apart():
+    path = whole_path()
+    prefix = next(p for p in range(120) if addresses(NETWORK, 0, p) == path)
+    verdict = judge(Flows(NETWORK), 0, prefix, listed([path[0], None, *path[1:3]]))
+    assert (verdict.false_silent, verdict.misplaced_silent) == (0, 1)
+
+
 def test_a_path_stitched_from_two_flows_is_wrong():
     network = tiny(silent=0)
     mistakes = set()

@@ -14,6 +14,7 @@ class Verdict(NamedTuple):
     mistake: str  # empty when the path is right
     detail: str
     false_silent: int
+    misplaced_silent: int
     branches_listed: int
     branches: int
 
@@ -46,6 +47,7 @@ def audit_paths(
             sum(v.branches_listed for v in verdicts), sum(v.branches for v in verdicts)
         ),
         false_silent=sum(v.false_silent for v in verdicts),
+        misplaced_silent=sum(v.misplaced_silent for v in verdicts),
     )
 
 
@@ -59,13 +61,15 @@ def judge(state: Flows, vantage: int, prefix: int, hops: Sequence[Hop]) -> Verdi
     # A silent hop in a wrongly inferred path is that path's mistake. It counts as false when the
     # hops on both sides show that the path is at the right place.
     placed = [n < len(true) and bool(addresses & true[n]) for n, addresses in enumerate(listed)]
-    false_silent = sum(
-        hop.evidence == "silent" and None not in true[n] and (n == 0 or placed[n - 1])
-        for n, hop in enumerate(hops[:-1])
-        if placed[n + 1]
-    )
+    untrue = [
+        n
+        for n, hop in enumerate(hops)
+        if hop.evidence == "silent" and (n >= len(true) or None not in true[n])
+    ]
+    false_silent = sum((n == 0 or placed[n - 1]) and any(placed[n + 1 : n + 2]) for n in untrue)
     found = sum(len(ours & theirs) for ours, theirs in zip(listed, true, strict=False))
-    return Verdict(mistake, detail, false_silent, found, sum(len(t - {None}) for t in true))
+    branches = sum(len(addresses - {None}) for addresses in true)
+    return Verdict(mistake, detail, false_silent, len(untrue) - false_silent, found, branches)
 
 
 def _address(state: Flows, step: Step) -> Address | None:

@@ -53,6 +53,7 @@ class Paths(msgspec.Struct):
     engineered: Ratio
     branch_recall: Ratio
     false_silent: int
+    misplaced_silent: int  # in paths that were inferred wrongly; they count against accuracy
 
 
 class Aliases(msgspec.Struct):
@@ -114,6 +115,7 @@ class Score(msgspec.Struct):
             "false links": f"{links.false:,}",
             "  per-packet, apart": f"{links.false_per_packet:,}",
             "false silent hops": f"{self.false_silent_hops:,}",
+            "  in wrong paths, apart": f"{paths.misplaced_silent:,}",
             "path accuracy": paths.accuracy,
             "  engineered prefixes": paths.engineered,
             "  branch recall": paths.branch_recall,
@@ -123,7 +125,7 @@ class Score(msgspec.Struct):
             "emulator": f"{load.lag_s * 1000:.0f} ms behind at most, {load.overflows:,} overflows",
             "gates": "FAILED: " + ", ".join(self.failures()) if self.failures() else "all passed",
         }
-        lines = [f"{name:<23}{value}" for name, value in rows.items()]
+        lines = [f"{name:<25}{value}" for name, value in rows.items()]
         for kind, found in self.examples.items() if examples else ():
             lines += ["", f"{kind}:", *(f"  {example}" for example in found[:examples])]
         return "\n".join(lines)
