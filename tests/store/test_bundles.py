@@ -130,6 +130,20 @@ async def test_a_corrupt_map_is_never_served_and_is_replaced(cluster, name):
     assert await map_text(cluster.client(beside=0), 1) == "a"
 
 
+async def test_a_replica_has_not_caught_up_while_a_needed_copy_is_corrupt(cluster):
+    await (await cluster.start()).settle()
+    for source in "client", "r0", "r1":
+        cluster.switch.cut(source, "r2")
+    await cluster.client().publish(1, 1, cluster.built("a"), epoch=1)
+    cluster.crash()
+    cluster.switch.heal()
+    flip_bit(stored_maps(cluster, 0)[0] / "content" / "manifest", 0)
+    await cluster.start()
+    while not cluster.serving(0):
+        await asyncio.sleep(0.001)
+    assert (stored_maps(cluster, 0)[0] / "content" / "manifest").read_text() == "a"
+
+
 async def test_pruning_waits_for_a_reader(cluster, monkeypatch):
     await cluster.start()
     store = cluster.client(beside=0)

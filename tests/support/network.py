@@ -13,7 +13,7 @@ class Switch:
     def __init__(self, delay_s=0.0):
         self.delay_s = delay_s
         self.listeners = {}
-        self.pipes = set()
+        self.pipes = {}  # as an ordered set, so that a seed replays
         self.cuts = set()  # (from host, to host)
         self.isolated = set()
         self.ports = itertools.count(10_000)
@@ -95,7 +95,7 @@ class _Pipe(asyncio.Transport):
         self.queue = deque()  # None ends the stream
         self.due = 0
         self.closing = False
-        switch.pipes.add(self)
+        switch.pipes[self] = None
 
     def write(self, data):
         if not self.closing:
@@ -108,7 +108,7 @@ class _Pipe(asyncio.Transport):
             self.due -= 1
             data = self.queue.popleft()
             if data is None:
-                self.switch.pipes.discard(self)
+                self.switch.pipes.pop(self, None)
                 self.other.abort()
             elif not self.other.closing:
                 self.other.protocol.data_received(data)

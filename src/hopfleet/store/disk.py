@@ -145,7 +145,7 @@ class Disk:
                     self._offsets.pop(segment, None)
 
     def _files(self) -> Iterator[Segment]:
-        for path in self._segments.iterdir():
+        for path in sorted(self._segments.iterdir()):
             with suppress(msgspec.ValidationError):
                 yield Segment.parse(path.name)
 

@@ -174,7 +174,14 @@ class StoreServer:
         await compare()
         incarnation = disk.marks.incarnations.get(self._index, 0) + 1
         await disk.remember(Marks(incarnations={self._index: incarnation}))
-        for peer, holdings in (await compare()).items():
+        heard = await compare()
+        # Reading every kept map would take minutes. Only those matter that count on this copy.
+        for bundle in sorted(disk.shelf.bundles()):
+            copies_elsewhere = sum(bundle in holdings.bundles for holdings in heard.values()) - 1
+            if copies_elsewhere <= len(self._replicas.clients) // 2:
+                with suppress(FileNotFoundError):
+                    await to_thread(disk.shelf.verify, bundle)
+        for peer, holdings in heard.items():
             await _copy_missing(peer, holdings, disk)
         self._incarnation, disk.stopped_cleanly = incarnation, False
         log.info("caught up, as incarnation %d", incarnation)
