@@ -35,6 +35,8 @@ class Kind(StrEnum):
 
 
 _DISK_KINDS = Kind.WIPE, Kind.ROLL_BACK
+_USUAL_KINDS = Kind.KILL, *Kind  # as many kills as pauses
+_WEIGHTS = {"coordinator": 3, "shard": 3}  # they hold the results and the leases
 
 
 class Listed(msgspec.Struct, frozen=True):
@@ -71,7 +73,7 @@ class Injector:
         every_s: float = 10.0,
         *,
         roles: Collection[str] = (),
-        kinds: Sequence[Kind] = tuple(Kind),
+        kinds: Sequence[Kind] = _USUAL_KINDS,
     ) -> None:
         self.faults: list[Fault] = []
         self._state = state.resolve()
@@ -144,7 +146,7 @@ class Injector:
         if not by_role:
             return []
         roles = sorted(by_role)
-        weights = [3 if role == "coordinator" else 1 for role in roles]  # they hold the results
+        weights = [_WEIGHTS.get(role, 1) for role in roles]
         names = sorted(by_role[self._random.choices(roles, weights)[0]])
         minority = max(1, (len(names) - 1) // 2)
         return self._random.sample(names, self._random.randint(1, minority))
