@@ -1,3 +1,4 @@
+import json
 import socket
 import subprocess
 import sys
@@ -74,6 +75,19 @@ def test_the_trace_command(url, credentials):
     ]
     refused = subprocess.run([*command, "--vantage", "v9"], capture_output=True, text=True)
     assert (refused.returncode, refused.stderr) == (2, "hopfleet: no agent v9\n")
+
+
+def test_the_trace_command_finds_the_api_in_a_config(url, credentials, tmp_path):
+    config = tmp_path / "fleet.toml"
+    config.write_text(
+        f'''credentials = "{credentials}"
+        data = "data"
+        job = {{ targets = "targets.csv", vantages = "vantages.csv" }}
+        replica = [{{ name = "c1", host = "127.0.0.1", api = "{url.removeprefix("http://")}" }}]
+        '''
+    )
+    command = [*HOPFLEET, "trace", "2001:db8:1::1", "--vantage", "v0", "--config", config, "--json"]
+    assert json.loads(subprocess.check_output(command))["hops"][0]["address"] == ip(1)
 
 
 def test_the_serve_command(maps):

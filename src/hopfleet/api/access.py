@@ -21,12 +21,13 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
-def api_url(listen: str, host: str | None = None) -> str:
-    """Where others find an API that listens at `listen` on the machine `host`."""
+def api_url(listen: str, replica: str | None = None) -> str:
+    """Where others find an API that listens at `listen` beside the replica at HOST:PORT."""
     bound, port = split_address(listen)
     if is_loopback(bound):
         return f"http://{listen}"
-    return f"https://{join_address(host or bound, port)}"
+    host, _ = split_address(replica or listen)
+    return f"https://{join_address(host, port)}"
 
 
 class Access:

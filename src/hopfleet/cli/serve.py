@@ -78,7 +78,7 @@ def _find_api(config: Path | None, state: Path | None) -> tuple[list[str], Path]
         return urls, state / CREDENTIALS
     if config:
         fleet = read_config(config)
-        return [api_url(r.api, r.host) for r in fleet.replicas if r.api], fleet.credentials
+        return [api_url(r.api, r.address) for r in fleet.replicas if r.api], fleet.credentials
     raise InputError("name the fleet with --config, --state, or --api and --credentials")
 
 
