@@ -30,6 +30,9 @@ compares them with what etcd reports.
 The price is availability. With a majority down, the cluster waits for *all* members. "B is away and
 A restarted" cannot be told from "B is away with the only sound copy and A was rolled back".
 
+In one run of 35,000 writes over 200 s, the database levelled off at about 4 MB. A member then
+rejoined through a snapshot in 1.5 and 1.6 s, and the log reader still agreed with etcd.
+
 ## What failed
 
 - **A promotion is not on disk when etcd confirms it.** The first version passed its scripted tests,
