@@ -107,6 +107,13 @@ def test_only_certain_branches_are_listed(sketch, tmp_path):
     assert detailed_route(map_, "v0", prefix(1)).hops[2].likely == [ip(43)]
 
 
+def test_a_looping_prefix_lends_no_branches(sketch, tmp_path):
+    sketch.hop(0, 0, 7, 60)
+    sketch.add("ends", 0, Ending.LOOP, 0, 0, 7, 6)
+    map_ = sketch.build(tmp_path)
+    assert path_of(map_, 0, 0) == path_of(map_, 0, 1) == "1 2 3 4 5 * 6"
+
+
 def test_an_unfinished_trace_shows_what_it_measured(sketch, tmp_path):
     sketch.hop(0, 3, 2, 2)
     sketch.hop(0, 3, 3, None)

@@ -4,7 +4,7 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement
-from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.paths import hop_lists, infer, replies_of
 from hopfleet.maps.reader import Map
@@ -28,6 +28,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
     details = []
     for hop, cell in zip(hops, cells.tolist(), strict=True):
         rows = support[replies.address[support] == cell]
+        rows = rows[np.sort(first_rows(replies.key[rows]))]  # one for all flows of a pair and hop
         own = rows[replies.vantage(rows) == source]
         likely = map_.texts(_siblings(index.siblings, cell)) if cell >= 0 else []
         details.append(
@@ -73,8 +74,7 @@ def _support(index: ix.Index, vantage: int, prefix: int, cells: Array) -> Array:
     own = own[np.argsort(at_hop != replies.address[own], kind="stable")]
     start = ix.reply_key(related, 0, 0, 0)
     _, others = spans(replies.key.searchsorted(start), replies.key.searchsorted(start + (1 << 32)))
-    rows = np.concatenate([own, others])
-    return rows[np.sort(np.unique(rows, return_index=True)[1])]
+    return np.concatenate([own, others])
 
 
 def _siblings(siblings: ix.Siblings, address: int) -> Array:

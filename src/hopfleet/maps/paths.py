@@ -41,18 +41,22 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
 
     # A tree's members share its routes, so its own prefix's branches are theirs too.
     trees = index.prefixes.tree[prefixes]
-    lent, lent_address, lent_hop = _sightings(
-        index, vantages, np.where(trees == prefixes, NONE, trees)
-    )
+    lenders = np.where((trees == prefixes) | _loops(index, trees), NONE, trees)
+    lent, lent_address, lent_hop = _sightings(index, vantages, lenders)
     places = np.concatenate([own[own_hop], lent[lent_hop]])
     addresses = np.concatenate([own_address[own_hop], lent_address[lent_hop]])
     rows = first_rows(ix.pair_key(places, addresses))
     places, addresses, borrowed = places[rows], addresses[rows], rows >= own_hop.sum()
-    # Past a loop's first turn, an answer at some hop is no part of any flow's path.
-    loops = index.prefixes.ending[prefixes] == Ending.LOOP
+    loops = _loops(index, prefixes)
     extra = (flat[places] >= 0) & (flat[places] != addresses) & ~loops[places // WIDTH]
     extra &= ~(borrowed & measured[places])  # it would turn a measured hop into an inferred one
     return Paths(cells, measured.reshape(cells.shape), places[extra], addresses[extra])
+
+
+def _loops(index: ix.Index, prefixes: Array) -> Array:
+    """Such a prefix gives no branches: its replies may be from past the first turn."""
+    looping: Array = index.prefixes.ending[prefixes] == Ending.LOOP
+    return looping
 
 
 def _sightings(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, Array, Array]:

@@ -93,7 +93,8 @@ def traffic(answer: answers.Traffic) -> Iterator[str]:
 
 
 def neighbourhood(answer: answers.Neighbourhood) -> Iterator[str]:
-    yield f"{answer.router}: {answer.replies:,} replies, ends {answer.last_hop_of:,} prefixes"
+    yield f"{answer.router}: {answer.replies:,} replies"
+    yield f"last hop of {answer.last_hop_of:,} prefixes"
     yield f"{len(answer.interfaces):,} interfaces seen"
     yield from table((each.address, _as(each.asn)) for each in answer.interfaces)
     for direction, links in (("in", answer.incoming), ("out", answer.outgoing)):
@@ -130,8 +131,8 @@ def diff(answer: answers.Diff) -> Iterator[str]:
     for what, changes in (
         ("appeared", answer.appeared),
         ("are gone", answer.gone),
-        (f"were not looked at in map {answer.new}", answer.not_looked_at),
-        (f"were not looked at in map {answer.old}", answer.first_seen),
+        ("were not looked at this time", answer.not_looked_at),
+        ("are seen for the first time, where the old map did not look", answer.first_seen),
     ):
         yield f"{changes.count:,} links {what}"
         yield from _links(changes.links)
