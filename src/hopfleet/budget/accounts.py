@@ -8,12 +8,14 @@ from hopfleet.core.addresses import Address
 # An identity may be a fragment of a router whose other interfaces are not yet tied to it. Its
 # allowance therefore grows with its replies, which are also what ties fragments together. Being
 # linear, the allowances of all the fragments add up to about that of the whole.
-FIRST_ALLOWANCE = 3.0
-ALLOWANCE_PER_REPLY = 0.3
+FIRST_ALLOWANCE = 6.0
+ALLOWANCE_PER_REPLY = 0.5
 
 # A router that loses this many replies, and a far larger part than others do, is asked less.
 LOSSES_TO_BACK_OFF = 3
 LEAST_THROTTLE = 1 / 64
+
+RAMP_S, RAMP_GAIN = 0.5, 1.2
 
 
 class Gate:
@@ -27,12 +29,31 @@ class Gate:
         self.armed = False  # the ledger will come back to its queue
 
 
+class Ramp(Gate):
+    """A gate that speeds up only gradually, so that replies can warn of what it lets through."""
+
+    __slots__ = ("_admitted_at", "_rate")
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._rate = 0.0
+        self._admitted_at = 0.0
+
+    def admit(self, now: float, cost_s: float, first_rate: float) -> None:
+        self._rate = self._rate * RAMP_S / (RAMP_S + max(now - self._admitted_at, 0.0)) + 1 / RAMP_S
+        self._admitted_at = now
+        ramp_s = 1 / (first_rate + RAMP_GAIN * self._rate)
+        self.free_at = max(self.free_at, now) + max(cost_s, ramp_s)
+
+
 class Account(Gate):
     """This shard's slots at one budget identity."""
 
     __slots__ = (
         "addresses",
         "alarm_at",
+        "expected",
+        "heard_at",
         "identity",
         "known_since",
         "losses",
@@ -49,7 +70,7 @@ class Account(Gate):
     def __init__(self, identity: Address, pace: Pace, now: float) -> None:
         super().__init__()
         self.identity = identity
-        self.addresses = 0
+        self.addresses: set[Address] = set()
         self.name: str | None = None  # in the inventory, which lists all its interfaces
         self.pace = pace
         self.known_since = now
@@ -57,7 +78,9 @@ class Account(Gate):
         self.part_until = 0.0
         self.spent_s = 0.0  # of the whole budget, since the last report
         self.replies = 0
+        self.expected = 0  # replies that planners have chosen to ask it for
         self.alarm_at = 0.0  # runs ahead of the clock when surprises outrun the reserve
+        self.heard_at = 0.0  # runs ahead of the clock when replies outrun the slots
         self.throttle = 1.0
         self.losses = 0
         self.replies_at_loss = 0

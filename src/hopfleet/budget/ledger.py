@@ -6,15 +6,15 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 
 from hopfleet.budget.accounts import Account, Gate
-from hopfleet.budget.odds import UNSEEN, Context, Footprint, Pool
+from hopfleet.budget.odds import Context, Footprint, Pool
 from hopfleet.budget.pacing import pace
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 
 # Until aliases are resolved, replies understate how much any one router gets. So the whole fleet
 # starts at a rate that is safe on any network, and speeds up with the replies that resolve them.
-FIRST_FLEET_RATE = 1.0  # times the default budget's rate
-FLEET_RATE_PER_REPLY = 0.003
+FIRST_FLEET_RATE = 2.0  # times the default budget's rate
+FLEET_RATE_PER_REPLY = 0.004
 
 # A probe that has already queued once may book this far ahead, or it could be passed back and
 # forth between two busy routers for ever.
@@ -23,8 +23,10 @@ MOVES_PER_TURN = 4  # from one queue to others, before it is left alone for RETR
 RETRY_S = 0.01
 
 MOST_DEBT_S = 2.0  # that surprises can put on an account
-SURPRISE_BURST_S = 0.5  # of reserve; beyond it, the breaker stops all probing while it refills
-TRUSTED_TRIALS = 200  # after which a context is no gate
+SURPRISE_BURST_S = 0.5  # of reserve; beyond it, the breaker stops the pool while it refills
+REPLY_BURST_S = 0.5  # of slots; replies beyond it show that footprints were too hopeful
+
+CONTEXT_FIRST_RATE, POOL_FIRST_RATE = 2, 10  # times the reserve, after a lull
 
 
 class Claim:
@@ -56,13 +58,14 @@ class Ledger:
         self.standing = 1.0 if shards == 1 else 0.5 / shards
         self.cursor = now  # slots before it have been dealt out
         self.replies = 0
+        self.most_replies = 0  # from one router
         self.losses = 0
         self.waiting = 0
         self.counters: Counter[str] = Counter()
         self.active: set[Account] = set()  # charged or queued for since the last `take_active`
         self._accounts: dict[Address, Account] = {}  # by interface
         self._identities: dict[Address, Account] = {}
-        self._reserve = Gate()  # all pools share the routers' reserves
+        self._fleet = Gate()
         self._arrivals: list[tuple[int, int, Claim]] = []
         self._turns: list[tuple[float, int, Gate]] = []
         self._age = itertools.count()
@@ -108,7 +111,7 @@ class Ledger:
                 continue
             new = self._join(address, identity)
             if old is not None:
-                old.addresses -= 1
+                old.addresses.remove(address)
                 if not old.addresses:
                     new.absorb(old, self.cursor)
                     self._arrivals += old.queue
@@ -118,7 +121,7 @@ class Ledger:
         account = self._identities.get(identity)
         if account is None:
             account = self._identities[identity] = Account(identity, self._usual, self.cursor)
-        account.addresses += 1
+        account.addresses.add(address)
         self._accounts[address] = account
         return account
 
@@ -136,14 +139,7 @@ class Ledger:
     @property
     def backlog(self) -> int:
         """Claims that wait for no router in particular, but for the fleet's pace."""
-        return len(self._reserve.queue) + len(self._arrivals)
-
-    def wait_s(self, address: Address) -> float:
-        """Roughly how long a new claim on this router would wait."""
-        account = self._accounts.get(address)
-        if account is None:
-            return 0.0
-        return max(account.free_at - self.cursor, 0.0) + len(account.queue) / account.pace.slots
+        return len(self._fleet.queue) + len(self._arrivals)
 
     def take_active(self) -> set[Account]:
         active = self.active
@@ -198,15 +194,17 @@ class Ledger:
         for account, _ in footprint:
             if account.free_at > slot:
                 slot, last = account.free_at, account
-        ahead, reserve = now + SECOND_QUEUE_AHEAD_S, self._reserve
+        ahead, pool, fleet = now + SECOND_QUEUE_AHEAD_S, claim.pool, self._fleet
         blocking: Gate | None = None
         if last is not None and (turn is None or slot > ahead):
             self.active.add(last)
             blocking = last
         elif context is not None and context.free_at > ahead:
             blocking = context
-        elif reserve.free_at > (now if turn is None else ahead):
-            blocking = reserve
+        elif pool.free_at > (now if turn is None else ahead):
+            blocking = pool
+        elif fleet.free_at > (now if turn is None else ahead):
+            blocking = fleet
         if blocking is not None:
             heapq.heappush(blocking.queue, entry)
             if not blocking.armed:
@@ -216,15 +214,16 @@ class Ledger:
         for account, chance in footprint:
             account.charge(chance, slot, self.standing)
             self.active.add(account)
-        if context is not None and context.trials < TRUSTED_TRIALS:
-            unseen_s = UNSEEN / ((context.trials + UNSEEN) * self._unseen_reserve)
-            context.free_at = max(context.free_at, now) + min(unseen_s, self._one_at_a_time_s)
-        cost_s = claim.pool.cost_s(self._unseen_reserve / self.shards)
-        cost_s = min(cost_s, self._one_at_a_time_s * self.shards)
-        if claim.pool.expects_errors:
-            fleet_rate = FIRST_FLEET_RATE + FLEET_RATE_PER_REPLY * self.replies * self.shards
-            cost_s = max(cost_s, 1 / (fleet_rate * self._fleet_unit))
-        reserve.free_at = max(reserve.free_at, now) + cost_s
+        reserve = self._usual.reserve
+        if context is not None:
+            left_out_s = min(context.left_out / self._unseen_reserve, self._one_at_a_time_s)
+            context.admit(now, left_out_s, CONTEXT_FIRST_RATE * reserve)
+        pool_s = pool.cost_s(self._unseen_reserve / self.shards)
+        pool_s = min(pool_s, self._one_at_a_time_s * self.shards)
+        pool.admit(now, pool_s, POOL_FIRST_RATE * reserve)
+        fleet_rate = FIRST_FLEET_RATE + FLEET_RATE_PER_REPLY * self.replies * self.shards
+        reply_chance = (pool.replies + 1) / (pool.trials + 1)
+        fleet.free_at = max(fleet.free_at, now) + reply_chance / (fleet_rate * self._fleet_unit)
         claim.charged = footprint
         self.waiting -= 1
         return slot
@@ -237,7 +236,7 @@ class Ledger:
         """Learn from a probe that was sent. `responder` is the router that spent an error on it."""
         claim.pool.tried(self.cursor)
         if claim.context is not None:
-            claim.context.trials += 1
+            claim.context.tried()
         if responder is not None:
             self.answered(claim, responder)
 
@@ -245,9 +244,14 @@ class Ledger:
         """Count an error, which may have come long after its probe was settled."""
         account = self.account(responder)
         account.replies += 1
+        claim.pool.replies += 1
+        if account.replies > self.most_replies:
+            self.most_replies = account.replies
         self.replies += 1
         if claim.context is not None and responder != claim.guess:
             claim.context.answered(responder)
+        account.heard_at = max(account.heard_at, self.cursor) + 1 / account.pace.slots
+        account.free_at = max(account.free_at, account.heard_at - REPLY_BURST_S)
         for charged, _ in claim.charged:
             if charged is account:
                 return
@@ -267,7 +271,7 @@ class Ledger:
         if account.alarm_at > now + max(SURPRISE_BURST_S, 3 / account.pace.reserve):
             self.counters["breaker_trips"] += 1
             refilled = min(account.alarm_at - SURPRISE_BURST_S, now + MOST_DEBT_S)
-            self._reserve.free_at = max(self._reserve.free_at, refilled)
+            pool.free_at = max(pool.free_at, refilled)
 
     def lose_reply(self, address: Address) -> None:
         """The router at `address` answered a retry, so the first reply was lost or withheld."""

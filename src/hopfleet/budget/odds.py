@@ -1,65 +1,86 @@
 """Who will answer a probe, judged by who answered probes like it."""
 
+import heapq
 import math
-from collections import Counter
 from collections.abc import Callable
+from operator import itemgetter
 
-from hopfleet.budget.accounts import Account, Gate
+from hopfleet.budget.accounts import Account, Ramp
 from hopfleet.core.addresses import Address
 
 Footprint = list[tuple[Account, float]]
 
 # Rarer responders are left out of footprints and count as surprises, unless their budget is tight.
-LEAST_CHANCE = 0.03
+LEAST_CHANCE = 0.02
 
 # An unseen router may take about this many in every n probes after n have missed it.
 UNSEEN = 2.0
 
-POOL_HALF_LIFE_S = 4.0
+POOL_HALF_LIFE_S = 2.0
 
 
-class Context(Gate):
+class Context(Ramp):
     """Probes that are alike, such as those one hop past one router. As a gate, it holds them to
-    the rate at which a responder not seen so far would stay within its reserve."""
+    the rate at which a responder that their footprint leaves out stays within its reserve.
 
-    __slots__ = ("_footprint", "_stale_at", "answers", "trials")
+    A new context borrows the footprint of its `wider` one, which learns from it in turn.
+    """
 
-    def __init__(self) -> None:
+    __slots__ = ("_footprint", "_stale_at", "answers", "left_out", "trials", "wider")
+
+    def __init__(self, wider: "Context | None" = None) -> None:
         super().__init__()
+        self.wider = wider
         self.trials = 0
         self.answers: dict[Address, int] = {}
+        self.left_out = 1.0  # the chance of the likeliest responder outside the footprint
         self._footprint: Footprint = []
         self._stale_at = 0
+
+    def tried(self) -> None:
+        self.trials += 1
+        if self.wider is not None:
+            self.wider.tried()
 
     def answered(self, address: Address) -> None:
         count = self.answers[address] = self.answers.get(address, 0) + 1
         if count == 1 and self.trials < 2 / LEAST_CHANCE:
             self._stale_at = 0
+        if self.wider is not None:
+            self.wider.answered(address)
 
     def footprint(self, account_of: Callable[[Address], Account], usual_rate: float) -> Footprint:
         trials = self.trials
+        if self.wider is not None and not self.answers:
+            self.left_out = UNSEEN / (trials + UNSEEN)
+            return self.wider.footprint(account_of, usual_rate)
         if trials >= self._stale_at or not all(a.addresses for a, _ in self._footprint):
             self._stale_at = trials + 1 + min(trials // 4, 200)
             counts: dict[Account, int] = {}
             for address, count in self.answers.items():
                 account = account_of(address)
                 counts[account] = counts.get(account, 0) + count
-            self._footprint = [
-                (account, min(1.0, (count + math.sqrt(count) / 2) / max(trials, 1)))
-                for account, count in counts.items()
-                if count >= LEAST_CHANCE * trials or account.pace.slots < usual_rate
-            ]
+            self._footprint, most_left_out = [], 0
+            for account, count in counts.items():
+                if count >= LEAST_CHANCE * trials or account.pace.slots < usual_rate:
+                    chance = (count + math.sqrt(count) / 2) / max(trials, 1)
+                    self._footprint.append((account, min(chance, 1.0)))
+                else:
+                    most_left_out = max(most_left_out, count)
+            self.left_out = (most_left_out + UNSEEN) / (trials + UNSEEN)
         return self._footprint
 
 
-class Pool:
-    """All probes of one kind. Their recent surprises bound any one router's share of the next."""
+class Pool(Ramp):
+    """All probes of one kind. Their recent surprises bound any one router's share of the next,
+    and as a gate the pool holds that share to the router's reserve."""
 
-    def __init__(self, expects_errors: bool = True) -> None:
-        self.expects_errors = expects_errors
+    def __init__(self) -> None:
+        super().__init__()
         self.trials = 0
+        self.replies = 0
         self._recent_trials = 0.0
-        self._reserve_used: Counter[Account] = Counter()  # seconds of each router's reserve
+        self._reserve_used: dict[Account, float] = {}  # seconds of each router's reserve
         self._most_used = 0.0
         self._halve_at = 0.0
 
@@ -70,12 +91,12 @@ class Pool:
             self._halve_at = now + POOL_HALF_LIFE_S
             self._recent_trials /= 2
             self._most_used /= 2
-            kept = self._reserve_used.most_common(50)
-            self._reserve_used = Counter({account: used / 2 for account, used in kept})
+            kept = heapq.nlargest(50, self._reserve_used.items(), key=itemgetter(1))
+            self._reserve_used = {account: used / 2 for account, used in kept}
 
     def surprised(self, account: Account, reserve_s: float) -> None:
-        self._reserve_used[account] += reserve_s  # type: ignore[assignment]
-        self._most_used = max(self._most_used, self._reserve_used[account])
+        used = self._reserve_used[account] = self._reserve_used.get(account, 0.0) + reserve_s
+        self._most_used = max(self._most_used, used)
 
     def cost_s(self, unseen_reserve: float) -> float:
         """The most reserve that one more probe can be expected to use at any router."""

@@ -4,7 +4,6 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 
 from hopfleet.aliases.resolver import Resolver
-from hopfleet.budget.odds import Pool
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Result
@@ -21,7 +20,6 @@ class Aliasing:
         self._tracer = tracer
         self._degrees: Counter[Address] = Counter()
         self._resolver = Resolver(tracer.tasks, self, self._emit)
-        tracer.prober.pools["echo"] = Pool(expects_errors=False)
         tracer.graph.on_link = self._on_link
 
     @property

@@ -8,7 +8,7 @@ from collections import Counter, defaultdict
 from collections.abc import Container
 
 from hopfleet.budget.odds import Context
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.planner.trace import Abandoned, End, Trace, distance, ending_of
@@ -19,6 +19,7 @@ START_QUANTILE = 0.9
 # Address Unreachable waits for neighbour discovery. Coming down meanwhile would draw more errors
 # from the same router, which matters where one router has very many prefixes.
 NEIGHBOUR_DISCOVERY_S = 3.6
+PATIENT_AFTER = 200  # probes, since long waits would slow the start
 
 ATTEMPTS = 6
 
@@ -35,6 +36,7 @@ class Lookout:
     def _move(self, vantage: int | None) -> None:
         self._vantage = vantage
         self._lengths: Counter[int] = Counter()
+        self._hops: dict[Address, int] = {}
         self._contexts: defaultdict[int, Context] = defaultdict(Context)
 
     async def last_hop(self, prefix: int, sites: Container[Address]) -> tuple[End, Trace | None]:
@@ -60,6 +62,23 @@ class Lookout:
             self._move(None)  # perhaps this vantage is cut off from the network
         return end, None
 
+    async def twin(self, prefix: int, last_hop: Address) -> Address | None:
+        """The interface at which another flow toward the prefix ends."""
+        tracer, vantage = self._tracer, self._vantage
+        if vantage is None or not self._lengths or not is_identity(last_hop):
+            return None
+        trace = Trace(tracer, tracer.flow(vantage, prefix, self._priority - 1))
+        try:
+            if (hop := self._hops.get(last_hop)) is None:
+                return (await self._find(trace, ())).address
+            await trace.probe(hop, "twin", None, last_hop)
+            if trace.routers.get(hop, last_hop) == last_hop:
+                return None
+            end = await trace.forward(hop)
+        except Abandoned:
+            return None
+        return end.address if isinstance(end, End) else None
+
     def _learn(self, vantage: int, end: End, address: Address) -> None:
         tracer = self._tracer
         tracer.last_hops[address] = tracer.last_hops.get(address, 0) + 1
@@ -67,12 +86,14 @@ class Lookout:
             if not self._lengths:
                 tracer.usual_length += (end.hop - tracer.usual_length) / 20
             self._lengths[end.hop] += 1
+            self._hops[address] = end.hop
 
     async def _find(self, trace: Trace, sites: Container[Address]) -> End:
         tracer, contexts = self._tracer, self._contexts
         if self._lengths:
             start = self._start()
-            result = await trace.probe(start, "census", contexts[0], wait_s=self._wait_s)
+            wait_s = self._wait_s if contexts[0].trials > PATIENT_AFTER else 0.0
+            result = await trace.probe(start, "census", contexts[0], wait_s=wait_s)
             refused = result.outcome in (Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
             if refused and result.responder in sites:
                 return End(ending_of(result), result.code, distance(result), result.responder)

@@ -1,11 +1,12 @@
-"""Grafting a tree onto a spanned one whose paths it shares up to their last few hops.
+"""Grafting a tree onto a spanned one, whose paths it shares up to their last few hops.
 
-Vantages that reach the base by the same last hops stand for one another, so a handful of checks
-take the place of a probe from every vantage.
+Paths to the routers of one network enter it at a few gates and part only inside. So one trace from
+each gate takes the place of a probe from every vantage. Nothing says where the gates are: they are
+moved back along the base's paths whenever a graft is seen to part earlier.
 """
 
-from collections import defaultdict
-from collections.abc import Hashable, Iterable
+from collections import Counter
+from collections.abc import Iterable, Set
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address
@@ -15,38 +16,54 @@ from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
-TAIL = 7  # hops of the base within which paths must part
+FIRST_GATE_DEPTH = 2  # hops before the base's end
+EARLIEST_GATE = 0.4  # of a path's length; trees that part before are routed differently
 LEAST_CHECKS = 6
-UNJOINED_AT_ONCE = 3  # each may join the others, too
+MOST_MISSED = 3  # hops by which one check may move a gate back
+FLOWS_AT_GATE = 3  # more, before a different answer is blamed on routing and not on a balancer
+
+Way = tuple[Address, ...]  # the last interfaces up to and including a gate
+WAY_LENGTH = 3
 
 
 class Base:
-    """A spanned tree, with its vantages sorted by their last hops."""
+    """A spanned tree, and where its grafts part from it."""
 
-    def __init__(self, tracer: Tracer, tree: Tree) -> None:
+    def __init__(self, tree: Tree) -> None:
         self.tree = tree
         self.grafts = 0
-        self._tracer = tracer
-        self._tails: defaultdict[tuple[Address, ...], list[int]] = defaultdict(list)
+        self.inner: frozenset[Address] = frozenset()  # interfaces that some graft does not pass
+        self._ways: tuple[Set[Address], dict[Way, list[int]]] | None = None
 
-    @property
-    def tails(self) -> dict[tuple[Address, ...], list[int]]:
-        if not self._tails:
-            for vantage in self.tree.crossings:
-                tail = tuple(address for _, address in self.tree.path(vantage)[-TAIL:])
-                self._tails[tail].append(vantage)
-        return self._tails
+    def up_to_gate(self, vantage: int, inner: Set[Address] | None = None) -> list[Hop]:
+        """The part of a vantage's path that all grafts share."""
+        path, inner = self.tree.path(vantage), self.inner if inner is None else inner
+        inside = (index for index, (_, address) in enumerate(path) if address in inner)
+        return path[: max(1, min(next(inside, len(path)), len(path) - FIRST_GATE_DEPTH))]
+
+    def ways(self, inner: Set[Address]) -> dict[Way, list[int]]:
+        """The vantages that come in by each way."""
+        if self._ways is not None and self._ways[0] == inner:
+            return self._ways[1]
+        ways: dict[Way, list[int]] = {}
+        for vantage in self.tree.crossings:
+            way = tuple(address for _, address in self.up_to_gate(vantage, inner)[-WAY_LENGTH:])
+            ways.setdefault(way, []).append(vantage)
+        if inner == self.inner:
+            self._ways = inner, ways
+        return ways
+
+    @staticmethod
+    def parting(path: list[Hop], shared: list[Hop]) -> list[Address] | None:
+        """The interfaces up to the gate that a path misses, or None if it left far back."""
+        theirs = set(path)
+        common = max((index + 1 for index, hop in enumerate(shared) if hop in theirs), default=0)
+        if common < min(len(shared), EARLIEST_GATE * len(path)):
+            return None
+        return [address for _, address in shared[common:]]
 
     def disagreements(self, tree: Tree) -> int:
-        """How many of the tree's measured paths are not this base's."""
-        return sum(not _agree(self.tree.path(v), tree.path(v)) for v in tree.crossings)
-
-
-def _agree(base_path: list[Hop], path: list[Hop]) -> bool:
-    """Whether two paths meet near the base's end. An uneven balancer may have shifted one of
-    them, so meeting at different hops counts too where it is well before the end."""
-    tail, addresses = base_path[-TAIL:], {address for _, address in path}
-    return not set(tail).isdisjoint(path) or any(address in addresses for _, address in tail[:3])
+        return sum(self.parting(tree.path(v), self.up_to_gate(v)) is None for v in tree.crossings)
 
 
 class Graft:
@@ -54,82 +71,97 @@ class Graft:
         self._tracer = tracer
         self._tree = tree
         self._base = base
+        self._inner = base.inner
         self._checked = set(tree.crossings)
-        self._vouched: set[Hashable] = set()
         self._passes = 0
         self.dissenters: list[int] = []  # vantages from which the two trees differ
-        self._parting = 2  # hops before the base's end at which paths last parted
 
     async def takes(self, telling: Iterable[int]) -> bool:
         """`telling` vantages have told similar trees apart before."""
-        tracer, tree = self._tracer, self._tree
-        for vantage in tree.crossings:
-            self._judge(vantage, tree.path(vantage))
-        wave = [v for v in telling if v in self._base.tree.crossings and v not in self._checked]
-        most = max(2 * LEAST_CHECKS, tracer.vantages // 3)
-        while len(self.dissenters) <= 1 + self._passes // 10 and self._passes <= most:
-            wave = list(dict.fromkeys(wave + self._next_wave()))
+        tracer, base = self._tracer, self._base
+        wave = [v for v in telling if v in base.tree.crossings and v not in self._checked]
+        most_gates = min(max(12, tracer.vantages // 3), 48)
+        while len(self.dissenters) <= 1 + self._passes // 12:
+            self._inner |= base.inner
+            ways = base.ways(self._inner)
+            gates = Counter(tracer.ledger.identity(way[-1]) for way in ways)
+            if len(gates) > most_gates and self._inner != base.inner:
+                return False
+            wave = list(dict.fromkeys(wave + self._next_wave(ways)))
             if not wave:
-                return self._passes > 0
+                base.inner = self._inner
+                base.grafts += 1
+                return True
             self._checked.update(wave)
             await tracer.tasks.gather(self._check(vantage) for vantage in wave)
             wave = []
         return False
 
-    def _way_in(self, tail: tuple[Address, ...]) -> tuple[Address | None, Address] | None:
-        """Where a tail of the base joins the tree, and the router that it comes from."""
-        onward = self._tree.onward
-        for index, address in enumerate(tail):
-            if address in onward:
-                return self._tracer.ledger.identity(tail[index - 1]) if index else None, address
-        return None
-
-    def _next_wave(self) -> list[int]:
-        """A vantage for each way into the tree that none has vouched for."""
-        ways: dict[Hashable, int] = {}
-        unjoined: dict[Hashable, int] = {}
+    def _next_wave(self, ways: dict[Way, list[int]]) -> list[int]:
+        """A vantage for each gate that does not lead into the tree yet, then some for spare."""
+        onward, rng = self._tree.onward, self._tracer.rng
+        gates: dict[Address, int] = {}
         spare = []
-        for tail, vantages in self._base.tails.items():
-            way = self._way_in(tail)
-            vantage = next((v for v in vantages if v not in self._checked), None)
-            if vantage is None:
+        for way, vantages in ways.items():
+            vantage = rng.choice(vantages)
+            if vantage in self._checked:
+                vantage = next((v for v in vantages if v not in self._checked), -1)
+            if vantage < 0:
                 continue
-            if way is None:
-                unjoined.setdefault(tail[-1 - self._parting :][0], vantage)
-            elif way in self._vouched or ways.setdefault(way, vantage) != vantage:
+            if way[-1] not in gates and not any(address in onward for address in way):
+                gates[way[-1]] = vantage
+            else:
                 spare.append(vantage)
-        wave = [*ways.values(), *list(unjoined.values())[:UNJOINED_AT_ONCE]]
-        short = LEAST_CHECKS - self._passes - len(wave)
-        if short > 0 and not unjoined:
-            wave += self._tracer.rng.sample(spare, min(short, len(spare)))
-        return wave
+        short = max(LEAST_CHECKS * (1 + len(self.dissenters)) - self._passes - len(gates), 0)
+        return [*gates.values(), *rng.sample(spare, min(short, len(spare)))]
 
     async def _check(self, vantage: int) -> None:
-        tracer, tree = self._tracer, self._tree
-        base_path = self._base.tree.path(vantage)
+        tracer, tree, base = self._tracer, self._tree, self._base
+        shared = base.up_to_gate(vantage, self._inner)
+        hop, gate = shared[-1]
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
-        join = next((item for item in base_path[-TAIL:] if item[1] in tree.onward), None)
         with suppress(Abandoned):
-            if join:
-                start = join[0]
-                await trace.probe(start, "check", tree.contexts["check"], join[1], 0.8)
+            if not tracer.is_hot(gate):
+                await trace.probe(hop, "check", base.tree.contexts["check"], gate, 0.8)
+            elif gate in tree.onward and (rest := tree.rest(hop, gate)):
+                hop, guess = rest[0]
+                await trace.probe(hop, "check", base.tree.contexts["check"], guess, 0.8)
             else:
-                hop, near = base_path[-1 - self._parting :][0]
-                start = hop + 1
-                await trace.probe(start, "graft", tracer.graph.after(near))
-            hops = await stitch(trace, tree, start, set(base_path))
-            self._judge(vantage, tree.path(vantage) or hops)
+                hop += 1
+                await trace.probe(hop, "forward", tracer.graph.after(gate, tree.priority))
+            hops = await stitch(trace, tree, hop, dict(shared))
+            if not hops:
+                return
+            path = tracer.approaches.path(vantage, *hops[0])[:-1] + hops
+            missed = base.parting(path, shared)
+            if missed != [] and await self._is_balanced(trace, *shared[-1]):
+                missed = []
+            if missed is None or len(missed) > MOST_MISSED or any(map(tracer.is_hot, missed)):
+                self.dissenters.append(vantage)
+                return
+            self._passes += 1
+            self._inner = self._inner.union(missed)
+            common = set(shared)
+            tree.extend(path[max((i for i, h in enumerate(path) if h in common), default=-1) :])
 
-    def _judge(self, vantage: int, path: list[Hop]) -> None:
-        base_path = self._base.tree.path(vantage)
-        if not base_path:
-            return
-        if not _agree(base_path, path):
-            self.dissenters.append(vantage)
-            return
-        self._passes += 1
-        depths = {address: depth for depth, (_, address) in enumerate(reversed(base_path))}
-        last = max(index for index, (_, address) in enumerate(path) if address in depths)
-        self._parting = depths[path[last][1]]
-        self._tree.extend(path[last:])
-        self._vouched.add(self._way_in(tuple(address for _, address in base_path[-TAIL:])))
+    async def _is_balanced(self, trace: Trace, hop: int, gate: Address) -> bool:
+        """Whether a trace missed the gate only because its flow took another branch."""
+        tracer, tree = self._tracer, self._tree
+        identity = tracer.ledger.identity
+
+        def is_gate(address: Address | None) -> bool:
+            return address is not None and (
+                identity(address) == identity(gate) or tracer.graph.are_siblings(address, gate)
+            )
+
+        async def other_flow() -> Address | None:
+            other = Trace(tracer, tracer.flow(trace.flow.vantage, tree.prefix, tree.priority))
+            with suppress(Abandoned):
+                await other.probe(hop, "check", None, trace.routers.get(hop, gate), 0.8)
+            return other.routers.get(hop)
+
+        if is_gate(trace.routers.get(hop)):
+            return True
+        return any(
+            map(is_gate, await tracer.tasks.gather(other_flow() for _ in range(FLOWS_AT_GATE)))
+        )

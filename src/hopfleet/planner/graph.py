@@ -3,6 +3,8 @@
 import hashlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
+from itertools import islice
+from typing import NamedTuple
 
 from hopfleet.budget.ledger import Ledger
 from hopfleet.budget.odds import Context
@@ -10,6 +12,18 @@ from hopfleet.core.addresses import Address
 from hopfleet.planner.notebook import Notebook, Row
 
 Link = tuple[Address, Address, int]  # near, far, and the silent hops between them
+
+KW = 4
+MOST_CONTEXTS = 200_000
+
+
+class Stretch(NamedTuple):
+    """An interface, `far`, with the hop before it and the two after."""
+
+    near: Address | None
+    far: Address
+    after: Address | None
+    beyond: Address | None
 
 
 def anonymous(near: Address) -> Address:
@@ -30,14 +44,28 @@ class Graph:
         self.unstable: set[Address] = set()  # one flow saw it and another at the same hop
         self.balanced: set[Address] = set()  # it has siblings
         self.hits: Counter[Address] = Counter()  # distinct flows of this shard that reached it
+        self.top_ups: Counter[Address] = Counter()  # flows sent only to look for its siblings
+        self.stretches: Counter[int] = Counter()  # flows along each, by its `key`
+        self.faces: dict[Address, set[int]] = {}  # of two-faced routers: the vantages asked
+        self.idle_sweeps: Counter[Address] = Counter()
+        self._crossed: Counter[tuple[Address, Address]] = Counter()
         self._siblings: set[tuple[Address, Address, bool]] = set()
         self._after: defaultdict[Address, Context] = defaultdict(Context)
+        self._after_toward: dict[tuple[Address, int], Context] = {}
         self._before: defaultdict[Address, Context] = defaultdict(Context)
         self._around: defaultdict[tuple[Address, int], Context] = defaultdict(Context)
 
-    def after(self, address: Address) -> Context:
-        """Probes one hop past this router."""
-        return self._after[self._ledger.identity(address)]
+    def after(self, address: Address, priority: int) -> Context:
+        """Probes one hop past this router. Those of one priority go to much the same place."""
+        router = self._ledger.identity(address)
+        context = self._after_toward.get((router, priority))
+        if context is None:
+            if len(self._after_toward) >= MOST_CONTEXTS:
+                self._after_toward = dict(
+                    islice(self._after_toward.items(), MOST_CONTEXTS // 2, None)
+                )
+            context = self._after_toward[router, priority] = Context(self._after[router])
+        return context
 
     def before(self, address: Address) -> Context:
         """Probes one hop short of this interface."""
@@ -58,6 +86,29 @@ class Graph:
         identity = self._ledger.identity
         router = identity(near)
         return any(g == gap and identity(n) == router for n, g in self.nears.get(far, ())[-64:])
+
+    def is_shared(self, far: Address) -> bool:
+        """Whether several routers lead to this address, as to a loopback or over a LAN."""
+        nears, identity = self.nears.get(far, ()), self._ledger.identity
+        return len(nears) > 1 and len({identity(n) for n, gap in nears[:12] if not gap}) > 1
+
+    def cross(self, near: Address, far: Address) -> None:
+        self._crossed[near, far] += 1
+
+    def times_crossed(self, near: Address, far: Address) -> int:
+        """How many flows were seen at both ends of the link, from any interface of `near`."""
+        identity, crossed = self._ledger.identity, self._crossed
+        router = identity(near)
+        nears = [n for n, _ in self.nears.get(far, ())[:64] if n != near and identity(n) == router]
+        return sum(crossed[n, far] or 1 for n in nears) + crossed[near, far]
+
+    def key(self, stretch: Stretch) -> int:
+        """The same for all stretches through the same routers."""
+        identity = self._ledger.identity
+        return hash(tuple([address and identity(address) for address in stretch[:KW]]))
+
+    def are_siblings(self, a: Address, b: Address) -> bool:
+        return ((a, b, False) if a < b else (b, a, False)) in self._siblings
 
     def has_answering_hop_between(self, near: Address, far: Address) -> bool:
         return any(self.joins(near, m, 0) for m, gap in self.nears.get(far, ())[-16:] if not gap)
@@ -86,6 +137,11 @@ class Graph:
                 self.unstable.update((near, far))
             elif self._add((near, far, gap)) and far not in self.hits:
                 self.foreign.add(far)
+
+    def follow_faces(self, faces: Iterable[Row]) -> None:
+        for vantage, address, face in faces:
+            self.faces.setdefault(address, set()).add(vantage)
+            self.faces.setdefault(face, set())
 
     def _add(self, link: Link) -> bool:
         if link in self.links:

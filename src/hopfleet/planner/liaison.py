@@ -79,5 +79,6 @@ class Liaison:
         for news in map(read_news, advice.news):
             tracer.graph.follow(news.links)
             tracer.graph.balanced.update(address for a, b, _ in news.siblings for address in (a, b))
+            tracer.graph.follow_faces(news.faces)
             tracer.approaches.follow(news.approaches)
         self.has_heard_all = advice.all_traced and advice.current

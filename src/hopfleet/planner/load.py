@@ -45,7 +45,7 @@ class Meter:
         return RouterLoad(
             identity=addresses.text(account.identity),
             name=account.name,
-            interfaces=account.addresses,
+            interfaces=len(account.addresses),
             rate=account.pace.budget.rate,
             replies=account.replies,
             replies_per_s=max(self._rates.get(account, 0.0), 0.0),

@@ -19,6 +19,7 @@ class Evidence(msgspec.Struct):
 
 
 class News(Evidence):
+    faces: list[tuple[int, Address, Address]] = []
     approaches: list[tuple[int, int, Address, Address | None, int]] = []
 
 

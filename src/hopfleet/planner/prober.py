@@ -30,7 +30,17 @@ ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_T
 class Flow:
     """Probes that take one path."""
 
-    __slots__ = ("flow", "method", "patient", "prefix", "priority", "purpose", "target", "vantage")
+    __slots__ = (
+        "flow",
+        "method",
+        "patient",
+        "prefix",
+        "priority",
+        "purpose",
+        "roams",
+        "target",
+        "vantage",
+    )
 
     def __init__(
         self,
@@ -49,6 +59,7 @@ class Flow:
         self.prefix = prefix
         self.purpose = purpose  # None keeps the results out of the findings
         self.priority = priority
+        self.roams = False  # it is a fair draw among balancers' branches, and counts as one
         self.patient = True  # no other vantage would do, so wait for an absent agent
 
 

@@ -10,7 +10,6 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import SCHEMAS, Ending, Findings
 from hopfleet.core.probes import Outcome
 from hopfleet.planner.notebook import to_rows
-from hopfleet.planner.stitch import sight
 from hopfleet.planner.survey import Survey
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Onward, Tree
@@ -38,6 +37,7 @@ def resume_tracer(tracer: Tracer, saved: Saved) -> None:
         graph.hits[entry["values"]] = entry["counts"]
         tracer.ledger.credit(entry["values"], entry["counts"])
     graph.follow(to_rows(saved["links"]))
+    graph.follow_faces(to_rows(saved["faces"]))
     tracer.approaches.follow(to_rows(saved["approaches"]))
     for a, b, _ in to_rows(saved["siblings"]):
         graph.balanced.update((a, b))
@@ -50,6 +50,8 @@ def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
     last_hops: dict[int, Address] = {}
     for prefix, ending, _, _, _, last_hop in to_rows(saved["ends"]):
         survey.ended.add(prefix)
+        if ending == Ending.LOOP:
+            survey.looping.add(prefix)
         if last_hop is not None and ending < Ending.NO_REPLY:
             last_hops[prefix] = last_hop
     members: dict[int, int] = dict(to_rows(saved["members"]))
@@ -65,8 +67,7 @@ def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
             survey.keep(site, tree)
             continue
         for vantage, crossing in tree.crossings.items():
-            for hop, address in [crossing, *tree.rest(*crossing)]:
-                sight(tracer, tree, vantage, hop, address)
+            tree.sight(vantage, [crossing, *tree.rest(*crossing)])
         survey.plant(site, tree, None, None)
     for prefix, last_hop in last_hops.items():
         if prefix not in members:

@@ -35,7 +35,7 @@ REPORT_S = 0.25
 STEPS_PER_TICK = 500  # of tasks, so that agents are answered in between
 MOST_AHEAD_S = 0.25  # booked beyond the lead, when ticks are slow in coming
 MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
-CLOCK_DOUBT_STEP_S = 0.05
+CLOCK_DOUBT_STEP_S, CLOCK_DOUBT_MEMORY_S = 0.05, 10.0
 
 PREFIXES_PER_SHARD = 25_000
 MOST_SHARDS = 8
@@ -75,7 +75,7 @@ class Shard:
         now: float,
         saved: Iterable[Findings] = (),
         previous: Memory | None = None,
-        make_plan: Callable[[Tracer, list[Prefixes], Saved, Memory | None], Plan] = textbook,
+        make_plan: Callable[[Tracer, list[Prefixes], Saved, Memory | None], Plan] = survey,
     ) -> None:
         self._job, self._index = job, index
         self._desk = Desk(job, round, epoch, now)
@@ -88,7 +88,7 @@ class Shard:
         self._liaison = Liaison(tracer, index, epoch, now)
         self._meter = Meter(self._ledger, now)
         self._saving: dict[str, list[Row]] | None = None
-        self._ticked_at = now
+        self._ticked_at = self._doubted_at = now
         self._clock_doubt_s = 0.0
 
         tables = gather(saved)
@@ -115,9 +115,10 @@ class Shard:
         prober.tick(now)
         prober.tasks.run(STEPS_PER_TICK)
         doubt_s = CLOCK_DOUBT_STEP_S * round(desk.early_s / CLOCK_DOUBT_STEP_S)
-        if doubt_s > self._clock_doubt_s:
-            self._clock_doubt_s = doubt_s
-            self._ledger.revise(self._job, doubt_s)
+        if doubt_s >= self._clock_doubt_s or now > self._doubted_at + CLOCK_DOUBT_MEMORY_S:
+            if doubt_s != self._clock_doubt_s:
+                self._ledger.revise(self._job, doubt_s)
+            self._clock_doubt_s, self._doubted_at = doubt_s, now
         ahead_s = min(max(1.5 * (now - self._ticked_at), 1.5 * TICK_S), MOST_AHEAD_S)
         self._ticked_at = now
         if self._liaison.knows_identities and len(self._notebook) < MOST_UNSAVED:

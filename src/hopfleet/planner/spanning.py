@@ -13,6 +13,7 @@ from hopfleet.planner.tree import Tree
 FIRST_WAVE = 3
 MOST_AT_ONCE = 128
 ATTEMPTS = 3
+MOST_PAST_HOT = 3
 
 
 async def span(tracer: Tracer, tree: Tree) -> None:
@@ -57,4 +58,10 @@ def _aim(tracer: Tracer, tree: Tree, vantage: int) -> tuple[int, Address | None]
             best, best_score = address, score
     if best is None:
         return max(1, round(tracer.usual_length) - 4), None
-    return steps[best].hop, best
+    hop = steps[best].hop
+    # Aiming past a hot router costs a walk back to it, once: the next aim starts from there.
+    for further in tree.rest(hop, best)[:-1][:MOST_PAST_HOT]:
+        if not tracer.is_hot(best):
+            break
+        hop, best = further
+    return hop, best

@@ -3,26 +3,31 @@
 When the first probe lands on an interface that is in both, it is the only one.
 """
 
-from collections.abc import Container
+from collections.abc import Mapping
 from itertools import pairwise
+from types import MappingProxyType
 
 from hopfleet.core.addresses import Address
 from hopfleet.planner.approaches import Hop
-from hopfleet.planner.trace import End, Trace
+from hopfleet.planner.trace import MAX_HOPS, End, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
-# An interface that this many flows have reached has no unseen sibling, but for a chance of 2**-7.
-FLOWS_PER_INTERFACE = 7
-SIGHTINGS_KEPT = 4
+NO_HOPS: Mapping[int, Address] = MappingProxyType({})
 
 
 async def stitch(
-    trace: Trace, tree: Tree, start: int, known: Container[Hop] = (), *, end: End | None = None
+    trace: Trace,
+    tree: Tree,
+    start: int,
+    known: Mapping[int, Address] = NO_HOPS,
+    *,
+    end: End | None = None,
+    back_to: int = MAX_HOPS,
 ) -> list[Hop]:
-    """Complete a trace that has been probed at `start`, and enter it in both stop sets.
+    """Complete a trace from `start`, enter it in both stop sets, and return its hops in order.
 
-    Going backward it also stops at `known` hops. Returns the hops that it measured, in order.
+    Going backward it also stops at `known` hops, but never before it is `back_to` that hop.
     """
     tracer, vantage = trace.tracer, trace.flow.vantage
     approaches = tracer.approaches
@@ -31,13 +36,26 @@ async def stitch(
         return []
     stop = end or await trace.forward(hop, tree.onward)
     last = stop.hop if isinstance(stop, End) else stop
-    first = await trace.backward(
-        min(hop, last), lambda h, a: (h, a) in known or approaches.step(vantage, h, a)
-    )
-    hops = trace.hops(first, last)
+    spared: list[Hop] = []
+
+    def stops(hop: int, address: Address) -> bool:
+        if hop > back_to:
+            return False
+        if known.get(hop) == address or approaches.step(vantage, hop, address):
+            return True
+        if hop - 1 in trace.results:
+            return False
+        if near := _hot_router_before(trace, hop, address, known.get(hop - 1)):
+            spared.append((hop - 1, near))
+        return bool(spared)
+
+    first = await trace.backward(min(hop, last), stops)
+    measured = trace.hops(first, last)
+    hops = spared + measured
     if isinstance(stop, End):
         _note_end(tracer, tree, hops[-1][1])
     tree.extend(hops)
+    tree.sight(vantage, measured)
     if not first:
         approaches.add(vantage, *hops[0], None, hops[0][0] - 1)
     if approaches.step(vantage, *hops[0]):
@@ -45,18 +63,28 @@ async def stitch(
             approaches.add(vantage, far_hop, far, near, far_hop - near_hop - 1)
         if vantage not in tree.crossings:
             tree.cross(vantage, hops[0])
-    for hop, address in hops:
-        sight(tracer, tree, vantage, hop, address)
     return hops
 
 
-def sight(tracer: Tracer, tree: Tree, vantage: int, hop: int, address: Address) -> None:
-    """Remember how to reach an interface again, in case too few flows come by it."""
-    graph = tracer.graph
-    if graph.hits[address] < FLOWS_PER_INTERFACE and address not in graph.foreign:
-        sightings = tree.sightings.setdefault(address, [])
-        if len(sightings) < SIGHTINGS_KEPT and (vantage, hop) not in sightings:
-            sightings.append((vantage, hop))
+def _hot_router_before(
+    trace: Trace, hop: int, address: Address, expected: Address | None
+) -> Address | None:
+    """A reply on a known point-to-point link also names the router before it. If that one is hot,
+    and the vantage has met it at that very hop, it need not be asked."""
+    tracer, vantage = trace.tracer, trace.flow.vantage
+    graph, approaches = tracer.graph, tracer.approaches
+    nears = graph.nears.get(address)
+    if not nears or nears[0][1] or not tracer.is_hot(nears[0][0]) or graph.is_shared(address):
+        return None
+    interfaces = approaches.steps[vantage].keys() & tracer.ledger.account(nears[0][0]).addresses
+    met = sorted(near for near in interfaces if approaches.step(vantage, hop - 1, near))
+    if expected in tracer.ledger.account(nears[0][0]).addresses:
+        met.insert(0, expected)
+    # A router that answers from the way out has another address for each next hop.
+    linked = [near for near in met if (near, address, 0) in graph.links]
+    if linked or (met and not graph.is_shared(met[0]) and not graph.is_shared(nears[0][0])):
+        return (linked or met)[0]
+    return None
 
 
 def _note_end(tracer: Tracer, tree: Tree, address: Address) -> None:

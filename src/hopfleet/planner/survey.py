@@ -9,8 +9,9 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Work
 from hopfleet.planner.blocks import Prefixes
 from hopfleet.planner.census import Lookout
+from hopfleet.planner.faces import find_faces
 from hopfleet.planner.grafting import Base, Graft
-from hopfleet.planner.multipath import enumerate_branches
+from hopfleet.planner.multipath import Branches
 from hopfleet.planner.spanning import span
 from hopfleet.planner.stitch import stitch
 from hopfleet.planner.trace import Abandoned, End, Trace
@@ -23,7 +24,10 @@ MOST_IN_FLIGHT = 40_000
 MOST_BACKLOG = 100
 
 CENSUS_AT_ONCE = 4_000  # prefixes of one block
-PREFIXES_PER_LOOKOUT = 2_500
+PREFIXES_PER_LOOKOUT, MOST_LOOKOUTS = 15_000, 3
+PATIENT_PREFIXES = 20_000
+TWINS_AT = (3, 12, 48, 192)  # prefixes behind one interface
+TWIN_FLOWS = 2
 SCOUTS = 4
 
 FEW_VANTAGES = 16  # with no more than these, spanning costs what grafting does
@@ -44,6 +48,7 @@ class Block:
         self.bases: list[Base] = []
         self.telling: list[int] = []  # vantages from which its prefixes have differed
         self.matches = 0
+        self.mixed = False  # two prefixes behind one last hop have differed
 
     def tell(self, vantages: list[int]) -> None:
         self.telling[:] = list(dict.fromkeys(vantages + self.telling))[:MOST_TELLING]
@@ -67,6 +72,8 @@ class Survey:
         asn = tracer.job.targets.asn
         self.blocks = [Block(b, rank, bool(asn[b[0]])) for rank, b in enumerate(blocks)]
         self.ended: set[int] = set()
+        self.looping: set[int] = set()
+        self._looped: set[int] = set()  # trees whose loops have been explored
         self.sites: dict[Address, Site] = {}
         self.spanned: list[Tree] = []
         self.trees_begun = self.trees_done = 0
@@ -80,7 +87,8 @@ class Survey:
         await prober.sleep(0.2)  # for the other agents
         blocks, begun = iter(self.blocks), 0
         while begun < len(self.blocks):
-            crowded = max(tracer.ledger.backlog, len(tracer.tasks.ready) // 10) > MOST_BACKLOG
+            backlog = tracer.ledger.backlog + len(prober.pools["blind"].queue)
+            crowded = max(backlog, len(tracer.tasks.ready) // 10) > MOST_BACKLOG
             if prober.in_flight < MOST_IN_FLIGHT and not crowded:
                 for block in islice(blocks, min(4 + begun // 20, 20)):
                     self._begin(self._count(block))
@@ -111,23 +119,27 @@ class Survey:
         tracer = self._tracer
         prefixes = [p for p in block.prefixes.tolist() if p not in self.ended]
         tracer.rng.shuffle(prefixes)  # so that the last replies foretell the next
-        parts = 1 + len(prefixes) // PREFIXES_PER_LOOKOUT
+        parts = min(1 + len(prefixes) // PREFIXES_PER_LOOKOUT, MOST_LOOKOUTS)
         loops: list[tuple[int, End, Trace]] = []
 
-        async def count(prefixes: list[int]) -> None:
-            lookout = Lookout(tracer, block.priority + 1, patient=parts > 1)
+        patient = len(prefixes) > PATIENT_PREFIXES
+        lookouts = [Lookout(tracer, block.priority + 1, patient) for _ in range(parts)]
 
+        async def count(lookout: Lookout, prefixes: list[int]) -> None:
             async def one(prefix: int) -> None:
                 end, trace = await lookout.last_hop(prefix, self.sites)
                 if end.loop and trace:
+                    self.looping.add(prefix)
                     loops.append((prefix, end, trace))
                 else:
                     self._ended(block, prefix, end, trace)
+                    if end.address and tracer.last_hops[end.address] in TWINS_AT:
+                        self._begin(self._find_twins(lookouts, prefix, end.address))
 
             for stage in (prefixes[:1], prefixes[1 : 1 + SCOUTS], prefixes[1 + SCOUTS :]):
                 await tracer.tasks.each(stage, one, min(len(stage), CENSUS_AT_ONCE // parts))
 
-        await tracer.tasks.gather(count(prefixes[part::parts]) for part in range(parts))
+        await tracer.tasks.gather(count(lookouts[i], prefixes[i::parts]) for i in range(parts))
         # Which router of a loop is the last hop is best told by where other prefixes end.
         for prefix, end, trace in loops:
             if end.address not in self.sites:
@@ -135,6 +147,15 @@ class Survey:
                 known = min((item for item in turn if item[1] in self.sites), default=None)
                 end = end._replace(hop=known[0], address=known[1]) if known else end
             self._ended(block, prefix, end, trace)
+
+    async def _find_twins(self, lookouts: list[Lookout], prefix: int, address: Address) -> None:
+        """Tie a busy last hop's interfaces together early, since they share one budget."""
+        looks = lookouts * (1 + TWIN_FLOWS // len(lookouts))
+        for other in await self._tracer.tasks.gather(look.twin(prefix, address) for look in looks):
+            if other is not None:
+                self._tracer.graph.add_siblings(address, other, terminal=True)
+                if other not in self._tracer.graph.longest_gap and address in self.sites:
+                    self.sites.setdefault(other, self.sites[address])
 
     def _ended(self, block: Block, prefix: int, end: End, trace: Trace | None) -> None:
         self.ended.add(prefix)
@@ -174,12 +195,12 @@ class Survey:
         while site.pending:
             await site.trees[-1].ready
             alone = len(site.trees) == 1
-            unmixed = block.matches >= BLOCK_TRUST and not block.telling
+            unmixed = block.matches >= BLOCK_TRUST and not block.mixed
             if alone and (site.matches >= SITE_TRUST or unmixed):
                 batch, site.pending = site.pending, []
                 found: list[Tree | int] = [site.trees[0]] * len(batch)
             else:
-                size = SITE_TRUST - site.matches if alone else 16 + 4 * site.matches
+                size = 6 + site.matches if alone else 32 + 4 * site.matches
                 batch, site.pending = site.pending[:size], site.pending[size:]
                 found = await tracer.tasks.gather(witnesses.match(p, site.trees) for p in batch)
                 site.matches += len(batch)
@@ -191,8 +212,9 @@ class Survey:
                     continue
                 site.placed.append(prefix)
                 chosen = tree if isinstance(tree, Tree) else site.trees[0]
-                tracer.notebook.note("members", prefix, chosen.prefix)
+                self._join(prefix, chosen)
             if strangers:
+                block.mixed = True
                 block.tell([vantage for _, vantage in strangers[:2]])
                 site.pending += [prefix for prefix, _ in strangers[1:]] + site.placed[
                     : SITE_TRUST * 4
@@ -206,14 +228,25 @@ class Survey:
     def plant(self, site: Site, tree: Tree, trace: Trace | None, end: End | None) -> None:
         """`trace` is the tree's first, as far as it has come."""
         site.trees.append(tree)
-        self._tracer.notebook.note("members", tree.prefix, tree.prefix)
+        self._join(tree.prefix, tree)
         self.trees_begun += 1
         self._begin(self._grow(site, tree, trace, end))
+
+    def _join(self, prefix: int, tree: Tree) -> None:
+        self._tracer.notebook.note("members", prefix, tree.prefix)
+        if prefix in self.looping and tree.prefix not in self._looped:
+            self._looped.add(tree.prefix)
+            self._begin(self._explore_loop(prefix, tree))
+
+    async def _explore_loop(self, prefix: int, tree: Tree) -> None:
+        await tree.explored
+        await Branches(self._tracer, tree).enumerate_loop(prefix)
 
     def keep(self, site: Site, tree: Tree) -> None:
         """Take over a tree that an earlier owner finished."""
         site.trees.append(tree)
-        tree.ready.done, tree.ready.value = True, None
+        self._tracer.tasks.resolve(tree.ready, None)
+        self._tracer.tasks.resolve(tree.explored, None)
         self.trees_begun += 1
         self.trees_done += 1
         self._adopt_ends(site, tree)
@@ -233,7 +266,9 @@ class Survey:
             self._enrol(site.block, tree)
             await span(tracer, tree)
         tracer.tasks.resolve(tree.ready, None)
-        await enumerate_branches(tracer, tree)
+        await Branches(tracer, tree).enumerate()
+        tracer.tasks.resolve(tree.explored, None)
+        await find_faces(tracer, tree)
         tree.contexts.clear()
         self._adopt_ends(site, tree)
         tracer.notebook.note("trees", tree.prefix, tree.base.prefix if tree.base else None)
@@ -242,7 +277,7 @@ class Survey:
     def _enrol(self, block: Block, tree: Tree) -> None:
         """Offer a tree that is, or is about to be, spanned as a base for others."""
         self.spanned.append(tree)
-        base = Base(self._tracer, tree)
+        base = Base(tree)
         block.bases.append(base)
         if not block.has_origin:
             for address, onward in tree.onward.items():
@@ -268,7 +303,6 @@ class Survey:
                 base = ready[min(ranked)[2]]
                 graft = Graft(tracer, tree, base)
                 if await graft.takes(block.telling[:2]):
-                    base.grafts += 1
                     return base.tree
                 block.tell(graft.dissenters[:2])
                 tried.append(base)

@@ -84,7 +84,7 @@ class Trace:
             self.misses[hop] = self.misses.get(hop, 0) + 1
         elif result.outcome is Outcome.TIME_EXCEEDED:
             self.routers[hop] = result.responder
-            if self.flow.purpose is Purpose.MAP:
+            if self.flow.roams:
                 self.tracer.graph.hits[result.responder] += 1
             if hop in self.misses:
                 self.tracer.ledger.lose_reply(result.responder)
@@ -146,7 +146,7 @@ class Trace:
         tracer, graph, results = self.tracer, self.tracer.graph, self.results
         near = self.routers[hop]
         if hop + 1 not in results:
-            await self.probe(hop + 1, "forward", graph.after(near))
+            await self.probe(hop + 1, "forward", graph.after(near, self.flow.priority))
         while results[hop + 1].responder is None:
             familiar = tracer.last_hops.get(near, 0) >= FAMILIAR_ENDS
             limit = FAMILIAR_GAP_LIMIT if familiar else GAP_LIMIT
@@ -192,7 +192,8 @@ class Trace:
         tries = LOSSY_TRIES if self.tracer.lossy else TRIES
         if near and far:
             if graph.joins(near, far, len(between)):
-                graph.after(near).answered(anonymous(near))
+                graph.after(near, self.flow.priority).answered(anonymous(near))
+                self.tracer.ledger.account(anonymous(near)).replies += 1
                 return True
             if graph.has_answering_hop_between(near, far):
                 tries = DOUBTED_TRIES
@@ -255,7 +256,11 @@ class Trace:
             self.routers[far_hop],
             far_hop - near_hop - 1,
         )
-        if link in graph.links or near == far or self.flow.purpose is not Purpose.MAP:
+        if near == far or self.flow.purpose is not Purpose.MAP:
+            return
+        if self.flow.roams:
+            graph.cross(near, far)
+        if link in graph.links:
             return
         if graph.joins(near, far, gap) and far not in graph.unstable:
             graph.confirm(link)

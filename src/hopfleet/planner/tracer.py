@@ -14,6 +14,9 @@ from hopfleet.planner.prober import Flow, Prober
 
 FIRST_START_HOP = 6
 
+# Routers that have answered this often, and this share of the most that any has, are spared.
+LEAST_HOT, HOT_SHARE = 40, 0.15
+
 
 class Tracer:
     def __init__(self, job: Job, prober: Prober, rng: random.Random) -> None:
@@ -39,6 +42,18 @@ class Tracer:
         """Whether replies are being lost, so that silence takes more tries to believe."""
         return self.ledger.losses > 1 + self.ledger.replies / 20_000
 
+    def heat(self, address: Address) -> int:
+        """What the round has asked of a router so far, and is about to."""
+        account = self.ledger.account(address)
+        return account.replies + len(account.queue) + account.expected
+
+    def is_hot(self, address: Address) -> bool:
+        return self.heat(address) > max(LEAST_HOT, HOT_SHARE * self.ledger.most_replies)
+
+    def expect(self, address: Address) -> None:
+        """Count a choice at once, so that choices made together do not all fall on one router."""
+        self.ledger.account(address).expected += 1
+
     def address(self, prefix: int) -> Address:
         return self._addresses[16 * prefix : 16 * prefix + 16]
 
@@ -50,7 +65,9 @@ class Tracer:
             mask = (1 << bits) - 1
             low = int.from_bytes(target[14:]) & ~mask | (draw >> 16 & mask or 1)
             target = target[:14] + low.to_bytes(2)
-        return Flow(vantage, self.method, target, draw & 0xFFFF, prefix, Purpose.MAP, priority)
+        flow = Flow(vantage, self.method, target, draw & 0xFFFF, prefix, Purpose.MAP, priority)
+        flow.roams = roam
+        return flow
 
     async def any_vantage(self) -> int | None:
         """One with a live agent, or None when the fleet has been without any for too long."""

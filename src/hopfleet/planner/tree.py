@@ -8,7 +8,12 @@ from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Future
 from hopfleet.planner.approaches import Hop
+from hopfleet.planner.graph import Stretch
 from hopfleet.planner.tracer import Tracer
+
+SIGHTINGS_KEPT = 4
+
+Place = tuple[int, int]  # a vantage, and the hop at which it meets an interface
 
 
 class Onward(NamedTuple):
@@ -28,7 +33,9 @@ class Tree:
         self.crossings: dict[int, Hop] = {}
         self.base: Tree | None = None
         self.ready: Future[None] = Future()  # it has a path for every vantage
-        self.sightings: dict[Address, list[tuple[int, int]]] = {}  # (vantage, hop) of rare ones
+        self.explored: Future[None] = Future()  # and its balancers' branches are known
+        self.sightings: dict[Stretch, list[Place]] = {}  # that its traces came by
+        self.ends: dict[Address, list[Place]] = {}
         self.contexts: defaultdict[str, Context] = defaultdict(Context)
 
     def extend(self, hops: list[Hop]) -> None:
@@ -42,6 +49,23 @@ class Tree:
                 gap = far_hop - near_hop - 1
                 onward[near] = Onward(far, gap, onward[far].depth + gap + 1)
                 note("onward", self.prefix, near, far, gap)
+
+    def sight(self, vantage: int, hops: list[Hop]) -> None:
+        """Remember where to find measured hops again, to try other flows there."""
+        graph, onward = self._tracer.graph, self.onward
+        step = self._tracer.approaches.step(vantage, *hops[0])
+        near = step.near if step and not step.gap else None
+        for hop, far in hops:
+            after = onward[far].far
+            stretch = Stretch(near, far, after, after and onward[after].far)
+            graph.stretches[graph.key(stretch)] += 1
+            kept = [self.sightings.setdefault(stretch, [])]
+            if after is None:
+                kept.append(self.ends.setdefault(far, []))
+            for places in kept:
+                if len(places) < SIGHTINGS_KEPT:
+                    places.append((vantage, hop))
+            near = far
 
     def cross(self, vantage: int, at: Hop) -> None:
         self.crossings[vantage] = at

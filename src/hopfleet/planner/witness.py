@@ -3,21 +3,31 @@
 Prefixes behind one router need not share a path: some may be announced through one provider only.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
-from hopfleet.planner.stitch import FLOWS_PER_INTERFACE
 from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
-DEPTHS = (3, 4, 2, 5, 6)  # hops before the end, in order of preference
-MOST_WITNESSES = 4  # for one prefix
-VANTAGES_TRIED = 8  # in search of one from which the trees differ
-MOST_FLOWS = 48
-BUSY_S = 0.3
+# A lone tree is tested this many hops before its end: nearer, paths may have met again, and
+# farther, they may not have parted yet.
+LONE_DEPTHS = range(2, 8)
+MOST_WITNESSES = 3  # for one prefix
+VANTAGES_TRIED = 10  # in search of one from which the trees differ
+BALANCED_HEAT = 3  # a balanced hop costs this many probes, to tell its branches from a difference
+
+FLOWS_TO_DIFFER = 6  # toward a tree, none of which shows what the prefix did
+REUSES = 8  # of one witness, by prefixes of one last hop
+
+
+class Witness(NamedTuple):
+    vantage: int
+    hop: int
+    expected: list[Address]  # of each tree
 
 
 class Witnesses:
@@ -28,99 +38,106 @@ class Witnesses:
         self._priority = priority
         self._telling = telling  # vantages from which prefixes of this block have differed
         self._context = Context()
-        # By (tree, vantage, hop): who answered there, and how many flows were tried.
         self._seen: dict[tuple[int, int, int], set[Address | None]] = defaultdict(set)
-        self._flows: dict[tuple[int, int, int], int] = defaultdict(int)
+        self._flows: Counter[tuple[int, int, int]] = Counter()
+        self._chosen: dict[tuple[int, ...], Witness | None] = {}
+        self._uses: Counter[tuple[int, ...]] = Counter()
 
     async def match(self, prefix: int, trees: Sequence[Tree]) -> Tree | int:
         """The tree that the prefix follows, or else a vantage from which it follows none."""
         candidates = list(trees)
         for _ in range(MOST_WITNESSES):
-            if (witness := self._choose(candidates)) is None:
+            if (witness := self._witness(candidates)) is None:
                 break
-            vantage, hop, guess = witness
             try:
-                answer = await self._ask(prefix, vantage, hop, guess, 1 / len(candidates))
-                matches = [t for t in candidates if answer in self._seen[t.prefix, vantage, hop]]
-                if not matches:
-                    shown = await self._tracer.tasks.gather(
-                        self._shows(tree, prefix, vantage, hop, answer) for tree in candidates
-                    )
-                    matches = [tree for tree, yes in zip(candidates, shown, strict=True) if yes]
+                matches = await self._matches(prefix, candidates, witness)
             except Abandoned:
                 continue
             if not matches:
-                return vantage
+                return witness.vantage
+            if len(matches) in (1, len(candidates)):
+                return matches[0]
             candidates = matches
-            if len(candidates) == 1:
-                break
         return candidates[0]
 
-    def _choose(self, trees: list[Tree]) -> tuple[int, int, Address] | None:
-        """Where the trees differ most, at a router not in demand, and clear of balancers."""
+    async def _matches(self, prefix: int, trees: list[Tree], witness: Witness) -> list[Tree]:
+        """A different answer may be a balancer's doing, so more flows are tried, toward the
+        prefix and toward the trees, until some meet."""
+        vantage, hop, expected = witness
+        seen = [self._seen[tree.prefix, vantage, hop] for tree in trees]
+        for addresses, address in zip(seen, expected, strict=True):
+            addresses.add(address)
+        answers = {await self._ask(prefix, vantage, hop, expected[0])}
+        for flows in (1, FLOWS_TO_DIFFER, 3 * FLOWS_TO_DIFFER):
+            balanced = any(len(addresses) > 1 for addresses in seen)
+            if any(not answers.isdisjoint(addresses) for addresses in seen):
+                break
+            if flows > FLOWS_TO_DIFFER and not balanced:
+                break
+            own = (balanced or self._tracer.lossy) * min(flows, FLOWS_TO_DIFFER)
+            asked = [(prefix, next(iter(answers)), answers)] * own
+            for tree, address, addresses in zip(trees, expected, seen, strict=True):
+                key = tree.prefix, vantage, hop
+                more = max(flows - self._flows[key], 0)
+                asked += [(tree.prefix, address, addresses)] * more
+            await self._tracer.tasks.gather(
+                self._sample(target, vantage, hop, guess, into) for target, guess, into in asked
+            )
+            for tree in trees:
+                key = tree.prefix, vantage, hop
+                self._flows[key] = max(self._flows[key], flows)
+        matches = [i for i, addresses in enumerate(seen) if not answers.isdisjoint(addresses)]
+        if len(matches) == 1:
+            seen[matches[0]] |= answers
+        return [trees[i] for i in matches]
+
+    def _witness(self, trees: list[Tree]) -> Witness | None:
+        key = tuple(tree.prefix for tree in trees)
+        # A lone tree is tested from ever new vantages, since it is not known which would tell.
+        if len(trees) == 1 or self._uses[key] % REUSES == 0:
+            self._chosen[key] = self._choose(trees)
+        self._uses[key] += 1
+        if witness := self._chosen[key]:
+            self._tracer.expect(witness.expected[0])
+        return witness
+
+    def _choose(self, trees: list[Tree]) -> Witness | None:
+        """Where the trees differ most, at the coldest router."""
         tracer = self._tracer
-        alive, rng = tracer.prober.desk.alive, tracer.rng
-        best = None
+        alive, rng, identity = tracer.prober.desk.alive, tracer.rng, tracer.ledger.identity
+        best, best_score = None, (0, 0.0)
         for attempt in range(VANTAGES_TRIED if alive else 0):
-            known = self._telling and attempt == 0 and rng.random() < 0.5
+            known = self._telling and attempt % 4 == 0 and rng.random() < 0.6
             vantage = rng.choice(self._telling if known else alive)
             paths = [dict(tree.path(vantage)) for tree in trees]
             if not all(paths) or not tracer.prober.desk.is_alive(vantage):
                 continue
             end = min(map(max, paths))
-            for preference, hop in enumerate(end - depth for depth in DEPTHS):
+            lone = [end - depth for depth in LONE_DEPTHS if 2 * depth <= end] or [end - 1]
+            for hop in lone if len(trees) == 1 else range(2, end):
                 addresses = [path[hop] for path in paths if hop in path]
                 if len(addresses) == len(paths):
-                    score = (
-                        len(trees) - len(set(addresses)),
-                        any(tracer.ledger.wait_s(address) > BUSY_S for address in addresses),
-                        not tracer.graph.balanced.isdisjoint(addresses),
-                        preference,
-                    )
-                    if best is None or score < best[0]:
-                        best = score, vantage, hop, addresses
-            if best and not any(best[0][:2]) and (attempt or not best[0][2]):
+                    balanced = not tracer.graph.balanced.isdisjoint(addresses)
+                    heat = (max(map(tracer.heat, addresses)) + 50) * BALANCED_HEAT**balanced
+                    score = len(trees) - len({identity(address) for address in addresses}), heat
+                    if best is None or score < best_score:
+                        best, best_score = Witness(vantage, hop, addresses), score
+            if best and best_score[0] == 0 and (len(trees) == 1 or attempt >= 3):
                 break
-        if best is None:
-            return None
-        _, vantage, hop, addresses = best
-        for tree, address in zip(trees, addresses, strict=True):
-            self._seen[tree.prefix, vantage, hop].add(address)
-        return vantage, hop, addresses[0]
+        return best
 
     async def _ask(
-        self, prefix: int, vantage: int, hop: int, guess: Address | None, chance: float
-    ) -> Address | None:
-        trace = Trace(self._tracer, self._tracer.flow(vantage, prefix, self._priority))
-        result = await trace.probe(hop, "witness", self._context, guess, max(0.8 * chance, 0.6))
-        if result.responder is None and self._tracer.lossy:
-            result = await trace.probe(hop, "witness", self._context, guess, 0.5)
-        return result.responder
-
-    async def _shows(
-        self, tree: Tree, prefix: int, vantage: int, hop: int, answer: Address | None
-    ) -> bool:
-        """Whether a balancer explains the answer: do other flows of the two ever meet there?"""
-        key = tree.prefix, vantage, hop
-        seen, answers = self._seen[key], {answer}
-        while answers.isdisjoint(seen):
-            if self._flows[key] >= min((FLOWS_PER_INTERFACE - 1) * len(seen), MOST_FLOWS):
-                return False
-            self._flows[key] += 2
-            theirs = next(filter(None, seen), None)
-            asked = [(prefix, answer), (tree.prefix, theirs), (tree.prefix, theirs)]
-            own, *others = await self._tracer.tasks.gather(
-                self._try(target, vantage, hop, guess) for target, guess in asked
-            )
-            answers.add(own)
-            seen.update(others)
-        seen.add(answer)
-        return True
-
-    async def _try(
         self, prefix: int, vantage: int, hop: int, guess: Address | None
     ) -> Address | None:
+        trace = Trace(self._tracer, self._tracer.flow(vantage, prefix, self._priority))
+        return (await trace.probe(hop, "witness", self._context, guess, 0.8)).responder
+
+    async def _sample(
+        self, prefix: int, vantage: int, hop: int, guess: Address | None, into: set[Address | None]
+    ) -> None:
         try:
-            return await self._ask(prefix, vantage, hop, guess, 1.0)
+            answer = await self._ask(prefix, vantage, hop, guess)
         except Abandoned:
-            return None
+            return
+        if answer is not None or not self._tracer.lossy:
+            into.add(answer)
