@@ -82,6 +82,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     # Two branches of a balancer: one vantage saw both at one hop toward one prefix. When
     # `terminal`, both were that prefix's last hop, and may come from different vantages.
     "siblings": _schema(a=ADDRESS, b=ADDRESS, terminal=pa.bool_()),
+    # Whether the path that `tree` gave a pair of the sample held up when it was measured.
+    "checks": _schema(vantage=_U16, prefix=_U32, tree=_U32, right=pa.bool_()),
     # Where a tree gives `address`, this vantage is answered from `face`, by the same router.
     "faces": _schema(vantage=_U16, address=ADDRESS, face=ADDRESS),
     "explored": _schema(address=ADDRESS),
