@@ -15,9 +15,9 @@ import aiohttp
 import pytest
 
 from hopfleet.control import membership
-from hopfleet.control.daemon import run_etcd
+from hopfleet.control.daemon import Member, run_etcd
 from hopfleet.control.wal import UNREADABLE, read_log_end
-from hopfleet.net import Unavailable, coordinator_file, etcd_file
+from hopfleet.net import Unavailable, coordinator_file, etcd_file, free_addresses
 from hopfleet.net.identity import etcd_trust_file
 from tests.support.etcd import Cluster, etcd_pid, eventually, needs_etcd
 
@@ -127,6 +127,23 @@ def test_a_returning_member_takes_a_new_seat_and_can_then_carry_the_quorum(tmp_p
             await cluster.kill("b")
             await cluster.put("k/without b", b".")
             assert len(await everything(cluster)) == 5
+
+    asyncio.run(run())
+
+
+def test_a_member_can_come_back_at_another_address(tmp_path):
+    async def run():
+        async with Cluster(tmp_path) as cluster:
+            cluster.start()
+            await cluster.settle()
+            await cluster.kill("a")
+            spoil(cluster, "a", "empty")
+            cluster.members["a"] = Member("a", *free_addresses(3))
+            cluster.start("a")
+            await cluster.settle()
+            await cluster.kill("b")
+            await cluster.put("k/1", b".")
+            assert await everything(cluster) == {"k/1": b"."}
 
     asyncio.run(run())
 

@@ -39,7 +39,7 @@ _SETTINGS = {
 
 
 class Member(msgspec.Struct, frozen=True):
-    """One member's name and HOST:PORT addresses. They must survive restarts."""
+    """One member's name and HOST:PORT addresses."""
 
     name: str
     client: str  # an endpoint for `EtcdStore`

@@ -32,19 +32,19 @@ async def sole_change(store: EtcdStore) -> AsyncIterator[None]:
 
 async def become_learner(store: EtcdStore, me: Member, members: Sequence[Member]) -> None:
     """Once this returns, a majority without `me` holds all that `me` ever acknowledged."""
-    seats = await _seats(store)
+    seats = await _seats(store, members)
     # Another member may have died while it rejoined. Give it back an empty voter's seat.
     for other in members:
-        seat = seats.get(other.peer_url)
+        seat = seats.get(other.name)
         if other != me and (seat is None or seat.get("isLearner")):
             await _reseat(store, other, seat, learner=False)
-    await _reseat(store, me, seats.get(me.peer_url), learner=True)
+    await _reseat(store, me, seats.get(me.name), learner=True)
 
 
 async def promote(store: EtcdStore, me: Member) -> None:
     while True:
         with suppress(Unavailable):
-            seat = (await _seats(store)).get(me.peer_url)
+            seat = (await _seats(store, [me])).get(me.name)
             if seat is not None and not seat.get("isLearner"):
                 return
             if seat is not None:
@@ -53,9 +53,11 @@ async def promote(store: EtcdStore, me: Member) -> None:
         await asyncio.sleep(RETRY_S)
 
 
-async def _seats(store: EtcdStore) -> dict[str, Json]:
+async def _seats(store: EtcdStore, members: Sequence[Member]) -> dict[str | None, Json]:
+    """By name, so that a member can move. A seat that was never taken has only an address."""
+    names = {member.peer_url: member.name for member in members}
     reply = await store.send("cluster/member/list", {})
-    return {seat["peerURLs"][0]: seat for seat in reply["members"]}
+    return {seat.get("name", names.get(seat["peerURLs"][0])): seat for seat in reply["members"]}
 
 
 async def _reseat(store: EtcdStore, member: Member, seat: Json | None, *, learner: bool) -> None:
