@@ -26,7 +26,7 @@ INTERFACES = 48  # of a large router
 HINTED_ODDS = 1e4
 NEARBY_ODDS = {32: 5.0, 48: 20.0}  # by prefix length
 NEW_ROUTER_ODDS = 3.0
-LEAST_CHANCE = 0.03  # that is worth a probe
+LEAST_CHANCE = 0.05  # that is worth a probe
 SHORTLIST = 48  # checked for repeated ids
 MAX_CANDIDATES = 6
 

@@ -18,10 +18,10 @@ REREADS = 2  # of an address that has given an id before
 MAX_DOUBT = 2e-4  # the chance that an unrelated counter would have read the same
 HINTED_DOUBT = 0.1
 # What is left of it after a further turn, for each id that passed between the two, and at most.
-TURN_DOUBT = 0.02
-MOST_TURN_DOUBT = 0.4
+TURN_DOUBT = 0.005
+MOST_TURN_DOUBT = 0.1
 # Ids drawn at once from a slow counter, which leaves an unrelated one at the same value behind.
-PUSHES = 2
+PUSHES, MOST_PUSHES = 3, 6
 SLOW_GAP = 32
 
 
@@ -77,35 +77,35 @@ class Speedtrap:
         return await self._confirm(counter, lead, suspect, await self._read(suspect), hinted=True)
 
     async def _confirm(
-        self,
-        leader: Counter,
-        lead: Reading,
-        follower: Counter,
-        reading: Reading | None,
-        hinted: bool,
+        self, one: Counter, lead: Reading, other: Counter, reading: Reading | None, hinted: bool
     ) -> bool:
-        """Read the two by turns, until a coincidence is ruled out or the ids disagree."""
-        speed = min(leader.root.speed.most, follower.root.speed.most)
-        leads, doubt = [lead], None
-        while True:
-            if reading is None or not all(reading.follows(lead, speed) for lead in leads):
-                return False
-            if not leader.may_be(follower):  # or another test has joined them meanwhile
-                return False
-            gap = min(reading.since(lead) for lead in leads)
-            if doubt is None:
-                doubt = min(1.0, gap * self._table.density(reading))
-                doubt *= HINTED_DOUBT if hinted else 1
-            else:
-                doubt *= min(gap * TURN_DOUBT, MOST_TURN_DOUBT)
+        """`lead` came from the one, and then `reading` from the other. Go on by turns until the ids
+        disagree or a coincidence is ruled out.
+
+        Each turn draws more ids from the other than from the one, so that a counter which merely
+        stands at the same value falls ever further behind.
+        """
+        speed = min(one.root.speed.most, other.root.speed.most)
+        if reading is None or not reading.follows(lead, speed):
+            return False
+        gap = reading.since(lead)
+        doubt = min(1.0, gap * self._table.density(reading)) * (HINTED_DOUBT if hinted else 1)
+        while one.may_be(other):  # false too once another test has joined them
             if doubt <= MAX_DOUBT:
-                self._table.unite(leader, follower)
+                self._table.unite(one, other)
                 return True
-            leader, follower = follower, leader
-            pushes = PUSHES if gap < SLOW_GAP else 0
-            pushed = await self._tasks.gather(self._read(leader) for _ in range(pushes))
-            leads = [reading, *filter(None, pushed)]
-            reading = await self._read(follower)
+            pushes = min(PUSHES + gap // 2, MOST_PUSHES) if gap < SLOW_GAP else 1
+            pushed = list(
+                filter(None, await self._tasks.gather(self._read(other) for _ in range(pushes)))
+            )
+            if not pushed or not all(push.follows(lead, speed) for push in pushed):
+                return False
+            last = await self._read(one)
+            if last is None or not all(last.follows(push, speed) for push in pushed):
+                return False
+            gap, lead = min(last.since(push) for push in pushed), last
+            doubt *= min(gap * TURN_DOUBT, MOST_TURN_DOUBT)
+        return False
 
     async def _read(self, counter: Counter) -> Reading | None:
         counter.vantage, reading = await self._reread(counter.address, counter.vantage)
