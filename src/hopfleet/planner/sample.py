@@ -1,22 +1,119 @@
-"""Random pairs traced in full, so that the map can estimate its own accuracy."""
+"""Random pairs measured again, so that the map can estimate its own accuracy.
 
+One trace cannot judge an inferred path: behind balancers most right paths differ from it, just as
+wrong ones do. So wherever the two differ, fresh flows are sent until one meets the inferred hop.
+"""
+
+from contextlib import suppress
+
+from hopfleet.budget.odds import Context
+from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Purpose
-from hopfleet.planner.live import trace_in_full
+from hopfleet.planner.trace import Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Tree
 
-PAIRS = 400  # in the whole round
-AT_ONCE = 100
-PRIORITY = 1
+# A pair takes about 45 probes, which keeps the sample near 4% of a cold round at most.
+MOST_PAIRS = 2_000  # in the whole round; gives about one point either way
+PREFIXES_PER_PAIR = 80
+
+# The flows sent at a hop, wave by wave, before it counts as wrong. A branch that one flow in 32
+# takes is missed once in 170 times.
+WAVES = (2, 2, 4, 4, 6, *[8] * 18)
+
+OVERTIME = 0.01  # of the time that tracing took: how much longer the round waits for the sample
+POLL_S = 0.1
 
 
-async def trace_sample(tracer: Tracer, prefixes: list[int]) -> None:
-    """`prefixes` are this shard's."""
-    pairs = min(len(prefixes) // 20, PAIRS * len(prefixes) // max(len(tracer.job.targets), 1))
+class Sample:
+    """`prefixes` are this shard's. Each chosen one is checked when it joins a tree."""
 
-    async def trace(prefix: int) -> None:
-        if (vantage := await tracer.any_vantage()) is not None:
-            flow = tracer.flow(vantage, prefix, PRIORITY)
-            flow.purpose = Purpose.SAMPLE
-            await trace_in_full(tracer, flow)
+    def __init__(self, tracer: Tracer, prefixes: list[int]) -> None:
+        self._tracer, self._began = tracer, tracer.prober.now
+        share = min(1 / PREFIXES_PER_PAIR, MOST_PAIRS / max(len(tracer.job.targets), 1))
+        chosen = tracer.rng.sample(prefixes, round(share * len(prefixes)))
+        self._vantages = {prefix: tracer.rng.randrange(tracer.vantages) for prefix in chosen}
+        self._running = 0
+        self._stopped = False
+        tracer.on_member = self._notice
 
-    await tracer.tasks.each(tracer.rng.sample(prefixes, pairs), trace, AT_ONCE)
+    def _notice(self, prefix: int, tree: Tree) -> None:
+        if prefix in self._vantages:
+            self._running += 1
+            self._tracer.tasks.spawn(self._check(self._vantages[prefix], prefix, tree))
+
+    async def finish(self) -> None:
+        """Call when tracing is over. Checks that would hold the round up are dropped."""
+        prober = self._tracer.prober
+        deadline = prober.now + OVERTIME * (prober.now - self._began)
+        while self._running:
+            self._stopped = prober.now >= deadline
+            await prober.sleep(POLL_S)
+
+    async def _check(self, vantage: int, prefix: int, tree: Tree) -> None:
+        await tree.ready
+        with suppress(Abandoned):
+            if path := dict(tree.path(vantage)):
+                right = await self._is_right(self._trace(vantage, prefix, tree.priority), path)
+                self._tracer.notebook.note("checks", vantage, prefix, tree.prefix, right)
+        self._running -= 1
+
+    def _trace(self, vantage: int, prefix: int, priority: int) -> Trace:
+        if self._stopped:
+            raise Abandoned
+        flow = self._tracer.flow(vantage, prefix, priority)
+        flow.purpose, flow.patient = Purpose.SAMPLE, False
+        return Trace(self._tracer, flow)
+
+    async def _is_right(self, full: Trace, path: dict[int, Address]) -> bool:
+        """Whether some flow has each hop of the path, and one that has the last ends there."""
+        trace, last = full, max(path)
+        for hop in range(1, last + 1):
+            await self._step(full, hop)
+        for hop in range(1, last + 1):
+            if _shows(full, hop, path.get(hop)):
+                trace = full
+                continue
+            # The flow that had the hop before is the likeliest to have this one.
+            await self._step(trace, hop)
+            if not _shows(trace, hop, path.get(hop)):
+                if (found := await self._search(full, hop, path.get(hop))) is None:
+                    return False
+                trace = found
+        if last not in trace.routers:  # it answered with an Unreachable
+            return True
+        end = await trace.forward(last)
+        assert isinstance(end, End)
+        return end.hop == last or path[last] in end.loop
+
+    async def _step(self, trace: Trace, hop: int) -> None:
+        if self._stopped:
+            raise Abandoned
+        if hop in trace.results:
+            return
+        if near := trace.routers.get(hop - 1):
+            await trace.probe(hop, "forward", self._tracer.graph.after(near, trace.flow.priority))
+        else:
+            await trace.probe(hop, "blind", self._tracer.blind[hop])
+
+    async def _search(self, full: Trace, hop: int, address: Address | None) -> Trace | None:
+        """A flow of the same pair that has `address` at `hop`."""
+        context, flow = Context(), full.flow
+
+        async def probe(trace: Trace) -> bool:
+            with suppress(Abandoned):
+                await trace.probe(hop, "sample", context, address, 0.5)
+            return hop in trace.results
+
+        for width in WAVES:
+            traces = [self._trace(flow.vantage, flow.prefix, flow.priority) for _ in range(width)]
+            if not all(await self._tracer.tasks.gather(map(probe, traces))):
+                raise Abandoned
+            if found := next((trace for trace in traces if _shows(trace, hop, address)), None):
+                return found
+        return None
+
+
+def _shows(trace: Trace, hop: int, address: Address | None) -> bool:
+    """None stands for a silent hop."""
+    return trace.results[hop].responder == address

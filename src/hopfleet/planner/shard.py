@@ -25,7 +25,7 @@ from hopfleet.planner.memory import Memory
 from hopfleet.planner.notebook import Notebook, Row, to_findings, to_rows
 from hopfleet.planner.prober import Prober
 from hopfleet.planner.resume import Saved, gather, resume_survey, resume_tracer
-from hopfleet.planner.sample import trace_sample
+from hopfleet.planner.sample import Sample
 from hopfleet.planner.survey import Survey
 from hopfleet.planner.tracer import Tracer
 
@@ -98,14 +98,14 @@ class Shard:
         resume_tracer(tracer, tables)
         blocks = blocks_of(job, index)
         self._prefixes = [prefix for block in blocks for prefix in block.tolist()]
+        self._sample = Sample(tracer, self._prefixes)
         self.plan = make_plan(tracer, blocks, tables, previous)
         self._tracing = tracer.tasks.spawn(self._trace())
 
     async def _trace(self) -> None:
         tracer = self.tracer
-        sample = tracer.tasks.spawn(trace_sample(tracer, self._prefixes))
         await self.plan.run()
-        await sample
+        await self._sample.finish()
         while tracer.graph.checking:
             await self._prober.sleep(TICK_S)
 

@@ -234,6 +234,7 @@ class Survey:
 
     def _join(self, prefix: int, tree: Tree) -> None:
         self._tracer.notebook.note("members", prefix, tree.prefix)
+        self._tracer.on_member(prefix, tree)
         if prefix in self.looping and tree.prefix not in self._looped:
             self._looped.add(tree.prefix)
             self._begin(self._explore_loop(prefix, tree))

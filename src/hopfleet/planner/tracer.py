@@ -2,6 +2,8 @@
 
 import random
 from collections import defaultdict
+from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
@@ -11,6 +13,9 @@ from hopfleet.core.probes import Method
 from hopfleet.planner.approaches import Approaches
 from hopfleet.planner.graph import Graph
 from hopfleet.planner.prober import Flow, Prober
+
+if TYPE_CHECKING:
+    from hopfleet.planner.tree import Tree
 
 FIRST_START_HOP = 6
 
@@ -34,6 +39,7 @@ class Tracer:
         self.last_hops: dict[Address, int] = {}  # how many traces ended at each
         self.loops: dict[Address, Address] = {}  # each interface in a loop, and the loop's last hop
         self.usual_length = FIRST_START_HOP + 3.0
+        self.on_member: Callable[[int, Tree], None] = lambda *_: None  # a prefix joins a tree
         self._addresses = job.targets.address.tobytes()
         self._free_bits = job.targets.free_bits.tobytes()
 

@@ -1,0 +1,76 @@
+"""Compare a map's estimate of its own quality with the audit, in the simulator.
+
+    python -m bench.estimate --size medium --seeds 11 12 --set core_routers=20
+    python -m bench.estimate --size small --pairs 1000 --careless
+
+`--careless` degrades the inference: prefixes behind one last hop share a tree unchecked, and one
+in ten joins a tree picked at random.
+"""
+
+import argparse
+import random
+import tempfile
+from pathlib import Path
+from unittest.mock import patch
+
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+
+from hopfleet.core.job import Settings
+from hopfleet.lab.emulator import SIZES, generate
+from hopfleet.lab.simulator import simulate
+from hopfleet.maps.manifest import Interval
+from hopfleet.planner import sample, survey
+
+
+def be_careless() -> None:
+    join, rng, trees = survey.Survey._join, random.Random(0), []
+
+    def join_any(self: survey.Survey, prefix: int, tree: survey.Tree) -> None:
+        if prefix == tree.prefix:
+            trees.append((self, tree))
+        elif rng.random() < 0.1:
+            tree = rng.choice([other for owner, other in trees if owner is self])
+        join(self, prefix, tree)
+
+    patch.object(survey.Survey, "_join", join_any).start()
+    patch.object(survey, "SITE_TRUST", 0).start()
+
+
+def percent(interval: Interval | None) -> str:
+    return f"{interval.value:.1%} ({interval.low:.1%} to {interval.high:.1%})" if interval else "-"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--size", choices=SIZES, default="small")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1])
+    parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
+    parser.add_argument("--shards", type=int, default=1)
+    parser.add_argument("--pairs", type=int, help="sample this many, whatever it costs")
+    parser.add_argument("--careless", action="store_true")
+    options = parser.parse_args()
+    if options.pairs is not None:
+        patch.multiple(sample, MOST_PAIRS=options.pairs, PREFIXES_PER_PAIR=1).start()
+    if options.careless:
+        be_careless()
+    for seed in options.seeds:
+        network = generate(SIZES[options.size].changed(options.set), seed)
+        job = network.job(settings=Settings(shards=options.shards))
+        with tempfile.TemporaryDirectory() as folder:
+            run = simulate(network, job, Path(folder), seed=seed)
+            purposes = pq.read_table(run.map_dir / "hops.parquet", columns=["purpose"])["purpose"]
+            cost = pc.sum(pc.equal(purposes, "sample")).as_py() / run.manifest.probes
+            print(f"seed {seed}: {run.round_s:.0f} s, {run.score.load.overruns} overruns", end="")
+            if estimate := run.manifest.estimate:
+                print(
+                    f"; {estimate.pairs} pairs, {cost:.1%} of probes"
+                    f"; paths {percent(estimate.path_accuracy)}, audit {run.score.paths.accuracy}"
+                    f"; links {percent(estimate.link_coverage)}, audit {run.score.links.recall}",
+                    end="",
+                )
+            print(flush=True)
+
+
+if __name__ == "__main__":
+    main()
