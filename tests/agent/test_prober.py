@@ -101,3 +101,11 @@ def test_silence_during_an_overflow_is_not_reported_as_silence(bench):
     bench.send(2, at=0.15)
     bench.prober.expire(1.0)
     assert bench.outcomes == [(1, Outcome.NOT_SENT), (2, Outcome.UNANSWERED)]
+
+
+def test_results_of_a_live_trace_say_so(bench):
+    flights = [bench.send(id, at=0.0) for id in range(3)]
+    flights[0].probe.live = flights[1].probe.live = True
+    bench.answer(flights[0], at=0.1)
+    bench.prober.expire(1.0)
+    assert [result.live for result in bench.session.unsaved] == [True, True, False]

@@ -120,6 +120,7 @@ def test_receipts_hold_only_hops_and_survive_a_torn_line(tmp_path):
             Result(2, Method.TCP, TARGET, 3, 5, Outcome.UNANSWERED),
             Result(2, Method.TCP, TARGET, 3, 5, Outcome.LATE, SOURCE),
             Result(3, Method.UDP, TARGET, 3, 6, Outcome.NOT_SENT),
+            Result(5, Method.UDP, TARGET, 3, 7, Outcome.UNANSWERED, live=True),
             Result(4, Method.BIG_ECHO, TARGET, 0, 64, Outcome.REACHED, TARGET),
         ]
     )

@@ -122,6 +122,7 @@ class Prober:
                 reply.reply_hop_limit,
                 reply.fragment_id,
                 reply.mpls_labels,
+                probe.live,
             )
         )
 
@@ -149,6 +150,6 @@ class Prober:
 def _report_silence(flight: Flight, outcome: Outcome) -> None:
     flight.reported = True
     probe = flight.probe
-    flight.session.unsaved.append(
-        Result(probe.id, probe.method, probe.target, probe.flow, probe.hop_limit, outcome)
-    )
+    result = Result(probe.id, probe.method, probe.target, probe.flow, probe.hop_limit, outcome)
+    result.live = probe.live
+    flight.session.unsaved.append(result)

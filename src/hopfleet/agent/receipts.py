@@ -26,7 +26,7 @@ class Receipt(msgspec.Struct, frozen=True):
 
 
 def is_hop(result: Result) -> bool:
-    return result.method in _HOP_METHODS and result.outcome not in _NO_HOP
+    return result.method in _HOP_METHODS and result.outcome not in _NO_HOP and not result.live
 
 
 def _receipts(vantage: str, results: list[Result]) -> list[Receipt]:

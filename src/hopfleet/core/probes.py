@@ -42,6 +42,7 @@ class Probe(msgspec.Struct, array_like=True, gc=False):
     hop_limit: int
     slot: float  # when to send, on the shard's clock
     wait_s: float  # for the reply
+    live: bool = False  # of a live trace: the result enters no map, and so gets no receipt
 
 
 class Result(msgspec.Struct, array_like=True, gc=False):
@@ -58,6 +59,7 @@ class Result(msgspec.Struct, array_like=True, gc=False):
     reply_hop_limit: int = 0
     fragment_id: int | None = None
     mpls_labels: tuple[int, ...] = ()
+    live: bool = False
 
 
 class Ask(msgspec.Struct, array_like=True):

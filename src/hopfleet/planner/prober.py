@@ -179,6 +179,7 @@ class Prober:
                 request.hop_limit,
                 slot,
                 max(request.wait_s, wait_s),
+                live=flow.purpose is None,
             )
             self._leased[probe.id] = request
             self.desk.lease(flow.vantage, probe)
