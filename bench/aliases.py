@@ -8,6 +8,8 @@ For each stretch of the round it takes the routers and the identities that drew 
     stray      the most replies in one second that any router gave outside its largest identity
     inflation  an identity's replies over those of its busiest router: mean, and that of the hottest
     routers    the most routers that shared one identity
+
+The baseline is the plain rule that all predecessors of an address are one router.
 """
 
 import argparse
@@ -16,6 +18,8 @@ from collections import Counter, defaultdict
 from functools import cache, partial
 from pathlib import Path
 from statistics import mean
+
+import networkx as nx
 
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Outcome
@@ -46,18 +50,16 @@ class Watched(Shard):
         return super().exchange(ask, now)
 
 
-def split(replies, side):
-    """Replies by router (side 0) or identity (side 1), then by the other; the busiest first."""
-    parts = defaultdict(Counter)
-    for pair, count in replies.items():
-        parts[pair[side]][pair[1 - side]] += count
-    return sorted(parts.values(), key=Counter.total, reverse=True)
+def by_identity(seconds):
+    """Each identity's replies by router, the busiest identity first."""
+    identities = defaultdict(Counter)
+    for second in seconds:
+        for (router, identity), count in second.items():
+            identities[identity][router] += count
+    return sorted(identities.values(), key=Counter.total, reverse=True)
 
 
 def describe(seconds):
-    replies = Counter()
-    for second in seconds:
-        replies.update(second)
     # An identity's name changes as it grows, so shares are taken second by second.
     whole, totals, stray = Counter(), Counter(), 0
     for second in seconds:
@@ -69,13 +71,24 @@ def describe(seconds):
         totals.update(total)
         stray = max([stray, *(total - largest).values()])
     shares = [whole[router] / total for router, total in totals.most_common(HOTTEST)]
-    identities = split(replies, 1)
+    identities = by_identity(seconds)
     inflation = [routers.total() / max(routers.values()) for routers in identities[:HOTTEST]]
     return (
         f"{totals.total():>9,} replies  whole {mean(shares):.2f} {min(shares):.2f}  "
         f"stray {stray:>2}  inflation {mean(inflation):.2f} {inflation[0]:.2f}  "
         f"routers {max(map(len, identities))}"
     )
+
+
+def plain_rule(run):
+    """How many routers its largest identity would hold."""
+    graph = nx.Graph()
+    for links in (batch["links"] for batch in run.batches if "links" in batch):
+        for link in links.to_pylist():
+            if not link["gap"] and not link["per_packet"]:
+                graph.add_edge(("near", link["near"]), ("far", link["far"]))
+    largest = max(nx.connected_components(graph), key=len)
+    return len({run.network.router_of(address) for end, address in largest if end == "near"})
 
 
 def measure(network, job, seed):
@@ -98,6 +111,7 @@ def measure(network, job, seed):
         f"pairs right {aliases.precision}, found where there is a signal",
         aliases.recall_with_signal,
     )
+    print(f"the plain rule would put {plain_rule(run):,} routers on one budget")
     return run, replies
 
 

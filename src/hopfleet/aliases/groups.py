@@ -43,6 +43,11 @@ class Group:
     weight: int = 0  # the evidence that it rests on
     reviewed_weight: int = 0
 
+    @property
+    def anchor(self) -> Node:
+        """A member by which to find the group again, after any merges."""
+        return self.kins[0].nodes[0]
+
     def nodes(self) -> list[Node]:
         return [node for kin in self.kins for node in kin.nodes]
 

@@ -24,7 +24,7 @@ FEW_BEARERS = 4  # a mark's other bearers vote again only while it is this rare
 TERMINAL = 1.5
 REMEMBERED = 1.5
 SIBLING = 0.02  # parallel links or a diamond: enough only for an address with no marks yet
-MAX_TIES = {TERMINAL: 64, SIBLING: 4}
+MAX_TIES, MAX_SIBLING_TIES = 64, 4  # two addresses that both have this many get no new one
 
 
 class _Agenda:
@@ -56,7 +56,9 @@ class Identities:
         self._groups = Groups(self._graph)
         self._kin: list[Kin] = []
         self._representative: list[Node] = []
-        self._to_seat, self._to_match, self._to_review = _Agenda(), _Agenda(), _Agenda()
+        self._to_seat = _Agenda()  # addresses that may be in the wrong group
+        self._to_match = _Agenda()  # a member of each group that may belong with another
+        self._to_review = _Agenda()  # and of each that may be several routers
         self._contested: set[Node] = set()  # whose mark had several bearers before the votes
         self._touched: set[Node] = set()  # a member of each group that may have changed
         for router in inventory:
@@ -88,7 +90,7 @@ class Identities:
             self._join(node, self._node(alias))
         kin, group = self._kin[node], self._groups.of[node]
         if contradict(kin.signals, group.signals):
-            self._to_review.add(group.kins[0].nodes[0])
+            self._to_review.add(group.anchor)
         group.describe(kin)
 
     def remember(self, identities: Mapping[Address, Address]) -> None:
@@ -151,7 +153,8 @@ class Identities:
 
     def _tie(self, a: Node, b: Node, vote: float) -> None:
         ties = self._groups.ties.setdefault(a, {}), self._groups.ties.setdefault(b, {})
-        if vote > ties[0].get(b, 0) and min(map(len, ties)) < MAX_TIES[vote]:
+        limit = MAX_SIBLING_TIES if vote == SIBLING else MAX_TIES
+        if vote > ties[0].get(b, 0) and min(map(len, ties)) < limit:
             ties[0][b] = ties[1][a] = vote
 
     def _join(self, a: Node, b: Node) -> None:
@@ -183,17 +186,18 @@ class Identities:
             return
         groups.marks[node][mark] = None
         group = groups.of[node]
-        if groups.bear(group, mark):
-            bearers = groups.bearers[mark]
-            contested = len(bearers) > 1
-            if len(group.kins) > 1 and (contested or len(groups.marks[node]) > FEW_MARKS):
-                self._to_seat.add(node)
-            if contested and mark >= 0:
-                self._contested.add(mark)
-            if contested:
-                for bearer in bearers if len(bearers) <= FEW_BEARERS else (group,):
-                    self._to_match.add(bearer.kins[0].nodes[0])
+        is_new = groups.bear(group, mark)
         self._review_if_due(group)
+        if not is_new:
+            return
+        bearers = groups.bearers[mark]
+        if len(group.kins) > 1 and (len(bearers) > 1 or len(groups.marks[node]) > FEW_MARKS):
+            self._to_seat.add(node)
+        if len(bearers) > 1:
+            for bearer in bearers if len(bearers) <= FEW_BEARERS else (group,):
+                self._to_match.add(bearer.anchor)
+            if mark >= 0:
+                self._contested.add(mark)
 
     def _revise(self, node: Node) -> None:
         groups = self._groups
@@ -209,7 +213,7 @@ class Identities:
     def _review_if_due(self, group: Group) -> None:
         if len(group.kins) > 1 and group.weight > group.reviewed_weight * REVIEW_GROWTH:
             group.reviewed_weight = group.weight
-            self._to_review.add(group.kins[0].nodes[0])
+            self._to_review.add(group.anchor)
 
     def _seat(self, kin: Kin) -> None:
         """Take the kin out of its group and put it where it fits best."""

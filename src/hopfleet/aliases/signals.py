@@ -10,14 +10,11 @@ class Signals(IntFlag):
     OWN_SOURCE = 8
 
 
-_FRAGMENTS = (Signals.COUNTER.value, Signals.RANDOM_IDS.value)
-
-
 def contradict(a: int, b: int) -> bool:
     """Whether two sets of addresses behave as one router would not.
 
     Error sources prove nothing: a router may answer from the interface that faces the vantage,
     which is the probed address for some and not for others.
     """
-    counter, random = _FRAGMENTS
+    counter, random = Signals.COUNTER.value, Signals.RANDOM_IDS.value
     return {a & (counter | random), b & (counter | random)} == {counter, random}

@@ -16,13 +16,12 @@ from hopfleet.core.tasks import Tasks
 REREADS = 2  # of an address that has given an id before
 
 MAX_DOUBT = 2e-4  # the chance that an unrelated counter would have read the same
-HINTED_DOUBT = 0.1
+HINTED_DOUBT = 0.1  # what is left of it when the topology agrees
 # What is left of it after a further turn, for each id that passed between the two, and at most.
 TURN_DOUBT = 0.005
 MOST_TURN_DOUBT = 0.1
-# Ids drawn at once from a slow counter, which leaves an unrelated one at the same value behind.
-PUSHES, MOST_PUSHES = 3, 6
-SLOW_GAP = 32
+PUSHES, MOST_PUSHES = 3, 6  # ids drawn at once in a turn
+SLOW_GAP = 32  # a counter that moves more between two readings cannot be pushed noticeably
 
 
 class Speedtrap:
@@ -95,9 +94,8 @@ class Speedtrap:
                 self._table.unite(one, other)
                 return True
             pushes = min(PUSHES + gap // 2, MOST_PUSHES) if gap < SLOW_GAP else 1
-            pushed = list(
-                filter(None, await self._tasks.gather(self._read(other) for _ in range(pushes)))
-            )
+            drawn = await self._tasks.gather(self._read(other) for _ in range(pushes))
+            pushed = [push for push in drawn if push]
             if not pushed or not all(push.follows(lead, speed) for push in pushed):
                 return False
             last = await self._read(one)
