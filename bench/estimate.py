@@ -48,6 +48,7 @@ def main() -> None:
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--pairs", type=int, help="sample this many, whatever it costs")
+    parser.add_argument("--rough", action="store_true")
     parser.add_argument("--careless", action="store_true")
     options = parser.parse_args()
     if options.pairs is not None:
@@ -55,7 +56,8 @@ def main() -> None:
     if options.careless:
         be_careless()
     for seed in options.seeds:
-        network = generate(SIZES[options.size].changed(options.set), seed)
+        shape = SIZES[options.size].changed(options.set)
+        network = generate(shape.rough() if options.rough else shape, seed)
         job = network.job(settings=Settings(shards=options.shards))
         with tempfile.TemporaryDirectory() as folder:
             run = simulate(network, job, Path(folder), seed=seed)

@@ -130,7 +130,7 @@ def test_findings_come_back_for_a_warm_round(tmp_path):
     sketch.link([3, "2001:db8:ffff::"], per_packet=True)
     sketch.add("trees", 3, 1)
     sketch.add("siblings", 2, 7, True)
-    sketch.add("explored", 1)
+    sketch.add("faces", 2, 1, 7)
     sketch.add("aliases", 1, 3, None)
     map_ = sketch.build(tmp_path)
     for name in SCHEMAS.keys() - {"hops", "checks"}:

@@ -106,6 +106,15 @@ def test_traffic_through_a_link_equals_that_of_all_paths(tangle):
         traffic.through_link(map_, ip(82), "core")
 
 
+def test_traffic_counts_both_faces_of_a_router(tmp_path):
+    sketch = Sketch(1, vantages=2)
+    sketch.route(0, 0, [1, 2, 3])
+    sketch.add("crossings", 0, 1, 1, 2)
+    sketch.add("faces", 1, 3, 4)
+    map_ = sketch.build(tmp_path)
+    assert [traffic.through_router(map_, ip(face)).pairs for face in (3, 4)] == [2, 2]
+
+
 def test_a_busy_router_is_sampled_and_says_so(tangle, monkeypatch):
     map_, _ = tangle
     monkeypatch.setattr(traffic, "MAX_WALKS", 40)

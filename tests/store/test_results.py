@@ -50,7 +50,7 @@ async def test_batches_come_back_shard_by_shard_and_in_order(cluster, size):
 
 async def test_batches_can_be_narrowed_and_sent_to_another_process(cluster):
     await cluster.start()
-    findings = batch(1) | {"explored": pa.table({"address": [bytes(16)]})}
+    findings = batch(1) | {"trees": pa.table({"tree": [0], "base": [0]})}
     await (await owner(cluster)).save(findings)
     batches = await cluster.client(beside=1).seal(1)
     assert list(batches) == list(pickle.loads(pickle.dumps(batches))) == [findings]

@@ -102,7 +102,7 @@ def _index(
         replies=tally.replies,
         links=links,
         siblings=siblings.result(),
-        explored=compact.explored(found["explored"], book),
+        faces=compact.faces(found["faces"], book),
         aliases=aliases,
     )
     return index, labels, tally

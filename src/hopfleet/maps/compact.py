@@ -147,8 +147,11 @@ def aliases(table: pa.Table, book: AddressBook) -> ix.Aliases:
     return ix.Aliases(**book.columns(table))
 
 
-def explored(table: pa.Table, book: AddressBook) -> ix.Explored:
-    return ix.Explored(distinct(book.ids(table["address"])))
+def faces(table: pa.Table, book: AddressBook) -> ix.Faces:
+    found = book.columns(table)
+    key = ix.pair_key(found["vantage"], found["address"])
+    rows = last_rows(key)
+    return ix.Faces(key[rows], found["face"][rows])
 
 
 def siblings(table: pa.Table, book: AddressBook) -> ix.Siblings:

@@ -153,8 +153,9 @@ class Siblings:
 
 
 @dataclass(frozen=True)
-class Explored:
-    address: Array
+class Faces:
+    key: Array  # vantage, address
+    face: Array
 
 
 @dataclass(frozen=True)
@@ -174,7 +175,7 @@ class Index:
     replies: Replies
     links: Links
     siblings: Siblings
-    explored: Explored
+    faces: Faces
     aliases: Aliases
 
 

@@ -56,7 +56,7 @@ def _reasons(hop: answers.DetailedHop) -> Iterator[str]:
     for reply in hop.because:
         yield f"answered {reply.vantage} at hop {reply.hop} toward {reply.prefix}"
     if hop.evidence == "inferred" and not hop.because:
-        yield "a stop set joined it to this path, and no reply toward a related prefix is kept"
+        yield "it answered only toward unrelated prefixes"
     if hop.likely:
         yield f"likely branches: {' '.join(hop.likely)}"
 

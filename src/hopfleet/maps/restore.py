@@ -47,6 +47,8 @@ def _columns(index: ix.Index, name: str) -> list[Array]:
         case "siblings":
             once = index.siblings.a < index.siblings.b
             return [column[once] for column in vars(index.siblings).values()]
-        case "explored" | "aliases":
-            return list(vars(getattr(index, name)).values())
+        case "faces":
+            return [ix.high(index.faces.key), ix.low(index.faces.key), index.faces.face]
+        case "aliases":
+            return list(vars(index.aliases).values())
     raise KeyError(name)

@@ -24,21 +24,29 @@ Subject: TypeAlias = Callable[[Array, Array], Array]  # whether each step (near,
 def through_router(
     map_: Map, name_or_address: str, limit: int = 100, exact: bool = False
 ) -> Traffic:
-    own = _mask(map_.index.addresses.router == map_.router_id(name_or_address))
+    own = _router(map_, name_or_address)
     return _traffic(map_, name_or_address, lambda near, far: own[near] | own[far], limit, exact)
 
 
 def through_link(map_: Map, near: str, far: str, limit: int = 100, exact: bool = False) -> Traffic:
     """From `near`'s router to `far`, which is one interface, or a router's name for all of its."""
-    routers, links = map_.index.addresses.router, map_.index.links
-    before = _mask(routers == map_.router_id(near))
+    links, before = map_.index.links, _router(map_, near)
     if any(router.name == far for router in map_.inventory):
-        after = _mask(routers == map_.router_id(far))
+        after = _router(map_, far)
     else:
-        after = _mask(np.arange(len(routers)) == map_.address_id(far))
+        after = _mask(np.arange(len(map_.index.addresses.router)) == map_.address_id(far))
     if not (before[links.near] & after[links.far]).any():
         raise InputError(f"map {map_.manifest.version} has no link from {near} to {far}")
     return _traffic(map_, f"{near} > {far}", lambda a, b: before[a] & after[b], limit, exact)
+
+
+def _router(map_: Map, name_or_address: str) -> Array:
+    """Its interfaces, and the other faces of those: a tree holds one face for all vantages."""
+    own = map_.index.addresses.router == map_.router_id(name_or_address)
+    held, shown = ix.low(map_.index.faces.key), map_.index.faces.face
+    own[held[own[shown]]] = True
+    own[shown[own[held]]] = True
+    return _mask(own)
 
 
 def _mask(chosen: Array) -> Array:

@@ -37,6 +37,8 @@ def walk(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
     _go_on(index.onward, cells, paths, hop, index.crossings.step[crossing], loops)
     if len(grafted):
         _graft(index.onward, cells, grafted, trees[grafted], loops)
+    if len(index.faces.key):
+        _turn_faces(index.faces, cells, vantages)
     return cells
 
 
@@ -124,3 +126,11 @@ def _graft(onward: ix.Onward, cells: Array, paths: Array, trees: Array, loops: A
     steps[joined] = rows[met]
     cells[paths] = np.where(np.arange(WIDTH) < hop[:, None], cells[paths], END)
     _go_on(onward, cells, paths, hop, steps, loops)
+
+
+def _turn_faces(faces: ix.Faces, cells: Array, vantages: Array) -> None:
+    """Some routers answer each vantage from the interface that leads back to it."""
+    paths, columns = np.nonzero(cells >= 0)
+    rows = find(faces.key, ix.pair_key(vantages[paths], cells[paths, columns]))
+    turned = rows != NONE
+    cells[paths[turned], columns[turned]] = faces.face[rows[turned]]

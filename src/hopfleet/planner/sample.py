@@ -51,7 +51,7 @@ class Sample:
             await prober.sleep(POLL_S)
 
     async def _check(self, vantage: int, prefix: int, tree: Tree) -> None:
-        await tree.ready
+        await tree.explored
         with suppress(Abandoned):
             if path := dict(tree.path(vantage)):
                 right = await self._is_right(self._trace(vantage, prefix, tree.priority), path)
@@ -71,12 +71,12 @@ class Sample:
         for hop in range(1, last + 1):
             await self._step(full, hop)
         for hop in range(1, last + 1):
-            if _shows(full, hop, path.get(hop)):
+            if self._shows(full, hop, path.get(hop)):
                 trace = full
                 continue
             # The flow that had the hop before is the likeliest to have this one.
             await self._step(trace, hop)
-            if not _shows(trace, hop, path.get(hop)):
+            if not self._shows(trace, hop, path.get(hop)):
                 if (found := await self._search(full, hop, path.get(hop))) is None:
                     return False
                 trace = found
@@ -109,11 +109,13 @@ class Sample:
             traces = [self._trace(flow.vantage, flow.prefix, flow.priority) for _ in range(width)]
             if not all(await self._tracer.tasks.gather(map(probe, traces))):
                 raise Abandoned
-            if found := next((trace for trace in traces if _shows(trace, hop, address)), None):
+            if found := next((trace for trace in traces if self._shows(trace, hop, address)), None):
                 return found
         return None
 
-
-def _shows(trace: Trace, hop: int, address: Address | None) -> bool:
-    """None stands for a silent hop."""
-    return trace.results[hop].responder == address
+    def _shows(self, trace: Trace, hop: int, address: Address | None) -> bool:
+        """None stands for a silent hop."""
+        responder, faces = trace.results[hop].responder, self._tracer.graph.faces
+        # The map gives this vantage its own face of a two-faced router, whichever the tree has.
+        turned = address in faces and trace.flow.vantage in faces[address] and responder in faces
+        return responder == address or turned
