@@ -1,12 +1,14 @@
 """A running fleet, as the HTTP API reaches it."""
 
+import asyncio
+import time
 from collections.abc import Sequence
-from contextlib import AbstractAsyncContextManager
+from contextlib import AbstractAsyncContextManager, suppress
 from pathlib import Path
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config
-from hopfleet.coordinator.state import read_state
+from hopfleet.coordinator.state import State, read_state
 from hopfleet.coordinator.status import gather_status
 from hopfleet.coordinator.view import View
 from hopfleet.core import addresses
@@ -16,18 +18,22 @@ from hopfleet.core.status import FleetStatus
 from hopfleet.maps.manifest import Manifest
 from hopfleet.net import Refused, Unavailable
 
+START_S = 15.0
+RETRY_S = 0.05
+
 
 class FleetBackend:
     """The HTTP API's `Backend`. It needs a quorum, but no replica in particular."""
 
     def __init__(self, config: Config, name: str) -> None:
         self._view = View(config, name)
+        self._started = time.monotonic()
 
     async def latest(self) -> Manifest | None:
-        return (await read_state(self._view.control)).manifest
+        return (await self._state()).manifest
 
     async def versions(self) -> Sequence[int]:
-        state = await read_state(self._view.control)
+        state = await self._state()
         return range(state.oldest, state.version + 1)
 
     def open_map(self, version: int) -> AbstractAsyncContextManager[Path]:
@@ -47,3 +53,11 @@ class FleetBackend:
             )
         except Refused as error:
             raise InputError(str(error)) from None
+
+    async def _state(self) -> State:
+        """Linearizable. Readers that come while the fleet starts wait, and are not refused."""
+        while time.monotonic() < self._started + START_S:
+            with suppress(Unavailable):
+                return await read_state(self._view.control)
+            await asyncio.sleep(RETRY_S)
+        return await read_state(self._view.control)

@@ -12,7 +12,7 @@ from typing import NoReturn, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from hopfleet.control.tenure import Tenure
+from hopfleet.control.tenure import Tenure, TenureLost
 from hopfleet.coordinator import chores
 from hopfleet.coordinator.calls import Command
 from hopfleet.coordinator.processes import ForkServer
@@ -35,9 +35,12 @@ log = logging.getLogger(__name__)
 class Leader:
     """While its tenure lasts, its own copy of the state is the true one."""
 
-    def __init__(self, view: View, tenure: Tenure, children: ForkServer) -> None:
+    def __init__(
+        self, view: View, tenure: Tenure, children: ForkServer, has_room: Callable[[], bool]
+    ) -> None:
         self._view, self._tenure, self._children = view, tenure, children
         self._config, self._store = view.config, view.store
+        self._has_room = has_room
         self._state = State()
         self._changing = asyncio.Lock()  # one change at a time
         self._reread_at = 0.0
@@ -169,6 +172,8 @@ class Leader:
                     isinstance(error, InputError) and role == "loader"
                 ):
                     raise
+                if not self._has_room():
+                    raise TenureLost(f"stepping down with a full disk: {error}") from None
                 log.warning("%s; trying again", error)
             await asyncio.sleep(RETRY_S)
 

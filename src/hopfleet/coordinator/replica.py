@@ -56,18 +56,20 @@ class _Replica:
         self._config, self._name, self._children = config, name, children
         self._me = config.replica(name)
         self._view = View(config, name)
+        index = config.replicas.index(self._me)
+        self._store = StoreServer(
+            self._view.network, config.addresses, index, config.store_dir(name)
+        )
         self._own_member = config.control_store(name, alone=True)
         self._leader: Leader | None = None
         self._map_dir: str | None = None
 
     async def run(self, tell: Callable[[Note], None]) -> None:
-        view = self._view
+        view, store = self._view, self._store
         server = Server(view.network)
-        config, index = self._config, self._config.replicas.index(self._me)
-        store = StoreServer(view.network, config.addresses, index, config.store_dir(self._name))
         store.mount(server)
         server.handle(LOOK_UP, self._look_up)
-        server.handle(calls.SERVING, lambda *_: self._is_serving(store))
+        server.handle(calls.SERVING, lambda *_: self._is_serving())
         server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
         server.handle(calls.IDENTITIES, lambda *_: gather_identities(view))
         server.handle(calls.FORECAST, self._forecast)
@@ -85,11 +87,11 @@ class _Replica:
                 self._keep_telling(tell),
             )
 
-    async def _is_serving(self, store: StoreServer) -> bool:
+    async def _is_serving(self) -> bool:
         """Both of its stores count toward a majority, so another replica may be taken down."""
         with suppress(Unavailable, TimeoutError):
             await asyncio.wait_for(self._own_member.get(STATE_KEY), ASK_TIMEOUT_S / 2)
-            return store.serving
+            return self._store.serving
         return False
 
     async def _look_up(self, _request: Lookup, _peer: Peer) -> Directory:
@@ -121,19 +123,22 @@ class _Replica:
         seat = msgspec.json.encode(Seat(self._name, self._me.address)).decode()
         while True:
             vacancy = await wait_for_vacancy(view.mirror, LEADER)
+            await self._defer_if_full()
             floor = (await view.store.highest()).epoch
             if (tenure := await claim(view.control, vacancy, seat, floor=floor)) is None:
                 continue
             log.info("leading in epoch %d", tenure.epoch)
-            self._leader = Leader(view, tenure, self._children)
+            self._leader = Leader(view, tenure, self._children, lambda: self._store.has_room)
             tasks = asyncio.create_task(self._leader.run()), asyncio.create_task(tenure.keep())
             ended, running = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             self._leader = None
             for task in running:
                 task.cancel()
-            with suppress(TenureLost, Fenced):
+            try:
                 ended.pop().result()
-            log.warning("no longer the leader")
+                log.warning("another replica has taken over as leader")
+            except (TenureLost, Fenced) as error:
+                log.warning("no longer the leader: %s", error)
 
     async def _host_workers(self) -> NoReturn:
         while True:
@@ -155,6 +160,7 @@ class _Replica:
             while True:
                 vacancy = await wait_for_vacancy(control, role)
                 await asyncio.sleep(turn * STAGGER_S)
+                await self._defer_if_full()
                 if not await self._still_vacant(vacancy):
                     await asyncio.sleep(GLANCE_S)
                     continue
@@ -163,6 +169,11 @@ class _Replica:
                     await asyncio.wait([worker])
                 worker = group.create_task(self._work(duty, vacancy))
                 await asyncio.sleep(TERM_S)  # its time to claim the role
+
+    async def _defer_if_full(self) -> None:
+        """A handicap and not a ban, so that a fleet with only full disks ends with their error."""
+        if not self._store.has_room:
+            await asyncio.sleep(TERM_S)
 
     async def _still_vacant(self, vacancy: Vacancy) -> bool:
         with suppress(Unavailable):
