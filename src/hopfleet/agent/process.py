@@ -120,16 +120,23 @@ class _Agent:
     async def _follow(self, shard: int, session: Session) -> NoReturn:
         """Stay with a shard's owner for as long as it answers, whatever the directory says."""
         while True:
-            found = self._directory
-            if found.round == session.round and (address := found.shards[shard]):
-                with closing(Client(self._network, address)) as client:
+            if (address := self._address(shard, session)) is None:
+                await asyncio.sleep(RETRY_S)
+                continue
+            # The connection outlives a timeout. If every agent answered a slow shard with a new
+            # handshake, the shard would never have time for anything else again.
+            with closing(Client(self._network, address)) as client:
+                while address == self._address(shard, session):
                     try:
                         await self._poll(client, session)
                     except RpcError as error:
                         log.debug("lost shard %d: %s", shard, error)
                     finally:
                         self._answering.discard(session)
-            await asyncio.sleep(RETRY_S)
+                    await asyncio.sleep(RETRY_S)
+
+    def _address(self, shard: int, session: Session) -> str | None:
+        return self._directory.shards[shard] if self._directory.round == session.round else None
 
     async def _poll(self, client: Client, session: Session) -> None:
         sender = self._sender
