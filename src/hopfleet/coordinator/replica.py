@@ -29,7 +29,7 @@ from hopfleet.store import Fenced, StoreServer
 STAGGER_S = 0.4  # between one replica's turn to take a vacant role and the next one's
 
 GLANCE_S = 0.05  # between looks at what this process already knows
-HOLD_S = 1.0  # less than an agent waits for a directory
+HOLD_S = 0.6  # less than an agent waits for a directory
 REPEAT_S = 1.0  # an unchanged note
 
 log = logging.getLogger(__name__)

@@ -15,6 +15,7 @@ from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundS
 from hopfleet.net import Unavailable
 
 MAX_HOTTEST = 50
+STATUS_TIMEOUT_S = 2.0
 LISTING_TIMEOUT_S = 20.0
 MIN_PROGRESS = 0.02  # below this, the pace so far says little about the end
 
@@ -25,7 +26,7 @@ async def gather_status(view: View) -> FleetStatus:
     await view.refresh()
     config, state, seats, leader = view.config, view.state, view.shards(), view.seats.get(LEADER)
     answers, serving = await asyncio.gather(
-        view.ask_shards(calls.SHARD_STATUS),
+        view.ask_shards(calls.SHARD_STATUS, STATUS_TIMEOUT_S),
         asyncio.gather(*(view.ask(each.address, calls.SERVING, None) for each in config.replicas)),
     )
     workers = [answer for answer in answers if answer]
