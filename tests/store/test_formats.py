@@ -1,16 +1,17 @@
 import itertools
 import zlib
 
+import pyarrow as pa
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hopfleet.core.errors import InputError
-from hopfleet.store import Corrupt, segments
+from hopfleet.store import Corrupt, batches, segments
 from hopfleet.store.disk import Disk
 from hopfleet.store.protocol import Held
 from hopfleet.store.quorum import covers_all_saved
-from tests.support.store import flip_bit
+from tests.support.store import batch, flip_bit, numbers
 
 PAYLOADS = [(0, b"first"), (1, b""), (2, b"third")]
 
@@ -23,7 +24,7 @@ def test_any_flipped_bit_costs_exactly_one_record(tmp_path):
         hit = max(sequence for sequence, offset in offsets.items() if offset <= position)
         assert segments.scan(path) == {each: offsets[each] for each in offsets if each != hit}
         with pytest.raises(Corrupt):
-            segments.read(path, hit, offsets[hit])
+            next(segments.read(path, [(hit, offsets[hit])]))
         flip_bit(path, position)
 
 
@@ -48,6 +49,16 @@ def test_a_record_is_found_after_a_long_stretch_of_zeros(tmp_path, size):
 def test_records_under_another_name_do_not_count(tmp_path):
     segments.append(tmp_path / "one", PAYLOADS)
     assert segments.scan((tmp_path / "one").rename(tmp_path / "other")) == {}
+
+
+@pytest.mark.parametrize(("limit", "count"), [(1, 4), (1 << 20, 1)])
+def test_neighbouring_batches_are_joined_in_order(monkeypatch, limit, count):
+    monkeypatch.setattr(batches, "JOINED_BYTES", limit)
+    labels = pa.table({"labels": [[1, 2], None, [], [3]]})
+    saved = [batch(n) | ({"hops": labels.slice(n - 1, 2)} if n % 2 else {}) for n in range(4)]
+    found = list(batches.decode(map(batches.encode, saved), None))
+    assert (len(found), numbers(found)) == (count, [0, 1, 2, 3])
+    assert pa.concat_tables(each["hops"] for each in found if "hops" in each) == labels
 
 
 def test_a_directory_from_a_later_release_is_refused(tmp_path):

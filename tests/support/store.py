@@ -16,7 +16,7 @@ def batch(number):
 
 
 def numbers(batches):
-    return [findings["members"]["prefix"][0].as_py() for findings in batches]
+    return [number for each in batches for number in each["members"]["prefix"].to_pylist()]
 
 
 async def stalls(call, seconds=60):

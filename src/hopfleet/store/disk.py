@@ -107,9 +107,9 @@ class Disk:
         def read_chunk() -> list[bytes]:
             payloads, size = [], 0
             with files.pinned(path):
-                for sequence in wanted.sequences:
-                    payloads.append(segments.read(path, sequence, offsets[sequence]))
-                    if (size := size + len(payloads[-1])) >= CHUNK_BYTES:
+                for payload in segments.read(path, ((n, offsets[n]) for n in wanted.sequences)):
+                    payloads.append(payload)
+                    if (size := size + len(payload)) >= CHUNK_BYTES:
                         break
             return payloads
 

@@ -10,9 +10,10 @@ import pyarrow as pa
 
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Targets
-from hopfleet.store.batches import IPC_OPTIONS
 
 FORMAT = 1
+
+_OPTIONS = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
 
 
 def write_job(job: Job, directory: Path) -> None:
@@ -24,7 +25,7 @@ def write_job(job: Job, directory: Path) -> None:
         wide = values.ndim > 1
         columns[column.name] = pa.FixedSizeListArray.from_arrays(flat, 16) if wide else flat
     table = pa.table(columns)
-    with pa.ipc.new_file(directory / "targets.arrow", table.schema, options=IPC_OPTIONS) as file:
+    with pa.ipc.new_file(directory / "targets.arrow", table.schema, options=_OPTIONS) as file:
         file.write_table(table)
     rest = {part.name: getattr(job, part.name) for part in fields(Job) if part.name != "targets"}
     (directory / "job.msgpack").write_bytes(msgspec.msgpack.encode({"format": FORMAT, **rest}))

@@ -38,7 +38,8 @@ class Location(NamedTuple):
     offset: int
 
     def read(self) -> bytes:
-        return segments.read(*self)
+        (payload,) = segments.read(self.path, [(self.sequence, self.offset)])
+        return payload
 
 
 class Snapshot:

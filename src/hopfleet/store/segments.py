@@ -8,7 +8,7 @@ import errno
 import os
 import struct
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TypeAlias
 
@@ -38,12 +38,14 @@ def append(path: Path, payloads: Iterable[tuple[int, bytes]]) -> Offsets:
     return offsets
 
 
-def read(path: Path, sequence: int, offset: int) -> bytes:
+def read(path: Path, places: Iterable[tuple[int, int]]) -> Iterator[bytes]:
+    """The payloads of records, given by sequence and offset."""
     with opened(path) as descriptor:
-        record = _record_at(descriptor, path, offset)
-    if record is None or record[0] != sequence:
-        raise Corrupt(f"{path}: record {sequence} is damaged")
-    return record[1]
+        for sequence, offset in places:
+            record = _record_at(descriptor, path, offset)
+            if record is None or record[0] != sequence:
+                raise Corrupt(f"{path}: record {sequence} is damaged")
+            yield record[1]
 
 
 def scan(path: Path) -> Offsets:
