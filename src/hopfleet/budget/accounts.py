@@ -11,9 +11,11 @@ from hopfleet.core.addresses import Address
 FIRST_ALLOWANCE = 6.0
 ALLOWANCE_PER_REPLY = 0.5
 
-# A router that loses this many replies, and a far larger part than others do, is asked less.
+# A router that loses this many replies, and a far larger part than others do, is asked at half
+# the rate at which it answered. If that twice fails to help, its limit is not the cause.
 LOSSES_TO_BACK_OFF = 3
-LEAST_THROTTLE = 1 / 64
+BACK_OFFS_TO_HELP = 2
+BACK_OFF_S = 30.0  # the first time; four times as long each time after
 
 RAMP_S, RAMP_GAIN = 0.5, 1.2
 
@@ -46,25 +48,52 @@ class Ramp(Gate):
         self.free_at = max(self.free_at, now) + max(cost_s, ramp_s)
 
 
+class BackOff:
+    """Watches a router that may be tighter than configured."""
+
+    __slots__ = ("_failures", "_first", "_losses", "_times", "rate", "until")
+
+    def __init__(self) -> None:
+        self.rate = self.until = 0.0
+        self._first = 0, 0.0  # replies and time at the first loss of those counted
+        self._losses = self._times = self._failures = 0
+
+    def lose(self, replies: int, usual_loss: float, now: float) -> None:
+        if not self._losses:
+            self._first = replies, now
+        self._losses += 1
+        answered, elapsed_s = replies - self._first[0], now - self._first[1]
+        # Losses come to light a retry later, so those of the next second predate any back-off.
+        if self._losses < LOSSES_TO_BACK_OFF + 50 * usual_loss or elapsed_s < 1:
+            return
+        if self._losses > (0.05 + 5 * usual_loss) * answered:
+            self._failures += now < self.until
+            self.rate = max(answered, 1) / elapsed_s / 2
+            self.until = now + BACK_OFF_S * 4**self._times
+            self._times = min(self._times + 1, 5)
+            if self._failures > BACK_OFFS_TO_HELP:
+                self.until = 0.0
+        self._losses = 0
+
+
 class Account(Gate):
     """This shard's slots at one budget identity."""
 
     __slots__ = (
         "addresses",
         "alarm_at",
+        "back_off",
         "expected",
         "heard_at",
         "identity",
         "known_since",
-        "losses",
         "name",
         "pace",
         "part",
         "part_until",
         "replies",
-        "replies_at_loss",
+        "spared",
         "spent_s",
-        "throttle",
     )
 
     def __init__(self, identity: Address, pace: Pace, now: float) -> None:
@@ -79,11 +108,10 @@ class Account(Gate):
         self.spent_s = 0.0  # of the whole budget, since the last report
         self.replies = 0
         self.expected = 0  # replies that planners have chosen to ask it for
+        self.spared = 0  # replies that planners could have done without
         self.alarm_at = 0.0  # runs ahead of the clock when surprises outrun the reserve
         self.heard_at = 0.0  # runs ahead of the clock when replies outrun the slots
-        self.throttle = 1.0
-        self.losses = 0
-        self.replies_at_loss = 0
+        self.back_off: BackOff | None = None
 
     def charge(self, chance: float, start: float, standing: float) -> None:
         """Book a probe that reaches this router with the given chance.
@@ -94,25 +122,23 @@ class Account(Gate):
         part = self.part if start < self.part_until else standing
         _, slots, random, _ = self.pace
         whole_s = min(chance / (random + (slots - random) * chance * part), 1 / slots)
-        cost_s = whole_s / (part * self.throttle)
+        cost_s = whole_s / part
+        if self.back_off is not None and start < self.back_off.until:
+            cost_s = max(cost_s, chance / self.back_off.rate)
         if self.name is None:
             cost_s = max(cost_s, chance / (FIRST_ALLOWANCE + ALLOWANCE_PER_REPLY * self.replies))
         self.spent_s += whole_s
         self.free_at = max(self.free_at, start) + cost_s
 
-    def lose_reply(self, usual_loss: float) -> None:
-        if self.losses == 0:
-            self.replies_at_loss = self.replies
-        self.losses += 1
-        if self.losses >= LOSSES_TO_BACK_OFF + 50 * usual_loss:
-            if self.losses > (0.05 + 5 * usual_loss) * (self.replies - self.replies_at_loss):
-                self.throttle = max(self.throttle / 2, LEAST_THROTTLE)
-            self.losses = 0
+    def lose_reply(self, usual_loss: float, now: float) -> None:
+        if self.back_off is None:
+            self.back_off = BackOff()
+        self.back_off.lose(self.replies, usual_loss, now)
 
     def absorb(self, other: "Account", now: float) -> None:
         """Become one with `other`, whose booked slots still count."""
         self.free_at = max(self.free_at, now) + max(other.free_at - now, 0.0)
         self.replies += other.replies
-        self.throttle = min(self.throttle, other.throttle)
+        self.back_off = self.back_off or other.back_off
         self.known_since = min(self.known_since, other.known_since)
         other.replies = 0

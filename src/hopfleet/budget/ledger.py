@@ -25,6 +25,7 @@ RETRY_S = 0.01
 MOST_DEBT_S = 2.0  # that surprises can put on an account
 SURPRISE_BURST_S = 0.5  # of reserve; beyond it, the breaker stops the pool while it refills
 REPLY_BURST_S = 0.5  # of slots; replies beyond it show that footprints were too hopeful
+LOSS_MEMORY = 2_000  # replies
 
 CONTEXT_FIRST_RATE, POOL_FIRST_RATE = 2, 10  # times the reserve, after a lull
 
@@ -60,6 +61,7 @@ class Ledger:
         self.replies = 0
         self.most_replies = 0  # from one router
         self.losses = 0
+        self._recent_loss = 0.0
         self.waiting = 0
         self.counters: Counter[str] = Counter()
         self.active: set[Account] = set()  # charged or queued for since the last `take_active`
@@ -217,6 +219,8 @@ class Ledger:
         reserve = self._usual.reserve
         if context is not None:
             left_out_s = min(context.left_out / self._unseen_reserve, self._one_at_a_time_s)
+            if context.one_router:
+                left_out_s = max(left_out_s, 1 / self._usual.random)
             context.admit(now, left_out_s, CONTEXT_FIRST_RATE * reserve)
         pool_s = pool.cost_s(self._unseen_reserve / self.shards)
         pool_s = min(pool_s, self._one_at_a_time_s * self.shards)
@@ -248,6 +252,7 @@ class Ledger:
         if account.replies > self.most_replies:
             self.most_replies = account.replies
         self.replies += 1
+        self._recent_loss *= 1 - 1 / LOSS_MEMORY
         if claim.context is not None and responder != claim.guess:
             claim.context.answered(responder)
         account.heard_at = max(account.heard_at, self.cursor) + 1 / account.pace.slots
@@ -275,5 +280,6 @@ class Ledger:
 
     def lose_reply(self, address: Address) -> None:
         """The router at `address` answered a retry, so the first reply was lost or withheld."""
-        self.account(address).lose_reply(self.losses / (self.replies + 1))
+        self.account(address).lose_reply(self._recent_loss, self.cursor)
+        self._recent_loss += 1 / LOSS_MEMORY
         self.losses += 1

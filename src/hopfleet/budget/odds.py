@@ -26,11 +26,12 @@ class Context(Ramp):
     A new context borrows the footprint of its `wider` one, which learns from it in turn.
     """
 
-    __slots__ = ("_footprint", "_stale_at", "answers", "left_out", "trials", "wider")
+    __slots__ = ("_footprint", "_stale_at", "answers", "left_out", "one_router", "trials", "wider")
 
-    def __init__(self, wider: "Context | None" = None) -> None:
+    def __init__(self, wider: "Context | None" = None, *, one_router: bool = False) -> None:
         super().__init__()
         self.wider = wider
+        self.one_router = one_router  # its responders may all be one, however they are counted
         self.trials = 0
         self.answers: dict[Address, int] = {}
         self.left_out = 1.0  # the chance of the likeliest responder outside the footprint

@@ -2,22 +2,24 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from itertools import islice
 
 from hopfleet.aliases.resolver import Resolver
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Result
-from hopfleet.core.tasks import Future
 from hopfleet.planner.notebook import Row
 from hopfleet.planner.prober import Flow
 from hopfleet.planner.tracer import Tracer
 
 PRIORITY = 0
+SPREAD_S = 1.0  # the interfaces of a bundle of links come to light together, and share a budget
 
 
 class Aliasing:
     def __init__(self, tracer: Tracer) -> None:
         self._tracer = tracer
+        self._seen = 0
         self._degrees: Counter[Address] = Counter()
         self._resolver = Resolver(tracer.tasks, self, self._emit)
         tracer.graph.on_link = self._on_link
@@ -30,6 +32,13 @@ class Aliasing:
     def idle(self) -> bool:
         return self._resolver.idle
 
+    def catch_up(self) -> None:
+        """Hand over the interfaces seen since the last call."""
+        seen = self._tracer.prober.seen_by
+        for address in islice(reversed(seen), len(seen) - self._seen):
+            self._resolver.add(address, 1)
+        self._seen = len(seen)
+
     def restore(self, rows: Iterable[Row]) -> None:
         for row in rows:
             self._resolver.restore(*row)
@@ -41,19 +50,20 @@ class Aliasing:
 
     def vantage_for(self, address: Address) -> int:
         tracer = self._tracer
-        vantage, desk = tracer.approaches.seen_by.get(address), tracer.prober.desk
+        vantage, desk = tracer.prober.seen_by.get(address), tracer.prober.desk
         if vantage is None or not desk.is_alive(vantage):
             return tracer.rng.choice(desk.alive or [0])
         return vantage
 
-    def ask(
+    async def ask(
         self, method: Method, address: Address, vantage: int | None = None
-    ) -> Future[Result | None]:
+    ) -> Result | None:
         source = self.vantage_for(address) if vantage is None else vantage
         flow = Flow(source, method, address, 0, purpose=Purpose.ALIAS, priority=PRIORITY)
         if method is Method.UDP:
-            return self._tracer.prober.probe(flow, MAX_HOP_LIMIT, "alias", guess=address)
-        return self._tracer.prober.probe(flow, MAX_HOP_LIMIT, "echo")
+            await self._tracer.prober.sleep(self._tracer.rng.random() * SPREAD_S)
+            return await self._tracer.prober.probe(flow, MAX_HOP_LIMIT, "alias", guess=address)
+        return await self._tracer.prober.probe(flow, MAX_HOP_LIMIT, "echo")
 
     def _on_link(self, *ends: Address) -> None:
         for address in ends:

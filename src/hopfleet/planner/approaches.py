@@ -19,10 +19,10 @@ class Step(NamedTuple):
 class Approaches:
     """A step is added only when the way back from it to the vantage is known."""
 
-    def __init__(self, vantages: int, notebook: Notebook) -> None:
+    def __init__(self, vantages: int, notebook: Notebook, seen_by: dict[Address, int]) -> None:
         self.steps: list[dict[Address, Step]] = [{} for _ in range(vantages)]
         self._notebook = notebook
-        self.seen_by: dict[Address, int] = {}  # a vantage for each interface
+        self._seen_by = seen_by
         self._addresses: dict[Address | None, Address] = {}  # one copy of each
 
     def step(self, vantage: int, hop: int, address: Address) -> Step | None:
@@ -43,7 +43,7 @@ class Approaches:
     def _add(self, vantage: int, hop: int, far: Address, near: Address | None, gap: int) -> bool:
         if self.step(vantage, hop, far) is not None:
             return False
-        self.seen_by.setdefault(far, vantage)
+        self._seen_by.setdefault(far, vantage)
         steps, shared = self.steps[vantage], self._addresses.setdefault
         steps[shared(far, far)] = Step(hop, near and shared(near, near), gap, steps.get(far))
         return True

@@ -11,7 +11,7 @@ from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
-from hopfleet.planner.trace import Abandoned, End, Trace, distance, ending_of
+from hopfleet.planner.trace import MAX_HOPS, Abandoned, End, Trace, distance, ending_of
 from hopfleet.planner.tracer import Tracer
 
 START_QUANTILE = 0.9
@@ -22,6 +22,7 @@ NEIGHBOUR_DISCOVERY_S = 3.6
 PATIENT_AFTER = 200  # probes, since long waits would slow the start
 
 ATTEMPTS = 6
+FICKLE_TRIES = 10
 
 
 class Lookout:
@@ -54,6 +55,8 @@ class Lookout:
             trace.flow.patient = False
             try:
                 end = await self._find(trace, sites)
+                if end.address and not end.loop and tracer.graph.is_fickle(end.address):
+                    end, trace = await self._farthest(end, trace)
             except Abandoned:
                 continue
             if end.address is not None:
@@ -61,6 +64,28 @@ class Lookout:
                 return end, trace
             self._move(None)  # perhaps this vantage is cut off from the network
         return end, None
+
+    async def _farthest(self, end: End, trace: Trace) -> tuple[End, Trace]:
+        """Where one flow has paths of several lengths, silence after a router may only mean that
+        the next probe took a shorter one. At the greatest length, only the last hop can answer."""
+        tracer = self._tracer
+        while end.address and not end.loop and end.hop < MAX_HOPS:
+            if (
+                end.address not in tracer.graph.longest_gap
+                and end.address not in tracer.graph.unstable
+            ):
+                break
+            hop, context = end.hop + 1, tracer.graph.around(end.address, 1)
+            tries = [Trace(tracer, trace.flow) for _ in range(FICKLE_TRIES)]
+            futures = [tracer.prober.probe(trace.flow, hop, "retry", context) for _ in tries]
+            for other, future in zip(tries, futures, strict=True):
+                other.keep(hop, await future)
+            if (longer := next((other for other in tries if other.routers), None)) is None:
+                break
+            further = await longer.forward(hop)
+            assert isinstance(further, End)
+            end, trace = further, longer
+        return end, trace
 
     async def twin(self, prefix: int, last_hop: Address) -> Address | None:
         """The interface at which another flow toward the prefix ends."""

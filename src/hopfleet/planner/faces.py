@@ -2,6 +2,7 @@
 vantages different faces. A tree holds one of them, so each vantage is asked once for its own."""
 
 from contextlib import suppress
+from itertools import pairwise
 
 from hopfleet.core.addresses import Address
 from hopfleet.planner.trace import Abandoned, Trace
@@ -9,6 +10,7 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
 FLOWS_TO_RULE_OUT = (2, 4)  # that a balancer chooses between the two addresses
+ATTEMPTS = 3
 IDLE_SWEEPS = 3  # that find no new vantage, after which grafts no longer look
 
 
@@ -35,44 +37,51 @@ async def is_two_faced(
 
 async def find_faces(tracer: Tracer, tree: Tree) -> None:
     """For every vantage whose path in this tree meets a two-faced router."""
-    graph = tracer.graph
-    wanted = {
-        a for a in graph.faces.keys() & tree.onward.keys() if len(graph.faces[a]) < tracer.vantages
-    }
-    if tree.base is not None:
-        wanted = {address for address in wanted if graph.idle_sweeps[address] < IDLE_SWEEPS}
-    if not wanted:
+    graph, identity = tracer.graph, tracer.ledger.identity
+    if graph.faces.keys().isdisjoint(tree.onward.keys()):
         return
-    missing = [
-        (vantage, hop, address)
-        for vantage in range(tracer.vantages)
-        for hop, address in tree.path(vantage)
-        if address in wanted and vantage not in graph.faces[address]
-    ]
-    graph.idle_sweeps.update(wanted.difference(address for _, _, address in missing))
-    for vantage, _, address in missing:
-        graph.faces[address].add(vantage)
-    await tracer.tasks.gather(_find_face(tracer, tree, *place) for place in missing)
+    links = {(identity(near), o.far) for near, o in tree.onward.items() if o.far in graph.faces}
+    if tree.base and all(far and graph.idle_sweeps[n, far] >= IDLE_SWEEPS for n, far in links):
+        return
+    wanted, new_links = [], set()
+    for vantage in range(tracer.vantages):
+        for (near_hop, near), (hop, address) in pairwise(tree.path(vantage)):
+            if (faces := graph.faces.get(address)) is None:
+                continue
+            face = faces.get(vantage)
+            if face is None and address in tracer.approaches.steps[vantage]:
+                face = faces[vantage] = address
+            if face is None:
+                faces[vantage] = address  # until it is known, so that it is asked for only once
+                wanted.append((vantage, hop, near, address))
+            elif not graph.joins(near, face, hop - near_hop - 1) and (near, face) not in new_links:
+                new_links.add((near, face))
+                wanted.append((vantage, hop, near, address))
+    busy = {address for *_, address in wanted}
+    graph.idle_sweeps.update((near, far) for near, far in links if far and far not in busy)
+    await tracer.tasks.gather(_find_face(tracer, tree, *place) for place in wanted)
 
 
-async def _find_face(tracer: Tracer, tree: Tree, vantage: int, hop: int, address: Address) -> None:
-    graph, seen = tracer.graph, tracer.approaches.steps[vantage]
-    if address in seen:
-        return
-    trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
-    with suppress(Abandoned):
-        await trace.probe(hop, "face", None, address)
-        face = trace.routers.get(hop)
-        if face is None or face == address:
-            return
-        if face not in tree.onward:  # a new face has new links
-            await trace.backward(hop, lambda at, _: at < hop)
-            await trace.forward(hop, tree.onward)
-        if face in graph.faces or tracer.ledger.identity(face) == tracer.ledger.identity(address):
-            graph.faces.setdefault(face, set())
-            tracer.notebook.note("faces", vantage, address, face)
-        else:  # a balancer took this flow past the router
-            graph.faces[address].discard(vantage)
+async def _find_face(
+    tracer: Tracer, tree: Tree, vantage: int, hop: int, near: Address, address: Address
+) -> None:
+    graph, identity = tracer.graph, tracer.ledger.identity
+    for _ in range(ATTEMPTS):  # a balancer may take a flow past the router
+        trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
+        with suppress(Abandoned):
+            await trace.probe(hop, "face", None, address)
+            if (face := trace.routers.get(hop)) is None:
+                continue
+            if not graph.joins(near, face, 0):
+                await trace.backward(hop, lambda at, _: at < hop)
+            if face not in graph.longest_gap:
+                await trace.forward(hop, tree.onward)
+            if face in graph.faces or identity(face) == identity(address):
+                graph.faces.setdefault(face, {})
+                if graph.faces[address].get(vantage) == address != face:
+                    graph.faces[address][vantage] = face
+                    tracer.notebook.note("faces", vantage, address, face)
+                return
 
 
 async def _ask(

@@ -13,7 +13,6 @@ from hopfleet.planner.notebook import Notebook, Row
 
 Link = tuple[Address, Address, int]  # near, far, and the silent hops between them
 
-KW = 4
 MOST_CONTEXTS = 200_000
 
 
@@ -46,8 +45,8 @@ class Graph:
         self.hits: Counter[Address] = Counter()  # distinct flows of this shard that reached it
         self.top_ups: Counter[Address] = Counter()  # flows sent only to look for its siblings
         self.stretches: Counter[int] = Counter()  # flows along each, by its `key`
-        self.faces: dict[Address, set[int]] = {}  # of two-faced routers: the vantages asked
-        self.idle_sweeps: Counter[Address] = Counter()
+        self.faces: dict[Address, dict[int, Address]] = {}  # of two-faced routers, by vantage
+        self.idle_sweeps: Counter[tuple[Address, Address]] = Counter()
         self._crossed: Counter[tuple[Address, Address]] = Counter()
         self._siblings: set[tuple[Address, Address, bool]] = set()
         self._after: defaultdict[Address, Context] = defaultdict(Context)
@@ -87,6 +86,13 @@ class Graph:
         router = identity(near)
         return any(g == gap and identity(n) == router for n, g in self.nears.get(far, ())[-64:])
 
+    def is_fickle(self, address: Address) -> bool:
+        """Whether silence after this router is a poor sign that a path ends there."""
+        if address in self.unstable:
+            return True
+        retries = self._around.get((self._ledger.identity(address), 0))
+        return retries is not None and sum(retries.answers.values()) > 1 + 0.1 * retries.trials
+
     def is_shared(self, far: Address) -> bool:
         """Whether several routers lead to this address, as to a loopback or over a LAN."""
         nears, identity = self.nears.get(far, ()), self._ledger.identity
@@ -105,7 +111,7 @@ class Graph:
     def key(self, stretch: Stretch) -> int:
         """The same for all stretches through the same routers."""
         identity = self._ledger.identity
-        return hash(tuple([address and identity(address) for address in stretch[:KW]]))
+        return hash(tuple([address and identity(address) for address in stretch]))
 
     def are_siblings(self, a: Address, b: Address) -> bool:
         return ((a, b, False) if a < b else (b, a, False)) in self._siblings
@@ -140,8 +146,8 @@ class Graph:
 
     def follow_faces(self, faces: Iterable[Row]) -> None:
         for vantage, address, face in faces:
-            self.faces.setdefault(address, set()).add(vantage)
-            self.faces.setdefault(face, set())
+            self.faces.setdefault(address, {})[vantage] = face
+            self.faces.setdefault(face, {})
 
     def _add(self, link: Link) -> bool:
         if link in self.links:

@@ -10,9 +10,10 @@ LANs and routers that answer from the way out have several routers before one ad
 both ends of each link are probed.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from contextlib import suppress
-from itertools import zip_longest
+from functools import cached_property
+from itertools import cycle, islice, zip_longest
 
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address, is_identity
@@ -24,13 +25,15 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 
 FLOWS_PER_INTERFACE = 8
-FLOWS_PER_STRETCH = 3
+FLOWS_PER_STRETCH = 5
+FLOWS_PER_GAP = 6
 FLOWS_PER_SHARED_LINK = 6
 FLOWS_PER_BALANCED_LINK = 2  # enough to find out, soon, that an interface is shared
-FLOWS_PER_LOOP = 7  # for each way into the last hop
+FLOWS_PER_LOOP = 6  # for each way back
 STRANGERS_PER_INTERFACE = 4  # flows from vantages that are only inferred to pass it
 
 MOST_ROUNDS = 3  # for an interface that few flows reach
+MOST_LOOP_FLOWS = 200
 PATHS_SAMPLED = 24
 
 
@@ -40,108 +43,164 @@ class Branches:
     def __init__(self, tracer: Tracer, tree: Tree) -> None:
         self._tracer = tracer
         self._tree = tree
-        self._strangers: dict[tuple[Address | None, Address], list[Place]] | None = None
+        # Parallel links lead to one router, long before its interfaces are tied together.
+        self._fans: defaultdict[Address | None, Context] = defaultdict(
+            lambda: Context(one_router=True)
+        )
         self._tested: set[Address] = set()  # for two faces
+
+    def __contains__(self, address: object) -> bool:
+        """As a stop set: the tree, but for interfaces whose next hop needs more flows. A flow that
+        has found its way into a rare branch is the best one to follow that branch."""
+        assert isinstance(address, bytes)
+        onward, graph = self._tree.onward.get(address), self._tracer.graph
+        if onward is None or onward.far is None:
+            return onward is not None
+        if graph.hits[onward.far] < FLOWS_PER_INTERFACE and onward.far not in graph.foreign:
+            return False
+        return self._due_along(self._tree.stretch(address, onward.far)) < FLOWS_PER_STRETCH / 2
 
     async def enumerate(self) -> None:
         """Top up what the tree's traces came by, and what that brings to light."""
-        sightings, done = self._tree.sightings, set[Stretch]()
-        while pending := [s for s in sightings if s not in done and any(self._missing(s))]:
+        tree, done, topped = self._tree, set[Stretch](), set[Address]()
+        while True:
+            due = {s: self._due(s) for s in tree.sightings if s not in done}
+            done.update(stretch for stretch, flows in due.items() if not any(flows))
+            pending = [stretch for stretch, flows in due.items() if any(flows)]
+            # Flows run on through what is rare, so topping up the start of a rare run may do.
+            rare = {stretch.far for stretch in pending if due[stretch][0]}
+            pending = [s for s in pending if s.near not in rare or s.near in topped] or pending
+            topped.update(rare)
             done.update(pending)
             sharers = Counter(stretch.far for stretch in pending)
-            await self._tracer.tasks.gather(self._top_up(s, sharers[s.far]) for s in pending)
-        sightings.clear()
+            works = [self._top_up(stretch, sharers[stretch.far]) for stretch in pending]
+            works += [self._try_gap(*gap) for gap in tree.gaps for _ in range(FLOWS_PER_GAP)]
+            if not works:
+                break
+            tree.gaps.clear()
+            await self._tracer.tasks.gather(works)
+        tree.sightings.clear()
 
     async def enumerate_loop(self, prefix: int) -> None:
         """A looping prefix may send packets back the way they came, over links seen no other way."""
         tracer, tree = self._tracer, self._tree
-        context, found = Context(), set[Address | None]()
+        context, found = Context(one_router=True), Counter[Address]()
+        ends = {far for _, far in tree.ends}
 
-        async def turn(vantage: int, hop: int) -> None:
+        async def turn(place: Place, in_full: bool) -> None:
+            vantage, hop = place
             trace = Trace(tracer, tracer.flow(vantage, prefix, tree.priority))
             with suppress(Abandoned):
-                back = (await trace.probe(hop + 1, "loop", context)).responder
-                if back not in found and hop + 1 in trace.routers:
-                    found.add(back)
-                    await trace.backward(hop + 1, lambda at, _: at <= hop)
+                await trace.probe(hop + 1, "loop", context)
+                if back := trace.routers.get(hop + 1):
+                    found[back] += 1
+                    if in_full or found[back] == 1:
+                        await trace.backward(hop + 1, lambda at, a: at < hop or a in ends)
 
-        places = [place for row in zip_longest(*tree.ends.values()) for place in row if place]
-        sent = 0
-        while places and sent < (due := FLOWS_PER_LOOP * min(max(len(tree.ends), len(found)), 32)):
-            await tracer.tasks.gather(turn(*places[i % len(places)]) for i in range(sent, due))
-            sent = due
+        rows = zip_longest(*tree.ends.values())
+        places, sent = cycle([place for row in rows for place in row if place]), 0
+        flows = FLOWS_PER_LOOP * len(tree.ends)
+        while flows and sent < MOST_LOOP_FLOWS:
+            wave = enumerate(islice(places, min(flows, MOST_LOOP_FLOWS)), sent)
+            await tracer.tasks.gather(turn(place, i < len(tree.ends)) for i, place in wave)
+            sent += flows
+            rarest = min(found.values(), default=FLOWS_PER_LOOP)
+            flows = sent if rarest < FLOWS_PER_LOOP / 2 else 0
 
-    def _strangers_at(self, stretch: Stretch) -> list[Place]:
+    @cached_property
+    def _strangers(self) -> dict[tuple[Address | None, Address], list[Place]]:
+        """For each link, some vantages that are only inferred to cross it."""
         tracer = self._tracer
-        if self._strangers is None:
-            self._strangers = {}
-            for vantage in tracer.rng.sample(
-                range(tracer.vantages), min(tracer.vantages, PATHS_SAMPLED)
-            ):
-                near, seen = None, tracer.approaches.steps[vantage]
-                for hop, far in self._tree.path(vantage):
-                    if far not in seen:
-                        self._strangers.setdefault((near, far), []).append((vantage, hop))
-                    near = far
-        return self._strangers.get((stretch.near, stretch.far), [])
+        strangers: dict[tuple[Address | None, Address], list[Place]] = {}
+        sampled = min(tracer.vantages, PATHS_SAMPLED)
+        for vantage in tracer.rng.sample(range(tracer.vantages), sampled):
+            near, seen = None, tracer.approaches.steps[vantage]
+            for hop, far in self._tree.path(vantage):
+                if far not in seen:
+                    strangers.setdefault((near, far), []).append((vantage, hop))
+                near = far
+        return strangers
 
-    def _missing(self, stretch: Stretch) -> tuple[int, int, int]:
+    def _due_along(self, stretch: Stretch) -> int:
+        graph = self._tracer.graph
+        due = FLOWS_PER_STRETCH - graph.stretches[graph.key(stretch)]
+        return due if due > 0 and self._tracer.can_spare(stretch.far) else 0
+
+    def _due(self, stretch: Stretch) -> tuple[int, int, int]:
         """Flows still due: for the interface, for the stretch, and at both ends of the link."""
-        tracer, graph = self._tracer, self._tracer.graph
-        near, far = stretch.near, stretch.far
+        graph, near, far = self._tracer.graph, stretch.near, stretch.far
         if not is_identity(far):
             return 0, 0, 0
-        alone = 0
+        alone = both = 0
         if far not in graph.foreign:
-            alone = max(FLOWS_PER_INTERFACE - graph.hits[far], 0)
-            alone = max(alone, STRANGERS_PER_INTERFACE - graph.top_ups[far])
-        along = 0 if tracer.is_hot(far) else FLOWS_PER_STRETCH - graph.stretches[graph.key(stretch)]
-        both = 0
+            strangers = STRANGERS_PER_INTERFACE - graph.top_ups[far]
+            alone = max(FLOWS_PER_INTERFACE - graph.hits[far], strangers, 0)
         if near is not None and (near in graph.balanced or far in graph.balanced or alone):
             wanted = FLOWS_PER_SHARED_LINK if graph.is_shared(far) else FLOWS_PER_BALANCED_LINK
-            both = wanted - graph.times_crossed(near, far)
-        return alone, max(along, 0), max(both, 0)
+            both = max(wanted - graph.times_crossed(near, far), 0)
+            both *= self._tracer.can_spare(near) and self._tracer.can_spare(far)
+        return alone, self._due_along(stretch), both
 
     async def _top_up(self, stretch: Stretch, sharers: int) -> None:
-        graph, context, sent = self._tracer.graph, Context(), 0
-        own = self._tree.sightings[stretch]
+        graph, own = self._tracer.graph, cycle(self._tree.sightings[stretch])
+        identity = self._tracer.ledger.identity
         for _ in range(MOST_ROUNDS):
-            alone, along, both = self._missing(stretch)
-            own_flows = max(along, both)
-            flows = max(-(-alone // sharers), own_flows)
-            others = self._strangers_at(stretch) + own if alone else own
-            places = [
-                own[(sent + i) % len(own)] for i in range(min(own_flows, flows - bool(alone)))
-            ]
-            places += [others[(sent + i) % len(others)] for i in range(flows - len(places))]
-            graph.stretches[graph.key(stretch)] += flows
-            graph.top_ups[stretch.far] += flows
-            await self._tracer.tasks.gather(
-                self._try_flow(stretch, *place, context, i < both) for i, place in enumerate(places)
+            alone, along, both = self._due(stretch)
+            flows = max(-(-alone // sharers), along, both)
+            if not flows:
+                return
+            strangers = self._strangers.get((stretch.near, stretch.far), []) if alone else []
+            places = strangers[: max(flows - max(along, both), 2)]
+            places = [*islice(own, max(flows - len(places), both)), *places]
+            graph.top_ups[stretch.far] += len(places)
+            # Counted at once, so that other trees do not send the same flows meanwhile.
+            key = graph.key(stretch)
+            graph.stretches[key] += len(places)
+            self._spend(stretch.far, 0 if alone else len(places))
+            self._spend(stretch.near, both)
+            answers = await self._tracer.tasks.gather(
+                self._try_flow(stretch, *place, i < both) for i, place in enumerate(places)
             )
-            sent += flows
+            router = identity(stretch.far)
+            others = [a for a in answers if a is None or identity(a) != router]
+            graph.stretches[key] -= len(others)
+            for address in others:
+                self._spend(address, 1)
+            # Flows that miss a narrow branch land on the wide one beside it.
+            if not all(self._tracer.can_spare(address) for address in others if address):
+                return
+
+    def _spend(self, address: Address | None, replies: int) -> None:
+        if address is not None:
+            self._tracer.ledger.account(address).spared += replies
 
     async def _try_flow(
-        self, stretch: Stretch, vantage: int, hop: int, context: Context, both_ends: bool
-    ) -> None:
+        self, stretch: Stretch, vantage: int, hop: int, both_ends: bool
+    ) -> Address | None:
+        """Who answers a new flow where the stretch's interface did."""
         tracer, tree, graph, address = self._tracer, self._tree, self._tracer.graph, stretch.far
+        identity = tracer.ledger.identity
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
         stranger = address not in tracer.approaches.steps[vantage]
-        with suppress(Abandoned):
-            result = await trace.probe(hop, "branch", context, address, 0.8)
+        try:
+            context = self._fans[stretch.near and identity(stretch.near)]
+            result = await trace.probe(hop, "branch", context, address, 0.5)
             if (other := trace.routers.get(hop)) is None:
                 if result.responder is None:
                     await self._past_silence(trace, hop, address)
-                return
-            if both_ends or other not in tree.onward:
-                await stitch(trace, tree, hop, back_to=hop - both_ends)
-            if other != address and stranger and stretch.near and address not in self._tested:
-                self._tested.add(address)
-                if await is_two_faced(tracer, tree, trace, hop, stretch.near, address):
-                    graph.faces.setdefault(address, set())
-                    graph.faces.setdefault(other, set())
-            if not stranger or tracer.ledger.identity(other) == tracer.ledger.identity(address):
-                graph.add_siblings(address, other, terminal=False)
+                return None
+            if both_ends or other not in self:
+                await stitch(trace, tree, hop, back_to=hop - both_ends, stop_set=self)
+        except Abandoned:
+            return None
+        if other != address and stranger and stretch.near and address not in self._tested:
+            self._tested.add(address)
+            if await is_two_faced(tracer, tree, trace, hop, stretch.near, address):
+                graph.faces.setdefault(address, {})
+                graph.faces.setdefault(other, {})
+        if not stranger or identity(other) == identity(address):
+            graph.add_siblings(address, other, terminal=False)
+        return other
 
     async def _past_silence(self, trace: Trace, hop: int, address: Address) -> None:
         """A silent branch hides nothing but itself, unless what follows it is new."""
@@ -150,3 +209,12 @@ class Branches:
             await trace.probe(hop + 1, "branch", None, far, 0.5)
             if hop + 1 in trace.routers and trace.routers[hop + 1] not in tree.onward:
                 await stitch(trace, tree, hop + 1)
+
+    async def _try_gap(self, near: Address, vantage: int, hop: int) -> None:
+        """A silent router may have siblings that answer."""
+        tracer, tree = self._tracer, self._tree
+        trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
+        with suppress(Abandoned):
+            await trace.probe(hop, "branch", self._fans[tracer.ledger.identity(near)])
+            if hop in trace.routers and trace.routers[hop] not in tree.onward:
+                await stitch(trace, tree, hop)

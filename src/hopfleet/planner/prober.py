@@ -83,6 +83,7 @@ class Prober:
         self.blocklist = Blocklist(job.blocklist)
         self.pools: defaultdict[str, Pool] = defaultdict(Pool)
         self.sent = 0
+        self.seen_by: dict[Address, int] = {}  # a vantage for each router interface
         self._ids = itertools.count(first_id)
         self._leased: dict[int, Request] = {}
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
@@ -211,7 +212,10 @@ class Prober:
                 self._slowest_s = result.rtt_ms / 1000
         # An error from a traced address itself is a host's, and no router's.
         from_host = responder == result.target and request.flow.purpose is not Purpose.ALIAS
-        self.ledger.settle(request, responder if outcome in ERRORS and not from_host else None)
+        router = responder if outcome in ERRORS and not from_host else None
+        self.ledger.settle(request, router)
+        if router is not None and request.flow.purpose is not Purpose.ALIAS:
+            self.seen_by.setdefault(router, request.flow.vantage)
         self.tasks.resolve(request.result, result)
 
     def _charge_late(self, result: Result) -> None:

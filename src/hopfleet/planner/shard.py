@@ -113,6 +113,8 @@ class Shard:
         """Plan, and book slots up to `authority_until`. Call every TICK_S, or at once if `busy`."""
         prober, desk = self._prober, self._desk
         prober.tick(now)
+        if self._aliasing:
+            self._aliasing.catch_up()
         prober.tasks.run(STEPS_PER_TICK)
         doubt_s = CLOCK_DOUBT_STEP_S * round(desk.early_s / CLOCK_DOUBT_STEP_S)
         if doubt_s >= self._clock_doubt_s or now > self._doubted_at + CLOCK_DOUBT_MEMORY_S:

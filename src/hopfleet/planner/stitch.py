@@ -3,7 +3,7 @@
 When the first probe lands on an interface that is in both, it is the only one.
 """
 
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from itertools import pairwise
 from types import MappingProxyType
 
@@ -24,17 +24,19 @@ async def stitch(
     *,
     end: End | None = None,
     back_to: int = MAX_HOPS,
+    stop_set: Container[Address] | None = None,
 ) -> list[Hop]:
     """Complete a trace from `start`, enter it in both stop sets, and return its hops in order.
 
     Going backward it also stops at `known` hops, but never before it is `back_to` that hop.
+    Going forward it stops at `stop_set`, which is the whole tree unless a part of it is given.
     """
     tracer, vantage = trace.tracer, trace.flow.vantage
     approaches = tracer.approaches
     hop = await trace.descend(start, "descend", lambda _: tree.contexts["descend"])
     if not hop:
         return []
-    stop = end or await trace.forward(hop, tree.onward)
+    stop = end or await trace.forward(hop, stop_set or tree.onward)
     last = stop.hop if isinstance(stop, End) else stop
     spared: list[Hop] = []
 

@@ -73,6 +73,7 @@ class Survey:
         self.blocks = [Block(b, rank, bool(asn[b[0]])) for rank, b in enumerate(blocks)]
         self.ended: set[int] = set()
         self.looping: set[int] = set()
+        self._planted: set[int] = set()
         self._looped: set[int] = set()  # trees whose loops have been explored
         self.sites: dict[Address, Site] = {}
         self.spanned: list[Tree] = []
@@ -126,8 +127,12 @@ class Survey:
         lookouts = [Lookout(tracer, block.priority + 1, patient) for _ in range(parts)]
 
         async def count(lookout: Lookout, prefixes: list[int]) -> None:
+            trusted: list[tuple[int, Address]] = []
+
             async def one(prefix: int) -> None:
                 end, trace = await lookout.last_hop(prefix, self.sites)
+                if end.address and not end.loop and end.address not in tracer.graph.unstable:
+                    trusted.append((prefix, end.address))
                 if end.loop and trace:
                     self.looping.add(prefix)
                     loops.append((prefix, end, trace))
@@ -138,6 +143,8 @@ class Survey:
 
             for stage in (prefixes[:1], prefixes[1 : 1 + SCOUTS], prefixes[1 + SCOUTS :]):
                 await tracer.tasks.each(stage, one, min(len(stage), CENSUS_AT_ONCE // parts))
+            doubted = [prefix for prefix, address in trusted if address in tracer.graph.unstable]
+            await tracer.tasks.each(doubted, one, min(len(doubted), CENSUS_AT_ONCE // parts))
 
         await tracer.tasks.gather(count(lookouts[i], prefixes[i::parts]) for i in range(parts))
         # Which router of a loop is the last hop is best told by where other prefixes end.
@@ -180,6 +187,8 @@ class Survey:
     ) -> None:
         """See to it that a prefix gets a tree."""
         site = self.site(block, last_hop)
+        if prefix in self._planted:
+            return
         if not site.trees:
             self.plant(site, Tree(self._tracer, prefix, block.priority), trace, end)
             return
@@ -228,6 +237,7 @@ class Survey:
     def plant(self, site: Site, tree: Tree, trace: Trace | None, end: End | None) -> None:
         """`trace` is the tree's first, as far as it has come."""
         site.trees.append(tree)
+        self._planted.add(tree.prefix)
         self._join(tree.prefix, tree)
         self.trees_begun += 1
         self._begin(self._grow(site, tree, trace, end))

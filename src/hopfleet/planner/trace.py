@@ -74,9 +74,9 @@ class Trace:
         future = self.tracer.prober.probe(
             self.flow, hop, pool, context, guess, guess_chance, wait_s
         )
-        return self._keep(hop, await future)
+        return self.keep(hop, await future)
 
-    def _keep(self, hop: int, result: Result | None) -> Result:
+    def keep(self, hop: int, result: Result | None) -> Result:
         if result is None:
             raise Abandoned
         self.results[hop] = result
@@ -86,7 +86,7 @@ class Trace:
             self.routers[hop] = result.responder
             if self.flow.roams:
                 self.tracer.graph.hits[result.responder] += 1
-            if hop in self.misses:
+            if hop in self.misses and result.responder not in self.tracer.graph.unstable:
                 self.tracer.ledger.lose_reply(result.responder)
         return result
 
@@ -169,7 +169,7 @@ class Trace:
                 if h not in results
             }
             for h, future in asked.items():
-                self._keep(h, await future)
+                self.keep(h, await future)
             for h in hops:
                 if results[h].responder is not None:
                     return h
@@ -177,12 +177,12 @@ class Trace:
 
     async def _is_dark(self, hop: int, familiar: bool) -> bool:
         """Whether silence after this hop holds up, where a lost reply could explain it."""
-        graph, near = self.tracer.graph, self.routers[hop]
-        gap = graph.longest_gap.get(near)
-        if not self.tracer.lossy:
-            tries = 1 if gap is None or familiar else TRIES
+        tracer, near = self.tracer, self.routers[hop]
+        gap = tracer.graph.longest_gap.get(near)
+        if gap is None:
+            tries = 1 if familiar else TRIES
         else:
-            tries = (1 if familiar else TRIES) if gap is None else LOSSY_TRIES - familiar
+            tries = LOSSY_TRIES - familiar if tracer.lossy else TRIES
         return await self._stays_silent(near, range(hop + 1, hop + 2 + (gap or 0)), tries)
 
     async def _is_silent(self, near_hop: int, far_hop: int) -> bool:
@@ -195,7 +195,7 @@ class Trace:
                 graph.after(near, self.flow.priority).answered(anonymous(near))
                 self.tracer.ledger.account(anonymous(near)).replies += 1
                 return True
-            if graph.has_answering_hop_between(near, far):
+            if graph.has_answering_hop_between(near, far) or far in graph.unstable:
                 tries = DOUBTED_TRIES
         return await self._stays_silent(near or far or self.flow.target, between, tries)
 

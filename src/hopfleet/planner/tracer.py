@@ -21,6 +21,7 @@ FIRST_START_HOP = 6
 
 # Routers that have answered this often, and this share of the most that any has, are spared.
 LEAST_HOT, HOT_SHARE = 40, 0.15
+LEAST_SPARE, SPARE_SHARE = 200, 0.2
 
 
 class Tracer:
@@ -34,7 +35,7 @@ class Tracer:
         self.vantages = len(job.vantages)
         self.method = Method[job.settings.protocol.upper()]
         self.graph = Graph(prober.ledger, prober.notebook)
-        self.approaches = Approaches(self.vantages, prober.notebook)
+        self.approaches = Approaches(self.vantages, prober.notebook, prober.seen_by)
         self.blind: defaultdict[int, Context] = defaultdict(Context)  # by hop limit
         self.last_hops: dict[Address, int] = {}  # how many traces ended at each
         self.loops: dict[Address, Address] = {}  # each interface in a loop, and the loop's last hop
@@ -55,6 +56,12 @@ class Tracer:
 
     def is_hot(self, address: Address) -> bool:
         return self.heat(address) > max(LEAST_HOT, HOT_SHARE * self.ledger.most_replies)
+
+    def can_spare(self, address: Address) -> bool:
+        """Whether a router has room for probes that only add certainty. They stay a small part of
+        the hottest router's load, so that they hardly lengthen the round."""
+        room = max(LEAST_SPARE, SPARE_SHARE * self.ledger.most_replies)
+        return self.ledger.account(address).spared < room
 
     def expect(self, address: Address) -> None:
         """Count a choice at once, so that choices made together do not all fall on one router."""

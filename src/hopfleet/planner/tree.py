@@ -35,7 +35,8 @@ class Tree:
         self.ready: Future[None] = Future()  # it has a path for every vantage
         self.explored: Future[None] = Future()  # and its balancers' branches are known
         self.sightings: dict[Stretch, list[Place]] = {}  # that its traces came by
-        self.ends: dict[Address, list[Place]] = {}
+        self.ends: dict[tuple[Address | None, Address], list[Place]] = {}  # by their last link
+        self.gaps: list[tuple[Address, int, int]] = []  # the hop before each, and its place
         self.contexts: defaultdict[str, Context] = defaultdict(Context)
 
     def extend(self, hops: list[Hop]) -> None:
@@ -50,22 +51,28 @@ class Tree:
                 onward[near] = Onward(far, gap, onward[far].depth + gap + 1)
                 note("onward", self.prefix, near, far, gap)
 
+    def stretch(self, near: Address | None, far: Address) -> Stretch:
+        after = self.onward[far].far
+        return Stretch(near, far, after, after and self.onward[after].far)
+
     def sight(self, vantage: int, hops: list[Hop]) -> None:
         """Remember where to find measured hops again, to try other flows there."""
-        graph, onward = self._tracer.graph, self.onward
+        graph, identity = self._tracer.graph, self._tracer.ledger.identity
         step = self._tracer.approaches.step(vantage, *hops[0])
-        near = step.near if step and not step.gap else None
+        near_hop, near = hops[0][0] - 1, step.near if step and not step.gap else None
         for hop, far in hops:
-            after = onward[far].far
-            stretch = Stretch(near, far, after, after and onward[after].far)
-            graph.stretches[graph.key(stretch)] += 1
+            stretch = self.stretch(near, far)
+            key = graph.key(stretch)
+            if near and hop > near_hop + 1 and not graph.stretches[key]:
+                self.gaps.append((near, vantage, near_hop + 1))
+            graph.stretches[key] += 1
             kept = [self.sightings.setdefault(stretch, [])]
-            if after is None:
-                kept.append(self.ends.setdefault(far, []))
+            if stretch.after is None:
+                kept.append(self.ends.setdefault((near and identity(near), far), []))
             for places in kept:
                 if len(places) < SIGHTINGS_KEPT:
                     places.append((vantage, hop))
-            near = far
+            near_hop, near = hop, far
 
     def cross(self, vantage: int, at: Hop) -> None:
         self.crossings[vantage] = at
