@@ -1,0 +1,69 @@
+"""The formulas, against the emulator's token bucket."""
+
+import doctest
+import random
+from itertools import accumulate
+
+import pytest
+
+from hopfleet.budget import pacing
+from hopfleet.budget.pacing import TIMING_SPREAD_S, pace, random_rate, slot_rate
+from hopfleet.core.job import Budget
+from hopfleet.lab.emulator.buckets import Bucket
+
+BUDGETS = [Budget(100, 10), Budget(10, 5), Budget(10, 1), Budget(2.5, 2), Budget(1, 1)]
+BUDGETS += [Budget(100, 100), Budget(1000, 50)]
+
+
+def overruns(budget, arrivals):
+    bucket = Bucket(budget.rate, budget.burst)
+    for at_s in sorted(arrivals):
+        bucket.request(at_s)
+    bucket.tally(0)
+    return bucket.drops > 0 or bucket.peak > budget.rate
+
+
+def bunched(rate, spread_s, slots=300):
+    """The worst case: every probe before some instant is as late as it can be, up to then."""
+    meet_s = slots // 2 / rate + spread_s
+    return [max(n / rate, min(n / rate + spread_s, meet_s)) for n in range(slots)]
+
+
+def test_the_worked_examples():
+    results = doctest.testmod(pacing)
+    assert results.attempted and not results.failed
+
+
+@pytest.mark.parametrize("budget", BUDGETS, ids=str)
+@pytest.mark.parametrize("spread_s", [0.0, 0.05, TIMING_SPREAD_S, 0.4])
+def test_no_shift_within_the_spread_turns_slots_into_an_overrun(budget, spread_s):
+    rate, rng = slot_rate(budget, spread_s), random.Random(0)
+    assert not overruns(budget, bunched(rate, spread_s, slots=3000))
+    assert not overruns(budget, [n / rate + rng.uniform(0, spread_s) for n in range(5000)])
+    assert not overruns(budget, [n / rate + rng.choice((0, spread_s)) for n in range(5000)])
+
+
+@pytest.mark.parametrize("budget", BUDGETS, ids=str)
+def test_the_slot_rate_is_close_to_the_limit(budget):
+    assert overruns(budget, bunched(1.25 * slot_rate(budget), TIMING_SPREAD_S, slots=3000))
+
+
+@pytest.mark.parametrize("budget", BUDGETS, ids=str)
+def test_independent_arrivals_at_the_random_rate_overrun_nothing(budget):
+    rate, rng = random_rate(budget), random.Random(0)
+    assert not overruns(budget, accumulate(rng.expovariate(rate) for _ in range(50_000)))
+
+
+def test_independent_arrivals_cannot_go_as_fast_as_slots():
+    budget, rng = Budget(100, 10), random.Random(0)
+    rate = slot_rate(budget, 0.1)
+    assert overruns(budget, accumulate(rng.expovariate(rate) for _ in range(50_000)))
+
+
+@pytest.mark.parametrize("budget", BUDGETS, ids=str)
+@pytest.mark.parametrize("share", [0.05, 0.5, 1.0])
+def test_a_pace_keeps_within_the_share_and_slows_with_doubtful_clocks(budget, share):
+    sure, doubtful = pace(budget, share), pace(budget, share, 0.2)
+    assert 0 < sure.reserve < sure.slots <= share * budget.rate
+    assert sure.random <= sure.slots
+    assert 0 < doubtful.slots <= min(sure.slots, slot_rate(budget, TIMING_SPREAD_S + 0.2))
