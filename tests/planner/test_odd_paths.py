@@ -1,0 +1,97 @@
+"""Paths that have misled other tracers, each traced by the real planner in virtual time."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from hopfleet.core.addresses import parse
+from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Source
+from tests.support.scripted import Script
+
+
+def test_a_silent_router_is_told_from_a_deferred_probe(tmp_path):
+    script = Script("a quiet c d", vantages="a", prefixes={"d": 6}).set("quiet", silent=True)
+    assert script.run(tmp_path / "whole").check_promises().path() == "a * c d"
+
+    script = Script("a slow c d", vantages="a", prefixes={"d": 6}).set("slow", rate=1, burst=1)
+    job = {"inventory": (script.listed("slow", 1, 1),)}
+    cut_short = script.run(tmp_path / "cut", job=job, limit_s=5)
+    assert not cut_short.run.finished
+    assert not any("*" in cut_short.path(prefix=prefix) for prefix in range(6))
+    assert not any("*" in link for link in cut_short.links())
+
+
+@pytest.mark.parametrize(
+    "hashed",
+    [Hashed.SOURCE | Hashed.PORTS, Hashed.SOURCE | Hashed.LABEL, Hashed.SOURCE],
+    ids=["ports", "label", "destination"],
+)
+def test_links_never_join_two_branches_of_a_balancer(tmp_path, hashed):
+    script = Script("v a", "a b d f", "a c e f", "f g", vantages="v", prefixes={"g": 20})
+    result = script.set("a", hashed=hashed).run(tmp_path).check_promises()
+    assert result.links() == {"v a", "a b", "b d", "d f", "a c", "c e", "e f", "f g"}
+
+
+def test_branches_of_different_length_are_not_merged_by_hop_number(tmp_path):
+    script = Script("v a", "a b z", "a c d e quiet z", vantages="v", prefixes={"z": 20})
+    result = script.set("quiet", silent=True).run(tmp_path).check_promises()
+    assert result.links() == {"v a", "a b", "b z", "a c", "c d", "d e", "e * z"}
+    assert result.ends() <= {("dark", "z", 4), ("dark", "z", 7)}
+    assert result.score.paths.accuracy.share == 1
+
+
+@pytest.mark.parametrize("address", ["::", "fe80::1", "::ffff:10.0.0.1"])
+def test_an_address_that_many_routers_use_is_no_identity(tmp_path, address):
+    script = Script("v a", "a b x c d", "a e y f g", vantages="v", prefixes={"d": 10, "g": 10})
+    script.set("x y", source=Source.LOOPBACK, quirks=Quirk.ANONYMOUS)
+    network = script.network
+    loopbacks = network.routers["first_interface"][[script.names.index(name) for name in "xy"]]
+    probeable = network.by_address[~np.isin(network.by_address, loopbacks)]
+    script.network = replace(network, by_address=probeable)
+    network.addresses[loopbacks] = list(parse(address))
+
+    result = script.run(tmp_path).check_promises()
+    for prefix, routers in [(0, "v a b c d"), (19, "v a e f g")]:
+        hops = result.path(prefix=prefix).split()
+        assert parse(hops.pop(3)) == parse(address)
+        assert hops == routers.split()
+    assert parse(address) not in {parse(row["target"]) for row in result.rows("hops")}
+    assert result.score.aliases.precision.share == 1
+
+
+def test_a_router_that_answers_for_two_hops_is_no_loop(tmp_path):
+    script = Script("v a twice c d", vantages="v", prefixes={"d": 20})
+    result = script.set("a", quirks=Quirk.FORWARDS_EXPIRED).run(tmp_path)
+    assert result.score.load.overruns == 0
+    assert result.ends() == {("dark", "d", 5)}
+    assert "twice twice" not in result.links()
+    assert {"twice c", "c d"} <= result.links()
+
+
+@pytest.mark.parametrize(
+    ("fate", "code", "ending"),
+    [
+        (Fate.UNREACHABLE, 0, "unreachable"),
+        (Fate.UNREACHABLE, 1, "unreachable"),
+        (Fate.UNREACHABLE, 3, "unreachable"),
+        (Fate.NO_ROUTE, 0, "unreachable"),
+        (Fate.PACKET_TOO_BIG, 0, "packet_too_big"),
+    ],
+)
+def test_a_refusing_router_stands_once_with_its_reason_and_pays_for_it(
+    tmp_path, fate, code, ending
+):
+    script = Script("v a b last", "w a", vantages="v w", prefixes={"last": 300}, fate=fate)
+    script.network.prefixes["code"] = code
+    result = script.run(tmp_path).check_promises()
+    assert result.ends() == {(ending, "last", 4)}
+    assert {row["code"] or 0 for row in result.rows("destinations")} == {code}
+    assert {result.path(1, prefix) for prefix in range(0, 300, 30)} == {"w a b last"}
+
+
+def test_a_rewritten_flow_label_loses_no_hop(tmp_path):
+    script = Script("v a b", "b c e", "b d e", "e f", vantages="v", prefixes={"f": 20})
+    result = script.set("a", quirks=Quirk.ZEROES_LABEL).run(tmp_path).check_promises()
+    assert result.links() == {"v a", "a b", "b c", "b d", "c e", "d e", "e f"}
+    assert result.score.paths.accuracy.share == 1
