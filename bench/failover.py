@@ -13,6 +13,7 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 from hopfleet.lab.emulator import SIZES, generate
@@ -61,7 +62,8 @@ def main(directory: Path, options: argparse.Namespace) -> None:
     with Emulator(directory / "network", hosts=2) as emulator:
         network.write_inputs(directory, emulator.gateways)
         while len(times) < options.tries:
-            with subprocess.Popen(command) as fleet:
+            with subprocess.Popen(command) as fleet, ExitStack() as stack:
+                stack.callback(fleet.terminate)
                 striker = Injector(directory / "state", fleet.pid, options.seed)
                 while len(times) < options.tries and fleet.poll() is None:
                     before, began = emulator.counters().probes, time.monotonic()
@@ -72,7 +74,6 @@ def main(directory: Path, options: argparse.Namespace) -> None:
                     if steady and (back_s := one_try(emulator, striker, kind, rate)):
                         times.append(back_s)
                         print(f"{kind}: {rate:,.0f} probes/s, back in {back_s:.1f} s", flush=True)
-                fleet.terminate()
         print(f"median {statistics.median(times):.1f} s, slowest {max(times):.1f} s")
         print(f"{len(emulator.counters().overruns)} routers overrun")
 

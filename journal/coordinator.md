@@ -33,8 +33,8 @@ These were made on reasoning. Only those with figures were compared with an alte
 - **New vantages restart the workers.** Growing every per-vantage table in a live planner would be a
   second path beside recovery, and a rarely used one.
 
-With a stand-in planner that took 0.9 s, a whole `hopfleet map` with 12 agents took 3.5 s, of which
-about 1.3 s came before the first fork (load 6).
+Of a warm `small` round of 59.2 s on two cores (load 19), 2.7 s passed before the shard was ready,
+most of it in imports, and 1.1 s between the seal and the exit.
 
 ## What failed
 

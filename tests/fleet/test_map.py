@@ -3,6 +3,7 @@
 import json
 import signal
 import socket
+import subprocess
 
 import msgspec
 import psutil
@@ -121,11 +122,11 @@ def test_mistakes_get_one_clear_line(site):
 
 
 def test_the_demo_fails_when_a_gate_does(site):
-    """The fleet is told of a budget a hundred times the routers' own."""
+    (site.directory / "all.txt").write_text("::/0")
     shape = [f"--set={name}={value}" for name, value in msgspec.structs.asdict(TINY).items()]
-    options = "--set=rate=2", "--no-inventory", "--json", "--", "--rate=200"
-    demo = site.start("demo", *shape, *options, stdout=-1)
+    demo = site.start("demo", *shape, "--json", "--", "--blocklist=all.txt", stdout=subprocess.PIPE)
     outcome = json.loads(demo.communicate()[0])
     assert demo.returncode == 1
-    assert "overruns" in outcome["failures"]
-    assert outcome["usage"]["cpu_s"]["shard"] > 0
+    assert "link recall" in outcome["failures"]
+    assert outcome["score"]["load"]["probes"] == 0
+    assert outcome["usage"]["cpu_s"]["coordinator"] > 0
