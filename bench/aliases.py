@@ -1,6 +1,7 @@
 """Score both alias relations in a simulated cold round, against the emulator's truth.
 
     python bench/aliases.py medium --seed 1 --no-inventory core_routers=20
+    python bench/aliases.py meridian --traces 256000
 
 For each stretch of the round it takes the routers and the identities that drew the most replies:
 
@@ -13,22 +14,29 @@ The baseline is the plain rule that all predecessors of an address are one route
 """
 
 import argparse
+import gc
+import random
 import tempfile
+import time
 from collections import Counter, defaultdict
 from functools import cache, partial
+from itertools import pairwise
 from pathlib import Path
 from statistics import mean
 
 import networkx as nx
 
-from hopfleet.core.findings import Purpose
+from hopfleet.aliases.identities import Identities
+from hopfleet.core.findings import SCHEMAS, Purpose
 from hopfleet.core.probes import Outcome
 from hopfleet.lab.emulator import SIZES, generate
+from hopfleet.lab.emulator.graphs import from_operators, read_graphs
 from hopfleet.lab.simulator import simulate
-from hopfleet.planner.shard import Shard
+from hopfleet.planner.shard import REPORT_S, Shard
 
 HOTTEST = 20
 FIRST_STRETCH_S = 5
+TRACES_PER_S = 200
 ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE)
 
 
@@ -80,15 +88,47 @@ def describe(seconds):
     )
 
 
-def plain_rule(run):
-    """How many routers its largest identity would hold."""
-    graph = nx.Graph()
-    for links in (batch["links"] for batch in run.batches if "links" in batch):
-        for link in links.to_pylist():
-            if not link["gap"] and not link["per_packet"]:
-                graph.add_edge(("near", link["near"]), ("far", link["far"]))
-    largest = max(nx.connected_components(graph), key=len)
-    return len({run.network.router_of(address) for end, address in largest if end == "near"})
+def report(replies, steps, network):
+    start, end = 0, FIRST_STRETCH_S
+    while start <= max(replies):
+        if seconds := [replies[second] for second in range(start, end) if replies[second]]:
+            print(f"{start:>5} s {describe(seconds)}")
+        start, end = end, 2 * end
+    graph = nx.Graph((("near", near), ("far", far)) for near, far in steps)
+    most = max(
+        len({network.router_of(address) for end, address in part if end == "near"})
+        for part in nx.connected_components(graph)
+    )
+    print(f"the plain rule would put {most:,} routers on one budget")
+
+
+def replay(network, traces, seed):
+    """Full traces straight from the emulator, and no alias probes: quick enough for any size."""
+    rng, identities = random.Random(seed), Identities()
+    replies, known, steps, last_hops, calls_s = defaultdict(Counter), {}, set(), {}, []
+    gc.disable()  # so that a call's time is its own
+    for count in range(traces):
+        if count % 2 == 0:  # each prefix is traced twice
+            prefix = rng.randrange(len(network.prefixes))
+        vantage, flow = rng.randrange(len(network.vantages)), rng.randrange(1, 1 << 16)
+        path = network.path(vantage, network.target(prefix, flow), flow, flow)
+        answers = [hop for hop in path if hop.address]
+        second = replies[count // TRACES_PER_S]
+        second.update((hop.router, known.get(hop.address, hop.address)) for hop in answers)
+        for step in pairwise(hop.address for hop in path):
+            if all(step) and step not in steps:
+                steps.add(step)
+                identities.add_step(*step)
+        for hop in answers[-1:]:
+            identities.add_siblings(last_hops.setdefault(prefix, hop.address), hop.address, True)
+        if count % (TRACES_PER_S * REPORT_S) == 0:
+            began = time.process_time()
+            known |= identities.resolve()
+            calls_s.append(time.process_time() - began)
+    report(replies, steps, network)
+    print(
+        f"{len(steps):,} steps resolved in {sum(calls_s):.1f} s, slowest call {max(calls_s):.3f} s"
+    )
 
 
 def measure(network, job, seed):
@@ -97,12 +137,10 @@ def measure(network, job, seed):
     with tempfile.TemporaryDirectory() as out:
         run = simulate(network, job, Path(out), seed=seed, make_shard=watched)
         aliases, load = run.score.aliases, run.score.load
-    start, end = 0, FIRST_STRETCH_S
-    while start <= max(replies):
-        if seconds := [replies[second] for second in range(start, end) if replies[second]]:
-            print(f"{start:>5} s {describe(seconds)}")
-        start, end = end, 2 * end
-    tables = {name: [b[name] for b in run.batches if name in b] for name in ("hops", "aliases")}
+    tables = {name: [b[name] for b in run.batches if name in b] for name in SCHEMAS}
+    links = (link for table in tables["links"] for link in table.to_pylist())
+    adjacent = (link for link in links if not link["gap"] and not link["per_packet"])
+    report(replies, [(link["near"], link["far"]) for link in adjacent], network)
     probes = sum(table["purpose"].to_pylist().count(Purpose.ALIAS) for table in tables["hops"])
     addresses = {address for table in tables["aliases"] for address in table["address"].to_pylist()}
     print(f"round {run.round_s:.0f} s, {load.overruns} overruns, peak {load.highest_peak:.0%}")
@@ -111,7 +149,6 @@ def measure(network, job, seed):
         f"pairs right {aliases.precision}, found where there is a signal",
         aliases.recall_with_signal,
     )
-    print(f"the plain rule would put {plain_rule(run):,} routers on one budget")
     return run, replies
 
 
@@ -122,10 +159,18 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--rough", action="store_true")
     parser.add_argument("--no-inventory", action="store_true")
+    parser.add_argument("--operators", type=Path, help="a folder of graphs for the ASes' interiors")
+    parser.add_argument("--traces", type=int, help="replay so many full traces in place of a round")
     options = parser.parse_intermixed_args()
     shape = SIZES[options.size].changed(options.changes)
-    network = generate(shape.rough() if options.rough else shape, options.seed)
-    measure(network, network.job(inventory=not options.no_inventory), options.seed)
+    make = (
+        partial(from_operators, read_graphs(options.operators)) if options.operators else generate
+    )
+    network = make(shape.rough() if options.rough else shape, options.seed)
+    if options.traces:
+        replay(network, options.traces, options.seed)
+    else:
+        measure(network, network.job(inventory=not options.no_inventory), options.seed)
 
 
 if __name__ == "__main__":

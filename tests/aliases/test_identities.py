@@ -123,6 +123,16 @@ def test_a_router_that_answers_from_its_egress_is_known_by_its_predecessors():
     assert follower.keeps_apart([egress, *upstream])
 
 
+def test_egresses_toward_routers_that_hide_their_mates_still_join():
+    follower = Follower()
+    egress, upstream = links("e", 6), routers_with_own_links(follower, 3, successors=30)
+    for address, loopback in zip(egress, links("f", 6), strict=True):
+        follower.steps([router[0] for router in upstream], [address])
+        follower.steps([address], [loopback])
+        follower.settle()
+    assert len(follower.of(egress)) == 1
+
+
 def test_last_hops_that_loop_back_do_not_pass_for_one_egress():
     follower = Follower()
     last_hops = links("e", 6)
@@ -131,6 +141,23 @@ def test_last_hops_that_loop_back_do_not_pass_for_one_egress():
         follower.steps([address], [address[:15] + b"\2"])
         follower.steps([address[:15] + b"\2"], [address])
     assert follower.keeps_apart([[address] for address in last_hops])
+
+
+def test_the_way_back_of_an_unclosed_loop_joins_the_router_before():
+    follower = Follower()
+    ingress, bundle = links("a", 2), links("e", 16)
+    follower.steps(ingress, bundle)
+    ways_back = [address[:15] + b"\2" for address in bundle]
+    for address, back in zip(bundle, ways_back, strict=True):
+        follower.steps([address], [back])
+    assert len(follower.of(ingress + ways_back)) == 1
+
+
+def test_an_address_that_leads_to_its_mate_as_others_do_is_no_egress():
+    follower = Follower()
+    ingress = links("a", 3)
+    follower.steps(ingress, [ingress[0][:15] + b"\2"])
+    assert len(follower.of(ingress)) == 1
 
 
 def test_last_hops_of_one_prefix_are_one_router():

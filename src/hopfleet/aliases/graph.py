@@ -71,12 +71,11 @@ class Graph:
         after[far] = None
         if len(before) < MAX_NEIGHBOURS:
             before[near] = None
-        mate = self._mate.get(near)
-        if mate != far and self.subnet[near] is self.subnet[far]:
+        if self._mate.get(near) != far and self.subnet[near] is self.subnet[far]:
             self.subnet[near].inner.add(near)
-        if mate is not None and mate in after:
-            self._classify(near)
-            self._classify(mate)
+        for node in near, self._mate.get(near), self._mate.get(far):
+            if node is not None:
+                self._classify(node)
         if near in self._shared and len(after) == 2:
             self.revised.add(near)
         conferred = [] if near in self.egress else [(near, far)]
@@ -88,7 +87,7 @@ class Graph:
         """Whether the address follows more than one router."""
         if shared != (node in self._shared):
             self._shared ^= {node}
-            self.revised.add(node)
+            self.revised.update((node, self._mate.get(node, node)))
 
     def marks(self, node: Node) -> dict[Mark, None]:
         marks: dict[Mark, None] = {}
@@ -96,7 +95,9 @@ class Graph:
             marks = dict.fromkeys(~near for near in self._before[node])
         if node not in self.egress:
             marks |= self._after[node]
-            if (mate := self._mate.get(node)) is not None and mate not in self.egress:
+            # The first step of a routing loop looks like an egress too, but has only one way in.
+            mate = self._mate.get(node)
+            if mate is not None and not (mate in self.egress and mate in self._shared):
                 marks[mate] = None
         return marks
 
@@ -132,9 +133,14 @@ class Graph:
         self._classify(node)
 
     def _classify(self, node: Node) -> None:
-        """An egress leads only to the far end of its own link. A routing loop also leads back."""
-        mate, after = self._mate.get(node), self._after[node]
-        egress = mate in after and len(after) == 1 and node not in self._after[next(iter(after))]
+        """An egress leads only to the far end of its own link, and nothing else leads there. A
+        routing loop also leads back."""
+        mate, after = self._mate.get(node, node), self._after[node]
+        egress = (
+            mate in after
+            and len(after) == len(self._before[mate]) == 1
+            and node not in self._after[mate]
+        )
         if egress != (node in self.egress):
             self.egress ^= {node}
-            self.revised.update((node,) if mate is None else (node, mate))
+            self.revised.update((node, mate))

@@ -16,7 +16,7 @@ SHARE = 0.4
 ROOT = 0.5
 EGRESS_WEIGHT = 0.25  # of the mark of an address that is known to follow any neighbour
 MAX_BEARERS = 16  # that one mark gives votes to; by then they are tiny
-MAX_TIE_VOTES = 3.0
+MAX_TIE_VOTES = 2.0  # a silent last hop ties its predecessors, so ties must not outvote everything
 
 # Votes that contrary facts take away. Each can be wrong, so enough shared marks outweigh it.
 ADJACENT = 1.5
