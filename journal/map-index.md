@@ -1,0 +1,42 @@
+# Reading paths from a map
+
+## The problem
+
+A `meridian` map answers for 1.2 billion pairs from about 35M results. One path must come from a cold
+process within a second, the API has 20 ms, a million pairs have a minute, and the build is part of
+round time.
+
+## Choice
+
+Sorted integer columns in uncompressed Arrow files, mapped into memory. Addresses become 32-bit ids.
+Each approach and onward step also stores the row of its neighbour, so a walk searches once, for the
+crossing, and then follows row numbers. There is one walk, on a matrix of pairs; a single path is a
+matrix of one row, and costs 2 ms that way.
+
+Not built: a query engine over the Parquet files, since a path is 15 dependent look-ups; and storing
+every path, which is 70 GB of ids. The price of the choice is size: the index is about three quarters
+of a 1.2 GB map.
+
+Figures are from `bench/reading.py`, on synthetic findings and a busy machine.
+
+| change | effect |
+|---|---|
+| join the result columns in parallel, while addresses are numbered | build 30 s to 21 s (the first figure under the profiler) |
+| look keys up in sorted order, and write 200 answers at once | a million pairs, 58 s to 46 s |
+| keep each address's text, and walk 5,000 pairs at once in place of 20,000 | 46 s to 34 s |
+
+I expected the walk to be the cost of a million pairs. It was about a sixth. The rest was binary
+searches that missed the cache, and making and encoding 15M Python objects.
+
+## Who crosses a router
+
+Walking every (tree, vantage) is 300M walks. Marking the approaches and onward steps that lead to the
+router settles every pair with its own crossing in a few array passes. A grafted tree can cross only
+where its base does, or where it holds the router itself, so only those pairs are walked, and past
+200,000 a sample of them, weighted by each tree's members.
+
+## Branches
+
+A hop also lists what the vantage saw there toward the tree's own prefix. On 2,000 pairs each of a
+`small` and a `medium` map, accuracy was the same with and without those (96.4% and 92.2%). `siblings`
+are shown only as likely, since two branches toward one prefix need not be branches toward another.

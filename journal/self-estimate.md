@@ -1,0 +1,61 @@
+# A map's estimate of its own accuracy
+
+## The problem
+
+A real network has no truth file, and the estimate should come within 2 points of the audit. The
+audit accepts a path if any flow takes it. A sample trace shows one flow.
+
+## Options
+
+Judged pair by pair against the emulator's truth, on a `small` map with 96.4% of paths right and a
+`medium` one with 92.2%. Simulated.
+
+| option | probes a pair | `small` | `medium` |
+|---|---|---|---|
+| one trace; right if its routers are the path's | 17 | 26% | |
+| search fresh flows, only where the approaches meet the tree | 20 | 99.3% | |
+| search at every hop that differs, up to 16 flows | 30 to 34 | 87.1% | 78.3% |
+| up to 32 | 32 to 39 | 93.8% | 88.5% |
+| up to 64 | 35 to 46 | 96.3% | 91.5% |
+| up to 128 | 37 to 51 | 96.5% | 91.8% |
+
+I meant to keep single traces and excuse the differences that look like balancers. The data ruled it
+out. Of the paths that differed from the trace at equal length, 3% were wrong; at unequal length, 8%.
+No class by length or width of the detour was mostly wrong.
+
+My second guess was that errors sit at the crossing, so that one hop would tell. That missed nearly all
+of them.
+
+## Choice
+
+Search at every differing hop, up to 162 flows. The high limit is cheap, since only wrong paths reach
+it. The flow that met one hop is tried first at the next.
+
+The search needs the inferred path while the round runs, so the planner gives the verdict, when the
+prefix has its tree. The builder drops verdicts on trees that a prefix later left, and finds the share
+of paths with unknown hops by walking the map. Checks that are still running when tracing ends get 1%
+more time and are then dropped, so the sample adds no tail.
+
+With several shards the map may hold another shard's branch of a balancer than the one that was checked.
+Runs with 3 and 4 shards showed no bias from that.
+
+## What it costs, and where it fails
+
+It takes 2% to 5% of a cold round's probes, and some are at hot routers. The effect on round time is
+not settled: one `medium` seed took 623 s with the sample and 559 s without, but `small` rounds moved
+by 15% down and 25% up between the same two settings.
+
+On `small` the budget allows 38 pairs, and the estimate was off by up to 4 points, inside its interval.
+With an earlier limit of 98 flows and 1,000 pairs, one `medium` run was 2.2 points low.
+
+On `rough` it was 7 points low with 2,000 pairs, and once 30 points low with 38. With link failures
+turned off and the other troubles on, it was within half a point, and 4 of 613 verdicts differed
+from the truth.
+
+## Links
+
+The share of all sampled links that the map holds is near 100% for any map, so only links whose far end
+one trace met are counted. Counting by confirmed aliases alone gave 85% where the audit gave 98%: a wire
+was there, under another interface of its near router. Routers with a common successor now count as
+one, and the strict count sets the interval's low end. It still leans high: a `medium` map with 95.3%
+of links scored 99.3%.
