@@ -1,5 +1,7 @@
 """The five promises, on real processes."""
 
+import json
+import shlex
 import subprocess
 import sys
 import time
@@ -19,6 +21,7 @@ from tests.support.lab import tiny
 
 SAVED, BUDGETS, TARGETS, READERS, OVERLOAD = CHECKERS
 ROUND_LIMIT_S = 600
+PRIVATE_MOUNTS = "unshare", "--map-root-user", "--mount"
 
 # Each fault waits for new receipts, so it meets a fleet that has got over the last one. The two
 # replicas that lose their disks are far apart, to leave the first time to catch up.
@@ -56,7 +59,7 @@ class Fleet:
         return self.directory / f"map-{len(self.maps)}"
 
     @contextmanager
-    def running(self, *options, flaw=None):
+    def running(self, *options, flaw=None, under=()):
         program = [Path(__file__).with_name("broken_builds.py"), flaw] if flaw else ["-mhopfleet"]
         shape = self.network.shape
         command = [
@@ -68,7 +71,7 @@ class Fleet:
             *(f"--rate={shape.rate}", f"--burst={shape.burst}", f"--api={self.api}"),
             *(f"--state={self.state}", f"--receipts={self.receipts}", f"--out={self.out}"),
         ]
-        with subprocess.Popen(command) as process:
+        with subprocess.Popen([*under, *command]) as process:
             try:
                 yield process
             finally:
@@ -152,6 +155,26 @@ def test_a_killed_builder_costs_only_time(make_fleet):
                     striker.strike(Kind.KILL, names)
                 time.sleep(0.02)
             fleet.assert_all_is_well(process)
+
+
+def test_a_leader_whose_disk_fills_gives_way(make_fleet):
+    if subprocess.run([*PRIVATE_MOUNTS, "true"]).returncode:
+        pytest.skip("no user namespaces")
+    fleet = make_fleet(tiny())
+    disks = {f"coordinator-{n}": fleet.state / f"coordinator-{n}" for n in range(3)}
+    for disk in disks.values():
+        disk.mkdir(parents=True)
+    mounts = [f"mount -t tmpfs -o size=300m disk {shlex.quote(str(d))}" for d in disks.values()]
+    under = [*PRIVATE_MOUNTS, "sh", "-c", " && ".join([*mounts, 'exec "$@"']), "sh"]
+    with fleet.running(under=under) as process:
+        assert fleet.saves_more(process)
+        records = map(json.loads, (fleet.state / "fleet.log").read_text().splitlines())
+        leader = next(each["process"] for each in records if each["message"].startswith("leading"))
+        filler = Path(f"/proc/{process.pid}/root{disks[leader]}/filler")
+        with pytest.raises(OSError, match="No space"), filler.open("wb", buffering=0) as file:
+            for _ in range(400):
+                file.write(bytes(1 << 20))
+        fleet.assert_all_is_well(process)
 
 
 def test_under_overload_the_round_runs_late(make_fleet):
