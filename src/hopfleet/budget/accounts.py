@@ -17,7 +17,7 @@ LOSSES_TO_BACK_OFF = 3
 BACK_OFFS_TO_HELP = 2
 BACK_OFF_S = 30.0  # the first time; four times as long each time after
 
-RAMP_S, RAMP_GAIN = 0.5, 1.2
+RAMP_S, RAMP_GAIN = 0.5, 1.35
 
 
 class Gate:
@@ -108,7 +108,7 @@ class Account(Gate):
         self.spent_s = 0.0  # of the whole budget, since the last report
         self.replies = 0
         self.expected = 0  # replies that planners have chosen to ask it for
-        self.spared = 0  # replies that planners could have done without
+        self.spared = 0.0  # replies to optional probes
         self.alarm_at = 0.0  # runs ahead of the clock when surprises outrun the reserve
         self.heard_at = 0.0  # runs ahead of the clock when replies outrun the slots
         self.back_off: BackOff | None = None

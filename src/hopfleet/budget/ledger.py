@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 
@@ -25,6 +26,11 @@ RETRY_S = 0.01
 MOST_DEBT_S = 2.0  # that surprises can put on an account
 SURPRISE_BURST_S = 0.5  # of reserve; beyond it, the breaker stops the pool while it refills
 REPLY_BURST_S = 0.5  # of slots; replies beyond it show that footprints were too hopeful
+# Optional probes only add certainty. At any router they stay a small part of the hottest one's
+# load, so that they hardly lengthen the round.
+LEAST_SPARE, SPARE_SHARE = 250, 0.2
+REFUSED = -math.inf
+
 LOSS_MEMORY = 2_000  # replies
 
 CONTEXT_FIRST_RATE, POOL_FIRST_RATE = 2, 10  # times the reserve, after a lull
@@ -33,7 +39,7 @@ CONTEXT_FIRST_RATE, POOL_FIRST_RATE = 2, 10  # times the reserve, after a lull
 class Claim:
     """A request for a slot. `guess` is the expected responder, and `context` knows the others."""
 
-    __slots__ = ("charged", "context", "guess", "guess_chance", "pool", "priority")
+    __slots__ = ("charged", "context", "guess", "guess_chance", "optional", "pool", "priority")
 
     def __init__(
         self,
@@ -42,12 +48,14 @@ class Claim:
         guess: Address | None,
         guess_chance: float,
         priority: int,
+        optional: bool = False,
     ) -> None:
         self.pool = pool
         self.context = context
         self.guess = guess
         self.guess_chance = guess_chance
         self.priority = priority  # lower goes first
+        self.optional = optional
         self.charged: Footprint = []
 
 
@@ -129,7 +137,9 @@ class Ledger:
 
     def credit(self, address: Address, replies: int) -> None:
         """Count replies that an earlier owner or round drew."""
-        self.account(address).replies += replies
+        account = self.account(address)
+        account.replies += replies
+        self.most_replies = max(self.most_replies, account.replies)
         self.replies += replies
 
     def lease(self, parts: Mapping[Address, float], until: float) -> None:
@@ -148,12 +158,21 @@ class Ledger:
         self.active = {account for account in active if account.queue}
         return active
 
+    def footprint(self, context: Context) -> Footprint:
+        return context.footprint(self.account, self._usual.slots)
+
+    def can_spare(self, account: Account) -> bool:
+        return account.spared < LEAST_SPARE / self.shards + SPARE_SHARE * self.most_replies
+
     def submit(self, claim: Claim) -> None:
         self.waiting += 1
         self._arrivals.append((claim.priority, next(self._age), claim))
 
     def book(self, start: float, until: float) -> Iterator[tuple[Claim, float]]:
-        """Deal out the slots between two times. Those before `start` are lost, never made up."""
+        """Deal out the slots between two times. Those before `start` are lost, never made up.
+
+        An optional claim may come back with REFUSED for a slot.
+        """
         now = self.cursor = max(self.cursor, start)
         if now > until:
             return
@@ -183,7 +202,7 @@ class Ledger:
         """Charge a claim and return its slot, or queue it at what holds it up the longest."""
         claim = entry[2]
         context = claim.context
-        footprint = context.footprint(self.account, self._usual.slots) if context else []
+        footprint = self.footprint(context) if context else []
         if claim.guess is not None:
             guessed = self.account(claim.guess)
             chance = claim.guess_chance
@@ -191,6 +210,10 @@ class Ledger:
             if len(others) < len(footprint):
                 chance = min(1.0, chance + next(c for a, c in footprint if a is guessed))
             footprint = [(guessed, chance), *others]
+
+        if claim.optional and not all(self.can_spare(a) for a, chance in footprint if chance > 0.3):
+            self.waiting -= 1
+            return REFUSED
 
         slot, last = now, None
         for account, _ in footprint:
@@ -215,6 +238,7 @@ class Ledger:
 
         for account, chance in footprint:
             account.charge(chance, slot, self.standing)
+            account.spared += chance * claim.optional
             self.active.add(account)
         reserve = self._usual.reserve
         if context is not None:
@@ -260,6 +284,7 @@ class Ledger:
         for charged, _ in claim.charged:
             if charged is account:
                 return
+        account.spared += claim.optional
         self._surprise(claim.pool, account)
 
     def _surprise(self, pool: Pool, account: Account) -> None:

@@ -77,3 +77,27 @@ class Tasks:
                 await do(item)
 
         await self.gather(worker() for _ in range(width))
+
+
+class Group:
+    """Tasks that are waited for together, though they may start further ones."""
+
+    def __init__(self, tasks: Tasks) -> None:
+        self._tasks = tasks
+        self._open = 0
+        self._closed: Future[None] = Future()
+
+    def start(self, work: Work[None]) -> None:
+        self._open += 1
+        self._tasks.spawn(self._track(work))
+
+    async def _track(self, work: Work[None]) -> None:
+        await work
+        self._open -= 1
+        if not self._open:
+            self._tasks.resolve(self._closed, None)
+
+    async def finish(self) -> None:
+        while self._open:
+            self._closed = Future()
+            await self._closed

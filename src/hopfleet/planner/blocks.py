@@ -3,7 +3,9 @@
 A block is only a hint. It says where to look first, and everything is then checked by probing.
 """
 
+from collections import Counter
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +20,22 @@ SPARSE_BITS = 5
 
 # Rough costs in probes, to balance shards.
 PREFIX_COST, PAIR_COST = 7, 2.5
+
+MOST_TELLING = 8
+
+
+@dataclass(eq=False)
+class Block:
+    prefixes: Prefixes
+    priority: int  # of its probes; one more for those of the census, which is long and can wait
+    has_origin: bool
+    telling: list[int] = field(default_factory=list)  # vantages from which its prefixes differ
+    matches: int = 0  # prefixes that were compared with a tree
+    mixed: bool = False  # two prefixes behind one last hop have differed
+    lengths: dict[int, Counter[int]] = field(default_factory=dict)  # of saved paths, by vantage
+
+    def tell(self, vantages: list[int]) -> None:
+        self.telling[:] = list(dict.fromkeys(vantages + self.telling))[:MOST_TELLING]
 
 
 def blocks_of(job: Job, shard: int) -> list[Prefixes]:

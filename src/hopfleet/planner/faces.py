@@ -9,7 +9,8 @@ from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
-FLOWS_TO_RULE_OUT = (2, 4)  # that a balancer chooses between the two addresses
+# To rule out that a balancer chooses between the two addresses:
+FLOWS_TO_RULE_OUT, ANSWERS_TO_RULE_OUT = (2, 4, 8), 5
 ATTEMPTS = 3
 IDLE_SWEEPS = 3  # that find no new vantage, after which grafts no longer look
 
@@ -27,12 +28,21 @@ async def is_two_faced(
     )
     if not same_next and identity(other) != identity(expected):
         return False
+    answers = [other]
     for flows in FLOWS_TO_RULE_OUT:
         asked = (_ask(tracer, tree, vantage, hop, other) for _ in range(flows))
-        if set(await tracer.tasks.gather(asked)) != {other}:
+        answers += filter(None, await tracer.tasks.gather(asked))
+        if expected in answers:
             return False
-    before = trace.routers.get(hop - 1) or await _ask(tracer, tree, vantage, hop - 1, near)
-    return before is not None and identity(before) == identity(near)
+        if answers.count(other) >= ANSWERS_TO_RULE_OUT:
+            before = trace.routers.get(hop - 1)
+            if before is None:
+                with suppress(Abandoned):
+                    await trace.backward(hop, lambda at, _: at < hop)
+            return (before := trace.routers.get(hop - 1)) is None or (
+                identity(before) == identity(near) or tracer.graph.joins(before, expected, 0)
+            )
+    return False
 
 
 async def find_faces(tracer: Tracer, tree: Tree) -> None:
@@ -68,6 +78,7 @@ async def _find_face(
     graph, identity = tracer.graph, tracer.ledger.identity
     for _ in range(ATTEMPTS):  # a balancer may take a flow past the router
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
+        trace.flow.optional = graph.faces[address].get(vantage) != address
         with suppress(Abandoned):
             await trace.probe(hop, "face", None, address)
             if (face := trace.routers.get(hop)) is None:

@@ -86,6 +86,9 @@ class Graph:
         router = identity(near)
         return any(g == gap and identity(n) == router for n, g in self.nears.get(far, ())[-64:])
 
+    def leads_on(self, address: Address) -> bool:
+        return address in self.longest_gap
+
     def is_fickle(self, address: Address) -> bool:
         """Whether silence after this router is a poor sign that a path ends there."""
         if address in self.unstable:

@@ -13,7 +13,7 @@ from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.reports import Advice, Report
 from hopfleet.planner.memory import Memory
-from hopfleet.planner.news import TABLES, read_evidence, write_news
+from hopfleet.planner.news import TABLES, Evidence, read_evidence, write_news
 from hopfleet.planner.notebook import to_rows
 
 FOLLOWED = TABLES  # the findings that it needs
@@ -40,7 +40,7 @@ class Keeper:
         self._news: list[tuple[tuple[int, int] | None, bytes]] = []  # by (shard, epoch)
         self._traced: set[int] = set()
         if previous is not None:
-            self._identities.remember(previous.identities)
+            self._recall(previous)
         for batch in saved:
             rows = {name: to_rows(batch[name]) for name in FOLLOWED if name in batch}
             for item in write_news(rows):
@@ -86,14 +86,27 @@ class Keeper:
         """A changed inventory needs nothing here: shards put it before any identity."""
         self._job = job
 
+    def _recall(self, previous: Memory) -> None:
+        """Start from the last round's identities, as ties that this round's evidence can undo."""
+        last = Identities(self._job.inventory)
+        for item in write_news({name: to_rows(t) for name, t in previous.evidence.items()}):
+            _weigh(last, read_evidence(item))
+        identities = last.resolve()
+        while not last.settled:
+            identities |= last.resolve()
+        self._identities.remember(identities)
+
     def _take(self, source: tuple[int, int] | None, item: bytes) -> None:
         if self._job.settings.shards > 1:
             self._news.append((source, item))
-        evidence, identities = read_evidence(item), self._identities
-        for near, far, gap, per_packet in evidence.links:
-            if not gap and not per_packet:
-                identities.add_step(near, far)
-        for siblings in evidence.siblings:
-            identities.add_siblings(*siblings)
-        for signals in evidence.aliases:
-            identities.add_signals(*signals)
+        _weigh(self._identities, read_evidence(item))
+
+
+def _weigh(identities: Identities, evidence: Evidence) -> None:
+    for near, far, gap, per_packet in evidence.links:
+        if not gap and not per_packet:
+            identities.add_step(near, far)
+    for siblings in evidence.siblings:
+        identities.add_siblings(*siblings)
+    for signals in evidence.aliases:
+        identities.add_signals(*signals)

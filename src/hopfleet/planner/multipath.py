@@ -29,7 +29,7 @@ FLOWS_PER_STRETCH = 5
 FLOWS_PER_GAP = 6
 FLOWS_PER_SHARED_LINK = 6
 FLOWS_PER_BALANCED_LINK = 2  # enough to find out, soon, that an interface is shared
-FLOWS_PER_LOOP = 6  # for each way back
+FLOWS_PER_LOOP = 3  # for each way back, and again while that finds more
 STRANGERS_PER_INTERFACE = 4  # flows from vantages that are only inferred to pass it
 
 MOST_ROUNDS = 3  # for an interface that few flows reach
@@ -47,7 +47,7 @@ class Branches:
         self._fans: defaultdict[Address | None, Context] = defaultdict(
             lambda: Context(one_router=True)
         )
-        self._tested: set[Address] = set()  # for two faces
+        self._tested: set[tuple[Address, Address]] = set()  # for two faces
 
     def __contains__(self, address: object) -> bool:
         """As a stop set: the tree, but for interfaces whose next hop needs more flows. A flow that
@@ -89,7 +89,7 @@ class Branches:
 
         async def turn(place: Place, in_full: bool) -> None:
             vantage, hop = place
-            trace = Trace(tracer, tracer.flow(vantage, prefix, tree.priority))
+            trace = Trace(tracer, tracer.optional_flow(vantage, prefix, tree.priority))
             with suppress(Abandoned):
                 await trace.probe(hop + 1, "loop", context)
                 if back := trace.routers.get(hop + 1):
@@ -101,11 +101,11 @@ class Branches:
         places, sent = cycle([place for row in rows for place in row if place]), 0
         flows = FLOWS_PER_LOOP * len(tree.ends)
         while flows and sent < MOST_LOOP_FLOWS:
+            known = len(found)
             wave = enumerate(islice(places, min(flows, MOST_LOOP_FLOWS)), sent)
             await tracer.tasks.gather(turn(place, i < len(tree.ends)) for i, place in wave)
             sent += flows
-            rarest = min(found.values(), default=FLOWS_PER_LOOP)
-            flows = sent if rarest < FLOWS_PER_LOOP / 2 else 0
+            flows = FLOWS_PER_LOOP * len(found) if len(found) > known else 0
 
     @cached_property
     def _strangers(self) -> dict[tuple[Address | None, Address], list[Place]]:
@@ -124,12 +124,13 @@ class Branches:
     def _due_along(self, stretch: Stretch) -> int:
         graph = self._tracer.graph
         due = FLOWS_PER_STRETCH - graph.stretches[graph.key(stretch)]
-        return due if due > 0 and self._tracer.can_spare(stretch.far) else 0
+        return max(due, 0)
 
     def _due(self, stretch: Stretch) -> tuple[int, int, int]:
         """Flows still due: for the interface, for the stretch, and at both ends of the link."""
-        graph, near, far = self._tracer.graph, stretch.near, stretch.far
-        if not is_identity(far):
+        graph, ledger = self._tracer.graph, self._tracer.ledger
+        near, far = stretch.near, stretch.far
+        if not is_identity(far) or not ledger.can_spare(ledger.account(far)):
             return 0, 0, 0
         alone = both = 0
         if far not in graph.foreign:
@@ -138,7 +139,6 @@ class Branches:
         if near is not None and (near in graph.balanced or far in graph.balanced or alone):
             wanted = FLOWS_PER_SHARED_LINK if graph.is_shared(far) else FLOWS_PER_BALANCED_LINK
             both = max(wanted - graph.times_crossed(near, far), 0)
-            both *= self._tracer.can_spare(near) and self._tracer.can_spare(far)
         return alone, self._due_along(stretch), both
 
     async def _top_up(self, stretch: Stretch, sharers: int) -> None:
@@ -156,23 +156,14 @@ class Branches:
             # Counted at once, so that other trees do not send the same flows meanwhile.
             key = graph.key(stretch)
             graph.stretches[key] += len(places)
-            self._spend(stretch.far, 0 if alone else len(places))
-            self._spend(stretch.near, both)
             answers = await self._tracer.tasks.gather(
                 self._try_flow(stretch, *place, i < both) for i, place in enumerate(places)
             )
             router = identity(stretch.far)
-            others = [a for a in answers if a is None or identity(a) != router]
-            graph.stretches[key] -= len(others)
-            for address in others:
-                self._spend(address, 1)
-            # Flows that miss a narrow branch land on the wide one beside it.
-            if not all(self._tracer.can_spare(address) for address in others if address):
+            missed = sum(address is None or identity(address) != router for address in answers)
+            graph.stretches[key] -= missed
+            if not any(answers):
                 return
-
-    def _spend(self, address: Address | None, replies: int) -> None:
-        if address is not None:
-            self._tracer.ledger.account(address).spared += replies
 
     async def _try_flow(
         self, stretch: Stretch, vantage: int, hop: int, both_ends: bool
@@ -180,7 +171,7 @@ class Branches:
         """Who answers a new flow where the stretch's interface did."""
         tracer, tree, graph, address = self._tracer, self._tree, self._tracer.graph, stretch.far
         identity = tracer.ledger.identity
-        trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
+        trace = Trace(tracer, tracer.optional_flow(vantage, tree.prefix, tree.priority))
         stranger = address not in tracer.approaches.steps[vantage]
         try:
             context = self._fans[stretch.near and identity(stretch.near)]
@@ -193,8 +184,9 @@ class Branches:
                 await stitch(trace, tree, hop, back_to=hop - both_ends, stop_set=self)
         except Abandoned:
             return None
-        if other != address and stranger and stretch.near and address not in self._tested:
-            self._tested.add(address)
+        untested = (address, other) not in self._tested and address not in graph.faces
+        if other != address and stranger and stretch.near and untested:
+            self._tested.add((address, other))
             if await is_two_faced(tracer, tree, trace, hop, stretch.near, address):
                 graph.faces.setdefault(address, {})
                 graph.faces.setdefault(other, {})
@@ -213,7 +205,7 @@ class Branches:
     async def _try_gap(self, near: Address, vantage: int, hop: int) -> None:
         """A silent router may have siblings that answer."""
         tracer, tree = self._tracer, self._tree
-        trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
+        trace = Trace(tracer, tracer.optional_flow(vantage, tree.prefix, tree.priority))
         with suppress(Abandoned):
             await trace.probe(hop, "branch", self._fans[tracer.ledger.identity(near)])
             if hop in trace.routers and trace.routers[hop] not in tree.onward:

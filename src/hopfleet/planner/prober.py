@@ -5,7 +5,7 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 
-from hopfleet.budget.ledger import Claim, Ledger
+from hopfleet.budget.ledger import REFUSED, Claim, Ledger
 from hopfleet.budget.odds import Context, Pool
 from hopfleet.core.addresses import Address
 from hopfleet.core.blocklist import Blocklist
@@ -33,6 +33,7 @@ class Flow:
     __slots__ = (
         "flow",
         "method",
+        "optional",
         "patient",
         "prefix",
         "priority",
@@ -59,6 +60,7 @@ class Flow:
         self.prefix = prefix
         self.purpose = purpose  # None keeps the results out of the findings
         self.priority = priority
+        self.optional = False  # better dropped than sent to a hot router
         self.roams = False  # it is a fair draw among balancers' branches, and counts as one
         self.patient = True  # no other vantage would do, so wait for an absent agent
 
@@ -109,8 +111,10 @@ class Prober:
         guess_chance: float = 1.0,
         wait_s: float = 0.0,
     ) -> Future[Result | None]:
-        """The result is None when the target is blocked or the vantage has no agent."""
-        request = Request(self.pools[pool], context, guess, guess_chance, flow.priority)
+        """The result is None when the probe is blocked or refused, or the vantage has no agent."""
+        request = Request(
+            self.pools[pool], context, guess, guess_chance, flow.priority, flow.optional
+        )
         request.flow, request.hop_limit, request.wait_s = flow, hop_limit, wait_s
         request.result = Future()
         self._submit(request)
@@ -169,7 +173,7 @@ class Prober:
         for request, slot in self.ledger.book(start, until):
             assert isinstance(request, Request)
             flow = request.flow
-            if flow.target in blocklist:
+            if slot == REFUSED or flow.target in blocklist:
                 self.tasks.resolve(request.result, None)
                 continue
             probe = Probe(

@@ -1,6 +1,6 @@
 """Taking up a shard from what its earlier owners saved."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 
 import pyarrow as pa
@@ -47,31 +47,47 @@ def resume_tracer(tracer: Tracer, saved: Saved) -> None:
 
 def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
     """Finished trees stand, unfinished ones go on from their saved paths."""
+    if not len(saved["ends"]):
+        return
+    sites, forest = survey.sites, survey.forest
+    block_of = {p: block for block in survey.blocks for p in block.prefixes.tolist()}
     last_hops: dict[int, Address] = {}
-    for prefix, ending, _, _, _, last_hop in to_rows(saved["ends"]):
-        survey.ended.add(prefix)
+    for prefix, ending, _, vantage, hop, last_hop in to_rows(saved["ends"]):
+        sites.ended.add(prefix)
         if ending == Ending.LOOP:
-            survey.looping.add(prefix)
+            forest.looping.add(prefix)
         if last_hop is not None and ending < Ending.NO_REPLY:
             last_hops[prefix] = last_hop
+            block_of[prefix].lengths.setdefault(vantage, Counter())[hop] += 1
     members: dict[int, int] = dict(to_rows(saved["members"]))
-    block_of = {p: block for block in survey.blocks for p in block.prefixes.tolist()}
     trees = {p: Tree(tracer, p, block_of[p].priority) for p in dict.fromkeys(members.values())}
     _restore_paths(trees, saved)
 
     bases: dict[int, int] = dict(to_rows(saved["trees"]))
     for prefix, tree in trees.items():
-        site = survey.site(block_of[prefix], last_hops[prefix])
+        block = block_of[prefix]
+        site = sites.site(block, last_hops[prefix])
+        block.mixed |= bool(site.trees)
         if prefix in bases:
             tree.base = trees.get(bases[prefix])
-            survey.keep(site, tree)
-            continue
-        for vantage, crossing in tree.crossings.items():
-            tree.sight(vantage, [crossing, *tree.rest(*crossing)])
-        survey.plant(site, tree, None, None)
+            site.trees.append(tree)
+            forest.keep(block, tree)
+        else:
+            for vantage, crossing in tree.crossings.items():
+                tree.sight(vantage, [crossing, *tree.rest(*crossing)])
+            sites.plant(site, tree, None, None)
+        for address, onward in tree.onward.items():
+            if onward.far is None:
+                sites.add_twin(last_hops[prefix], address)
     for prefix, last_hop in last_hops.items():
-        if prefix not in members:
-            survey.place(block_of[prefix], prefix, last_hop)
+        site = sites.site(block_of[prefix], last_hop)
+        if prefix in members:
+            site.placed.append(prefix)
+            site.block.matches += 1
+        elif site.trees:
+            sites.place(site, prefix)
+        else:
+            sites.plant(site, Tree(tracer, prefix, site.block.priority), None, None)
 
 
 def _restore_paths(trees: Mapping[int, Tree], saved: Saved) -> None:

@@ -45,14 +45,18 @@ class Plan(Protocol):
     """A strategy for tracing a shard's targets."""
 
     ended: set[int]
-    trees_begun: int
-    trees_done: int
+
+    @property
+    def trees_begun(self) -> int: ...
+
+    @property
+    def trees_done(self) -> int: ...
 
     async def run(self) -> None: ...
 
 
 def survey(tracer: Tracer, blocks: list[Prefixes], saved: Saved, previous: Memory | None) -> Plan:
-    plan = Survey(tracer, blocks)
+    plan = Survey(tracer, blocks, previous)
     resume_survey(plan, tracer, saved)
     return plan
 
@@ -96,6 +100,8 @@ class Shard:
         if self._aliasing:
             self._aliasing.restore(to_rows(tables["aliases"]))
         resume_tracer(tracer, tables)
+        for address, replies in previous.replies.items() if previous else ():
+            self._ledger.credit(address, -(-replies // job.settings.shards))
         blocks = blocks_of(job, index)
         self._prefixes = [prefix for block in blocks for prefix in block.tolist()]
         self._sample = Sample(tracer, self._prefixes)

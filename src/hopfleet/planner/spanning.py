@@ -2,6 +2,8 @@
 
 from collections import deque
 from contextlib import suppress
+from itertools import islice
+from statistics import fmean
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Task
@@ -43,7 +45,8 @@ async def _reach(tracer: Tracer, tree: Tree, vantage: int) -> None:
                 await trace.probe(hop, "blind", tracer.blind[hop])
             else:
                 await trace.probe(hop, "aim", tree.contexts["aim"], guess, 0.6)
-            await stitch(trace, tree, hop)
+            if not await stitch(trace, tree, hop):
+                tree.tried.add(vantage)
             return
 
 
@@ -57,7 +60,9 @@ def _aim(tracer: Tracer, tree: Tree, vantage: int) -> tuple[int, Address | None]
         if best is None or (score, address) < (best_score, best):
             best, best_score = address, score
     if best is None:
-        return max(1, round(tracer.usual_length) - 4), None
+        known = islice(tree.crossings.values(), 8)
+        lengths = [hop + onward[address].depth for hop, address in known]
+        return max(1, round(fmean(lengths or [tracer.usual_length])) - 1), None
     hop = steps[best].hop
     # Aiming past a hot router costs a walk back to it, once: the next aim starts from there.
     for further in tree.rest(hop, best)[:-1][:MOST_PAST_HOT]:

@@ -14,6 +14,7 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
 NO_HOPS: Mapping[int, Address] = MappingProxyType({})
+LEAP = 3  # hops
 
 
 async def stitch(
@@ -36,6 +37,8 @@ async def stitch(
     hop = await trace.descend(start, "descend", lambda _: tree.contexts["descend"])
     if not hop:
         return []
+    if end is None and stop_set is None:
+        hop = await _leap(trace, tree, hop)
     stop = end or await trace.forward(hop, stop_set or tree.onward)
     last = stop.hop if isinstance(stop, End) else stop
     spared: list[Hop] = []
@@ -66,6 +69,20 @@ async def stitch(
         if vantage not in tree.crossings:
             tree.cross(vantage, hops[0])
     return hops
+
+
+async def _leap(trace: Trace, tree: Tree, hop: int) -> int:
+    """Get past hot routers without asking them: walking back to them, their neighbours will do."""
+    tracer = trace.tracer
+    while (address := trace.routers[hop]) not in tree.onward and hop + LEAP <= MAX_HOPS:
+        if not tracer.leads_to_hot(address, tree.priority):
+            break
+        context = tracer.graph.around(address, -LEAP)
+        further = await trace.descend(hop + LEAP, "leap", lambda _: context)  # noqa: B023
+        if further < hop + LEAP:
+            return further or hop
+        hop = further
+    return hop
 
 
 def _hot_router_before(

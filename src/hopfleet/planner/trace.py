@@ -16,12 +16,13 @@ MAX_HOPS = 48
 
 # Hops of silence that end a path, after a router where few paths have ended, or many.
 GAP_LIMIT, FAMILIAR_GAP_LIMIT = 4, 2
-FAMILIAR_ENDS = 2
+FAMILIAR_ENDS, USUAL_ENDS = 2, 8
 
 # Tries at a hop before it counts as silent.
 TRIES, LOSSY_TRIES, DOUBTED_TRIES = 2, 4, 8
 
 UNSTABLE_CHECKS = 4
+REFUND = 8
 
 
 class Abandoned(Exception):
@@ -84,6 +85,9 @@ class Trace:
             self.misses[hop] = self.misses.get(hop, 0) + 1
         elif result.outcome is Outcome.TIME_EXCEEDED:
             self.routers[hop] = result.responder
+            if self.flow.optional and result.responder not in self.tracer.graph.nears:
+                self.flow.optional = False  # it has found something, so it is seen through
+                self.tracer.ledger.account(result.responder).spared -= REFUND
             if self.flow.roams:
                 self.tracer.graph.hits[result.responder] += 1
             if hop in self.misses and result.responder not in self.tracer.graph.unstable:
@@ -118,6 +122,12 @@ class Trace:
             self._link(hop, ahead)
             hop = ahead
         return hop
+
+    async def to_end(self, hop: int) -> End:
+        """From a hop that answered, or 0 if none did."""
+        end = await self.forward(hop) if hop else End(Ending.NO_REPLY, 0, 0, None)
+        assert isinstance(end, End)
+        return end
 
     async def backward(self, hop: int, stops: Callable[[int, Address], object]) -> int:
         """From a hop that answered, to one that `stops` or else to 0, the vantage."""
@@ -178,11 +188,11 @@ class Trace:
     async def _is_dark(self, hop: int, familiar: bool) -> bool:
         """Whether silence after this hop holds up, where a lost reply could explain it."""
         tracer, near = self.tracer, self.routers[hop]
-        gap = tracer.graph.longest_gap.get(near)
+        gap, usual = tracer.graph.longest_gap.get(near), tracer.last_hops.get(near, 0) >= USUAL_ENDS
         if gap is None:
             tries = 1 if familiar else TRIES
         else:
-            tries = LOSSY_TRIES - familiar if tracer.lossy else TRIES
+            tries = LOSSY_TRIES - familiar if tracer.lossy else 1 if usual else TRIES
         return await self._stays_silent(near, range(hop + 1, hop + 2 + (gap or 0)), tries)
 
     async def _is_silent(self, near_hop: int, far_hop: int) -> bool:
@@ -266,6 +276,10 @@ class Trace:
             graph.confirm(link)
         elif link not in graph.checking:
             graph.checking.add(link)
+            if self.flow.optional:  # routers that still yield links are worth more flows
+                for address in (near, far):
+                    self.tracer.ledger.account(address).spared -= REFUND
+            self.flow.optional = False
             self.tracer.tasks.spawn(self._confirm(near_hop, far_hop))
 
     async def _confirm(self, near_hop: int, far_hop: int) -> None:

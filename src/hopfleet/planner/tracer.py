@@ -17,11 +17,10 @@ from hopfleet.planner.prober import Flow, Prober
 if TYPE_CHECKING:
     from hopfleet.planner.tree import Tree
 
-FIRST_START_HOP = 6
+FIRST_START_HOP = 10
 
 # Routers that have answered this often, and this share of the most that any has, are spared.
 LEAST_HOT, HOT_SHARE = 40, 0.15
-LEAST_SPARE, SPARE_SHARE = 200, 0.2
 
 
 class Tracer:
@@ -39,7 +38,7 @@ class Tracer:
         self.blind: defaultdict[int, Context] = defaultdict(Context)  # by hop limit
         self.last_hops: dict[Address, int] = {}  # how many traces ended at each
         self.loops: dict[Address, Address] = {}  # each interface in a loop, and the loop's last hop
-        self.usual_length = FIRST_START_HOP + 3.0
+        self.usual_length = float(FIRST_START_HOP)
         self.on_member: Callable[[int, Tree], None] = lambda *_: None  # a prefix joins a tree
         self._addresses = job.targets.address.tobytes()
         self._free_bits = job.targets.free_bits.tobytes()
@@ -57,11 +56,9 @@ class Tracer:
     def is_hot(self, address: Address) -> bool:
         return self.heat(address) > max(LEAST_HOT, HOT_SHARE * self.ledger.most_replies)
 
-    def can_spare(self, address: Address) -> bool:
-        """Whether a router has room for probes that only add certainty. They stay a small part of
-        the hottest router's load, so that they hardly lengthen the round."""
-        room = max(LEAST_SPARE, SPARE_SHARE * self.ledger.most_replies)
-        return self.ledger.account(address).spared < room
+    def leads_to_hot(self, address: Address, priority: int) -> bool:
+        likely = self.ledger.footprint(self.graph.after(address, priority))
+        return sum(chance for account, chance in likely if self.is_hot(account.identity)) > 0.4
 
     def expect(self, address: Address) -> None:
         """Count a choice at once, so that choices made together do not all fall on one router."""
@@ -80,6 +77,11 @@ class Tracer:
             target = target[:14] + low.to_bytes(2)
         flow = Flow(vantage, self.method, target, draw & 0xFFFF, prefix, Purpose.MAP, priority)
         flow.roams = roam
+        return flow
+
+    def optional_flow(self, vantage: int, prefix: int, priority: int) -> Flow:
+        flow = self.flow(vantage, prefix, priority)
+        flow.optional = True
         return flow
 
     async def any_vantage(self) -> int | None:

@@ -31,6 +31,7 @@ class Tree:
         self.priority = priority
         self.onward: dict[Address, Onward] = {}
         self.crossings: dict[int, Hop] = {}
+        self.tried: set[int] = set()  # vantages from which no router answers
         self.base: Tree | None = None
         self.ready: Future[None] = Future()  # it has a path for every vantage
         self.explored: Future[None] = Future()  # and its balancers' branches are known

@@ -15,7 +15,8 @@ from hopfleet.planner.tree import Tree
 
 # A lone tree is tested this many hops before its end: nearer, paths may have met again, and
 # farther, they may not have parted yet.
-LONE_DEPTHS = range(2, 8)
+LONE_DEPTHS = range(8)
+SHALLOW_HEAT = 2  # the last two hops tell less
 MOST_WITNESSES = 3  # for one prefix
 VANTAGES_TRIED = 10  # in search of one from which the trees differ
 BALANCED_HEAT = 3  # a balanced hop costs this many probes, to tell its branches from a difference
@@ -68,6 +69,9 @@ class Witnesses:
         for addresses, address in zip(seen, expected, strict=True):
             addresses.add(address)
         answers = {await self._ask(prefix, vantage, hop, expected[0])}
+        for addresses, address in zip(seen, expected, strict=True):
+            if any(self._are_branches(address, answer) for answer in answers):
+                addresses |= answers
         for flows in (1, FLOWS_TO_DIFFER, 3 * FLOWS_TO_DIFFER):
             balanced = any(len(addresses) > 1 for addresses in seen)
             if any(not answers.isdisjoint(addresses) for addresses in seen):
@@ -90,6 +94,13 @@ class Witnesses:
         if len(matches) == 1:
             seen[matches[0]] |= answers
         return [trees[i] for i in matches]
+
+    def _are_branches(self, expected: Address, answer: Address | None) -> bool:
+        """Whether two answers are known to be a balancer's, or one router's faces."""
+        graph = self._tracer.graph
+        if answer in graph.faces:
+            return self._tracer.ledger.identity(answer) == self._tracer.ledger.identity(expected)
+        return answer is not None and graph.are_siblings(expected, answer)
 
     def _witness(self, trees: list[Tree]) -> Witness | None:
         key = tuple(tree.prefix for tree in trees)
@@ -119,6 +130,7 @@ class Witnesses:
                 if len(addresses) == len(paths):
                     balanced = not tracer.graph.balanced.isdisjoint(addresses)
                     heat = (max(map(tracer.heat, addresses)) + 50) * BALANCED_HEAT**balanced
+                    heat *= SHALLOW_HEAT if len(trees) == 1 and hop > end - 2 else 1
                     score = len(trees) - len({identity(address) for address in addresses}), heat
                     if best is None or score < best_score:
                         best, best_score = Witness(vantage, hop, addresses), score

@@ -1,0 +1,121 @@
+"""Growing trees: each is grafted onto a spanned one if it can be, and spanned if not."""
+
+from collections import defaultdict
+from contextlib import suppress
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.tasks import Group
+from hopfleet.planner.blocks import Block
+from hopfleet.planner.faces import find_faces
+from hopfleet.planner.grafting import Base, Graft
+from hopfleet.planner.multipath import Branches
+from hopfleet.planner.spanning import span
+from hopfleet.planner.stitch import stitch
+from hopfleet.planner.trace import Abandoned, End, Trace
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Tree
+
+FEW_VANTAGES = 16  # with no more than these, spanning costs what grafting does
+BASES_TRIED = 3
+INDEXED_DEPTH = 3  # without origins, a base is tried for trees that meet it this near its end
+LATECOMERS_AT_ONCE = 1_000  # trees
+
+
+class Forest:
+    def __init__(self, tracer: Tracer, group: Group) -> None:
+        self._tracer = tracer
+        self._group = group
+        self.trees: dict[int, Tree] = {}
+        self.grown = 0
+        self.spanned: list[Tree] = []
+        self.looping: set[int] = set()
+        self._looped: set[int] = set()  # trees whose loops have been explored
+        self._bases: defaultdict[Block, list[Base]] = defaultdict(list)
+        self._bases_at: defaultdict[Address, list[Base]] = defaultdict(list)
+
+    def plant(
+        self, block: Block, tree: Tree, trace: Trace | None, end: End | None, start: int
+    ) -> None:
+        """Its first `trace` goes on from its `end` if that is known, and else from `start`."""
+        self.trees[tree.prefix] = tree
+        self.join(tree.prefix, tree)
+        self._group.start(self._grow(block, tree, trace, end, end.hop if end else start))
+
+    def keep(self, block: Block, tree: Tree) -> None:
+        """Take over a tree that an earlier owner finished."""
+        self.trees[tree.prefix] = tree
+        self._tracer.tasks.resolve(tree.ready, None)
+        self._tracer.tasks.resolve(tree.explored, None)
+        self.grown += 1
+        if tree.base is None:
+            self._enrol(block, tree)
+
+    def join(self, prefix: int, tree: Tree) -> None:
+        self._tracer.notebook.note("members", prefix, tree.prefix)
+        self._tracer.on_member(prefix, tree)
+        if prefix in self.looping and tree.prefix not in self._looped:
+            self._looped.add(tree.prefix)
+            self._group.start(self._explore_loop(prefix, tree))
+
+    async def include_latecomers(self) -> None:
+        """Span every tree from the vantages that were away when it was grown."""
+        tracer = self._tracer
+        alive = set(tracer.prober.desk.alive)
+        partial = [tree for tree in self.spanned if len(alive - tree.crossings.keys() - tree.tried)]
+        width = min(len(partial), LATECOMERS_AT_ONCE)
+        await tracer.tasks.each(partial, lambda tree: span(tracer, tree), width)
+
+    async def _explore_loop(self, prefix: int, tree: Tree) -> None:
+        await tree.explored
+        await Branches(self._tracer, tree).enumerate_loop(prefix)
+
+    async def _grow(
+        self, block: Block, tree: Tree, trace: Trace | None, end: End | None, start: int
+    ) -> None:
+        tracer = self._tracer
+        if trace is not None:
+            trace.flow.priority, trace.flow.patient = tree.priority, True
+            with suppress(Abandoned):
+                await stitch(trace, tree, start, end=end if start in trace.routers else None)
+        tree.base = await self._find_base(block, tree)
+        if tree.base is None:
+            self._enrol(block, tree)
+            await span(tracer, tree)
+        tracer.tasks.resolve(tree.ready, None)
+        await Branches(tracer, tree).enumerate()
+        tracer.tasks.resolve(tree.explored, None)
+        await find_faces(tracer, tree)
+        tree.contexts.clear()
+        tracer.notebook.note("trees", tree.prefix, tree.base.prefix if tree.base else None)
+        self.grown += 1
+
+    def _enrol(self, block: Block, tree: Tree) -> None:
+        """Offer a tree that is, or is about to be, spanned as a base for others."""
+        self.spanned.append(tree)
+        base = Base(tree)
+        self._bases[block].append(base)
+        if not block.has_origin:
+            for address, onward in tree.onward.items():
+                if onward.depth <= INDEXED_DEPTH:
+                    self._bases_at[address].append(base)
+
+    async def _find_base(self, block: Block, tree: Tree) -> Tree | None:
+        tracer = self._tracer
+        tried: list[Base] = []
+        while tracer.vantages > FEW_VANTAGES and len(tried) < BASES_TRIED:
+            near = [base for address in tree.onward for base in self._bases_at.get(address, ())]
+            bases = [base for base in dict.fromkeys(near + self._bases[block]) if base not in tried]
+            ready = [base for base in bases if base.tree.ready.done]
+            ranked = [(base.disagreements(tree), -base.grafts, i) for i, base in enumerate(ready)]
+            if ranked and min(ranked)[0] <= 1:
+                base = ready[min(ranked)[2]]
+                graft = Graft(tracer, tree, base)
+                if await graft.takes(block.telling[:2]):
+                    return base.tree
+                block.tell(graft.dissenters[:2])
+                tried.append(base)
+            elif len(ready) < len(bases):
+                await next(base for base in bases if base not in ready).tree.ready
+            else:
+                break
+        return None

@@ -1,0 +1,147 @@
+"""One prefix's last hop, for one reply from that router and none from any other.
+
+Probes start past the end of the path, where most cost no budget, and come down until one draws a
+reply. Neighbouring prefixes, or the last map, say where to start.
+"""
+
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Container
+
+from hopfleet.budget.odds import Context
+from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import MAX_FLOW, Outcome
+from hopfleet.planner.memory import Hint
+from hopfleet.planner.trace import MAX_HOPS, Abandoned, End, Trace, distance, ending_of
+from hopfleet.planner.tracer import Tracer
+
+START_QUANTILE = 0.9
+
+# Address Unreachable waits for neighbour discovery. Coming down meanwhile would draw more errors
+# from the same router, which matters where one router has very many prefixes.
+NEIGHBOUR_DISCOVERY_S = 3.6
+PATIENT_AFTER = 200  # probes, since long waits would slow the start
+
+ATTEMPTS = 6
+FICKLE_TRIES = 10
+
+REFUSALS = (Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
+
+
+class Lookout:
+    """One vantage, and what it has seen of one block."""
+
+    def __init__(self, tracer: Tracer, priority: int, patient: bool, vantage: int | None) -> None:
+        self._tracer = tracer
+        self._priority = priority
+        self._wait_s = NEIGHBOUR_DISCOVERY_S if patient else 0.0
+        self._move(vantage)
+
+    def _move(self, vantage: int | None) -> None:
+        self._vantage = vantage
+        self.lengths: Counter[int] = Counter()
+        self._hops: dict[Address, int] = {}
+        self._contexts: defaultdict[object, Context] = defaultdict(Context)
+
+    async def last_hop(
+        self, prefix: int, sites: Container[Address], hint: Hint | None
+    ) -> tuple[End, Trace | None]:
+        """`sites` are interfaces known to be last hops."""
+        tracer = self._tracer
+        end = End(Ending.NO_VANTAGE, 0, 0, None)
+        for _ in range(ATTEMPTS):
+            if tracer.address(prefix) in tracer.prober.blocklist:
+                return End(Ending.BLOCKED, 0, 0, None), None
+            while self._vantage is None or not tracer.prober.desk.is_alive(self._vantage):
+                if (vantage := await tracer.any_vantage()) is None:
+                    return end, None
+                if self._vantage is None or not tracer.prober.desk.is_alive(self._vantage):
+                    self._move(vantage)
+            vantage = self._vantage
+            trace = Trace(tracer, tracer.flow(vantage, prefix, self._priority, roam=False))
+            trace.flow.patient = False
+            trace.flow.flow = zlib.crc32(trace.flow.target) & MAX_FLOW  # the same every round
+            try:
+                end = await self._find(
+                    trace, sites, hint if hint and hint.vantage == vantage else None
+                )
+                if end.address and not end.loop and tracer.graph.is_fickle(end.address):
+                    end, trace = await self._farthest(end, trace)
+            except Abandoned:
+                continue
+            if end.address is not None:
+                self._learn(vantage, end, end.address)
+                return end, trace
+            if vantage == self._vantage and not self.lengths:
+                self._move(None)  # perhaps this vantage is cut off from the network
+        return end, None
+
+    async def twin(self, prefix: int, last_hop: Address) -> Address | None:
+        """The interface at which another flow toward the prefix ends."""
+        tracer, vantage = self._tracer, self._vantage
+        if vantage is None or not self.lengths or not is_identity(last_hop):
+            return None
+        trace = Trace(tracer, tracer.flow(vantage, prefix, self._priority - 1))
+        try:
+            if (hop := self._hops.get(last_hop)) is None:
+                return (await self._find(trace, (), None)).address
+            await trace.probe(hop, "twin", None, last_hop)
+            if trace.routers.get(hop, last_hop) == last_hop:
+                return None
+            return (await trace.to_end(hop)).address
+        except Abandoned:
+            return None
+
+    async def _find(self, trace: Trace, sites: Container[Address], hint: Hint | None) -> End:
+        tracer, contexts = self._tracer, self._contexts
+        if not (hint or self.lengths):
+            start = round(tracer.usual_length)
+            hop = await trace.descend(start, "blind", tracer.blind.__getitem__)
+            return await trace.to_end(hop)
+        start = hint.hop + 1 if hint else self._start()
+        context = contexts["start", hint and hint.ending]
+        guess = hint.last_hop if hint and hint.ending == Ending.UNREACHABLE else None
+        wait_s = self._wait_s if context.trials > PATIENT_AFTER else 0.0
+        result = await trace.probe(start, "census", context, guess, wait_s=wait_s)
+        if result.outcome in REFUSALS and result.responder in sites:
+            return End(ending_of(result), result.code, distance(result), result.responder)
+        if hint and start not in trace.routers:
+            await trace.probe(hint.hop, "census", contexts["hinted"], hint.last_hop)
+        # A reply says how far away its sender is, which makes the next probe unlike the others.
+        kind = result.responder is None, hint is None
+        return await trace.to_end(await trace.descend(start, "census", lambda h: contexts[kind, h]))
+
+    async def _farthest(self, end: End, trace: Trace) -> tuple[End, Trace]:
+        """Where one flow has paths of several lengths, silence after a router may only mean that
+        the next probe took a shorter one. At the greatest length, only the last hop can answer."""
+        tracer, graph = self._tracer, self._tracer.graph
+        while end.address and not end.loop and end.hop < MAX_HOPS:
+            if not graph.leads_on(end.address) and end.address not in graph.unstable:
+                break
+            hop, context = end.hop + 1, graph.around(end.address, 1)
+            tries = [Trace(tracer, trace.flow) for _ in range(FICKLE_TRIES)]
+            futures = [tracer.prober.probe(trace.flow, hop, "retry", context) for _ in tries]
+            for other, future in zip(tries, futures, strict=True):
+                other.keep(hop, await future)
+            if (longer := next((other for other in tries if other.routers), None)) is None:
+                break
+            end, trace = await longer.to_end(hop), longer
+        return end, trace
+
+    def _learn(self, vantage: int, end: End, address: Address) -> None:
+        tracer = self._tracer
+        tracer.last_hops[address] = tracer.last_hops.get(address, 0) + 1
+        if vantage == self._vantage and end.ending is not Ending.HOP_LIMIT:
+            if not self.lengths:
+                tracer.usual_length += (end.hop - tracer.usual_length) / 10
+            self.lengths[end.hop] += 1
+            self._hops[address] = end.hop
+
+    def _start(self) -> int:
+        shorter, total = 0, self.lengths.total()
+        for length in sorted(self.lengths):
+            shorter += self.lengths[length]
+            if shorter >= START_QUANTILE * total:
+                break
+        return length + 1
