@@ -20,21 +20,21 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.emulator import SIZES, generate
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.manifest import Interval
-from hopfleet.planner import sample, survey
+from hopfleet.planner import sample, sites
+from hopfleet.planner.forest import Forest
+from hopfleet.planner.tree import Tree
 
 
 def be_careless() -> None:
-    join, rng, trees = survey.Survey._join, random.Random(0), []
+    join, rng = Forest.join, random.Random(0)
 
-    def join_any(self: survey.Survey, prefix: int, tree: survey.Tree) -> None:
-        if prefix == tree.prefix:
-            trees.append((self, tree))
-        elif rng.random() < 0.1:
-            tree = rng.choice([other for owner, other in trees if owner is self])
+    def join_any(self: Forest, prefix: int, tree: Tree) -> None:
+        if prefix != tree.prefix and rng.random() < 0.1:
+            tree = rng.choice(list(self.trees.values()))
         join(self, prefix, tree)
 
-    patch.object(survey.Survey, "_join", join_any).start()
-    patch.object(survey, "SITE_TRUST", 0).start()
+    patch.object(Forest, "join", join_any).start()
+    patch.object(sites, "SITE_TRUST", 0).start()
 
 
 def percent(interval: Interval | None) -> str:

@@ -21,7 +21,7 @@ Judged pair by pair against the emulator's truth, on a `small` map with 96.4% of
 
 I meant to keep single traces and excuse the differences that look like balancers. The data ruled it
 out. Of the paths that differed from the trace at equal length, 3% were wrong; at unequal length, 8%.
-No class by length or width of the detour was mostly wrong.
+No sizeable class by length or width of the detour was mostly wrong.
 
 My second guess was that errors sit at the crossing, so that one hop would tell. That missed nearly all
 of them.

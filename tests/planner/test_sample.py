@@ -11,20 +11,20 @@ from hopfleet.lab.simulator import simulate
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import sample
-from hopfleet.planner.survey import Survey
+from hopfleet.planner.forest import Forest
 from tests.support.lab import tiny
 
 
 @pytest.fixture
 def careless(monkeypatch):
     """Every pair is checked, and every third prefix joins the first tree, wherever that leads."""
-    join, trees = Survey._join, []
+    join, trees = Forest.join, []
 
     def join_any(self, prefix, tree):
         trees.append(tree)
         join(self, prefix, tree if prefix % 3 or prefix == tree.prefix else trees[0])
 
-    monkeypatch.setattr(Survey, "_join", join_any)
+    monkeypatch.setattr(Forest, "join", join_any)
     monkeypatch.setattr(sample, "PREFIXES_PER_PAIR", 1)
     monkeypatch.setattr(sample, "OVERTIME", 10)
 
