@@ -10,14 +10,15 @@ in ten joins a tree picked at random.
 import argparse
 import random
 import tempfile
+from collections import Counter
 from pathlib import Path
 from unittest.mock import patch
 
-import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
+from hopfleet.core.addresses import parse
 from hopfleet.core.job import Settings
-from hopfleet.lab.emulator import SIZES, generate
+from hopfleet.lab.emulator import SIZES, Network, generate
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.manifest import Interval
 from hopfleet.planner import sample, sites
@@ -35,6 +36,19 @@ def be_careless() -> None:
 
     patch.object(Forest, "join", join_any).start()
     patch.object(sites, "SITE_TRUST", 0).start()
+
+
+def costs(network: Network, map_dir: Path) -> tuple[float, float]:
+    """The sample's share of all results, and of the hottest router's replies."""
+    hops = pq.read_table(map_dir / "hops.parquet", columns=["responder", "purpose"])
+    groups = hops.group_by(["responder", "purpose"]).aggregate([([], "count_all")])
+    replies, sampled = Counter(), Counter()
+    for responder, purpose, count in (row.values() for row in groups.to_pylist()):
+        router = responder and network.router_of(parse(responder))
+        replies[router] += count
+        sampled[router] += count * (purpose == "sample")
+    hottest = max(replies.keys() - {None}, key=replies.__getitem__)
+    return sampled.total() / len(hops), sampled[hottest] / replies[hottest]
 
 
 def percent(interval: Interval | None) -> str:
@@ -61,12 +75,12 @@ def main() -> None:
         job = network.job(settings=Settings(shards=options.shards))
         with tempfile.TemporaryDirectory() as folder:
             run = simulate(network, job, Path(folder), seed=seed)
-            purposes = pq.read_table(run.map_dir / "hops.parquet", columns=["purpose"])["purpose"]
-            cost = pc.sum(pc.equal(purposes, "sample")).as_py() / run.manifest.probes
+            cost, hot_cost = costs(network, run.map_dir)
             print(f"seed {seed}: {run.round_s:.0f} s, {run.score.load.overruns} overruns", end="")
             if estimate := run.manifest.estimate:
                 print(
                     f"; {estimate.pairs} pairs, {cost:.1%} of probes"
+                    f", {hot_cost:.1%} at the hottest router"
                     f"; paths {percent(estimate.path_accuracy)}, audit {run.score.paths.accuracy}"
                     f"; links {percent(estimate.link_coverage)}, audit {run.score.links.recall}",
                     end="",

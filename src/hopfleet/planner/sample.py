@@ -20,6 +20,9 @@ PREFIXES_PER_PAIR = 80
 # The flows sent at a hop, wave by wave, before it counts as wrong. A branch that one flow in 32
 # takes is missed once in 170 times.
 WAVES = (2, 2, 4, 4, 6, *[8] * 18)
+FLOWS_PER_ANSWER = 24  # where few branches show, fewer flows do
+
+GUESS_CHANCE = 0.5  # that a fresh flow meets the inferred hop
 
 OVERTIME = 0.01  # of the time that tracing took: how much longer the round waits for the sample
 POLL_S = 0.1
@@ -33,6 +36,7 @@ class Sample:
         share = min(1 / PREFIXES_PER_PAIR, MOST_PAIRS / max(len(tracer.job.targets), 1))
         chosen = tracer.rng.sample(prefixes, round(share * len(prefixes)))
         self._vantages = {prefix: tracer.rng.randrange(tracer.vantages) for prefix in chosen}
+        self._met: set[tuple[int, Address | None]] = set()  # by vantage, where it was inferred
         self._running = 0
         self._stopped = False
         tracer.on_member = self._notice
@@ -67,26 +71,36 @@ class Sample:
 
     async def _is_right(self, full: Trace, path: dict[int, Address]) -> bool:
         """Whether some flow has each hop of the path, and one that has the last ends there."""
-        trace, last = full, max(path)
-        for hop in range(1, last + 1):
-            await self._step(full, hop)
-        for hop in range(1, last + 1):
+        trace, vantage, last = full, full.flow.vantage, max(path)
+        hops = [hop for hop in range(1, last + 1) if not self._is_spared(vantage, path, hop)]
+        for hop in hops:
+            await self._step(full, hop, path.get(hop))
+        for hop in hops:
             if self._shows(full, hop, path.get(hop)):
                 trace = full
-                continue
-            # The flow that had the hop before is the likeliest to have this one.
-            await self._step(trace, hop)
+            else:
+                # The flow that had the hop before is the likeliest to have this one.
+                await self._step(trace, hop, path.get(hop))
             if not self._shows(trace, hop, path.get(hop)):
                 if (found := await self._search(full, hop, path.get(hop))) is None:
                     return False
                 trace = found
+            self._met.add((vantage, path.get(hop)))
         if last not in trace.routers:  # it answered with an Unreachable
             return True
         end = await trace.forward(last)
         assert isinstance(end, End)
         return end.hop == last or path[last] in end.loop
 
-    async def _step(self, trace: Trace, hop: int) -> None:
+    def _is_spared(self, vantage: int, path: dict[int, Address], hop: int) -> bool:
+        """A hot router sets the round's time. Once the vantage has met it at this address, the
+        cooler routers on both sides vouch for it."""
+        if not path.keys() >= {hop - 1, hop, hop + 1} or (vantage, path[hop]) not in self._met:
+            return False
+        before, heat, after = (self._tracer.heat(path[hop + step]) for step in (-1, 0, 1))
+        return heat > max(before, after) and self._tracer.is_hot(path[hop])
+
+    async def _step(self, trace: Trace, hop: int, expected: Address | None) -> None:
         if self._stopped:
             raise Abandoned
         if hop in trace.results:
@@ -94,7 +108,7 @@ class Sample:
         if near := trace.routers.get(hop - 1):
             await trace.probe(hop, "forward", self._tracer.graph.after(near, trace.flow.priority))
         else:
-            await trace.probe(hop, "blind", self._tracer.blind[hop])
+            await trace.probe(hop, "blind", self._tracer.blind[hop], expected, GUESS_CHANCE)
 
     async def _search(self, full: Trace, hop: int, address: Address | None) -> Trace | None:
         """A flow of the same pair that has `address` at `hop`."""
@@ -102,20 +116,23 @@ class Sample:
 
         async def probe(trace: Trace) -> bool:
             with suppress(Abandoned):
-                await trace.probe(hop, "sample", context, address, 0.5)
+                await trace.probe(hop, "sample", context, address, GUESS_CHANCE)
             return hop in trace.results
 
+        answers: list[Address | None] = []
         for width in WAVES:
             traces = [self._trace(flow.vantage, flow.prefix, flow.priority) for _ in range(width)]
             if not all(await self._tracer.tasks.gather(map(probe, traces))):
                 raise Abandoned
             if found := next((trace for trace in traces if self._shows(trace, hop, address)), None):
                 return found
+            answers += (trace.results[hop].responder for trace in traces)
+            if len(answers) >= FLOWS_PER_ANSWER * len(set(answers)):
+                break
         return None
 
     def _shows(self, trace: Trace, hop: int, address: Address | None) -> bool:
         """None stands for a silent hop."""
-        responder, faces = trace.results[hop].responder, self._tracer.graph.faces
-        # The map gives this vantage its own face of a two-faced router, whichever the tree has.
-        turned = address in faces and trace.flow.vantage in faces[address] and responder in faces
-        return responder == address or turned
+        if address and (faces := self._tracer.graph.faces.get(address)):
+            address = faces.get(trace.flow.vantage, address)  # as the map will
+        return trace.results[hop].responder == address
