@@ -26,6 +26,7 @@ signal. Only the traces can tie its interfaces together, and they must do so wit
 | An address with several routers before it and at most one after may be an egress | strays -5%, no more foreign replies |
 | The second address of an unclosed loop joins the router before it | strays -20%; the worst second on that network fell from 67 to 24 |
 | An address whose mate has other predecessors is no egress | strays -11% |
+| The only two addresses seen in a /64 are a link only if their interface ids are tiny or self-assigned | strays -5%. Two addresses of one router in a thinly seen pool had passed for neighbours |
 | Threshold 0.5 in place of 0.6 times the root of the marks | strays -5%, foreign +23%. Taken, since an overrun is worse than a slow round |
 | Threshold 0.3 | strays -9%, foreign +100%. Not taken |
 | Balancer siblings vote 0.15 in place of 0.02 | strays -10%, foreign +120%. Not taken |

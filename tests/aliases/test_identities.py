@@ -114,6 +114,13 @@ def test_link_subnets_join_the_two_directions_of_a_border_router(ends):
     assert follower.keeps_apart([ours, *([address] for address in theirs)])
 
 
+def test_the_only_two_addresses_seen_of_a_pool_are_no_link():
+    follower = Follower()
+    ingress = [parse("2001:db8:9::1837"), parse("2001:db8:9::17a0")]
+    follower.steps(ingress, links("b", 1))
+    assert len(follower.of(ingress)) == 1
+
+
 def test_a_router_that_answers_from_its_egress_is_known_by_its_predecessors():
     follower = Follower()
     egress, upstream = links("e", 10), routers_with_own_links(follower, 3)

@@ -18,6 +18,8 @@ Mark: TypeAlias = int
 
 # Bounds the work that one address can cause. No router has this many neighbours.
 MAX_NEIGHBOURS = 2048
+# A /64 link has tiny or self-assigned interface ids. Any in between belong to a pool.
+POOL_HOSTS = range(16, 1 << 32)
 LAN_NODES_PER_INNER = 8  # a member that answers from its egress shows the LAN twice
 
 
@@ -114,7 +116,8 @@ class Graph:
     def _find_mate(self, node: Node) -> Node | None:
         """The other end of a /64, /126 or /127 link, if it has been seen."""
         neighbours = self.subnet[node].nodes
-        if len(neighbours) == 2:
+        hosts = [int.from_bytes(self.addresses[other][8:]) for other in neighbours[:3]]
+        if len(neighbours) == 2 and not any(host in POOL_HOSTS for host in hosts):
             return neighbours[neighbours[0] == node]
         address = self.addresses[node]
         quad, offset = self._quad(address), address[15] & 3
