@@ -1,0 +1,1 @@
+"""Other tracing strategies, on the emulator's networks in virtual time. See docs/comparison.md."""
