@@ -39,7 +39,7 @@ class Driver:
     def ask(self, responder, count=1, *, blind=False, context=None, pool=None, priority=0):
         guess = None if blind or context else responder
         for _ in range(count):
-            claim = Claim(pool or self.pool, context, guess, 1.0, priority)
+            claim = Claim((pool or self.pool,), context, guess, 1.0, priority)
             self._responders[claim] = responder
             self.ledger.submit(claim)
 

@@ -120,15 +120,20 @@ class Account(Gate):
         two probes that happen to arrive together.
         """
         part = self.part if start < self.part_until else standing
-        _, slots, random, _ = self.pace
-        whole_s = min(chance / (random + (slots - random) * chance * part), 1 / slots)
+        budget, slots, random, _ = self.pace
+        even = chance * max(part, 1 - 1 / (part * budget.burst))  # others' slots may coincide
+        whole_s = min(chance / (random + (slots - random) * even), 1 / slots)
         cost_s = whole_s / part
         if self.back_off is not None and start < self.back_off.until:
-            cost_s = max(cost_s, chance / self.back_off.rate)
+            # The replies that it dropped have made it look less likely than it is.
+            cost_s = max(cost_s, min(4 * chance, 1.0) / self.back_off.rate)
         if self.name is None:
             cost_s = max(cost_s, chance / (FIRST_ALLOWANCE + ALLOWANCE_PER_REPLY * self.replies))
         self.spent_s += whole_s
         self.free_at = max(self.free_at, start) + cost_s
+
+    def is_backed_off(self, now: float) -> bool:
+        return self.back_off is not None and now < self.back_off.until
 
     def lose_reply(self, usual_loss: float, now: float) -> None:
         if self.back_off is None:

@@ -37,26 +37,41 @@ CONTEXT_FIRST_RATE, POOL_FIRST_RATE = 2, 10  # times the reserve, after a lull
 
 
 class Claim:
-    """A request for a slot. `guess` is the expected responder, and `context` knows the others."""
+    """A request for a slot. `guess` is the expected responder, and `context` knows the others.
 
-    __slots__ = ("charged", "context", "guess", "guess_chance", "optional", "pool", "priority")
+    It belongs to two pools: that of its kind, and that of its destination, where paths converge.
+    """
+
+    __slots__ = (
+        "also",
+        "charged",
+        "context",
+        "guess",
+        "guess_chance",
+        "optional",
+        "pools",
+        "priority",
+        "trial",
+    )
 
     def __init__(
         self,
-        pool: Pool,
+        pools: tuple[Pool, ...],
         context: Context | None,
         guess: Address | None,
         guess_chance: float,
         priority: int,
         optional: bool = False,
     ) -> None:
-        self.pool = pool
+        self.pools = pools
         self.context = context
         self.guess = guess
         self.guess_chance = guess_chance
         self.priority = priority  # lower goes first
         self.optional = optional
+        self.also: Footprint = []  # routers whose replies come too late, or too seldom, to warn
         self.charged: Footprint = []
+        self.trial = 0  # its number in its context
 
 
 class Ledger:
@@ -159,7 +174,10 @@ class Ledger:
         return active
 
     def footprint(self, context: Context) -> Footprint:
-        return context.footprint(self.account, self._usual.slots)
+        return context.footprint(self.account, self.is_tight)
+
+    def is_tight(self, account: Account) -> bool:
+        return account.pace.slots < self._usual.slots or account.is_backed_off(self.cursor)
 
     def can_spare(self, account: Account) -> bool:
         return account.spared < LEAST_SPARE / self.shards + SPARE_SHARE * self.most_replies
@@ -199,62 +217,68 @@ class Ledger:
         self.cursor = until
 
     def _admit(self, entry: tuple[int, int, Claim], now: float, turn: Gate | None) -> float | None:
-        """Charge a claim and return its slot, or queue it at what holds it up the longest."""
+        """Charge a claim and return its slot, or queue it at what holds it up."""
         claim = entry[2]
-        context = claim.context
-        footprint = self.footprint(context) if context else []
-        if claim.guess is not None:
-            guessed = self.account(claim.guess)
-            chance = claim.guess_chance
-            others = [item for item in footprint if item[0] is not guessed]
-            if len(others) < len(footprint):
-                chance = min(1.0, chance + next(c for a, c in footprint if a is guessed))
-            footprint = [(guessed, chance), *others]
-
+        footprint = self._footprint_of(claim)
         if claim.optional and not all(self.can_spare(a) for a, chance in footprint if chance > 0.3):
             self.waiting -= 1
             return REFUSED
-
-        slot, last = now, None
+        slot, ahead = now, now if turn is None else now + SECOND_QUEUE_AHEAD_S
+        blocking: Gate | None = None
         for account, _ in footprint:
             if account.free_at > slot:
-                slot, last = account.free_at, account
-        ahead, pool, fleet = now + SECOND_QUEUE_AHEAD_S, claim.pool, self._fleet
-        blocking: Gate | None = None
-        if last is not None and (turn is None or slot > ahead):
-            self.active.add(last)
-            blocking = last
-        elif context is not None and context.free_at > ahead:
-            blocking = context
-        elif pool.free_at > (now if turn is None else ahead):
-            blocking = pool
-        elif fleet.free_at > (now if turn is None else ahead):
-            blocking = fleet
-        if blocking is not None:
-            heapq.heappush(blocking.queue, entry)
-            if not blocking.armed:
-                self._arm(blocking, blocking.free_at)
-            return None
+                slot = account.free_at
+                if slot > ahead:
+                    blocking = account
+                    self.active.add(account)
+        if blocking is None:
+            for gate in (claim.context, *claim.pools, self._fleet):
+                if gate is not None and gate.free_at > ahead:
+                    blocking = gate
+                    break
+            else:
+                self._charge(claim, footprint, slot, now)
+                return slot
+        heapq.heappush(blocking.queue, entry)
+        if not blocking.armed:
+            self._arm(blocking, blocking.free_at)
+        return None
 
+    def _footprint_of(self, claim: Claim) -> Footprint:
+        footprint = self.footprint(claim.context) if claim.context else []
+        if claim.guess is None and not claim.also:
+            return footprint
+        chances = dict(footprint)
+        if claim.guess is not None:
+            guessed = self.account(claim.guess)
+            chances[guessed] = min(1.0, chances.get(guessed, 0.0) + claim.guess_chance)
+        for account, chance in claim.also:
+            if account.addresses and chance > chances.get(account, 0.0):
+                chances[account] = chance
+        return list(chances.items())
+
+    def _charge(self, claim: Claim, footprint: Footprint, slot: float, now: float) -> None:
         for account, chance in footprint:
             account.charge(chance, slot, self.standing)
             account.spared += chance * claim.optional
             self.active.add(account)
-        reserve = self._usual.reserve
-        if context is not None:
-            left_out_s = min(context.left_out / self._unseen_reserve, self._one_at_a_time_s)
+        usual, serial_s = self._usual, self._one_at_a_time_s
+        if (context := claim.context) is not None:
+            left_out_s = min(context.left_out / self._unseen_reserve, serial_s)
             if context.one_router:
-                left_out_s = max(left_out_s, 1 / self._usual.random)
-            context.admit(now, left_out_s, CONTEXT_FIRST_RATE * reserve)
-        pool_s = pool.cost_s(self._unseen_reserve / self.shards)
-        pool_s = min(pool_s, self._one_at_a_time_s * self.shards)
-        pool.admit(now, pool_s, POOL_FIRST_RATE * reserve)
+                left_out_s = max(left_out_s, 1 / usual.random)
+            context.admit(now, left_out_s, CONTEXT_FIRST_RATE * usual.reserve)
+        for pool in claim.pools:
+            sharers = 1 if pool.local else self.shards
+            pool_s = min(pool.cost_s(self._unseen_reserve / sharers), serial_s * sharers)
+            first_rate = CONTEXT_FIRST_RATE if pool.local else POOL_FIRST_RATE
+            pool.admit(now, pool_s, first_rate * usual.reserve)
+        kind, fleet = claim.pools[0], self._fleet
         fleet_rate = FIRST_FLEET_RATE + FLEET_RATE_PER_REPLY * self.replies * self.shards
-        reply_chance = (pool.replies + 1) / (pool.trials + 1)
+        reply_chance = (kind.replies + 1) / (kind.trials + 1)
         fleet.free_at = max(fleet.free_at, now) + reply_chance / (fleet_rate * self._fleet_unit)
         claim.charged = footprint
         self.waiting -= 1
-        return slot
 
     def _arm(self, gate: Gate, at: float) -> None:
         gate.armed = True
@@ -262,22 +286,26 @@ class Ledger:
 
     def settle(self, claim: Claim, responder: Address | None) -> None:
         """Learn from a probe that was sent. `responder` is the router that spent an error on it."""
-        claim.pool.tried(self.cursor)
+        for pool in claim.pools:
+            pool.tried(self.cursor)
         if claim.context is not None:
             claim.context.tried()
+            claim.trial = claim.context.trials
         if responder is not None:
             self.answered(claim, responder)
 
-    def answered(self, claim: Claim, responder: Address) -> None:
-        """Count an error, which may have come long after its probe was settled."""
+    def answered(self, claim: Claim, responder: Address, *, late: bool = False) -> None:
+        """Count an error. A `late` one came after its probe was settled."""
         account = self.account(responder)
         account.replies += 1
-        claim.pool.replies += 1
+        claim.pools[0].replies += 1
         if account.replies > self.most_replies:
             self.most_replies = account.replies
         self.replies += 1
         self._recent_loss *= 1 - 1 / LOSS_MEMORY
-        if claim.context is not None and responder != claim.guess:
+        if claim.context is not None and late:
+            claim.context.answered_late(responder, claim.trial)
+        elif claim.context is not None and responder != claim.guess:
             claim.context.answered(responder)
         account.heard_at = max(account.heard_at, self.cursor) + 1 / account.pace.slots
         account.free_at = max(account.free_at, account.heard_at - REPLY_BURST_S)
@@ -285,9 +313,9 @@ class Ledger:
             if charged is account:
                 return
         account.spared += claim.optional
-        self._surprise(claim.pool, account)
+        self._surprise(claim.pools, account)
 
-    def _surprise(self, pool: Pool, account: Account) -> None:
+    def _surprise(self, pools: tuple[Pool, ...], account: Account) -> None:
         """Charge a reply after the fact, so that the router's leased probes make way for it."""
         now = self.cursor
         self.counters["surprises"] += 1
@@ -296,12 +324,14 @@ class Ledger:
         self.active.add(account)
         part = account.part if now < account.part_until else 0.0
         reserve_s = 1 / (account.pace.reserve * max(part, 1 / self.shards))
-        pool.surprised(account, reserve_s)
+        for pool in pools:
+            pool.surprised(account, 1 / account.pace.reserve if pool.local else reserve_s)
         account.alarm_at = max(account.alarm_at, now) + 1 / (1.5 * account.pace.reserve)
         if account.alarm_at > now + max(SURPRISE_BURST_S, 3 / account.pace.reserve):
             self.counters["breaker_trips"] += 1
             refilled = min(account.alarm_at - SURPRISE_BURST_S, now + MOST_DEBT_S)
-            pool.free_at = max(pool.free_at, refilled)
+            for pool in pools:
+                pool.free_at = max(pool.free_at, refilled)
 
     def lose_reply(self, address: Address) -> None:
         """The router at `address` answered a retry, so the first reply was lost or withheld."""

@@ -26,7 +26,17 @@ class Context(Ramp):
     A new context borrows the footprint of its `wider` one, which learns from it in turn.
     """
 
-    __slots__ = ("_footprint", "_stale_at", "answers", "left_out", "one_router", "trials", "wider")
+    __slots__ = (
+        "_footprint",
+        "_late",
+        "_matured",
+        "_stale_at",
+        "answers",
+        "left_out",
+        "one_router",
+        "trials",
+        "wider",
+    )
 
     def __init__(self, wider: "Context | None" = None, *, one_router: bool = False) -> None:
         super().__init__()
@@ -35,6 +45,8 @@ class Context(Ramp):
         self.trials = 0
         self.answers: dict[Address, int] = {}
         self.left_out = 1.0  # the chance of the likeliest responder outside the footprint
+        self._late: dict[Address, int] = {}
+        self._matured = 1  # trials whose late errors have had time to come
         self._footprint: Footprint = []
         self._stale_at = 0
 
@@ -50,34 +62,49 @@ class Context(Ramp):
         if self.wider is not None:
             self.wider.answered(address)
 
-    def footprint(self, account_of: Callable[[Address], Account], usual_rate: float) -> Footprint:
+    def answered_late(self, address: Address, trial: int) -> None:
+        if address not in self._late:
+            self._stale_at = 0
+        self._late[address] = self._late.get(address, 0) + 1
+        self._matured = max(self._matured, trial)
+
+    def footprint(
+        self, account_of: Callable[[Address], Account], is_tight: Callable[[Account], bool]
+    ) -> Footprint:
         trials = self.trials
-        if self.wider is not None and not self.answers:
+        if self.wider is not None and not (self.answers or self._late):
             self.left_out = UNSEEN / (trials + UNSEEN)
-            return self.wider.footprint(account_of, usual_rate)
-        if trials >= self._stale_at or not all(a.addresses for a, _ in self._footprint):
-            self._stale_at = trials + 1 + min(trials // 4, 200)
-            counts: dict[Account, int] = {}
-            for address, count in self.answers.items():
+            return self.wider.footprint(account_of, is_tight)
+        if trials < self._stale_at:
+            for account, _ in self._footprint:
+                if not account.addresses:  # it has been merged into another
+                    break
+            else:
+                return self._footprint
+        self._stale_at = trials + 1 + min(trials // 4, 200)
+        counts: dict[Account, float] = {}
+        for answers, weight in ((self.answers, 1.0), (self._late, max(trials / self._matured, 1))):
+            for address, times in answers.items():
                 account = account_of(address)
-                counts[account] = counts.get(account, 0) + count
-            self._footprint, most_left_out = [], 0
-            for account, count in counts.items():
-                if count >= LEAST_CHANCE * trials or account.pace.slots < usual_rate:
-                    chance = (count + math.sqrt(count) / 2) / max(trials, 1)
-                    self._footprint.append((account, min(chance, 1.0)))
-                else:
-                    most_left_out = max(most_left_out, count)
-            self.left_out = (most_left_out + UNSEEN) / (trials + UNSEEN)
+                counts[account] = counts.get(account, 0.0) + weight * times
+        self._footprint, most_left_out = [], 0.0
+        for account, count in counts.items():
+            if count >= LEAST_CHANCE * trials or is_tight(account):
+                chance = (count + math.sqrt(count) / 2) / max(trials, 1)
+                self._footprint.append((account, min(chance, 1.0)))
+            else:
+                most_left_out = max(most_left_out, count)
+        self.left_out = (most_left_out + UNSEEN) / (trials + UNSEEN)
         return self._footprint
 
 
 class Pool(Ramp):
-    """All probes of one kind. Their recent surprises bound any one router's share of the next,
+    """Probes of one kind, or toward one place. Their recent surprises bound any one router's share of the next,
     and as a gate the pool holds that share to the router's reserve."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, local: bool = False) -> None:
         super().__init__()
+        self.local = local  # its probes all go to one place, which no other shard probes
         self.trials = 0
         self.replies = 0
         self._recent_trials = 0.0
@@ -88,7 +115,7 @@ class Pool(Ramp):
     def tried(self, now: float) -> None:
         self.trials += 1
         self._recent_trials += 1
-        if now >= self._halve_at and self._recent_trials > 400:
+        if now >= self._halve_at and self._recent_trials > 60:
             self._halve_at = now + POOL_HALF_LIFE_S
             self._recent_trials /= 2
             self._most_used /= 2

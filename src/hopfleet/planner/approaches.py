@@ -1,5 +1,6 @@
 """Doubletree's local stop sets: for each vantage, how it reaches the interfaces it has seen."""
 
+from collections import Counter
 from collections.abc import Iterable
 from typing import NamedTuple, Optional
 
@@ -21,6 +22,8 @@ class Approaches:
 
     def __init__(self, vantages: int, notebook: Notebook, seen_by: dict[Address, int]) -> None:
         self.steps: list[dict[Address, Step]] = [{} for _ in range(vantages)]
+        self.checks: Counter[tuple[int, Address]] = Counter()  # of a vantage's interface
+        self.errors: Counter[tuple[int, Address]] = Counter()
         self._notebook = notebook
         self._seen_by = seen_by
         self._addresses: dict[Address | None, Address] = {}  # one copy of each

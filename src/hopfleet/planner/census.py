@@ -73,7 +73,7 @@ class Census:
         return self._memory.hint(prefix) if self._memory else None
 
     async def _count(self, lookout: Lookout, prefixes: list[int], width: int) -> None:
-        tracer, unstable = self._tracer, self._tracer.graph.unstable
+        tracer = self._tracer
         trusted: list[tuple[int, Address]] = []
 
         async def one(prefix: int) -> None:
@@ -84,8 +84,9 @@ class Census:
                 return
             same = hint and (hint.hop, hint.last_hop) == (end.hop, end.address)
             self._sites.end(self._block, prefix, end, trace, hint.tree if hint and same else None)
-            if end.address and end.address not in unstable:
-                trusted.append((prefix, end.address))
+            if end.address:
+                if not tracer.graph.is_fickle(end.address):
+                    trusted.append((prefix, end.address))
                 if tracer.last_hops[end.address] in TWINS_AT:
                     self._group.start(self._find_twins(prefix, end.address))
 
@@ -94,7 +95,7 @@ class Census:
             stages = [prefixes]
         for stage in stages:
             await tracer.tasks.each(stage, one, min(len(stage), width))
-        doubted = [prefix for prefix, address in trusted if address in unstable]
+        doubted = [prefix for prefix, a in trusted if tracer.graph.is_fickle(a)]
         await tracer.tasks.each(doubted, one, min(len(doubted), width))
 
     async def _find_twins(self, prefix: int, address: Address) -> None:

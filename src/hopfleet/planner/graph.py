@@ -36,10 +36,12 @@ class Graph:
         self._notebook = notebook
         self.links: set[Link] = set()
         self.on_link: Callable[[Address, Address], None] | None = None
+        self.doubted: set[Link] = set()
         self.checking: set[Link] = set()
         self.foreign: set[Address] = set()  # another shard found it, and explores around it
         self.nears: dict[Address, list[tuple[Address, int]]] = {}  # of each far address
         self.longest_gap: dict[Address, int] = {}  # after each address that has a successor
+        self.transit: set[Address] = set()  # some path goes on past it, other than round a loop
         self.unstable: set[Address] = set()  # one flow saw it and another at the same hop
         self.balanced: set[Address] = set()  # it has siblings
         self.hits: Counter[Address] = Counter()  # distinct flows of this shard that reached it
@@ -86,13 +88,10 @@ class Graph:
         router = identity(near)
         return any(g == gap and identity(n) == router for n, g in self.nears.get(far, ())[-64:])
 
-    def leads_on(self, address: Address) -> bool:
-        return address in self.longest_gap
-
     def is_fickle(self, address: Address) -> bool:
         """Whether silence after this router is a poor sign that a path ends there."""
-        if address in self.unstable:
-            return True
+        if address not in self.transit or address in self.unstable:
+            return address in self.transit
         retries = self._around.get((self._ledger.identity(address), 0))
         return retries is not None and sum(retries.answers.values()) > 1 + 0.1 * retries.trials
 
@@ -119,8 +118,10 @@ class Graph:
     def are_siblings(self, a: Address, b: Address) -> bool:
         return ((a, b, False) if a < b else (b, a, False)) in self._siblings
 
-    def has_answering_hop_between(self, near: Address, far: Address) -> bool:
-        return any(self.joins(near, m, 0) for m, gap in self.nears.get(far, ())[-16:] if not gap)
+    def between(self, near: Address, far: Address) -> list[Address]:
+        """Answering routers that are known to lie between the two."""
+        nears = self.nears.get(far, ())[-16:]
+        return [middle for middle, gap in nears if not gap and self.joins(near, middle, 0)]
 
     def confirm(self, link: Link) -> None:
         if self._add(link):
@@ -128,7 +129,8 @@ class Graph:
 
     def doubt(self, link: Link) -> None:
         """One flow took two paths here: a per-packet balancer, or a route that changed."""
-        if not self.unstable.issuperset(link[:2]):
+        if link not in self.doubted and link not in self.links:
+            self.doubted.add(link)
             self.unstable.update(link[:2])
             self._notebook.note("links", *link, True)
 

@@ -50,6 +50,6 @@ class Meter:
             replies=account.replies,
             replies_per_s=max(self._rates.get(account, 0.0), 0.0),
             waiting=len(account.queue),
-            backed_off=bool(account.back_off and account.back_off.until > self._ledger.cursor),
+            backed_off=account.is_backed_off(self._ledger.cursor),
             known_s=max(self._ledger.cursor - account.known_since, 0.0),
         )

@@ -4,6 +4,7 @@ Probes start past the end of the path, where most cost no budget, and come down 
 reply. Neighbouring prefixes, or the last map, say where to start.
 """
 
+import math
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Container
@@ -13,7 +14,7 @@ from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import MAX_FLOW, Outcome
 from hopfleet.planner.memory import Hint
-from hopfleet.planner.trace import MAX_HOPS, Abandoned, End, Trace, distance, ending_of
+from hopfleet.planner.trace import LATE_CHANCE, MAX_HOPS, Abandoned, End, Trace, distance, ending_of
 from hopfleet.planner.tracer import Tracer
 
 START_QUANTILE = 0.9
@@ -23,9 +24,13 @@ START_QUANTILE = 0.9
 NEIGHBOUR_DISCOVERY_S = 3.6
 PATIENT_AFTER = 200  # probes, since long waits would slow the start
 
+UNTRIED_LATE_CHANCE = 0.5
+LEARNING_PREFIXES = 30
+
 ATTEMPTS = 6
 FICKLE_TRIES = 10
 
+SILENT_ENDINGS = (Ending.DARK, Ending.REACHED)
 REFUSALS = (Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
 
 
@@ -41,6 +46,8 @@ class Lookout:
     def _move(self, vantage: int | None) -> None:
         self._vantage = vantage
         self.lengths: Counter[int] = Counter()
+        self._ends = Context()
+        self._learning_until = math.inf
         self._hops: dict[Address, int] = {}
         self._contexts: defaultdict[object, Context] = defaultdict(Context)
 
@@ -70,8 +77,13 @@ class Lookout:
                     end, trace = await self._farthest(end, trace)
             except Abandoned:
                 continue
+            trace.also = None
+            if end.loop and end.address in self._hops:  # it was met on a later turn
+                end = end._replace(hop=min(end.hop, self._hops[end.address]))
             if end.address is not None:
                 self._learn(vantage, end, end.address)
+                if not end.loop:
+                    tracer.graph.transit.update(a for _, a in trace.hops(1, end.hop - 1))
                 return end, trace
             if vantage == self._vantage and not self.lengths:
                 self._move(None)  # perhaps this vantage is cut off from the network
@@ -99,6 +111,11 @@ class Lookout:
             start = round(tracer.usual_length)
             hop = await trace.descend(start, "blind", tracer.blind.__getitem__)
             return await trace.to_end(hop)
+        if tracer.prober.now < self._learning_until:  # late errors have not shown themselves yet
+            ends = tracer.ledger.footprint(self._ends)
+            trace.also = [
+                (account, UNTRIED_LATE_CHANCE * chance) for account, chance in ends if chance > 0.05
+            ]
         start = hint.hop + 1 if hint else self._start()
         context = contexts["start", hint and hint.ending]
         guess = hint.last_hop if hint and hint.ending == Ending.UNREACHABLE else None
@@ -116,12 +133,13 @@ class Lookout:
         """Where one flow has paths of several lengths, silence after a router may only mean that
         the next probe took a shorter one. At the greatest length, only the last hop can answer."""
         tracer, graph = self._tracer, self._tracer.graph
-        while end.address and not end.loop and end.hop < MAX_HOPS:
-            if not graph.leads_on(end.address) and end.address not in graph.unstable:
-                break
+        while end.address in graph.transit and end.ending in SILENT_ENDINGS and end.hop < MAX_HOPS:
             hop, context = end.hop + 1, graph.around(end.address, 1)
             tries = [Trace(tracer, trace.flow) for _ in range(FICKLE_TRIES)]
-            futures = [tracer.prober.probe(trace.flow, hop, "retry", context) for _ in tries]
+            futures = [
+                tracer.prober.probe(trace.flow, hop, "retry", context, end.address, LATE_CHANCE)
+                for _ in tries
+            ]
             for other, future in zip(tries, futures, strict=True):
                 other.keep(hop, await future)
             if (longer := next((other for other in tries if other.routers), None)) is None:
@@ -132,11 +150,15 @@ class Lookout:
     def _learn(self, vantage: int, end: End, address: Address) -> None:
         tracer = self._tracer
         tracer.last_hops[address] = tracer.last_hops.get(address, 0) + 1
-        if vantage == self._vantage and end.ending is not Ending.HOP_LIMIT:
+        if vantage == self._vantage and end.ending not in (Ending.HOP_LIMIT, Ending.LOOP):
             if not self.lengths:
                 tracer.usual_length += (end.hop - tracer.usual_length) / 10
             self.lengths[end.hop] += 1
             self._hops[address] = end.hop
+            if self._ends.trials < LEARNING_PREFIXES:
+                self._ends.tried()
+                self._ends.answered(address)
+                self._learning_until = tracer.prober.now + NEIGHBOUR_DISCOVERY_S
 
     def _start(self) -> int:
         shorter, total = 0, self.lengths.total()

@@ -10,6 +10,7 @@ LANs and routers that answer from the way out have several routers before one ad
 both ends of each link are probed.
 """
 
+import math
 from collections import Counter, defaultdict
 from contextlib import suppress
 from functools import cached_property
@@ -25,16 +26,26 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 
 FLOWS_PER_INTERFACE = 8
-FLOWS_PER_STRETCH = 5
+HALVING = 120  # optional replies from a router, after which its stretches get half the flows
+LEAST_FLOWS = 2
 FLOWS_PER_GAP = 6
 FLOWS_PER_SHARED_LINK = 6
 FLOWS_PER_BALANCED_LINK = 2  # enough to find out, soon, that an interface is shared
-FLOWS_PER_LOOP = 3  # for each way back, and again while that finds more
 STRANGERS_PER_INTERFACE = 4  # flows from vantages that are only inferred to pass it
 
 MOST_ROUNDS = 3  # for an interface that few flows reach
 MOST_LOOP_FLOWS = 200
 PATHS_SAMPLED = 24
+
+
+def flows_per_stretch(targets: int) -> int:
+    """In a large network many stretches lead past any balancer, and one missed is a small part of
+    the map. In a small one neither holds, and flows are cheap.
+
+    >>> [flows_per_stretch(n) for n in (3_000, 100_000, 2_000_000)]
+    [10, 4, 2]
+    """
+    return min(max(round(23.5 - 1.15 * math.log2(targets)), 2), 12)
 
 
 class Branches:
@@ -43,6 +54,7 @@ class Branches:
     def __init__(self, tracer: Tracer, tree: Tree) -> None:
         self._tracer = tracer
         self._tree = tree
+        self._flows_per_stretch = flows_per_stretch(len(tracer.job.targets))
         # Parallel links lead to one router, long before its interfaces are tied together.
         self._fans: defaultdict[Address | None, Context] = defaultdict(
             lambda: Context(one_router=True)
@@ -58,7 +70,9 @@ class Branches:
             return onward is not None
         if graph.hits[onward.far] < FLOWS_PER_INTERFACE and onward.far not in graph.foreign:
             return False
-        return self._due_along(self._tree.stretch(address, onward.far)) < FLOWS_PER_STRETCH / 2
+        return (
+            self._due_along(self._tree.stretch(address, onward.far)) < 3
+        )
 
     async def enumerate(self) -> None:
         """Top up what the tree's traces came by, and what that brings to light."""
@@ -89,7 +103,7 @@ class Branches:
 
         async def turn(place: Place, in_full: bool) -> None:
             vantage, hop = place
-            trace = Trace(tracer, tracer.optional_flow(vantage, prefix, tree.priority))
+            trace = Trace(tracer, tracer.flow(vantage, prefix, tree.priority))
             with suppress(Abandoned):
                 await trace.probe(hop + 1, "loop", context)
                 if back := trace.routers.get(hop + 1):
@@ -99,13 +113,14 @@ class Branches:
 
         rows = zip_longest(*tree.ends.values())
         places, sent = cycle([place for row in rows for place in row if place]), 0
-        flows = FLOWS_PER_LOOP * len(tree.ends)
+        per_way = 2 + self._flows_per_stretch // 2  # and again while that finds more ways back
+        flows = per_way * len(tree.ends)
         while flows and sent < MOST_LOOP_FLOWS:
             known = len(found)
             wave = enumerate(islice(places, min(flows, MOST_LOOP_FLOWS)), sent)
             await tracer.tasks.gather(turn(place, i < len(tree.ends)) for i, place in wave)
             sent += flows
-            flows = FLOWS_PER_LOOP * len(found) if len(found) > known else 0
+            flows = per_way * len(found) if len(found) > known else 0
 
     @cached_property
     def _strangers(self) -> dict[tuple[Address | None, Address], list[Place]]:
@@ -123,7 +138,10 @@ class Branches:
 
     def _due_along(self, stretch: Stretch) -> int:
         graph = self._tracer.graph
-        due = FLOWS_PER_STRETCH - graph.stretches[graph.key(stretch)]
+        # A stretch's first flows find the most, so a busy router's room goes to many stretches.
+        spared = self._tracer.ledger.account(stretch.far).spared * self._tracer.ledger.shards
+        wanted = max(round(self._flows_per_stretch * HALVING / (HALVING + max(spared, 0))), LEAST_FLOWS)
+        due = wanted - graph.stretches[graph.key(stretch)]
         return max(due, 0)
 
     def _due(self, stretch: Stretch) -> tuple[int, int, int]:
@@ -175,7 +193,7 @@ class Branches:
         stranger = address not in tracer.approaches.steps[vantage]
         try:
             context = self._fans[stretch.near and identity(stretch.near)]
-            result = await trace.probe(hop, "branch", context, address, 0.5)
+            result = await trace.probe(hop, "branch", context, address, 0.8)
             if (other := trace.routers.get(hop)) is None:
                 if result.responder is None:
                     await self._past_silence(trace, hop, address)

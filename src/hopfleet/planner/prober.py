@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from hopfleet.budget.ledger import REFUSED, Claim, Ledger
-from hopfleet.budget.odds import Context, Pool
+from hopfleet.budget.odds import Context, Footprint, Pool
 from hopfleet.core.addresses import Address
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import NO_PREFIX, Purpose
@@ -24,6 +24,8 @@ LATE_MEMORY_S = 20.0
 # The wait for a reply follows the slowest recent ones.
 FIRST_WAIT_S, LEAST_WAIT_S, MOST_WAIT_S = 1.0, 0.25, 3.0
 
+TIGHT_CHANCE = 0.25  # that a probe meets a tight router where others toward its block did
+PAST_THE_END = frozenset({"beyond", "census", "descend", "retry"})  # pools
 ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
 
 
@@ -85,7 +87,10 @@ class Prober:
         self.blocklist = Blocklist(job.blocklist)
         self.pools: defaultdict[str, Pool] = defaultdict(Pool)
         self.sent = 0
+        self.refusers: dict[int, Address] = {}  # who answers probes past the end of each prefix
         self.seen_by: dict[Address, int] = {}  # a vantage for each router interface
+        self._toward: defaultdict[int, Pool] = defaultdict(lambda: Pool(local=True))  # by priority
+        self._tight: dict[tuple[int, int], set[Address]] = {}  # routers, by block and hop limit
         self._ids = itertools.count(first_id)
         self._leased: dict[int, Request] = {}
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
@@ -110,13 +115,21 @@ class Prober:
         guess: Address | None = None,
         guess_chance: float = 1.0,
         wait_s: float = 0.0,
+        also: Footprint | None = None,
     ) -> Future[Result | None]:
         """The result is None when the probe is blocked or refused, or the vantage has no agent."""
-        request = Request(
-            self.pools[pool], context, guess, guess_chance, flow.priority, flow.optional
-        )
+        pools: tuple[Pool, ...] = self.pools[pool], self._toward[flow.priority]
+        if flow.prefix == NO_PREFIX:
+            pools = pools[:1]
+        request = Request(pools, context, guess, guess_chance, flow.priority, flow.optional)
         request.flow, request.hop_limit, request.wait_s = flow, hop_limit, wait_s
         request.result = Future()
+        if (refuser := self.refusers.get(flow.prefix)) is not None:
+            request.also = [(self.ledger.account(refuser), 1.0 if pool in PAST_THE_END else 0.1)]
+        elif also:
+            request.also = also
+        if self._tight and (tight := self._tight.get((flow.priority // 2, hop_limit))):
+            request.also = request.also + [(self.ledger.account(a), TIGHT_CHANCE) for a in tight]
         self._submit(request)
         return request.result
 
@@ -220,6 +233,10 @@ class Prober:
         self.ledger.settle(request, router)
         if router is not None and request.flow.purpose is not Purpose.ALIAS:
             self.seen_by.setdefault(router, request.flow.vantage)
+            account = self.ledger.account(router)
+            if self.ledger.is_tight(account):
+                place = request.flow.priority // 2, request.hop_limit
+                self._tight.setdefault(place, set()).add(account.identity)
         self.tasks.resolve(request.result, result)
 
     def _charge_late(self, result: Result) -> None:
@@ -227,7 +244,9 @@ class Prober:
         newer, older = self._unanswered
         request = newer.pop(result.id, None) or older.pop(result.id, None)
         if request and result.responder and result.responder != result.target:
-            self.ledger.answered(request, result.responder)
+            self.ledger.answered(request, result.responder, late=True)
+            if request.flow.prefix != NO_PREFIX and result.rtt_ms > 1000 * MOST_WAIT_S / 2:
+                self.refusers[request.flow.prefix] = result.responder
         # Address Unreachable is late by nature. Other lateness says that the wait is too short.
         if result.code == 0 and result.quoted_hop_limit <= 1 and result.rtt_ms < 2000:
             self._slowest_s = max(self._slowest_s, result.rtt_ms / 1000)

@@ -34,7 +34,7 @@ def resume_tracer(tracer: Tracer, saved: Saved) -> None:
     tracer.prober.sent = len(hops)
     replies = hops.filter(pc.equal(hops["outcome"], int(Outcome.TIME_EXCEEDED)))["responder"]
     for entry in pc.value_counts(replies).to_pylist():
-        graph.hits[entry["values"]] = entry["counts"]
+        graph.hits[entry["values"]] = graph.top_ups[entry["values"]] = entry["counts"]
         tracer.ledger.credit(entry["values"], entry["counts"])
     graph.follow(to_rows(saved["links"]))
     graph.follow_faces(to_rows(saved["faces"]))

@@ -17,7 +17,6 @@ from hopfleet.core.tasks import Future
 from hopfleet.planner.aliasing import Aliasing
 from hopfleet.planner.blocks import Prefixes, blocks_of
 from hopfleet.planner.desk import Desk
-from hopfleet.planner.doubletree import Doubletree
 from hopfleet.planner.liaison import Liaison
 from hopfleet.planner.live import trace_live
 from hopfleet.planner.load import Meter
@@ -58,12 +57,6 @@ class Plan(Protocol):
 def survey(tracer: Tracer, blocks: list[Prefixes], saved: Saved, previous: Memory | None) -> Plan:
     plan = Survey(tracer, blocks, previous)
     resume_survey(plan, tracer, saved)
-    return plan
-
-
-def textbook(tracer: Tracer, blocks: list[Prefixes], saved: Saved, previous: Memory | None) -> Plan:
-    plan = Doubletree(tracer, blocks)
-    plan.ended.update(saved["ends"]["prefix"].to_pylist())
     return plan
 
 

@@ -75,7 +75,11 @@ class Sites:
 
     def add_twin(self, address: Address, other: Address) -> None:
         """Two last hops of one prefix are one router, unless a silent one follows them."""
-        if address in self._sites and is_identity(other) and not self._tracer.graph.leads_on(other):
+        if (
+            address in self._sites
+            and is_identity(other)
+            and other not in self._tracer.graph.transit
+        ):
             self._sites.setdefault(other, self._sites[address])
 
     def plant(self, site: Site, tree: Tree, trace: Trace | None, end: End | None) -> Tree:
@@ -90,7 +94,7 @@ class Sites:
         for stage in (tree.ready, tree.explored):
             await stage
             for _, address in tree.ends:
-                if is_identity(address) and not self._tracer.graph.leads_on(address):
+                if is_identity(address) and address not in self._tracer.graph.transit:
                     self._sites.setdefault(address, site)
 
     def place(self, site: Site, prefix: int) -> None:

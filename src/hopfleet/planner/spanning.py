@@ -7,6 +7,7 @@ from statistics import fmean
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Task
+from hopfleet.planner.detours import check_approach
 from hopfleet.planner.stitch import stitch
 from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
@@ -45,7 +46,9 @@ async def _reach(tracer: Tracer, tree: Tree, vantage: int) -> None:
                 await trace.probe(hop, "blind", tracer.blind[hop])
             else:
                 await trace.probe(hop, "aim", tree.contexts["aim"], guess, 0.6)
-            if not await stitch(trace, tree, hop):
+            if hops := await stitch(trace, tree, hop):
+                await check_approach(tracer, tree, vantage, hops[0])
+            else:
                 tree.tried.add(vantage)
             return
 

@@ -9,7 +9,7 @@ from types import MappingProxyType
 
 from hopfleet.core.addresses import Address
 from hopfleet.planner.approaches import Hop
-from hopfleet.planner.trace import MAX_HOPS, End, Trace
+from hopfleet.planner.trace import MAX_HOPS, Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
@@ -37,10 +37,12 @@ async def stitch(
     hop = await trace.descend(start, "descend", lambda _: tree.contexts["descend"])
     if not hop:
         return []
-    if end is None and stop_set is None:
+    if end is None and stop_set is None and back_to == MAX_HOPS:
         hop = await _leap(trace, tree, hop)
     stop = end or await trace.forward(hop, stop_set or tree.onward)
     last = stop.hop if isinstance(stop, End) else stop
+    if isinstance(stop, End) and trace.routers.get(last) != stop.address:
+        raise Abandoned
     spared: list[Hop] = []
 
     def stops(hop: int, address: Address) -> bool:

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Container
 from typing import NamedTuple
 
-from hopfleet.budget.odds import Context
+from hopfleet.budget.odds import Context, Footprint
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome, Result
@@ -21,8 +21,9 @@ FAMILIAR_ENDS, USUAL_ENDS = 2, 8
 # Tries at a hop before it counts as silent.
 TRIES, LOSSY_TRIES, DOUBTED_TRIES = 2, 4, 8
 
-UNSTABLE_CHECKS = 4
+UNSTABLE_CHECKS = 7
 REFUND = 8
+LATE_CHANCE = 0.15  # that a probe past the end draws an error, seconds later
 
 
 class Abandoned(Exception):
@@ -50,11 +51,12 @@ def ending_of(result: Result) -> Ending:
 
 
 class Trace:
-    __slots__ = ("flow", "misses", "results", "routers", "tracer")
+    __slots__ = ("also", "flow", "misses", "results", "routers", "tracer")
 
     def __init__(self, tracer: Tracer, flow: Flow) -> None:
         self.tracer = tracer
         self.flow = flow
+        self.also: Footprint | None = None
         self.results: dict[int, Result] = {}
         self.routers: dict[int, Address] = {}
         self.misses: dict[int, int] = {}
@@ -73,7 +75,7 @@ class Trace:
         wait_s: float = 0.0,
     ) -> Result:
         future = self.tracer.prober.probe(
-            self.flow, hop, pool, context, guess, guess_chance, wait_s
+            self.flow, hop, pool, context, guess, guess_chance, wait_s, self.also
         )
         return self.keep(hop, await future)
 
@@ -174,7 +176,13 @@ class Trace:
         tracer, results = self.tracer, self.results
         for hops in (window[:1], window[1:]):
             asked = {
-                h: tracer.prober.probe(self.flow, h, "beyond", tracer.graph.around(near, h - hop))
+                h: tracer.prober.probe(
+                    self.flow,
+                    h,
+                    "beyond",
+                    tracer.graph.around(near, h - hop),
+                    also=[(tracer.ledger.account(near), LATE_CHANCE)],
+                )
                 for h in hops
                 if h not in results
             }
@@ -189,7 +197,7 @@ class Trace:
         """Whether silence after this hop holds up, where a lost reply could explain it."""
         tracer, near = self.tracer, self.routers[hop]
         gap, usual = tracer.graph.longest_gap.get(near), tracer.last_hops.get(near, 0) >= USUAL_ENDS
-        if gap is None:
+        if gap is None or (usual and near not in tracer.graph.transit):
             tries = 1 if familiar else TRIES
         else:
             tries = LOSSY_TRIES - familiar if tracer.lossy else 1 if usual else TRIES
@@ -205,8 +213,13 @@ class Trace:
                 graph.after(near, self.flow.priority).answered(anonymous(near))
                 self.tracer.ledger.account(anonymous(near)).replies += 1
                 return True
-            if graph.has_answering_hop_between(near, far) or far in graph.unstable:
+            ledger, others = self.tracer.ledger, graph.between(near, far)
+            if others or far in graph.unstable:
                 tries = DOUBTED_TRIES
+            if any(ledger.account(other).is_backed_off(ledger.cursor) for other in others):
+                if await self._stays_silent(near, between, tries):
+                    raise Abandoned  # rather than call a drained router silent
+                return False
         return await self._stays_silent(near or far or self.flow.target, between, tries)
 
     async def _stays_silent(self, neighbour: Address, hops: range, tries: int) -> bool:
@@ -223,6 +236,8 @@ class Trace:
             return End(Ending.DARK, 0, hop, address)
         result = self.results[ahead]
         ending, sender = ending_of(result), result.responder
+        if ending is not Ending.REACHED and self.tracer.graph.is_fickle(address):
+            return End(ending, result.code, distance(result), sender)
         # A router without a route may say so where others say Time Exceeded. One that was
         # already passed quotes a hop limit with more left.
         if ending is not Ending.REACHED and sender and result.quoted_hop_limit == 1:
@@ -274,7 +289,7 @@ class Trace:
             return
         if graph.joins(near, far, gap) and far not in graph.unstable:
             graph.confirm(link)
-        elif link not in graph.checking:
+        elif link not in graph.checking and link not in graph.doubted:
             graph.checking.add(link)
             if self.flow.optional:  # routers that still yield links are worth more flows
                 for address in (near, far):
@@ -285,33 +300,48 @@ class Trace:
     async def _confirm(self, near_hop: int, far_hop: int) -> None:
         """Ask again at whichever end was asked first. If its answer has not changed, then no
         single route change can lie between the two ends."""
-        graph, results = self.tracer.graph, self.results
-        link = near, far, gap = (
-            self.routers[near_hop],
-            self.routers[far_hop],
-            far_hop - near_hop - 1,
-        )
-        checks = [min(near_hop, far_hop, key=lambda hop: results[hop].id)]
-        if near in graph.unstable or far in graph.unstable:
-            checks = [near_hop, far_hop] * UNSTABLE_CHECKS
+        graph, routers = self.tracer.graph, self.routers
+        link = near, far, gap = routers[near_hop], routers[far_hop], far_hop - near_hop - 1
+        earlier = min(near_hop, far_hop, key=lambda hop: self.results[hop].id)
         again = Trace(self.tracer, self.flow)
         try:
             if gap and not await again._stays_silent(near, range(near_hop + 1, far_hop), TRIES):
                 return
-            for hop in checks:
-                for _ in range(LOSSY_TRIES):
-                    result = await self.tracer.prober.probe(
-                        self.flow, hop, "again", None, self.routers[hop]
-                    )
-                    if result is None or result.responder is not None:
-                        break
-                if result is None or result.responder is None:
-                    return
-                if result.responder != self.routers[hop]:
-                    graph.doubt(link)
-                    return
-            graph.confirm(link)
+            steady = near not in graph.unstable and far not in graph.unstable
+            if steady and await self._repeat(earlier, 1) == [True]:
+                graph.confirm(link)
+                return
+            # Behind a per-packet balancer, a link holds if one end always answers, and the
+            # other does again.
+            repeats = (self._repeat(hop, UNSTABLE_CHECKS) for hop in (near_hop, far_hop))
+            ends = await self.tracer.tasks.gather(repeats)
+            if not all(ends):
+                return
+            if not all(map(all, ends)):
+                graph.unstable.update(
+                    a for a, same in zip(link[:2], ends, strict=True) if not all(same)
+                )
+            if any(map(all, ends)) and all(map(any, ends)):
+                graph.confirm(link)
+            elif not any(map(all, ends)):
+                graph.doubt(link)
         except Abandoned:
             pass  # the link is checked again when a trace next crosses it
         finally:
             graph.checking.discard(link)
+
+    async def _repeat(self, hop: int, times: int) -> list[bool]:
+        """Whether each answer at a hop is the same as before. Empty if there are too few."""
+        prober, address = self.tracer.prober, self.routers[hop]
+        same: list[bool] = []
+        for _ in range(LOSSY_TRIES):
+            context = Context(one_router=True) if times > 1 else None
+            missing = range(times - len(same))
+            for future in [
+                prober.probe(self.flow, hop, "again", context, address) for _ in missing
+            ]:
+                if (result := await future) and result.responder:
+                    same.append(result.responder == address)
+            if len(same) == times:
+                return same
+        return []

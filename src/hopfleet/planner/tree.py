@@ -51,6 +51,7 @@ class Tree:
                 gap = far_hop - near_hop - 1
                 onward[near] = Onward(far, gap, onward[far].depth + gap + 1)
                 note("onward", self.prefix, near, far, gap)
+                self._tracer.graph.transit.add(near)
 
     def stretch(self, near: Address | None, far: Address) -> Stretch:
         after = self.onward[far].far
