@@ -28,7 +28,7 @@ SURPRISE_BURST_S = 0.5  # of reserve; beyond it, the breaker stops the pool whil
 REPLY_BURST_S = 0.5  # of slots; replies beyond it show that footprints were too hopeful
 # Optional probes only add certainty. At any router they stay a small part of the hottest one's
 # load, so that they hardly lengthen the round.
-LEAST_SPARE, SPARE_SHARE = 250, 0.2
+LEAST_SPARE, SPARE_SHARE = 600, 0.1
 REFUSED = -math.inf
 
 LOSS_MEMORY = 2_000  # replies
@@ -50,6 +50,8 @@ class Claim:
         "guess_chance",
         "optional",
         "pools",
+        "prior",
+        "prior_until",
         "priority",
         "trial",
     )
@@ -70,6 +72,8 @@ class Claim:
         self.priority = priority  # lower goes first
         self.optional = optional
         self.also: Footprint = []  # routers whose replies come too late, or too seldom, to warn
+        self.prior: Footprint = []  # likewise, while its context is too young to have heard them
+        self.prior_until = 0.0
         self.charged: Footprint = []
         self.trial = 0  # its number in its context
 
@@ -246,13 +250,14 @@ class Ledger:
 
     def _footprint_of(self, claim: Claim) -> Footprint:
         footprint = self.footprint(claim.context) if claim.context else []
-        if claim.guess is None and not claim.also:
+        also = claim.also + claim.prior if self.cursor < claim.prior_until else claim.also
+        if claim.guess is None and not also:
             return footprint
         chances = dict(footprint)
         if claim.guess is not None:
             guessed = self.account(claim.guess)
             chances[guessed] = min(1.0, chances.get(guessed, 0.0) + claim.guess_chance)
-        for account, chance in claim.also:
+        for account, chance in also:
             if account.addresses and chance > chances.get(account, 0.0):
                 chances[account] = chance
         return list(chances.items())

@@ -86,6 +86,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "checks": _schema(vantage=_U16, prefix=_U32, tree=_U32, right=pa.bool_()),
     # Where a tree gives `address`, this vantage is answered from `face`, by the same router.
     "faces": _schema(vantage=_U16, address=ADDRESS, face=ADDRESS),
+    # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.
+    "identities": _schema(address=ADDRESS, identity=ADDRESS),
     # What alias probes showed. `alias` is a confirmed alias, or null.
     "aliases": _schema(address=ADDRESS, signals=_U8, alias=ADDRESS),
 }

@@ -4,7 +4,10 @@ All its state can be rebuilt from saved findings. While it is away, shards go on
 parts of each budget.
 """
 
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Iterable, Iterator
+
+import pyarrow as pa
 
 from hopfleet.aliases.identities import Identities
 from hopfleet.budget.shares import TERM_S, Shares
@@ -13,10 +16,10 @@ from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.reports import Advice, Report
 from hopfleet.planner.memory import Memory
-from hopfleet.planner.news import TABLES, Evidence, read_evidence, write_news
-from hopfleet.planner.notebook import to_rows
+from hopfleet.planner.news import MOST_ROWS, TABLES, Evidence, read_evidence, write_news
+from hopfleet.planner.notebook import gather, to_rows
 
-FOLLOWED = TABLES  # the findings that it needs
+FOLLOWED = (*TABLES, "identities")  # the findings that it needs
 
 MOST_NEWS_BYTES = 1 << 20  # in one Advice, so that a shard catching up is not held up for long
 
@@ -37,18 +40,21 @@ class Keeper:
         self._shares = Shares()
         self._identities = Identities(job.inventory)
         self._changes: list[tuple[Address, Address]] = []
-        self._news: list[tuple[tuple[int, int] | None, bytes]] = []  # by (shard, epoch)
+        self._news: list[tuple[tuple[int, int], bytes]] = []  # by (shard, epoch)
         self._traced: set[int] = set()
         if previous is not None:
             self._recall(previous)
-        for batch in saved:
-            rows = {name: to_rows(batch[name]) for name in FOLLOWED if name in batch}
-            for item in write_news(rows):
-                self._take(None, item)
-        # Shards must not hear of fewer aliases than the last keeper knew.
-        self.tick(now)
+        # Saved identities serve at once. The evidence for them is weighed again bit by bit, and
+        # the rest is read only for a shard that asks for it.
+        tables = gather(saved)
+        self._identities.remember(dict(to_rows(tables["identities"])))
+        self._history = [{name: part} for name in TABLES for part in _parts(tables[name])]
+        self._unweighed = deque(
+            part for part in self._history if part.keys() & Evidence.__struct_fields__
+        )
+        self._changes += self._identities.resolve().items()
         while not self._identities.settled:
-            self.tick(now)
+            self._changes += self._identities.resolve().items()
 
     def exchange(self, report: Report, now: float, authority_until: float) -> Advice:
         source = report.shard, report.epoch
@@ -56,16 +62,16 @@ class Keeper:
             self._take(source, item)
         if report.traced:
             self._traced.add(report.shard)
-        known = report.keeper_epoch == self._epoch
-        cursor, identity_cursor = (report.cursor, report.identity_cursor) if known else (0, 0)
+        history, cursor, identity_cursor = len(self._history), report.cursor, report.identity_cursor
+        if report.keeper_epoch != self._epoch:  # one that followed the last keeper has the history
+            cursor, identity_cursor = history if report.keeper_epoch else 0, 0
         news: list[bytes] = []
-        size = 0
-        while cursor < len(self._news) and size < MOST_NEWS_BYTES:
-            origin, item = self._news[cursor]
+        while cursor < history + len(self._news) and sum(map(len, news)) < MOST_NEWS_BYTES:
+            if cursor < history:
+                news += _as_news(self._history[cursor])
+            elif self._news[cursor - history][0] != source:
+                news.append(self._news[cursor - history][1])
             cursor += 1
-            if origin != source:
-                news.append(item)
-                size += len(item)
         return Advice(
             epoch=self._epoch,
             cursor=cursor,
@@ -74,12 +80,15 @@ class Keeper:
             identities=dict(self._changes[identity_cursor:]),
             shares=self._shares.grant(report.shard, report.demand, report.held, now),
             term_s=min(TERM_S, 0.99 * (authority_until - now)),
-            current=cursor == len(self._news),
+            current=cursor == history + len(self._news),
             all_traced=len(self._traced) == self._job.settings.shards,
         )
 
     def tick(self, now: float) -> None:
         """Resolve identities. Call every REPORT_S."""
+        if self._unweighed and self._identities.settled:
+            for item in _as_news(self._unweighed.popleft()):
+                _weigh(self._identities, read_evidence(item))
         self._changes += self._identities.resolve().items()
 
     def revise(self, job: Job) -> None:
@@ -89,17 +98,25 @@ class Keeper:
     def _recall(self, previous: Memory) -> None:
         """Start from the last round's identities, as ties that this round's evidence can undo."""
         last = Identities(self._job.inventory)
-        for item in write_news({name: to_rows(t) for name, t in previous.evidence.items()}):
+        for item in _as_news(previous.evidence):
             _weigh(last, read_evidence(item))
         identities = last.resolve()
         while not last.settled:
             identities |= last.resolve()
         self._identities.remember(identities)
 
-    def _take(self, source: tuple[int, int] | None, item: bytes) -> None:
+    def _take(self, source: tuple[int, int], item: bytes) -> None:
         if self._job.settings.shards > 1:
             self._news.append((source, item))
         _weigh(self._identities, read_evidence(item))
+
+
+def _parts(table: pa.Table) -> Iterator[pa.Table]:
+    return (table.slice(first, MOST_ROWS) for first in range(0, len(table), MOST_ROWS))
+
+
+def _as_news(findings: Findings) -> Iterator[bytes]:
+    return write_news({name: to_rows(table) for name, table in findings.items()})
 
 
 def _weigh(identities: Identities, evidence: Evidence) -> None:

@@ -73,6 +73,8 @@ class Liaison:
         self._cursor, self._identity_cursor = advice.cursor, advice.identity_cursor
         ledger.identify(advice.identities)
         self.knows_identities = True
+        if self._index == 0:
+            tracer.notebook.rows["identities"] += advice.identities.items()
         returned = dict.fromkeys(self._held, 0.0)
         ledger.lease(returned | advice.shares, self._reported_at + advice.term_s)
         self._held = advice.shares

@@ -4,7 +4,6 @@ Probes start past the end of the path, where most cost no budget, and come down 
 reply. Neighbouring prefixes, or the last map, say where to start.
 """
 
-import math
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Container
@@ -14,6 +13,7 @@ from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import MAX_FLOW, Outcome
 from hopfleet.planner.memory import Hint
+from hopfleet.planner.prober import NO_PRIOR
 from hopfleet.planner.trace import LATE_CHANCE, MAX_HOPS, Abandoned, End, Trace, distance, ending_of
 from hopfleet.planner.tracer import Tracer
 
@@ -47,7 +47,7 @@ class Lookout:
         self._vantage = vantage
         self.lengths: Counter[int] = Counter()
         self._ends = Context()
-        self._learning_until = math.inf
+        self._learning_until = 0.0
         self._hops: dict[Address, int] = {}
         self._contexts: defaultdict[object, Context] = defaultdict(Context)
 
@@ -77,7 +77,7 @@ class Lookout:
                     end, trace = await self._farthest(end, trace)
             except Abandoned:
                 continue
-            trace.also = None
+            trace.flow.prior = NO_PRIOR
             if end.loop and end.address in self._hops:  # it was met on a later turn
                 end = end._replace(hop=min(end.hop, self._hops[end.address]))
             if end.address is not None:
@@ -113,9 +113,10 @@ class Lookout:
             return await trace.to_end(hop)
         if tracer.prober.now < self._learning_until:  # late errors have not shown themselves yet
             ends = tracer.ledger.footprint(self._ends)
-            trace.also = [
+            prior = [
                 (account, UNTRIED_LATE_CHANCE * chance) for account, chance in ends if chance > 0.05
             ]
+            trace.flow.prior = prior, self._learning_until
         start = hint.hop + 1 if hint else self._start()
         context = contexts["start", hint and hint.ending]
         guess = hint.last_hop if hint and hint.ending == Ending.UNREACHABLE else None

@@ -70,9 +70,7 @@ class Branches:
             return onward is not None
         if graph.hits[onward.far] < FLOWS_PER_INTERFACE and onward.far not in graph.foreign:
             return False
-        return (
-            self._due_along(self._tree.stretch(address, onward.far)) < 3
-        )
+        return self._due_along(self._tree.stretch(address, onward.far)) < 3
 
     async def enumerate(self) -> None:
         """Top up what the tree's traces came by, and what that brings to light."""
@@ -140,7 +138,9 @@ class Branches:
         graph = self._tracer.graph
         # A stretch's first flows find the most, so a busy router's room goes to many stretches.
         spared = self._tracer.ledger.account(stretch.far).spared * self._tracer.ledger.shards
-        wanted = max(round(self._flows_per_stretch * HALVING / (HALVING + max(spared, 0))), LEAST_FLOWS)
+        wanted = max(
+            round(self._flows_per_stretch * HALVING / (HALVING + max(spared, 0))), LEAST_FLOWS
+        )
         due = wanted - graph.stretches[graph.key(stretch)]
         return max(due, 0)
 

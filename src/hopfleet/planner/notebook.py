@@ -1,5 +1,7 @@
 """Findings that wait for the next batch."""
 
+from collections import defaultdict
+from collections.abc import Iterable
 from typing import Any
 
 import pyarrow as pa
@@ -34,3 +36,15 @@ def to_findings(rows: dict[str, list[Row]]) -> Findings:
 
 def to_rows(table: pa.Table) -> list[Row]:
     return list(zip(*(column.to_pylist() for column in table.columns), strict=True))
+
+
+def gather(batches: Iterable[Findings]) -> Findings:
+    """One table of each name. Of `hops`, only the routers that answered are kept."""
+    parts: defaultdict[str, list[pa.Table]] = defaultdict(list)
+    for batch in batches:
+        for name, table in batch.items():
+            parts[name].append(table.select(["outcome", "responder"]) if name == "hops" else table)
+    return {
+        name: pa.concat_tables(parts[name]) if parts[name] else schema.empty_table()
+        for name, schema in SCHEMAS.items()
+    }

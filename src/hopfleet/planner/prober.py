@@ -25,6 +25,7 @@ LATE_MEMORY_S = 20.0
 FIRST_WAIT_S, LEAST_WAIT_S, MOST_WAIT_S = 1.0, 0.25, 3.0
 
 TIGHT_CHANCE = 0.25  # that a probe meets a tight router where others toward its block did
+NO_PRIOR: tuple[Footprint, float] = [], 0.0
 PAST_THE_END = frozenset({"beyond", "census", "descend", "retry"})  # pools
 ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
 
@@ -38,6 +39,7 @@ class Flow:
         "optional",
         "patient",
         "prefix",
+        "prior",
         "priority",
         "purpose",
         "roams",
@@ -62,6 +64,7 @@ class Flow:
         self.prefix = prefix
         self.purpose = purpose  # None keeps the results out of the findings
         self.priority = priority
+        self.prior: tuple[Footprint, float] = NO_PRIOR  # see Claim
         self.optional = False  # better dropped than sent to a hot router
         self.roams = False  # it is a fair draw among balancers' branches, and counts as one
         self.patient = True  # no other vantage would do, so wait for an absent agent
@@ -128,6 +131,7 @@ class Prober:
             request.also = [(self.ledger.account(refuser), 1.0 if pool in PAST_THE_END else 0.1)]
         elif also:
             request.also = also
+        request.prior, request.prior_until = flow.prior
         if self._tight and (tight := self._tight.get((flow.priority // 2, hop_limit))):
             request.also = request.also + [(self.ledger.account(a), TIGHT_CHANCE) for a in tight]
         self._submit(request)

@@ -1,32 +1,23 @@
 """Taking up a shard from what its earlier owners saved."""
 
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections import Counter
+from collections.abc import Mapping
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import SCHEMAS, Ending, Findings
+from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.planner.notebook import to_rows
 from hopfleet.planner.survey import Survey
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Onward, Tree
 
+EXPLORED_HITS = 16  # after which an interface is not topped up again
+RESUMED_POOLS = ("aim", "backward", "branch", "census", "check", "forward", "witness")
+
 Saved = Mapping[str, pa.Table]
-
-
-def gather(batches: Iterable[Findings]) -> Saved:
-    """One table of each name. Of `hops`, only the routers that answered are kept."""
-    parts: defaultdict[str, list[pa.Table]] = defaultdict(list)
-    for batch in batches:
-        for name, table in batch.items():
-            parts[name].append(table.select(["outcome", "responder"]) if name == "hops" else table)
-    return {
-        name: pa.concat_tables(parts[name]) if parts[name] else schema.empty_table()
-        for name, schema in SCHEMAS.items()
-    }
 
 
 def resume_tracer(tracer: Tracer, saved: Saved) -> None:
@@ -36,6 +27,9 @@ def resume_tracer(tracer: Tracer, saved: Saved) -> None:
     for entry in pc.value_counts(replies).to_pylist():
         graph.hits[entry["values"]] = graph.top_ups[entry["values"]] = entry["counts"]
         tracer.ledger.credit(entry["values"], entry["counts"])
+    for name in RESUMED_POOLS:
+        pool = tracer.prober.pools[name]
+        pool.trials = pool.replies = len(hops) // len(RESUMED_POOLS)
     graph.follow(to_rows(saved["links"]))
     graph.follow_faces(to_rows(saved["faces"]))
     tracer.approaches.follow(to_rows(saved["approaches"]))
@@ -75,6 +69,8 @@ def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
         else:
             for vantage, crossing in tree.crossings.items():
                 tree.sight(vantage, [crossing, *tree.rest(*crossing)])
+            for stretch in [s for s in tree.sightings if tracer.graph.hits[s.far] > EXPLORED_HITS]:
+                del tree.sightings[stretch]
             sites.plant(site, tree, None, None)
         for address, onward in tree.onward.items():
             if onward.far is None:

@@ -21,9 +21,9 @@ from hopfleet.planner.liaison import Liaison
 from hopfleet.planner.live import trace_live
 from hopfleet.planner.load import Meter
 from hopfleet.planner.memory import Memory
-from hopfleet.planner.notebook import Notebook, Row, to_findings, to_rows
+from hopfleet.planner.notebook import Notebook, Row, gather, to_findings, to_rows
 from hopfleet.planner.prober import Prober
-from hopfleet.planner.resume import Saved, gather, resume_survey, resume_tracer
+from hopfleet.planner.resume import Saved, resume_survey, resume_tracer
 from hopfleet.planner.sample import Sample
 from hopfleet.planner.survey import Survey
 from hopfleet.planner.tracer import Tracer

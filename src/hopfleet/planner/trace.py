@@ -3,7 +3,7 @@
 from collections.abc import Callable, Container
 from typing import NamedTuple
 
-from hopfleet.budget.odds import Context, Footprint
+from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome, Result
@@ -51,12 +51,11 @@ def ending_of(result: Result) -> Ending:
 
 
 class Trace:
-    __slots__ = ("also", "flow", "misses", "results", "routers", "tracer")
+    __slots__ = ("flow", "misses", "results", "routers", "tracer")
 
     def __init__(self, tracer: Tracer, flow: Flow) -> None:
         self.tracer = tracer
         self.flow = flow
-        self.also: Footprint | None = None
         self.results: dict[int, Result] = {}
         self.routers: dict[int, Address] = {}
         self.misses: dict[int, int] = {}
@@ -75,7 +74,7 @@ class Trace:
         wait_s: float = 0.0,
     ) -> Result:
         future = self.tracer.prober.probe(
-            self.flow, hop, pool, context, guess, guess_chance, wait_s, self.also
+            self.flow, hop, pool, context, guess, guess_chance, wait_s
         )
         return self.keep(hop, await future)
 

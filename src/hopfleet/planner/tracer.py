@@ -20,7 +20,7 @@ if TYPE_CHECKING:
 FIRST_START_HOP = 10
 
 # Routers that have answered this often, and this share of the most that any has, are spared.
-LEAST_HOT, HOT_SHARE = 40, 0.2
+LEAST_HOT, HOT_SHARE = 300, 0.25
 
 
 class Tracer:
