@@ -128,4 +128,5 @@ async def read_seats(control: ControlStore) -> dict[str, Seat]:
     return {
         role: msgspec.json.decode(holder.payload, type=Seat)
         for role, holder in (await holders(control)).items()
+        if holder.payload  # an etcd member that rejoins holds a role too, but has no seat
     }
