@@ -14,7 +14,7 @@ ALLOWANCE_PER_REPLY = 0.5
 # A router that loses this many replies, and a far larger part than others do, is asked at half
 # the rate at which it answered. If that twice fails to help, its limit is not the cause.
 LOSSES_TO_BACK_OFF = 3
-BACK_OFFS_TO_HELP = 2
+BACK_OFFS_TO_HELP, SETTLE_S = 2, 5.0
 BACK_OFF_S = 30.0  # the first time; four times as long each time after
 
 RAMP_S, RAMP_GAIN = 0.5, 1.35
@@ -51,25 +51,27 @@ class Ramp(Gate):
 class BackOff:
     """Watches a router that may be tighter than configured."""
 
-    __slots__ = ("_failures", "_first", "_losses", "_times", "rate", "until")
+    __slots__ = ("_failures", "_first", "_heeded_at", "_losses", "_times", "rate", "until")
 
     def __init__(self) -> None:
-        self.rate = self.until = 0.0
+        self.rate = self.until = self._heeded_at = 0.0
         self._first = 0, 0.0  # replies and time at the first loss of those counted
         self._losses = self._times = self._failures = 0
 
     def lose(self, replies: int, usual_loss: float, now: float) -> None:
+        if now < self._heeded_at:  # losses come to light a retry later
+            return
         if not self._losses:
             self._first = replies, now
         self._losses += 1
         answered, elapsed_s = replies - self._first[0], now - self._first[1]
-        # Losses come to light a retry later, so those of the next second predate any back-off.
-        if self._losses < LOSSES_TO_BACK_OFF + 50 * usual_loss or elapsed_s < 1:
+        if self._losses < LOSSES_TO_BACK_OFF + 50 * usual_loss or elapsed_s < 0.5:
             return
         if self._losses > (0.05 + 5 * usual_loss) * answered:
             self._failures += now < self.until
             self.rate = max(answered, 1) / elapsed_s / 2
             self.until = now + BACK_OFF_S * 4**self._times
+            self._heeded_at = now + SETTLE_S
             self._times = min(self._times + 1, 5)
             if self._failures > BACK_OFFS_TO_HELP:
                 self.until = 0.0
@@ -126,7 +128,7 @@ class Account(Gate):
         cost_s = whole_s / part
         if self.back_off is not None and start < self.back_off.until:
             # The replies that it dropped have made it look less likely than it is.
-            cost_s = max(cost_s, min(4 * chance, 1.0) / self.back_off.rate)
+            cost_s = max(cost_s, min(10 * chance, 1.0) / self.back_off.rate)
         if self.name is None:
             cost_s = max(cost_s, chance / (FIRST_ALLOWANCE + ALLOWANCE_PER_REPLY * self.replies))
         self.spent_s += whole_s

@@ -46,6 +46,7 @@ class Claim:
         "also",
         "charged",
         "context",
+        "funnel",
         "guess",
         "guess_chance",
         "optional",
@@ -71,6 +72,7 @@ class Claim:
         self.guess_chance = guess_chance
         self.priority = priority  # lower goes first
         self.optional = optional
+        self.funnel: Gate | None = None  # shared by probes that may all meet one unknown router
         self.also: Footprint = []  # routers whose replies come too late, or too seldom, to warn
         self.prior: Footprint = []  # likewise, while its context is too young to have heard them
         self.prior_until = 0.0
@@ -236,7 +238,7 @@ class Ledger:
                     blocking = account
                     self.active.add(account)
         if blocking is None:
-            for gate in (claim.context, *claim.pools, self._fleet):
+            for gate in (claim.context, claim.funnel, *claim.pools, self._fleet):
                 if gate is not None and gate.free_at > ahead:
                     blocking = gate
                     break
@@ -273,6 +275,8 @@ class Ledger:
             if context.one_router:
                 left_out_s = max(left_out_s, 1 / usual.random)
             context.admit(now, left_out_s, CONTEXT_FIRST_RATE * usual.reserve)
+        if claim.funnel is not None:
+            claim.funnel.free_at = max(claim.funnel.free_at, now) + 1 / usual.slots
         for pool in claim.pools:
             sharers = 1 if pool.local else self.shards
             pool_s = min(pool.cost_s(self._unseen_reserve / sharers), serial_s * sharers)

@@ -99,8 +99,8 @@ class Context(Ramp):
 
 
 class Pool(Ramp):
-    """Probes of one kind, or toward one place. Their recent surprises bound any one router's share of the next,
-    and as a gate the pool holds that share to the router's reserve."""
+    """Probes of one kind, or toward one place. Their recent surprises bound any one router's
+    share of the next, and as a gate the pool holds that share to the router's reserve."""
 
     def __init__(self, *, local: bool = False) -> None:
         super().__init__()

@@ -18,7 +18,7 @@ IDLE_SWEEPS = 3  # that find no new vantage, after which grafts no longer look
 async def is_two_faced(
     tracer: Tracer, tree: Tree, trace: Trace, hop: int, near: Address, expected: Address
 ) -> bool:
-    """Whether a trace that did not get the `expected` answer at a hop got that router's other face."""
+    """Whether a trace got another face of the router that was `expected` at a hop."""
     vantage, other, identity = trace.flow.vantage, trace.routers[hop], tracer.ledger.identity
     ours, theirs = tree.onward.get(other), tree.onward.get(expected)
     if not ours or not theirs or expected in tracer.approaches.steps[vantage]:

@@ -88,10 +88,18 @@ class Graph:
         router = identity(near)
         return any(g == gap and identity(n) == router for n, g in self.nears.get(far, ())[-64:])
 
+    def leads_to_drained(self, address: Address) -> bool:
+        """Whether a router that comes next is withholding replies."""
+        ledger, after = self._ledger, self._after.get(self._ledger.identity(address))
+        successors = ledger.footprint(after) if after and ledger.losses else []
+        return any(account.is_backed_off(ledger.cursor) for account, _ in successors)
+
     def is_fickle(self, address: Address) -> bool:
         """Whether silence after this router is a poor sign that a path ends there."""
         if address not in self.transit or address in self.unstable:
             return address in self.transit
+        if self.leads_to_drained(address):
+            return True
         retries = self._around.get((self._ledger.identity(address), 0))
         return retries is not None and sum(retries.answers.values()) > 1 + 0.1 * retries.trials
 

@@ -151,7 +151,7 @@ class Lookout:
     def _learn(self, vantage: int, end: End, address: Address) -> None:
         tracer = self._tracer
         tracer.last_hops[address] = tracer.last_hops.get(address, 0) + 1
-        if vantage == self._vantage and end.ending not in (Ending.HOP_LIMIT, Ending.LOOP):
+        if vantage == self._vantage and end.ending is not Ending.HOP_LIMIT:
             if not self.lengths:
                 tracer.usual_length += (end.hop - tracer.usual_length) / 10
             self.lengths[end.hop] += 1

@@ -94,7 +94,7 @@ class Branches:
         tree.sightings.clear()
 
     async def enumerate_loop(self, prefix: int) -> None:
-        """A looping prefix may send packets back the way they came, over links seen no other way."""
+        """A loop may send packets back the way they came, over links seen no other way."""
         tracer, tree = self._tracer, self._tree
         context, found = Context(one_router=True), Counter[Address]()
         ends = {far for _, far in tree.ends}

@@ -5,6 +5,7 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterable
 
+from hopfleet.budget.accounts import Gate
 from hopfleet.budget.ledger import REFUSED, Claim, Ledger
 from hopfleet.budget.odds import Context, Footprint, Pool
 from hopfleet.core.addresses import Address
@@ -90,6 +91,7 @@ class Prober:
         self.blocklist = Blocklist(job.blocklist)
         self.pools: defaultdict[str, Pool] = defaultdict(Pool)
         self.sent = 0
+        self.funnels: dict[int, Gate] = {}  # of prefixes that many vantages probe at once
         self.refusers: dict[int, Address] = {}  # who answers probes past the end of each prefix
         self.seen_by: dict[Address, int] = {}  # a vantage for each router interface
         self._toward: defaultdict[int, Pool] = defaultdict(lambda: Pool(local=True))  # by priority
@@ -131,6 +133,7 @@ class Prober:
             request.also = [(self.ledger.account(refuser), 1.0 if pool in PAST_THE_END else 0.1)]
         elif also:
             request.also = also
+        request.funnel = None if guess else self.funnels.get(flow.prefix)
         request.prior, request.prior_until = flow.prior
         if self._tight and (tight := self._tight.get((flow.priority // 2, hop_limit))):
             request.also = request.also + [(self.ledger.account(a), TIGHT_CHANCE) for a in tight]

@@ -21,6 +21,7 @@ FAMILIAR_ENDS, USUAL_ENDS = 2, 8
 # Tries at a hop before it counts as silent.
 TRIES, LOSSY_TRIES, DOUBTED_TRIES = 2, 4, 8
 
+GAP_RETRY_S = 1.5  # time for a drained bucket to refill, or to be noticed
 UNSTABLE_CHECKS = 7
 REFUND = 8
 LATE_CHANCE = 0.15  # that a probe past the end draws an error, seconds later
@@ -199,7 +200,7 @@ class Trace:
         if gap is None or (usual and near not in tracer.graph.transit):
             tries = 1 if familiar else TRIES
         else:
-            tries = LOSSY_TRIES - familiar if tracer.lossy else 1 if usual else TRIES
+            tries = LOSSY_TRIES - familiar if tracer.lossy else TRIES
         return await self._stays_silent(near, range(hop + 1, hop + 2 + (gap or 0)), tries)
 
     async def _is_silent(self, near_hop: int, far_hop: int) -> bool:
@@ -212,13 +213,12 @@ class Trace:
                 graph.after(near, self.flow.priority).answered(anonymous(near))
                 self.tracer.ledger.account(anonymous(near)).replies += 1
                 return True
-            ledger, others = self.tracer.ledger, graph.between(near, far)
-            if others or far in graph.unstable:
+            if graph.between(near, far) or far in graph.unstable:
                 tries = DOUBTED_TRIES
-            if any(ledger.account(other).is_backed_off(ledger.cursor) for other in others):
-                if await self._stays_silent(near, between, tries):
+            if await self._stays_silent(near, between, tries) and graph.leads_to_drained(near):
+                if await self._stays_silent(near, between, DOUBTED_TRIES):
                     raise Abandoned  # rather than call a drained router silent
-                return False
+            return not any(self.results[hop].responder for hop in between)
         return await self._stays_silent(near or far or self.flow.target, between, tries)
 
     async def _stays_silent(self, neighbour: Address, hops: range, tries: int) -> bool:
@@ -267,11 +267,20 @@ class Trace:
             again = first + period
         turn = self.hops(first, again - 1)
         hop, address = next((item for item in turn if item[1] == last), turn[-1])
-        if last is None and len(turn) > 1 and turn[0][1][:8] == turn[-1][1][:8] and len(turn) == 2:
-            hop, address = turn[0]  # the other is the way back into the router before it
+        if last is None and len(turn) == 2 and self._is_way_back(first, turn[1][0]):
+            hop, address = turn[0]
         for _, member in turn:
             loops.setdefault(member, address)
         return End(Ending.LOOP, 0, hop, address, tuple(member for _, member in turn))
+
+    def _is_way_back(self, first: int, second: int) -> bool:
+        """Whether a loop's second interface belongs to the router before the loop: it is on the
+        same link as the first, or its replies come as far as that router's."""
+        left = [
+            self.results[h].reply_hop_limit for h in (first - 1, first, second) if h in self.routers
+        ]
+        as_far = len(left) == 3 and left[0] == left[2] != left[1]
+        return as_far or self.routers[first][:8] == self.routers[second][:8]
 
     def _link(self, near_hop: int, far_hop: int) -> None:
         graph = self.tracer.graph
@@ -304,8 +313,11 @@ class Trace:
         earlier = min(near_hop, far_hop, key=lambda hop: self.results[hop].id)
         again = Trace(self.tracer, self.flow)
         try:
-            if gap and not await again._stays_silent(near, range(near_hop + 1, far_hop), TRIES):
-                return
+            if gap:
+                await self.tracer.prober.sleep(GAP_RETRY_S)
+                silent = await again._stays_silent(near, range(near_hop + 1, far_hop), TRIES)
+                if not silent or graph.leads_to_drained(near):
+                    return
             steady = near not in graph.unstable and far not in graph.unstable
             if steady and await self._repeat(earlier, 1) == [True]:
                 graph.confirm(link)

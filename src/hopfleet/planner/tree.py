@@ -4,6 +4,7 @@ from collections import defaultdict
 from itertools import pairwise
 from typing import NamedTuple
 
+from hopfleet.budget.accounts import Gate
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Future
@@ -27,6 +28,7 @@ class Tree:
 
     def __init__(self, tracer: Tracer, prefix: int, priority: int) -> None:
         self._tracer = tracer
+        tracer.prober.funnels[prefix] = Gate()
         self.prefix = prefix
         self.priority = priority
         self.onward: dict[Address, Onward] = {}
