@@ -52,6 +52,13 @@ On `rough` it was 7 points low with 2,000 pairs, and once 30 points low with 38.
 turned off and the other troubles on, it was within half a point, and 4 of 613 verdicts differed
 from the truth.
 
+The sample weighs more at the hottest router than elsewhere, since the planner spares that router and
+random pairs do not. Skipping a hot hop between two cooler ones, once the vantage has met it, still left
+19% of its replies on `medium`, and the degraded map's estimate went from 1.7 to 2.4 points high. On that
+seed the round took 249 s without the sample, 276 s with it and 293 s with half of it, one run each. The
+two runs with it had 4 and 3 overruns and the one without had none. Waves were then cut from 8 flows to
+3; whether that was the cause is not established.
+
 ## Links
 
 The share of all sampled links that the map holds is near 100% for any map, so only links whose far end

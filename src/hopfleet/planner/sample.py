@@ -18,8 +18,8 @@ MOST_PAIRS = 2_000  # in the whole round; gives about one point either way
 PREFIXES_PER_PAIR = 80
 
 # The flows sent at a hop, wave by wave, before it counts as wrong. A branch that one flow in 32
-# takes is missed once in 170 times.
-WAVES = (2, 2, 4, 4, 6, *[8] * 18)
+# takes is missed once in 170 times. Waves are narrow because nothing says who will answer.
+WAVES = (1, 2, *[3] * 53)
 FLOWS_PER_ANSWER = 24  # where few branches show, fewer flows do
 
 GUESS_CHANCE = 0.5  # that a fresh flow meets the inferred hop
