@@ -49,7 +49,7 @@ class Map:
     def findings(self, name: str) -> pa.Table:
         """The standing rows of a findings table, with this map's vantage and prefix ids.
 
-        `hops` is in hops.parquet, and `checks` is not kept.
+        `hops` is in hops.parquet, and `checks` and `identities` are not kept.
         """
         return restore(self.index, name)
 
