@@ -11,11 +11,38 @@ from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
 
+def hub_of_forty(vantages):
+    """Every path enters the hub by one of 40 interfaces, and it answers from the one entered."""
+    ways_in = [f"v{n} hub" for n in range(vantages) for _ in range(40 // vantages)]
+    ways_out = [f"hub b{n} c{n}" for n in range(30)]
+    names = " ".join(f"v{n}" for n in range(vantages))
+    return Script(*ways_in, *ways_out, vantages=names, prefixes={f"c{n}": 5 for n in range(30)})
+
+
+@pytest.mark.parametrize(("vantages", "shards"), [(40, 1), (40, 3), (4, 1), (4, 3)])
+def test_forty_interfaces_that_answer_no_alias_probe_keep_one_budget(tmp_path, vantages, shards):
+    result = hub_of_forty(vantages).run(tmp_path, shards).check_promises()
+    answering = {row["responder"] for row in result.rows("hops") if row["responder"]}
+    assert sum(result.name(address) == "hub" for address in answering) >= 36
+    assert result.tally("hub")["requests"] > 100
+
+
 def test_a_last_hop_with_many_interfaces_keeps_one_budget(tmp_path):
     ways_in = [f"v{n} a{n} last" for n in range(12)]
     names = " ".join(f"v{n}" for n in range(12))
     result = Script(*ways_in, vantages=names, prefixes={"last": 1500}).run(tmp_path)
     assert result.check_promises().ends() == {("dark", "last", 3)}
+
+
+def test_a_tight_router_in_mid_path_is_not_called_silent(tmp_path):
+    ways_out = [f"tight b{n} c{n}" for n in range(40)]
+    prefixes = {f"c{n}": 3 for n in range(40)}
+    script = Script("v a tight", *ways_out, vantages="v v", prefixes=prefixes)
+    result = script.set("tight", rate=5, burst=2).run(tmp_path)
+    assert result.tally("tight")["drops"] > 0
+    assert not [link for link in result.links() if "*" in link]
+    assert result.score.false_silent_hops == 0
+    assert result.score.targets.last_hops.share == 1
 
 
 def test_a_tenth_of_the_budget_costs_time_and_nothing_else(tmp_path):

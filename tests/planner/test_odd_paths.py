@@ -10,6 +10,15 @@ from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Source
 from tests.support.scripted import Script
 
 
+def test_two_agents_share_a_router_that_answers_once_a_second(tmp_path):
+    script = Script("a slow c d", "b slow", vantages="a b", prefixes={"d": 6})
+    script.set("slow", rate=1, burst=1)
+    result = script.run(tmp_path, job={"inventory": (script.listed("slow", 1, 1),)})
+    result.check_promises()
+    assert result.tally("slow")["peak"] == 1
+    assert [result.path(vantage) for vantage in (0, 1)] == ["a slow c d", "b slow c d"]
+
+
 def test_a_silent_router_is_told_from_a_deferred_probe(tmp_path):
     script = Script("a quiet c d", vantages="a", prefixes={"d": 6}).set("quiet", silent=True)
     assert script.run(tmp_path / "whole").check_promises().path() == "a * c d"
@@ -39,6 +48,16 @@ def test_branches_of_different_length_are_not_merged_by_hop_number(tmp_path):
     assert result.links() == {"v a", "a b", "b z", "a c", "c d", "d e", "e * z"}
     assert result.ends() <= {("dark", "z", 4), ("dark", "z", 7)}
     assert result.score.paths.accuracy.share == 1
+
+
+def test_a_per_packet_balancer_makes_its_links_uncertain(tmp_path):
+    branches = [f"a b{n} c{n} d" for n in range(8)]
+    script = Script("v a", *branches, "d e", vantages="v v", prefixes={"e": 40})
+    result = script.set("a", hashed=Hashed.PACKET).run(tmp_path).check_promises()
+    assert result.score.links.false_per_packet == 0
+    assert {"v a", "d e"} <= result.links()
+    assert any(link.startswith("b") for link in result.links("uncertain_links"))
+    assert result.ends() == {("dark", "e", 6)}
 
 
 @pytest.mark.parametrize("address", ["::", "fe80::1", "::ffff:10.0.0.1"])
@@ -88,6 +107,13 @@ def test_a_refusing_router_stands_once_with_its_reason_and_pays_for_it(
     assert result.ends() == {(ending, "last", 4)}
     assert {row["code"] or 0 for row in result.rows("destinations")} == {code}
     assert {result.path(1, prefix) for prefix in range(0, 300, 30)} == {"w a b last"}
+
+
+def test_errors_that_come_seconds_late_are_charged_too(tmp_path):
+    script = Script("v a b last", vantages="v", prefixes={"last": 600}, fate=Fate.LATE_UNREACHABLE)
+    script.network.prefixes["code"] = 3
+    result = script.run(tmp_path).check_promises()
+    assert {end[1:] for end in result.ends()} == {("last", 4)}
 
 
 def test_a_rewritten_flow_label_loses_no_hop(tmp_path):
