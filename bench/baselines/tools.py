@@ -65,10 +65,10 @@ def ark(wire, gap_limit=3):
     interleave(forward(wire, flow, 1, SILENCE, gap_limit) for flow in flows)
 
 
-def doubletree(wire, first_hop=8, last_hop=16, gap_limit=2, step_back=0):
+def doubletree(wire, first_hop=14, last_hop=22, gap_limit=3, step_back=3):
     """From a hop drawn between the two given: forward to the prefix's stop set, which the whole
     fleet shares without delay, and backward to the vantage's own. A start that finds no router is
-    halved, or moved `step_back` hops."""
+    moved `step_back` hops, or with 0 halved, as in the paper."""
     network, rng = wire.network, random.Random(0)
     local, toward = defaultdict(set), defaultdict(set)
 
@@ -126,7 +126,7 @@ def sweep(wire, flows, first_hops, width, rng, fill=True):
     return results
 
 
-def yarrp(wire, first_hop=1, last_hop=16, batch=50_000):
+def yarrp(wire, first_hop=1, last_hop=12, batch=10_000):
     """Stateless sweeps of `batch` targets, in fill mode."""
     network, rng = wire.network, random.Random(0)
     flows = (random_flow(network, rng, *pair) for pair in pairs(network, rng))
