@@ -17,6 +17,8 @@ LOSSES_TO_BACK_OFF = 3
 BACK_OFFS_TO_HELP, SETTLE_S = 2, 5.0
 BACK_OFF_S = 30.0  # the first time; four times as long each time after
 
+CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.75
+
 RAMP_S, RAMP_GAIN = 0.5, 1.35
 
 
@@ -85,7 +87,9 @@ class Account(Gate):
         "addresses",
         "alarm_at",
         "back_off",
+        "charged",
         "expected",
+        "heard",
         "heard_at",
         "identity",
         "known_since",
@@ -111,11 +115,12 @@ class Account(Gate):
         self.replies = 0
         self.expected = 0  # replies that planners have chosen to ask it for
         self.spared = 0.0  # replies to optional probes
+        self.charged = self.heard = 0.0  # recent replies: as booked, and as they came
         self.alarm_at = 0.0  # runs ahead of the clock when surprises outrun the reserve
         self.heard_at = 0.0  # runs ahead of the clock when replies outrun the slots
         self.back_off: BackOff | None = None
 
-    def charge(self, chance: float, start: float, standing: float) -> None:
+    def charge(self, chance: float, now: float, start: float, standing: float) -> None:
         """Book a probe that reaches this router with the given chance.
 
         Even at a small chance it costs a whole slot where the bucket is too small to absorb
@@ -125,6 +130,13 @@ class Account(Gate):
         budget, slots, random, _ = self.pace
         even = chance * max(part, 1 - 1 / (part * budget.burst))  # others' slots may coincide
         whole_s = min(chance / (random + (slots - random) * even), 1 / slots)
+        self.charged += chance
+        if self.charged > CALIBRATED_AFTER:
+            # A wrong guess is booked twice: at the router expected, and at the one that answered.
+            if self.back_off is None and random > slots / 2:
+                whole_s *= min(max(self.heard / self.charged, LEAST_CALIBRATION), 1.0)
+            if self.charged > 4 * CALIBRATED_AFTER:
+                self.charged, self.heard = self.charged / 2, self.heard / 2
         cost_s = whole_s / part
         if self.back_off is not None and start < self.back_off.until:
             # The replies that it dropped have made it look less likely than it is.
@@ -132,7 +144,8 @@ class Account(Gate):
         if self.name is None:
             cost_s = max(cost_s, chance / (FIRST_ALLOWANCE + ALLOWANCE_PER_REPLY * self.replies))
         self.spent_s += whole_s
-        self.free_at = max(self.free_at, start) + cost_s
+        # A probe that another router has put off must not take the time between from this one.
+        self.free_at = max(self.free_at, start if whole_s * slots > 0.5 else now) + cost_s
 
     def is_backed_off(self, now: float) -> bool:
         return self.back_off is not None and now < self.back_off.until

@@ -4,7 +4,7 @@ import heapq
 import itertools
 import math
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from hopfleet.budget.accounts import Account, Gate
 from hopfleet.budget.odds import Context, Footprint, Pool
@@ -20,6 +20,7 @@ FLEET_RATE_PER_REPLY = 0.004
 # A probe that has already queued once may book this far ahead, or it could be passed back and
 # forth between two busy routers for ever.
 SECOND_QUEUE_AHEAD_S = 0.04
+GATE_AHEAD_S = 0.01  # likewise for a new one at a gate, which saves most of them a turn
 MOVES_PER_TURN = 4  # from one queue to others, before it is left alone for RETRY_S
 RETRY_S = 0.01
 
@@ -29,6 +30,7 @@ REPLY_BURST_S = 0.5  # of slots; replies beyond it show that footprints were too
 # Optional probes only add certainty. At any router they stay a small part of the hottest one's
 # load, so that they hardly lengthen the round.
 LEAST_SPARE, SPARE_SHARE = 600, 0.1
+OPTIONAL_PRIORITY = 1 << 30
 REFUSED = -math.inf
 
 LOSS_MEMORY = 2_000  # replies
@@ -49,6 +51,7 @@ class Claim:
         "funnel",
         "guess",
         "guess_chance",
+        "moot",
         "optional",
         "pools",
         "prior",
@@ -73,6 +76,7 @@ class Claim:
         self.priority = priority  # lower goes first
         self.optional = optional
         self.funnel: Gate | None = None  # shared by probes that may all meet one unknown router
+        self.moot: Callable[[], object] | None = None  # others may learn its answer while it waits
         self.also: Footprint = []  # routers whose replies come too late, or too seldom, to warn
         self.prior: Footprint = []  # likewise, while its context is too young to have heard them
         self.prior_until = 0.0
@@ -190,12 +194,14 @@ class Ledger:
 
     def submit(self, claim: Claim) -> None:
         self.waiting += 1
-        self._arrivals.append((claim.priority, next(self._age), claim))
+        self._arrivals.append(
+            (claim.priority + OPTIONAL_PRIORITY * claim.optional, next(self._age), claim)
+        )
 
     def book(self, start: float, until: float) -> Iterator[tuple[Claim, float]]:
         """Deal out the slots between two times. Those before `start` are lost, never made up.
 
-        An optional claim may come back with REFUSED for a slot.
+        A claim that is optional, or moot, may come back with REFUSED for a slot.
         """
         now = self.cursor = max(self.cursor, start)
         if now > until:
@@ -214,7 +220,7 @@ class Ledger:
                 entry = heapq.heappop(queue)
                 slot = self._admit(entry, now, gate)
                 if slot is None:
-                    moves -= 1
+                    moves -= isinstance(gate, Account)
                 else:
                     yield entry[2], slot
             gate.armed = False
@@ -225,30 +231,36 @@ class Ledger:
     def _admit(self, entry: tuple[int, int, Claim], now: float, turn: Gate | None) -> float | None:
         """Charge a claim and return its slot, or queue it at what holds it up."""
         claim = entry[2]
+        ahead = now if turn is None else now + SECOND_QUEUE_AHEAD_S
+        for gate in (claim.context, claim.funnel, *claim.pools, self._fleet):
+            if gate is not None and gate.free_at > (now + GATE_AHEAD_S if turn is None else ahead):
+                self._queue(entry, gate)
+                return None
         footprint = self._footprint_of(claim)
-        if claim.optional and not all(self.can_spare(a) for a, chance in footprint if chance > 0.3):
+        if (turn is not None and claim.moot is not None and claim.moot()) or (
+            claim.optional and not all(self.can_spare(a) for a, chance in footprint if chance > 0.3)
+        ):
+            self.counters["dropped"] += 1
             self.waiting -= 1
             return REFUSED
-        slot, ahead = now, now if turn is None else now + SECOND_QUEUE_AHEAD_S
-        blocking: Gate | None = None
+        slot, blocking = now, None
+        has_queued = isinstance(turn, Account)
         for account, _ in footprint:
             if account.free_at > slot:
                 slot = account.free_at
-                if slot > ahead:
+                if slot > ahead or (account.queue and not has_queued):
                     blocking = account
-                    self.active.add(account)
         if blocking is None:
-            for gate in (claim.context, claim.funnel, *claim.pools, self._fleet):
-                if gate is not None and gate.free_at > ahead:
-                    blocking = gate
-                    break
-            else:
-                self._charge(claim, footprint, slot, now)
-                return slot
-        heapq.heappush(blocking.queue, entry)
-        if not blocking.armed:
-            self._arm(blocking, blocking.free_at)
+            self._charge(claim, footprint, slot, now)
+            return slot
+        self.active.add(blocking)
+        self._queue(entry, blocking)
         return None
+
+    def _queue(self, entry: tuple[int, int, Claim], gate: Gate) -> None:
+        heapq.heappush(gate.queue, entry)
+        if not gate.armed:
+            self._arm(gate, gate.free_at)
 
     def _footprint_of(self, claim: Claim) -> Footprint:
         footprint = self.footprint(claim.context) if claim.context else []
@@ -266,7 +278,7 @@ class Ledger:
 
     def _charge(self, claim: Claim, footprint: Footprint, slot: float, now: float) -> None:
         for account, chance in footprint:
-            account.charge(chance, slot, self.standing)
+            account.charge(chance, now, slot, self.standing)
             account.spared += chance * claim.optional
             self.active.add(account)
         usual, serial_s = self._usual, self._one_at_a_time_s
@@ -307,6 +319,7 @@ class Ledger:
         """Count an error. A `late` one came after its probe was settled."""
         account = self.account(responder)
         account.replies += 1
+        account.heard += 1
         claim.pools[0].replies += 1
         if account.replies > self.most_replies:
             self.most_replies = account.replies
@@ -329,7 +342,7 @@ class Ledger:
         now = self.cursor
         self.counters["surprises"] += 1
         if account.free_at < now + MOST_DEBT_S:
-            account.charge(1.0, now, self.standing)
+            account.charge(1.0, now, now, self.standing)
         self.active.add(account)
         part = account.part if now < account.part_until else 0.0
         reserve_s = 1 / (account.pace.reserve * max(part, 1 / self.shards))

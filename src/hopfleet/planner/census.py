@@ -14,7 +14,7 @@ from hopfleet.planner.tracer import Tracer
 AT_ONCE = 4_000  # prefixes
 PREFIXES_PER_LOOKOUT, MOST_LOOKOUTS = 15_000, 3
 PATIENT_PREFIXES = 20_000  # in a block, from which on it pays to wait for late errors
-SCOUTS = 4  # that go ahead to find how long paths are
+PREFIXES_PER_SCOUT, MOST_SCOUTS = 40, 6  # that go ahead to find how long paths are
 
 TWINS_AT = (6, 24, 96)  # prefixes behind one interface
 TWIN_FLOWS = 3
@@ -90,7 +90,8 @@ class Census:
                 if tracer.last_hops[end.address] in TWINS_AT:
                     self._group.start(self._find_twins(prefix, end.address))
 
-        stages = [prefixes[:1], prefixes[1 : 1 + SCOUTS], prefixes[1 + SCOUTS :]]
+        scouts = min(1 + len(prefixes) // PREFIXES_PER_SCOUT, MOST_SCOUTS)
+        stages = [prefixes[:scouts], prefixes[scouts:MOST_SCOUTS], prefixes[MOST_SCOUTS:]]
         if lookout.lengths or (prefixes and self._hint(prefixes[0])):
             stages = [prefixes]
         for stage in stages:

@@ -17,8 +17,8 @@ NO_VANTAGE = -1
 # The poll period is the shortest that keeps within all of these.
 MIN_POLL_S, MAX_POLL_S = 0.025, 0.8
 AGENT_ASKS_PER_S = 100
-SHARD_ASKS_PER_S = 1_500
-FLEET_ASKS_PER_S = 12_000
+SHARD_ASKS_PER_S = 1_000
+FLEET_ASKS_PER_S = 8_000
 
 IDLE_AFTER_S = 2.0  # without a lease outstanding
 IDLE_POLL_S = 0.25

@@ -55,6 +55,7 @@ async def _detour(
 
     async def attempt() -> Trace | None:
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
+        trace.flow.optional = True
         try:
             await trace.probe(hop, "detour", tree.contexts["detour"], expected, 0.8)
         except Abandoned:
@@ -63,6 +64,7 @@ async def _detour(
         agrees = answer and (
             identity(answer) == identity(expected) or graph.are_siblings(answer, expected)
         )
+        trace.flow.optional = False
         return None if agrees else trace
 
     traces = [await attempt()]

@@ -8,6 +8,7 @@ moved back along the base's paths whenever a graft is seen to part earlier.
 from collections import Counter
 from collections.abc import Iterable, Set
 from contextlib import suppress
+from functools import partial
 
 from hopfleet.core.addresses import Address
 from hopfleet.planner.approaches import Hop
@@ -121,14 +122,7 @@ class Graft:
         hop, gate = shared[-1]
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
         with suppress(Abandoned):
-            if not tracer.is_hot(gate):
-                await trace.probe(hop, "check", base.tree.contexts["check"], gate, 0.8)
-            elif gate in tree.onward and (rest := tree.rest(hop, gate)):
-                hop, guess = rest[0]
-                await trace.probe(hop, "check", base.tree.contexts["check"], guess, 0.8)
-            else:
-                hop += 1
-                await trace.probe(hop, "forward", tracer.graph.after(gate, tree.priority))
+            hop = await self._first_probe(trace, hop, gate)
             hops = await stitch(trace, tree, hop, dict(shared))
             if not hops:
                 return
@@ -144,6 +138,19 @@ class Graft:
             common = set(shared)
             tree.extend(path[max((i for i, h in enumerate(path) if h in common), default=-1) :])
 
+    async def _first_probe(self, trace: Trace, hop: int, gate: Address) -> int:
+        """At the gate or, if that is hot, at the first router after it that is not."""
+        tracer, tree, context = self._tracer, self._tree, self._base.tree.contexts["check"]
+        ahead = [(hop, gate), *(tree.rest(hop, gate) if gate in tree.onward else ())]
+        for hop, guess in ahead:
+            is_last = (hop, guess) == ahead[-1] and gate in tree.onward
+            is_hot = partial(bool, False) if is_last else partial(tracer.is_hot, guess)
+            if not is_hot() and await trace.probe_unless(is_hot, hop, "check", context, guess, 0.8):
+                return hop
+        hop += 2 if tracer.leads_to_hot(gate, tree.priority) else 1
+        await trace.probe(hop, "graft", tracer.graph.after(gate, tree.priority))
+        return hop
+
     async def _is_balanced(self, trace: Trace, hop: int, gate: Address) -> bool:
         """Whether a trace missed the gate only because its flow took another branch."""
         tracer, tree = self._tracer, self._tree
@@ -155,7 +162,9 @@ class Graft:
             )
 
         async def other_flow() -> Address | None:
-            other = Trace(tracer, tracer.flow(trace.flow.vantage, tree.prefix, tree.priority))
+            other = Trace(
+                tracer, tracer.optional_flow(trace.flow.vantage, tree.prefix, tree.priority)
+            )
             with suppress(Abandoned):
                 await other.probe(hop, "check", None, trace.routers.get(hop, gate), 0.8)
             return other.routers.get(hop)

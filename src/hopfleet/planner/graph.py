@@ -3,6 +3,7 @@
 import hashlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
+from functools import partial
 from itertools import islice
 from typing import NamedTuple
 
@@ -37,6 +38,7 @@ class Graph:
         self.links: set[Link] = set()
         self.on_link: Callable[[Address, Address], None] | None = None
         self.doubted: set[Link] = set()
+        self.repeats: defaultdict[int, Context] = defaultdict(partial(Context, one_router=True))
         self.checking: set[Link] = set()
         self.foreign: set[Address] = set()  # another shard found it, and explores around it
         self.nears: dict[Address, list[tuple[Address, int]]] = {}  # of each far address

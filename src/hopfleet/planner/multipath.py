@@ -34,7 +34,7 @@ FLOWS_PER_BALANCED_LINK = 2  # enough to find out, soon, that an interface is sh
 STRANGERS_PER_INTERFACE = 4  # flows from vantages that are only inferred to pass it
 
 MOST_ROUNDS = 3  # for an interface that few flows reach
-MOST_LOOP_FLOWS = 200
+MOST_LOOP_FLOWS = 120
 PATHS_SAMPLED = 24
 
 
@@ -91,6 +91,8 @@ class Branches:
                 break
             tree.gaps.clear()
             await self._tracer.tasks.gather(works)
+            if self._tracer.closing:
+                break
         tree.sightings.clear()
 
     async def enumerate_loop(self, prefix: int) -> None:
@@ -118,7 +120,7 @@ class Branches:
             wave = enumerate(islice(places, min(flows, MOST_LOOP_FLOWS)), sent)
             await tracer.tasks.gather(turn(place, i < len(tree.ends)) for i, place in wave)
             sent += flows
-            flows = per_way * len(found) if len(found) > known else 0
+            flows = per_way * len(found) if len(found) > known and not tracer.closing else 0
 
     @cached_property
     def _strangers(self) -> dict[tuple[Address | None, Address], list[Place]]:
@@ -180,7 +182,7 @@ class Branches:
             router = identity(stretch.far)
             missed = sum(address is None or identity(address) != router for address in answers)
             graph.stretches[key] -= missed
-            if not any(answers):
+            if not any(answers) or self._tracer.closing:
                 return
 
     async def _try_flow(

@@ -3,7 +3,7 @@
 import heapq
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from hopfleet.budget.accounts import Gate
 from hopfleet.budget.ledger import REFUSED, Claim, Ledger
@@ -121,6 +121,7 @@ class Prober:
         guess_chance: float = 1.0,
         wait_s: float = 0.0,
         also: Footprint | None = None,
+        moot: Callable[[], object] | None = None,
     ) -> Future[Result | None]:
         """The result is None when the probe is blocked or refused, or the vantage has no agent."""
         pools: tuple[Pool, ...] = self.pools[pool], self._toward[flow.priority]
@@ -133,6 +134,7 @@ class Prober:
             request.also = [(self.ledger.account(refuser), 1.0 if pool in PAST_THE_END else 0.1)]
         elif also:
             request.also = also
+        request.moot = moot
         request.funnel = None if guess else self.funnels.get(flow.prefix)
         request.prior, request.prior_until = flow.prior
         if self._tight and (tight := self._tight.get((flow.priority // 2, hop_limit))):

@@ -13,9 +13,9 @@ from hopfleet.planner.trace import Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
-# A pair takes about 45 probes, which keeps the sample near 4% of a cold round at most.
+# A pair takes about 45 probes, which keeps the sample near 3% of a cold round at most.
 MOST_PAIRS = 2_000  # in the whole round; gives about one point either way
-PREFIXES_PER_PAIR = 80
+PREFIXES_PER_PAIR = 120
 
 # The flows sent at a hop, wave by wave, before it counts as wrong. A branch that one flow in 32
 # takes is missed once in 170 times. Waves are narrow because nothing says who will answer.
@@ -36,7 +36,6 @@ class Sample:
         share = min(1 / PREFIXES_PER_PAIR, MOST_PAIRS / max(len(tracer.job.targets), 1))
         chosen = tracer.rng.sample(prefixes, round(share * len(prefixes)))
         self._vantages = {prefix: tracer.rng.randrange(tracer.vantages) for prefix in chosen}
-        self._met: set[tuple[int, Address | None]] = set()  # by vantage, where it was inferred
         self._running = 0
         self._stopped = False
         tracer.on_member = self._notice
@@ -71,8 +70,8 @@ class Sample:
 
     async def _is_right(self, full: Trace, path: dict[int, Address]) -> bool:
         """Whether some flow has each hop of the path, and one that has the last ends there."""
-        trace, vantage, last = full, full.flow.vantage, max(path)
-        hops = [hop for hop in range(1, last + 1) if not self._is_spared(vantage, path, hop)]
+        trace, last = full, max(path)
+        hops = [hop for hop in range(1, last + 1) if not self._is_spared(path, hop)]
         for hop in hops:
             await self._step(full, hop, path.get(hop))
         for hop in hops:
@@ -85,20 +84,16 @@ class Sample:
                 if (found := await self._search(full, hop, path.get(hop))) is None:
                     return False
                 trace = found
-            self._met.add((vantage, path.get(hop)))
         if last not in trace.routers:  # it answered with an Unreachable
             return True
         end = await trace.forward(last)
         assert isinstance(end, End)
         return end.hop == last or path[last] in end.loop
 
-    def _is_spared(self, vantage: int, path: dict[int, Address], hop: int) -> bool:
-        """A hot router sets the round's time. Once the vantage has met it at this address, the
-        cooler routers on both sides vouch for it."""
-        if not path.keys() >= {hop - 1, hop, hop + 1} or (vantage, path[hop]) not in self._met:
-            return False
-        before, heat, after = (self._tracer.heat(path[hop + step]) for step in (-1, 0, 1))
-        return heat > max(before, after) and self._tracer.is_hot(path[hop])
+    def _is_spared(self, path: dict[int, Address], hop: int) -> bool:
+        """A hot router sets the round's time. A wrong route is wrong for several hops, so the
+        cooler routers on it will tell."""
+        return hop in path and hop + 1 in path and self._tracer.is_hot(path[hop])
 
     async def _step(self, trace: Trace, hop: int, expected: Address | None) -> None:
         if self._stopped:

@@ -14,6 +14,7 @@ from hopfleet.planner.witness import Witnesses
 SITE_TRUST, BLOCK_TRUST = 32, 96
 FIRST_BATCH = 8
 MOST_TREES = 8
+NOISE = 0.04  # fewer strangers than this share are put down to balancers
 MOST_RESORTED = 128  # when another tree turns up
 
 # In a warm round, prefixes that end as they did stay together, but for this share.
@@ -112,7 +113,7 @@ class Sites:
             for tree in trees:
                 await tree.ready
             unmixed = block.matches >= BLOCK_TRUST and not block.mixed
-            if len(trees) == 1 and (len(site.placed) >= SITE_TRUST or unmixed):
+            if len(trees) == 1 and (len(site.placed) >= SITE_TRUST or unmixed or tracer.closing):
                 for prefix in site.pending:
                     self._forest.join(prefix, trees[0])
                 site.pending.clear()
@@ -123,8 +124,10 @@ class Sites:
             found = await tracer.tasks.gather(witnesses.match(prefix, trees) for prefix in batch)
             block.matches += len(batch)
             strangers = []
+            differing = sum(isinstance(match, int) for match in found)
+            may_branch = differing > NOISE * len(batch) and self._may_branch(site)
             for prefix, match in zip(batch, found, strict=True):
-                if isinstance(match, int) and len(site.trees) < MOST_TREES:
+                if isinstance(match, int) and may_branch:
                     strangers.append((prefix, match))
                 elif prefix not in self._forest.trees:
                     site.placed.append(prefix)
@@ -132,6 +135,11 @@ class Sites:
             if strangers:
                 self._branch_out(site, strangers)
         site.sorting = False
+
+    def _may_branch(self, site: Site) -> bool:
+        """Not if it has led to trees on one base before, for those are routed alike."""
+        bases = {tree.base or tree for tree in site.trees}
+        return len(site.trees) < min(len(bases) + 1, MOST_TREES) and not self._tracer.closing
 
     def _branch_out(self, site: Site, strangers: list[tuple[int, int]]) -> None:
         """Each stranger comes with a vantage from which it follows none of the site's trees."""

@@ -16,7 +16,7 @@ from hopfleet.planner.tree import Tree
 FIRST_WAVE = 3
 MOST_AT_ONCE = 128
 ATTEMPTS = 3
-MOST_PAST_HOT = 3
+MOST_PAST_HOT = 4
 
 
 async def span(tracer: Tracer, tree: Tree) -> None:
@@ -40,17 +40,30 @@ async def span(tracer: Tracer, tree: Tree) -> None:
 async def _reach(tracer: Tracer, tree: Tree, vantage: int) -> None:
     for _ in range(ATTEMPTS):
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
-        hop, guess = _aim(tracer, tree, vantage)
         with suppress(Abandoned):
-            if guess is None:
-                await trace.probe(hop, "blind", tracer.blind[hop])
-            else:
-                await trace.probe(hop, "aim", tree.contexts["aim"], guess, 0.6)
+            hop = await _first_probe(tracer, tree, trace)
             if hops := await stitch(trace, tree, hop):
                 await check_approach(tracer, tree, vantage, hops[0])
             else:
                 tree.tried.add(vantage)
             return
+
+
+async def _first_probe(tracer: Tracer, tree: Tree, trace: Trace) -> int:
+    vantage = trace.flow.vantage
+
+    def can_aim_better() -> bool:
+        return (
+            guess is not None
+            and tracer.is_hot(guess)
+            and _aim(tracer, tree, vantage) != (hop, guess)
+        )
+
+    while True:
+        hop, guess = _aim(tracer, tree, vantage)
+        pool, context = ("aim", tree.contexts["aim"]) if guess else ("blind", tracer.blind[hop])
+        if await trace.probe_unless(can_aim_better, hop, pool, context, guess, 0.6):
+            return hop
 
 
 def _aim(tracer: Tracer, tree: Tree, vantage: int) -> tuple[int, Address | None]:
@@ -68,7 +81,7 @@ def _aim(tracer: Tracer, tree: Tree, vantage: int) -> tuple[int, Address | None]
         return max(1, round(fmean(lengths or [tracer.usual_length])) - 1), None
     hop = steps[best].hop
     # Aiming past a hot router costs a walk back to it, once: the next aim starts from there.
-    for further in tree.rest(hop, best)[:-1][:MOST_PAST_HOT]:
+    for further in tree.rest(hop, best)[:MOST_PAST_HOT]:
         if not tracer.is_hot(best):
             break
         hop, best = further

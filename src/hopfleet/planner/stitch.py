@@ -37,16 +37,15 @@ async def stitch(
     hop = await trace.descend(start, "descend", lambda _: tree.contexts["descend"])
     if not hop:
         return []
-    if end is None and stop_set is None and back_to == MAX_HOPS:
-        hop = await _leap(trace, tree, hop)
-    stop = end or await trace.forward(hop, stop_set or tree.onward)
+    stop = end or await _forward(trace, tree, hop, stop_set or tree.onward, back_to == MAX_HOPS)
     last = stop.hop if isinstance(stop, End) else stop
     if isinstance(stop, End) and trace.routers.get(last) != stop.address:
         raise Abandoned
     spared: list[Hop] = []
 
     def stops(hop: int, address: Address) -> bool:
-        if hop > back_to:
+        spared.clear()
+        if hop > back_to or hop - 1 in trace.routers:
             return False
         if known.get(hop) == address or approaches.step(vantage, hop, address):
             return True
@@ -56,9 +55,9 @@ async def stitch(
             spared.append((hop - 1, near))
         return bool(spared)
 
-    first = await trace.backward(min(hop, last), stops)
+    first = await trace.backward(last, stops)
     measured = trace.hops(first, last)
-    hops = spared + measured
+    hops = [hop for hop in spared if hop[0] == first - 1] + measured
     if isinstance(stop, End):
         _note_end(tracer, tree, hops[-1][1])
     tree.extend(hops)
@@ -73,18 +72,30 @@ async def stitch(
     return hops
 
 
-async def _leap(trace: Trace, tree: Tree, hop: int) -> int:
-    """Get past hot routers without asking them: walking back to them, their neighbours will do."""
+class _Shy:
+    """A stop set that also stops short of hot routers."""
+
+    def __init__(self, tracer: Tracer, stop_set: Container[Address], priority: int) -> None:
+        self._tracer, self._stop_set, self._priority = tracer, stop_set, priority
+
+    def __contains__(self, address: object) -> bool:
+        assert isinstance(address, bytes)
+        return address in self._stop_set or self._tracer.leads_to_hot(address, self._priority)
+
+
+async def _forward(
+    trace: Trace, tree: Tree, hop: int, stop_set: Container[Address], may_leap: bool
+) -> int | End:
+    """Leap over hot routers: on the walk back, the routers after them will name them."""
     tracer = trace.tracer
-    while (address := trace.routers[hop]) not in tree.onward and hop + LEAP <= MAX_HOPS:
-        if not tracer.leads_to_hot(address, tree.priority):
-            break
-        context = tracer.graph.around(address, -LEAP)
-        further = await trace.descend(hop + LEAP, "leap", lambda _: context)  # noqa: B023
-        if further < hop + LEAP:
-            return further or hop
-        hop = further
-    return hop
+    while may_leap and hop + LEAP <= MAX_HOPS:
+        stop = await trace.forward(hop, _Shy(tracer, stop_set, tree.priority))
+        if isinstance(stop, End) or trace.routers[stop] in tree.onward:
+            return stop
+        context = tracer.graph.around(trace.routers[stop], -LEAP)
+        hop = await trace.descend(stop + LEAP, "leap", lambda _: context)  # noqa: B023
+        may_leap = hop == stop + LEAP
+    return await trace.forward(hop, stop_set)
 
 
 def _hot_router_before(

@@ -14,6 +14,8 @@ from hopfleet.planner.tracer import Tracer
 MOST_IN_FLIGHT = 40_000
 MOST_BACKLOG = 100
 BEGIN_EVERY_S, MOST_BEGUN_AT_ONCE = 0.05, 20
+# Once this share of the trees is grown, the rest get a little longer to refine themselves.
+NEARLY_GROWN, OVERTIME, LEAST_OVERTIME_S = 0.97, 0.02, 3.0
 GATHERING_S = 0.2  # for the other agents, once one is there
 
 
@@ -40,6 +42,7 @@ class Survey:
         tracer, prober = self._tracer, self._tracer.prober
         await tracer.any_vantage()
         await prober.sleep(GATHERING_S)
+        began = prober.now
         waiting = [b for b in self.blocks if not self.ended.issuperset(b.prefixes.tolist())]
         blocks, begun = iter(waiting), 0
         while begun < len(waiting):
@@ -51,5 +54,14 @@ class Survey:
                     self.group.start(census.take())
                     begun += 1
             await prober.sleep(BEGIN_EVERY_S)
+        tracer.tasks.spawn(self._close(began))
         await self.group.finish()
         await self.forest.include_latecomers()
+
+    async def _close(self, began: float) -> None:
+        """Refinements come in chains, so the last few would keep a whole fleet waiting."""
+        prober, targets = self._tracer.prober, sum(len(block.prefixes) for block in self.blocks)
+        while len(self.ended) < targets or self.trees_done < NEARLY_GROWN * self.trees_begun:
+            await prober.sleep(4 * BEGIN_EVERY_S)
+        await prober.sleep(max(OVERTIME * (prober.now - began), LEAST_OVERTIME_S))
+        self._tracer.closing = True

@@ -1,6 +1,7 @@
 """One Paris trace: walking forward and backward along a flow, and what its silences mean."""
 
 from collections.abc import Callable, Container
+from functools import partial
 from typing import NamedTuple
 
 from hopfleet.budget.odds import Context
@@ -51,8 +52,12 @@ def ending_of(result: Result) -> Ending:
     return Ending.UNREACHABLE if result.outcome is Outcome.UNREACHABLE else Ending.PACKET_TOO_BIG
 
 
+def _stops_at(stop_set: Container[Address], address: Address) -> bool:
+    return address in stop_set and is_identity(address)
+
+
 class Trace:
-    __slots__ = ("flow", "misses", "results", "routers", "tracer")
+    __slots__ = ("_linked", "flow", "misses", "results", "routers", "tracer")
 
     def __init__(self, tracer: Tracer, flow: Flow) -> None:
         self.tracer = tracer
@@ -60,6 +65,7 @@ class Trace:
         self.results: dict[int, Result] = {}
         self.routers: dict[int, Address] = {}
         self.misses: dict[int, int] = {}
+        self._linked = 0  # a bit for each hop whose link has been reported
 
     def hops(self, first: int, last: int) -> list[Hop]:
         routers = self.routers
@@ -78,6 +84,24 @@ class Trace:
             self.flow, hop, pool, context, guess, guess_chance, wait_s
         )
         return self.keep(hop, await future)
+
+    async def probe_unless(
+        self,
+        moot: Callable[[], object],
+        hop: int,
+        pool: str,
+        context: Context | None,
+        guess: Address | None = None,
+        guess_chance: float = 1.0,
+    ) -> bool:
+        """Whether it was sent. While a probe waits at a hot router, other traces go on, and they
+        may well find what it was to ask."""
+        prober = self.tracer.prober
+        result = await prober.probe(self.flow, hop, pool, context, guess, guess_chance, moot=moot)
+        if result is None and moot():
+            return False
+        self.keep(hop, result)
+        return True
 
     def keep(self, hop: int, result: Result | None) -> Result:
         if result is None:
@@ -110,7 +134,7 @@ class Trace:
         """From a hop that answered, to one in the stop set or else to the path's end."""
         routers = self.routers
         seen: dict[Address, int] = {}
-        while (address := routers[hop]) not in stop_set or not is_identity(address):
+        while not _stops_at(stop_set, address := routers[hop]):
             # The same router at two hops in a row is no loop: the one before it forwarded a
             # packet whose hop limit had run out.
             first = seen.setdefault(address, hop)
@@ -118,6 +142,11 @@ class Trace:
                 return await self._end_of_loop(first, hop)
             if hop >= MAX_HOPS:
                 return End(Ending.HOP_LIMIT, 0, hop, address)
+            if hop + 1 not in self.results:
+                context = self.tracer.graph.after(address, self.flow.priority)
+                stopped = partial(_stops_at, stop_set, address)
+                if not await self.probe_unless(stopped, hop + 1, "forward", context):
+                    break
             ahead = await self._next(hop)
             if ahead not in routers:
                 return self._end(hop, ahead)
@@ -134,13 +163,18 @@ class Trace:
     async def backward(self, hop: int, stops: Callable[[int, Address], object]) -> int:
         """From a hop that answered, to one that `stops` or else to 0, the vantage."""
         routers, graph = self.routers, self.tracer.graph
-        while not (stops(hop, routers[hop]) and is_identity(routers[hop])):
+
+        def stopped() -> object:
+            return is_identity(routers[hop]) and stops(hop, routers[hop])
+
+        while not stopped():
             below = hop - 1
             while below and below not in routers:
                 if below not in self.results:
                     far = routers[hop]
                     context = graph.before(far) if below == hop - 1 else graph.around(far, -2)
-                    await self.probe(below, "backward", context)
+                    if not await self.probe_unless(stopped, below, "backward", context):
+                        return hop
                 elif self.results[below].responder is None:
                     below -= 1
                 else:
@@ -157,8 +191,6 @@ class Trace:
         """The next hop at which anything answers, or 0 if the path goes dark."""
         tracer, graph, results = self.tracer, self.tracer.graph, self.results
         near = self.routers[hop]
-        if hop + 1 not in results:
-            await self.probe(hop + 1, "forward", graph.after(near, self.flow.priority))
         while results[hop + 1].responder is None:
             familiar = tracer.last_hops.get(near, 0) >= FAMILIAR_ENDS
             limit = FAMILIAR_GAP_LIMIT if familiar else GAP_LIMIT
@@ -289,8 +321,9 @@ class Trace:
             self.routers[far_hop],
             far_hop - near_hop - 1,
         )
-        if near == far or self.flow.purpose is not Purpose.MAP:
+        if near == far or self.flow.purpose is not Purpose.MAP or self._linked >> far_hop & 1:
             return
+        self._linked |= 1 << far_hop
         if self.flow.roams:
             graph.cross(near, far)
         if link in graph.links:
@@ -346,7 +379,7 @@ class Trace:
         prober, address = self.tracer.prober, self.routers[hop]
         same: list[bool] = []
         for _ in range(LOSSY_TRIES):
-            context = Context(one_router=True) if times > 1 else None
+            context = self.tracer.graph.repeats[self.flow.priority] if times > 1 else None
             missing = range(times - len(same))
             for future in [
                 prober.probe(self.flow, hop, "again", context, address) for _ in missing

@@ -38,6 +38,7 @@ class Tracer:
         self.blind: defaultdict[int, Context] = defaultdict(Context)  # by hop limit
         self.last_hops: dict[Address, int] = {}  # how many traces ended at each
         self.loops: dict[Address, Address] = {}  # each interface in a loop, and the loop's last hop
+        self.closing = False  # so little is left that what can wait for the next round should
         self.usual_length = float(FIRST_START_HOP)
         self.on_member: Callable[[int, Tree], None] = lambda *_: None  # a prefix joins a tree
         self._addresses = job.targets.address.tobytes()
@@ -54,7 +55,9 @@ class Tracer:
         return account.replies + len(account.queue) + account.expected
 
     def is_hot(self, address: Address) -> bool:
-        return self.heat(address) > max(LEAST_HOT, HOT_SHARE * self.ledger.most_replies)
+        return self.heat(address) > max(
+            LEAST_HOT / self.ledger.shards, HOT_SHARE * self.ledger.most_replies
+        )
 
     def leads_to_hot(self, address: Address, priority: int) -> bool:
         likely = self.ledger.footprint(self.graph.after(address, priority))

@@ -17,7 +17,7 @@ from hopfleet.planner.tree import Tree
 # farther, they may not have parted yet.
 LONE_DEPTHS = range(8)
 SHALLOW_HEAT = 2  # the last two hops tell less
-MOST_WITNESSES = 3  # for one prefix
+MOST_WITNESSES = 4  # for one prefix
 VANTAGES_TRIED = 10  # in search of one from which the trees differ
 BALANCED_HEAT = 3  # a balanced hop costs this many probes, to tell its branches from a difference
 
@@ -38,7 +38,7 @@ class Witnesses:
         self._tracer = tracer
         self._priority = priority
         self._telling = telling  # vantages from which prefixes of this block have differed
-        self._context = Context()
+        self._contexts = Context(), Context()  # with one tree, and with several
         self._seen: dict[tuple[int, int, int], set[Address | None]] = defaultdict(set)
         self._flows: Counter[tuple[int, int, int]] = Counter()
         self._chosen: dict[tuple[int, ...], Witness | None] = {}
@@ -68,7 +68,17 @@ class Witnesses:
         seen = [self._seen[tree.prefix, vantage, hop] for tree in trees]
         for addresses, address in zip(seen, expected, strict=True):
             addresses.add(address)
-        answers = {await self._ask(prefix, vantage, hop, expected[0])}
+        trace = Trace(self._tracer, self._tracer.flow(vantage, prefix, self._priority))
+        was_hot = self._tracer.is_hot(expected[0])
+
+        def has_heated_up() -> bool:
+            return not was_hot and self._tracer.is_hot(expected[0])
+
+        context = self._contexts[len(trees) > 1]
+        if not await trace.probe_unless(has_heated_up, hop, "witness", context, expected[0], 0.7):
+            self._uses.clear()
+            raise Abandoned
+        answers = {trace.results[hop].responder}
         for addresses, address in zip(seen, expected, strict=True):
             if any(self._are_branches(address, answer) for answer in answers):
                 addresses |= answers
@@ -98,6 +108,8 @@ class Witnesses:
     def _are_branches(self, expected: Address, answer: Address | None) -> bool:
         """Whether two answers are known to be a balancer's, or one router's faces."""
         graph = self._tracer.graph
+        if expected in graph.unstable:
+            return True
         if answer in graph.faces:
             return self._tracer.ledger.identity(answer) == self._tracer.ledger.identity(expected)
         return answer is not None and graph.are_siblings(expected, answer)
@@ -142,7 +154,7 @@ class Witnesses:
         self, prefix: int, vantage: int, hop: int, guess: Address | None
     ) -> Address | None:
         trace = Trace(self._tracer, self._tracer.flow(vantage, prefix, self._priority))
-        return (await trace.probe(hop, "witness", self._context, guess, 0.8)).responder
+        return (await trace.probe(hop, "witness", self._contexts[0], guess, 0.8)).responder
 
     async def _sample(
         self, prefix: int, vantage: int, hop: int, guess: Address | None, into: set[Address | None]
