@@ -8,8 +8,8 @@ from hopfleet.core.addresses import Address
 # An identity may be a fragment of a router whose other interfaces are not yet tied to it. Its
 # allowance therefore grows with its replies, which are also what ties fragments together. Being
 # linear, the allowances of all the fragments add up to about that of the whole.
-FIRST_ALLOWANCE = 6.0
-ALLOWANCE_PER_REPLY = 0.5
+FIRST_ALLOWANCE = 7.0
+ALLOWANCE_PER_REPLY = 0.35
 
 # A router that loses this many replies, and a far larger part than others do, is asked at half
 # the rate at which it answered. If that twice fails to help, its limit is not the cause.

@@ -28,6 +28,7 @@ FIRST_WAIT_S, LEAST_WAIT_S, MOST_WAIT_S = 1.0, 0.25, 3.0
 TIGHT_CHANCE = 0.25  # that a probe meets a tight router where others toward its block did
 NO_PRIOR: tuple[Footprint, float] = [], 0.0
 PAST_THE_END = frozenset({"beyond", "census", "descend", "retry"})  # pools
+AT_ONE_HOP = frozenset({"again", "face", "twin", "witness"})  # pools that come in bunches
 ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
 
 
@@ -135,7 +136,7 @@ class Prober:
         elif also:
             request.also = also
         request.moot = moot
-        request.funnel = None if guess else self.funnels.get(flow.prefix)
+        request.funnel = None if guess and pool not in AT_ONE_HOP else self.funnels.get(flow.prefix)
         request.prior, request.prior_until = flow.prior
         if self._tight and (tight := self._tight.get((flow.priority // 2, hop_limit))):
             request.also = request.also + [(self.ledger.account(a), TIGHT_CHANCE) for a in tight]
