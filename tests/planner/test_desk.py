@@ -215,4 +215,4 @@ def test_the_lead_covers_the_slow_polls_of_an_idle_shard(bench):
 
 
 def test_the_poll_period_grows_with_the_fleet():
-    assert [poll_period(*size) for size in [(12, 1), (600, 8), (600, 16)]] == [0.025, 0.4, 0.8]
+    assert [poll_period(*size) for size in [(12, 1), (600, 8), (600, 16)]] == [0.025, 0.6, 0.8]

@@ -1,5 +1,6 @@
 """What probes queue for: routers' accounts, and gates on what is not yet known."""
 
+import math
 from typing import Any
 
 from hopfleet.budget.pacing import Pace
@@ -14,8 +15,9 @@ ALLOWANCE_PER_REPLY = 0.35
 # A router that loses this many replies, and a far larger part than others do, is asked at half
 # the rate at which it answered. If that twice fails to help, its limit is not the cause.
 LOSSES_TO_BACK_OFF = 3
-BACK_OFFS_TO_HELP, SETTLE_S = 2, 5.0
-BACK_OFF_S = 30.0  # the first time; four times as long each time after
+BACK_OFFS_TO_HELP, SETTLE_S = 2, 3.0
+DOUBLING_S = 30.0  # of the rate afterwards; four times as long after each further back-off
+MOST_USUAL_LOSS = 0.03
 
 CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.75
 
@@ -53,30 +55,43 @@ class Ramp(Gate):
 class BackOff:
     """Watches a router that may be tighter than configured."""
 
-    __slots__ = ("_failures", "_first", "_heeded_at", "_losses", "_times", "rate", "until")
+    __slots__ = (
+        "_failures",
+        "_first",
+        "_heeded_at",
+        "_losses",
+        "_doubling_s",
+        "_since",
+        "rate",
+        "until",
+    )
 
     def __init__(self) -> None:
-        self.rate = self.until = self._heeded_at = 0.0
+        self.rate = self.until = 0.0
+        self._heeded_at = -math.inf
         self._first = 0, 0.0  # replies and time at the first loss of those counted
-        self._losses = self._times = self._failures = 0
+        self._losses = self._failures = 0
+        self._since, self._doubling_s = 0.0, DOUBLING_S / 4
 
-    def lose(self, replies: int, usual_loss: float, now: float) -> None:
-        if now < self._heeded_at:  # losses come to light a retry later
+    def rate_at(self, now: float) -> float:
+        return float(self.rate * 2 ** ((now - self._since) / self._doubling_s))
+
+    def lose(self, replies: int, usual_loss: float, missed_at: float, now: float) -> None:
+        if missed_at < self._heeded_at:  # from before the last back-off took hold
             return
         if not self._losses:
             self._first = replies, now
         self._losses += 1
         answered, elapsed_s = replies - self._first[0], now - self._first[1]
+        usual_loss = min(usual_loss, MOST_USUAL_LOSS)
         if self._losses < LOSSES_TO_BACK_OFF + 50 * usual_loss or elapsed_s < 0.5:
             return
         if self._losses > (0.05 + 5 * usual_loss) * answered:
-            self._failures += now < self.until
-            self.rate = max(answered, 1) / elapsed_s / 2
-            self.until = now + BACK_OFF_S * 4**self._times
+            self._failures += now < self._since + self._doubling_s / 2
+            self.rate, self._since = max(answered, 1) / elapsed_s / 2, now
+            self._doubling_s = min(4 * self._doubling_s, 64 * DOUBLING_S)
             self._heeded_at = now + SETTLE_S
-            self._times = min(self._times + 1, 5)
-            if self._failures > BACK_OFFS_TO_HELP:
-                self.until = 0.0
+            self.until = 0.0 if self._failures > BACK_OFFS_TO_HELP else now + 5 * self._doubling_s
         self._losses = 0
 
 
@@ -140,7 +155,7 @@ class Account(Gate):
         cost_s = whole_s / part
         if self.back_off is not None and start < self.back_off.until:
             # The replies that it dropped have made it look less likely than it is.
-            cost_s = max(cost_s, min(10 * chance, 1.0) / self.back_off.rate)
+            cost_s = max(cost_s, min(10 * chance, 1.0) / self.back_off.rate_at(start))
         if self.name is None:
             cost_s = max(cost_s, chance / (FIRST_ALLOWANCE + ALLOWANCE_PER_REPLY * self.replies))
         self.spent_s += whole_s
@@ -150,10 +165,10 @@ class Account(Gate):
     def is_backed_off(self, now: float) -> bool:
         return self.back_off is not None and now < self.back_off.until
 
-    def lose_reply(self, usual_loss: float, now: float) -> None:
+    def lose_reply(self, usual_loss: float, missed_at: float, now: float) -> None:
         if self.back_off is None:
             self.back_off = BackOff()
-        self.back_off.lose(self.replies, usual_loss, now)
+        self.back_off.lose(self.replies, usual_loss, missed_at, now)
 
     def absorb(self, other: "Account", now: float) -> None:
         """Become one with `other`, whose booked slots still count."""

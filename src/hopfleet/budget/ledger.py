@@ -355,8 +355,8 @@ class Ledger:
             for pool in pools:
                 pool.free_at = max(pool.free_at, refilled)
 
-    def lose_reply(self, address: Address) -> None:
+    def lose_reply(self, address: Address, missed_at: float) -> None:
         """The router at `address` answered a retry, so the first reply was lost or withheld."""
-        self.account(address).lose_reply(self._recent_loss, self.cursor)
+        self.account(address).lose_reply(self._recent_loss, missed_at, self.cursor)
         self._recent_loss += 1 / LOSS_MEMORY
         self.losses += 1

@@ -17,6 +17,7 @@ from hopfleet.planner.tree import Tree
 
 FEW_VANTAGES = 16  # with no more than these, spanning costs what grafting does
 BASES_TRIED = 3
+MOST_WAITS = 3  # for a base that is still being spanned
 INDEXED_DEPTH = 3  # without origins, a base is tried for trees that meet it this near its end
 LATECOMERS_AT_ONCE = 1_000  # trees
 
@@ -102,6 +103,7 @@ class Forest:
     async def _find_base(self, block: Block, tree: Tree) -> Tree | None:
         tracer = self._tracer
         tried: list[Base] = []
+        waits = 0
         while tracer.vantages > FEW_VANTAGES and len(tried) < BASES_TRIED:
             near = [base for address in tree.onward for base in self._bases_at.get(address, ())]
             bases = [base for base in dict.fromkeys(near + self._bases[block]) if base not in tried]
@@ -114,7 +116,8 @@ class Forest:
                     return base.tree
                 block.tell(graft.dissenters[:2])
                 tried.append(base)
-            elif len(ready) < len(bases):
+            elif len(ready) < len(bases) and waits < MOST_WAITS and not tracer.closing:
+                waits += 1
                 await next(base for base in bases if base not in ready).tree.ready
             else:
                 break

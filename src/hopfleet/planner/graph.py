@@ -37,6 +37,7 @@ class Graph:
         self._notebook = notebook
         self.links: set[Link] = set()
         self.on_link: Callable[[Address, Address], None] | None = None
+        self.proven: set[Link] = set()  # though next to a per-packet balancer
         self.doubted: set[Link] = set()
         self.repeats: defaultdict[int, Context] = defaultdict(partial(Context, one_router=True))
         self.checking: set[Link] = set()
@@ -143,6 +144,17 @@ class Graph:
             self.doubted.add(link)
             self.unstable.update(link[:2])
             self._notebook.note("links", *link, True)
+
+    def review(self) -> None:
+        """Doubt the links that passed one check before both their ends proved unstable."""
+        for far in self.unstable:
+            for near, gap in self.nears.get(far, ()):
+                if (
+                    near in self.unstable
+                    and (near, far, gap) not in self.proven
+                    and far not in self.foreign
+                ):
+                    self._notebook.note("links", near, far, gap, True)
 
     def add_siblings(self, a: Address, b: Address, terminal: bool) -> None:
         key = (a, b, terminal) if a < b else (b, a, terminal)

@@ -14,7 +14,7 @@ from hopfleet.planner.survey import Survey
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Onward, Tree
 
-EXPLORED_HITS = 16  # after which an interface is not topped up again
+EXPLORED_HITS = 7  # after which an interface is not topped up again
 RESUMED_POOLS = ("aim", "backward", "branch", "census", "check", "forward", "witness")
 
 Saved = Mapping[str, pa.Table]
@@ -24,8 +24,9 @@ def resume_tracer(tracer: Tracer, saved: Saved) -> None:
     hops, graph = saved["hops"], tracer.graph
     tracer.prober.sent = len(hops)
     replies = hops.filter(pc.equal(hops["outcome"], int(Outcome.TIME_EXCEEDED)))["responder"]
+    # About half of an interface's replies are repeats, which are no evidence about balancers.
     for entry in pc.value_counts(replies).to_pylist():
-        graph.hits[entry["values"]] = graph.top_ups[entry["values"]] = entry["counts"]
+        graph.hits[entry["values"]] = graph.top_ups[entry["values"]] = entry["counts"] // 2
         tracer.ledger.credit(entry["values"], entry["counts"])
     for name in RESUMED_POOLS:
         pool = tracer.prober.pools[name]
@@ -67,10 +68,7 @@ def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
             site.trees.append(tree)
             forest.keep(block, tree)
         else:
-            for vantage, crossing in tree.crossings.items():
-                tree.sight(vantage, [crossing, *tree.rest(*crossing)])
-            for stretch in [s for s in tree.sightings if tracer.graph.hits[s.far] > EXPLORED_HITS]:
-                del tree.sightings[stretch]
+            _sight_again(tracer, tree)
             sites.plant(site, tree, None, None)
         for address, onward in tree.onward.items():
             if onward.far is None:
@@ -84,6 +82,20 @@ def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
             sites.place(site, prefix)
         else:
             sites.plant(site, Tree(tracer, prefix, site.block.priority), None, None)
+
+
+def _sight_again(tracer: Tracer, tree: Tree) -> None:
+    """Give an unfinished tree places at which to top up its rarer interfaces."""
+    lengths = {v: hop + tree.onward[at].depth for v, (hop, at) in tree.crossings.items()}
+    for vantage, crossing in tree.crossings.items():
+        tree.sight(vantage, [crossing, *tree.rest(*crossing)])
+    on_paths = {stretch.far for stretch in tree.sightings}
+    for address in sorted(tree.onward.keys() - on_paths):  # balancers' other branches
+        vantage = tracer.prober.seen_by.get(address, -1)
+        if (hop := lengths.get(vantage, 0) - tree.onward[address].depth) > 0:
+            tree.sight(vantage, [(hop, address)])
+    for stretch in [s for s in tree.sightings if tracer.graph.hits[s.far] > EXPLORED_HITS]:
+        del tree.sightings[stretch]
 
 
 def _restore_paths(trees: Mapping[int, Tree], saved: Saved) -> None:

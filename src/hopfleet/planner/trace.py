@@ -57,7 +57,7 @@ def _stops_at(stop_set: Container[Address], address: Address) -> bool:
 
 
 class Trace:
-    __slots__ = ("_linked", "flow", "misses", "results", "routers", "tracer")
+    __slots__ = ("_linked", "_missed_at", "flow", "misses", "results", "routers", "tracer")
 
     def __init__(self, tracer: Tracer, flow: Flow) -> None:
         self.tracer = tracer
@@ -65,6 +65,7 @@ class Trace:
         self.results: dict[int, Result] = {}
         self.routers: dict[int, Address] = {}
         self.misses: dict[int, int] = {}
+        self._missed_at = 0.0
         self._linked = 0  # a bit for each hop whose link has been reported
 
     def hops(self, first: int, last: int) -> list[Hop]:
@@ -109,6 +110,7 @@ class Trace:
         self.results[hop] = result
         if result.responder is None:
             self.misses[hop] = self.misses.get(hop, 0) + 1
+            self._missed_at = self.tracer.prober.now
         elif result.outcome is Outcome.TIME_EXCEEDED:
             self.routers[hop] = result.responder
             if self.flow.optional and result.responder not in self.tracer.graph.nears:
@@ -117,7 +119,7 @@ class Trace:
             if self.flow.roams:
                 self.tracer.graph.hits[result.responder] += 1
             if hop in self.misses and result.responder not in self.tracer.graph.unstable:
-                self.tracer.ledger.lose_reply(result.responder)
+                self.tracer.ledger.lose_reply(result.responder, self._missed_at)
         return result
 
     async def descend(self, hop: int, pool: str, context_at: Callable[[int], Context]) -> int:
@@ -306,13 +308,13 @@ class Trace:
         return End(Ending.LOOP, 0, hop, address, tuple(member for _, member in turn))
 
     def _is_way_back(self, first: int, second: int) -> bool:
-        """Whether a loop's second interface belongs to the router before the loop: it is on the
-        same link as the first, or its replies come as far as that router's."""
-        left = [
-            self.results[h].reply_hop_limit for h in (first - 1, first, second) if h in self.routers
-        ]
-        as_far = len(left) == 3 and left[0] == left[2] != left[1]
-        return as_far or self.routers[first][:8] == self.routers[second][:8]
+        """Whether a loop's second interface belongs to the router before the loop. Its replies
+        then come as far as that router's or, if they do not tell, it is on the first one's link."""
+        hops = (first - 1, first, second, first + 2)
+        left = [self.results[hop].reply_hop_limit for hop in hops if hop in self.routers]
+        if len(left) == len(hops) and left[1] == left[3] and len(set(left)) > 1:
+            return left[0] == left[2]
+        return self.routers[first][:8] == self.routers[second][:8]
 
     def _link(self, near_hop: int, far_hop: int) -> None:
         graph = self.tracer.graph
@@ -328,7 +330,7 @@ class Trace:
             graph.cross(near, far)
         if link in graph.links:
             return
-        if graph.joins(near, far, gap) and far not in graph.unstable:
+        if graph.joins(near, far, gap) and graph.unstable.isdisjoint(link[:2]):
             graph.confirm(link)
         elif link not in graph.checking and link not in graph.doubted:
             graph.checking.add(link)
@@ -366,6 +368,7 @@ class Trace:
                     a for a, same in zip(link[:2], ends, strict=True) if not all(same)
                 )
             if any(map(all, ends)) and all(map(any, ends)):
+                graph.proven.add(link)
                 graph.confirm(link)
             elif not any(map(all, ends)):
                 graph.doubt(link)
