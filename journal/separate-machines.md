@@ -1,0 +1,91 @@
+# The fleet on separate machines
+
+## Problem
+
+On one machine every process shares a clock, a kernel and a disk, and no packet is ever delayed or
+cut off. Unsynced writes survive a kill. So the fault tests there cannot show that the promises hold
+through a partition or a power cut, nor that [the operating guide](../docs/operating.md) works.
+
+## Method
+
+The machines were AMD EPYC virtual machines with 4 GiB a core. Their traffic ran through software
+tunnels on their own cores, and their speeds can differ by a factor of 2, so times are rough. Each
+configuration ran once. A model that had written none of the code ran and checked them.
+
+The fleet was set up as the guide says: one `fleet.toml`, each machine with only its own credentials,
+`hopfleet coordinator`, `hopfleet agent --receipts` and `hopfleet emulate --config`. The processes were
+started directly, so the systemd units were not tested. Every machine generated the network from the seed.
+
+An observer kept two readers on each replica's API, downloaded every map, and took the routers'
+counters. Most partitions left its links alone, so it went on asking the replicas that were cut off. It ran the
+five checkers of `lab/faults` and the audit. Receipts and counters ran on from round to round, so the
+receipts were checked against all rounds' maps together. The scripts were specific to these machines, and
+are not in the repository.
+
+## Faults on ten machines
+
+Five replicas on etcd stood at three sites, 30 to 60 ms apart. Twelve agents ran on three machines, one of
+them 200 ms from every replica. Two emulator hosts were never faulted. The network was `small`, seed 41,
+with 3 shards. The code was 81cbc5d for the first ten faults, and cc8d9dd after.
+
+**The first ten faults stopped the fleet.** With five or more replicas, an etcd member holds a tenure
+while it rejoins. Every replica and worker read that tenure's empty payload as a seat, and crashed.
+After one power cut the rejoin was over in time, and the supervisors hid the crashes by restarting.
+After a cut of two replicas it lasted longer, and three supervisors gave up. Three replicas take no such
+tenure, and the five-replica runs on one machine had passed. cc8d9dd fixed it. All processes were
+restarted on that commit, and the interrupted round went on from what it had saved.
+
+| fault, lasting 3 to 9 s unless it is final | count |
+|---|--:|
+| one-way partition, among replicas or toward agents | 13 |
+| partition of one or two replicas, some with agents | 7 |
+| power cut of one or two replicas, or of four agents | 10 |
+| pause of a replica, or of 8 or 12 agents | 9 |
+| clock stepped by an hour, and back | 10 |
+| a replica's disk capped at 20 operations a second | 5 |
+| the leader's machine replaced by an empty one | 1 |
+| the leader killed as it published, three leaders in a row | 3 |
+| in all, each during probing or publishing | 58 |
+
+All five promises were kept, on 469,329 receipts, 463 routers, 6 times 3,000 targets and 28,349
+readings. No router was overrun. Replicas refused 113 requests with a 503.
+
+| round | faults | time, s | probes | link recall | path accuracy | gates |
+|--:|--:|--:|--:|--:|--:|---|
+| 1 | 22, and the stop | 327 | 111,269 | 98.17% | 95.9% | **recall failed** |
+| 2 | 16 | 156 | 97,433 | 98.78% | 89.8% | **both failed** |
+| 3 | 16 | 176 | 85,617 | 99.54% | 95.6% | passed |
+| 4 | 0 | 118 | 82,352 | 99.39% | 94.5% | passed |
+| 5 | 4 | 136 | 77,414 | 99.69% | 96.9% | passed |
+| 6 | 0 | 118 | 76,306 | 99.39% | 96.3% | passed |
+
+Every last hop was right, and there was no false link or false silent hop. Of the 40 links that the
+first two rounds missed, 23 were the way back in a loop or the reverse of a found link. Round 1 also spent its last 100 s at
+about 10 probes a second, on serial searches that each takeover disturbed.
+
+## Wide
+
+88 one-core machines each ran one agent and one emulator host, 40 ms from three replicas on etcd. The
+code was cc8d9dd, with 4 shards. The network was `medium`, seed 42, with `agents=88 prefixes=10000
+routers=3000 origins=400 transits=50`. There were no faults.
+
+| | |
+|---|--:|
+| round time | 242 s |
+| probes | 608,517 |
+| receipts, all in the map | 570,915 |
+| overruns; highest peak | 0; 51% of a rate |
+| last hops, link recall, path accuracy | 99.99%, 99.15%, 96.2% |
+| false links, false silent hops | 0, 0 |
+| the emulator's greatest lag | 49 ms |
+
+Every promise and gate held. The last 70 s sent under 1% of the probes.
+
+The aim was 600 machines. Only 88 of the first 100 could be started, so more were not asked for.
+
+## A void run
+
+`medium` with 60 agents on five machines, four of which had one core for 12 agents and an emulator
+host, reached 14,000 probes a second. Those cores were saturated, and one host fell 13 s behind. The counters showed 146
+overruns and marked themselves void: past 2 s of lag a bucket no longer has the history to judge a late
+request. The run was abandoned. It proves nothing about budgets either way.
