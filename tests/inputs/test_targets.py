@@ -158,10 +158,10 @@ def test_a_missing_file_is_an_input_error(tmp_path):
         read_targets(tmp_path / "absent")
 
 
-def test_a_named_address_is_kept_and_not_varied(saved):
+def test_a_named_address_is_kept_and_only_varied_within_its_prefix(saved):
     content = "prefix,address\n2001:db8::/48,\n2001:db8::/48,2001:db8::9\n,2001:db9::5\n"
     assert rows(read_targets(saved(content))) == [
-        ("2001:db8::/48", "2001:db8::9", 0, 0),
+        ("2001:db8::/48", "2001:db8::9", 16, 0),
         ("2001:db9::5/128", "2001:db9::5", 0, 0),
     ]
 

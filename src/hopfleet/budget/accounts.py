@@ -19,7 +19,7 @@ BACK_OFFS_TO_HELP, SETTLE_S = 2, 3.0
 DOUBLING_S = 30.0  # of the rate afterwards; four times as long after each further back-off
 MOST_USUAL_LOSS = 0.03
 
-CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.75
+CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.65
 
 RAMP_S, RAMP_GAIN = 0.5, 1.35
 

@@ -20,9 +20,10 @@ FLEET_RATE_PER_REPLY = 0.004
 # A probe that has already queued once may book this far ahead, or it could be passed back and
 # forth between two busy routers for ever.
 SECOND_QUEUE_AHEAD_S = 0.04
-GATE_AHEAD_S = 0.01  # likewise for a new one at a gate, which saves most of them a turn
+# How far a gate may be overdrawn: a little saves most claims a turn, and more saves a router's slot.
+GATE_AHEAD_S, ROUTERS_TURN_AHEAD_S = 0.01, 0.06
 MOVES_PER_TURN = 4  # from one queue to others, before it is left alone for RETRY_S
-RETRY_S = 0.01
+RETRY_S = 0.03
 
 MOST_DEBT_S = 2.0  # that surprises can put on an account
 SURPRISE_BURST_S = 0.5  # of reserve; beyond it, the breaker stops the pool while it refills
@@ -232,8 +233,10 @@ class Ledger:
         """Charge a claim and return its slot, or queue it at what holds it up."""
         claim = entry[2]
         ahead = now if turn is None else now + SECOND_QUEUE_AHEAD_S
+        has_queued = isinstance(turn, Account)
+        gate_ahead = now + (ROUTERS_TURN_AHEAD_S if has_queued else GATE_AHEAD_S)
         for gate in (claim.context, claim.funnel, *claim.pools, self._fleet):
-            if gate is not None and gate.free_at > (now + GATE_AHEAD_S if turn is None else ahead):
+            if gate is not None and gate.free_at > gate_ahead:
                 self._queue(entry, gate)
                 return None
         footprint = self._footprint_of(claim)
@@ -244,10 +247,13 @@ class Ledger:
             self.waiting -= 1
             return REFUSED
         slot, blocking = now, None
-        has_queued = isinstance(turn, Account)
         for account, _ in footprint:
-            if account.free_at > slot:
-                slot = account.free_at
+            free_at = account.free_at
+            if has_queued and 0 < account.part < 0.5:
+                # Slots are so far apart that two routers' would seldom meet, so one may be early.
+                free_at -= 1 / (account.part * account.pace.slots)
+            if free_at > slot:
+                slot = free_at
                 if slot > ahead or (account.queue and not has_queued):
                     blocking = account
         if blocking is None:

@@ -57,7 +57,7 @@ class Targets:
     length: NDArray[np.uint8]
     address: NDArray[np.uint8]  # (n, 16), the one to probe
     # Low bits of `address` that a flow may vary and stay in this prefix, outside more specific
-    # and blocked ones. At most 16, and 0 when the user named the address.
+    # and blocked ones. At most 16.
     free_bits: NDArray[np.uint8]
     asn: NDArray[np.uint32]  # 0 when unknown
 

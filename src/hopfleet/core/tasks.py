@@ -3,6 +3,8 @@
 asyncio would tie planners to real time, and costs several times more for each step.
 """
 
+import heapq
+import itertools
 from collections import deque
 from collections.abc import Callable, Coroutine, Generator, Iterable
 from typing import Any, Generic, TypeAlias, TypeVar
@@ -101,3 +103,28 @@ class Group:
         while self._open:
             self._closed = Future()
             await self._closed
+
+
+class Turnstile:
+    """Lets `width` tasks be inside at once. Those with the lowest rank go in first."""
+
+    def __init__(self, tasks: Tasks, width: float) -> None:
+        self._tasks = tasks
+        self.width = width
+        self._inside = 0
+        self._waiting: list[tuple[int, int, Future[None]]] = []
+        self._age = itertools.count()
+
+    async def enter(self, rank: int) -> None:
+        if self._inside < self.width:
+            self._inside += 1
+            return
+        turn: Future[None] = Future()
+        heapq.heappush(self._waiting, (rank, next(self._age), turn))
+        await turn
+
+    def leave(self) -> None:
+        self._inside -= 1
+        while self._waiting and self._inside < self.width:
+            self._inside += 1
+            self._tasks.resolve(heapq.heappop(self._waiting)[2], None)

@@ -105,7 +105,7 @@ def _aim(targets: Listing, blocklist: Sequence[Prefix]) -> Targets:
 
     block[:, 15] |= free_bits > 0  # address 0 is the routers' anycast address
     np.copyto(block, targets.address, where=named[:, None])
-    free_bits[named] = 0
+    free_bits[named & taken.crowded()[len(blocklist) :]] = 0
     return Targets(targets.network, targets.length, block, free_bits, targets.asn)
 
 

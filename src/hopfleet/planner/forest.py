@@ -9,7 +9,7 @@ from hopfleet.planner.blocks import Block
 from hopfleet.planner.faces import find_faces
 from hopfleet.planner.grafting import Base, Graft
 from hopfleet.planner.multipath import Branches
-from hopfleet.planner.spanning import span
+from hopfleet.planner.spanning import Spanner
 from hopfleet.planner.stitch import stitch
 from hopfleet.planner.trace import Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
@@ -26,6 +26,7 @@ class Forest:
     def __init__(self, tracer: Tracer, group: Group) -> None:
         self._tracer = tracer
         self._group = group
+        self._spanner = Spanner(tracer)
         self.trees: dict[int, Tree] = {}
         self.grown = 0
         self.spanned: list[Tree] = []
@@ -64,7 +65,7 @@ class Forest:
         alive = set(tracer.prober.desk.alive)
         partial = [tree for tree in self.spanned if len(alive - tree.crossings.keys() - tree.tried)]
         width = min(len(partial), LATECOMERS_AT_ONCE)
-        await tracer.tasks.each(partial, lambda tree: span(tracer, tree), width)
+        await tracer.tasks.each(partial, self._spanner.span, width)
 
     async def _explore_loop(self, prefix: int, tree: Tree) -> None:
         await tree.explored
@@ -81,7 +82,7 @@ class Forest:
         tree.base = await self._find_base(block, tree)
         if tree.base is None:
             self._enrol(block, tree)
-            await span(tracer, tree)
+            await self._spanner.span(tree)
         tracer.tasks.resolve(tree.ready, None)
         await Branches(tracer, tree).enumerate()
         tracer.tasks.resolve(tree.explored, None)

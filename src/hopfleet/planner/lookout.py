@@ -27,7 +27,7 @@ PATIENT_AFTER = 200  # probes, since long waits would slow the start
 UNTRIED_LATE_CHANCE = 0.5
 LEARNING_PREFIXES = 30
 
-ATTEMPTS = 6
+ATTEMPTS = 4
 FICKLE_TRIES = 10
 
 SILENT_ENDINGS = (Ending.DARK, Ending.REACHED)
@@ -85,8 +85,11 @@ class Lookout:
                 if not end.loop:
                     tracer.graph.transit.update(a for _, a in trace.hops(1, end.hop - 1))
                 return end, trace
-            if vantage == self._vantage and not self.lengths:
-                self._move(None)  # perhaps this vantage is cut off from the network
+            if self.lengths:  # the prefix may lie so near that only silent routers are between
+                return await Lookout(tracer, self._priority, False, None).last_hop(
+                    prefix, sites, None
+                )
+            self._move(None)  # or this vantage may be cut off from the network
         return end, None
 
     async def twin(self, prefix: int, last_hop: Address) -> Address | None:

@@ -4,85 +4,142 @@ from collections import deque
 from contextlib import suppress
 from itertools import islice
 from statistics import fmean
+from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.tasks import Task
+from hopfleet.core.tasks import Task, Turnstile
+from hopfleet.planner.approaches import Hop
 from hopfleet.planner.detours import check_approach
 from hopfleet.planner.stitch import stitch
 from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
-FIRST_WAVE = 3
-MOST_AT_ONCE = 128
+FIRST_WAVE, MOST_PER_TREE = 3, 128
 ATTEMPTS = 3
+
+# Traces begun before the approaches are known all walk the core, so the first few go alone.
+FIRST_AT_ONCE, MORE_PER_TRACE, MOST_AT_ONCE = 300, 0.1, 6_000
+
+DEPTH_WEIGHT = 1.3  # in choosing a junction, a hop of the tree against one of the approach
+MARGIN = 2  # hops
 MOST_PAST_HOT = 4
+AIM_CHANCE = 0.6
 
 
-async def span(tracer: Tracer, tree: Tree) -> None:
-    """Each trace that ends starts two more, so that most can aim at what earlier ones found."""
-    vantages = [v for v in range(tracer.vantages) if v not in tree.crossings]
-    tracer.rng.shuffle(vantages)
-    waiting = deque(vantages)
-    workers: list[Task[None]] = []
-
-    async def work() -> None:
-        while waiting:
-            await _reach(tracer, tree, waiting.popleft())
-            if len(workers) < MOST_AT_ONCE and len(waiting) > 1:
-                workers.extend(tracer.tasks.spawn(work()) for _ in range(2))
-
-    workers.extend(tracer.tasks.spawn(work()) for _ in range(FIRST_WAVE))
-    for worker in workers:  # grows as it is read
-        await worker
+class Aim(NamedTuple):
+    hop: int
+    guess: Address | None
 
 
-async def _reach(tracer: Tracer, tree: Tree, vantage: int) -> None:
-    for _ in range(ATTEMPTS):
+class Spanner:
+    def __init__(self, tracer: Tracer) -> None:
+        self._tracer = tracer
+        self._turnstile = Turnstile(tracer.tasks, FIRST_AT_ONCE)
+
+    async def span(self, tree: Tree) -> None:
+        """Each trace that ends starts two more, so that most can aim at what others found."""
+        tracer = self._tracer
+        vantages = [v for v in range(tracer.vantages) if v not in tree.crossings]
+        tracer.rng.shuffle(vantages)
+        waiting = deque(vantages)
+        workers: list[Task[None]] = []
+
+        async def work() -> None:
+            while waiting:
+                await self._reach(tree, waiting.popleft())
+                if len(workers) < MOST_PER_TREE and len(waiting) > 1:
+                    workers.extend(tracer.tasks.spawn(work()) for _ in range(2))
+
+        workers.extend(tracer.tasks.spawn(work()) for _ in range(FIRST_WAVE))
+        for worker in workers:  # grows as it is read
+            await worker
+
+    async def _reach(self, tree: Tree, vantage: int) -> None:
+        tracer, turnstile = self._tracer, self._turnstile
+        # A trace that waits for an absent agent would keep others out.
+        is_inside = tracer.prober.desk.is_alive(vantage)
+        if is_inside:
+            await turnstile.enter(tree.priority)
+        crossing = None
+        for _ in range(ATTEMPTS):
+            with suppress(Abandoned):
+                crossing = await self._cross(tree, vantage)
+                break
+        if is_inside:
+            turnstile.width = min(turnstile.width + MORE_PER_TRACE, MOST_AT_ONCE)
+            turnstile.leave()
+        if crossing:
+            await check_approach(tracer, tree, vantage, crossing)
+
+    async def _cross(self, tree: Tree, vantage: int) -> Hop | None:
+        tracer = self._tracer
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
-        with suppress(Abandoned):
-            hop = await _first_probe(tracer, tree, trace)
-            if hops := await stitch(trace, tree, hop):
-                await check_approach(tracer, tree, vantage, hops[0])
-            else:
-                tree.tried.add(vantage)
-            return
+        stale_at, better = 0.0, False
 
+        def can_aim_better() -> bool:
+            nonlocal stale_at, better
+            if not better and tracer.prober.now > stale_at:
+                stale_at = tracer.prober.now + 5
+                better = self._aim(tree, vantage) != aim
+            return better
 
-async def _first_probe(tracer: Tracer, tree: Tree, trace: Trace) -> int:
-    vantage = trace.flow.vantage
+        while True:
+            aim, better, stale_at = self._aim(tree, vantage), False, tracer.prober.now + 2
+            pool, context = (
+                ("aim", tree.contexts["aim"]) if aim.guess else ("blind", tracer.blind[aim.hop])
+            )
+            if await trace.probe_unless(
+                can_aim_better, aim.hop, pool, context, aim.guess, AIM_CHANCE
+            ):
+                break
+        if crossing := self._junction_behind(tree, trace, aim.hop):
+            tree.cross(vantage, crossing)
+            return crossing
+        if hops := await stitch(trace, tree, aim.hop):
+            return hops[0]
+        tree.tried.add(vantage)
+        return None
 
-    def can_aim_better() -> bool:
-        return (
-            guess is not None
-            and tracer.is_hot(guess)
-            and _aim(tracer, tree, vantage) != (hop, guess)
+    def _junctions(self, tree: Tree, vantage: int) -> list[tuple[float, int, Address]]:
+        """The interfaces in both stop sets, likeliest first: those that make the shortest path,
+        and of those the farthest along, since fewer other paths share a router there."""
+        steps, onward = self._tracer.approaches.steps[vantage], tree.onward
+        return sorted(
+            (steps[a].hop + DEPTH_WEIGHT * onward[a].depth, steps[a].hop, a)
+            for a in steps.keys() & onward.keys()
         )
 
-    while True:
-        hop, guess = _aim(tracer, tree, vantage)
-        pool, context = ("aim", tree.contexts["aim"]) if guess else ("blind", tracer.blind[hop])
-        if await trace.probe_unless(can_aim_better, hop, pool, context, guess, 0.6):
-            return hop
+    def _aim(self, tree: Tree, vantage: int) -> Aim:
+        """Somewhat past the likeliest junction. When that is wrong the real route is mostly longer,
+        and a probe at the junction's hop would fall on the core."""
+        tracer = self._tracer
+        if not (junctions := self._junctions(tree, vantage)):
+            known = islice(tree.crossings.values(), 8)
+            lengths = [hop + tree.onward[address].depth for hop, address in known]
+            return Aim(max(1, round(fmean(lengths or [tracer.usual_length])) - 1), None)
+        _, hop, address = junctions[0]
+        rest = tree.rest(hop, address)
+        margin = min(MARGIN, len(rest) - 1)
+        for ahead, further in enumerate(rest[:MOST_PAST_HOT]):
+            if ahead >= margin and not tracer.is_hot(address):
+                break
+            hop, address = further
+        return Aim(hop, address)
 
-
-def _aim(tracer: Tracer, tree: Tree, vantage: int) -> tuple[int, Address | None]:
-    """The interface in both stop sets that makes the shortest path, as far along it as possible:
-    the nearer the destination, the fewer other paths share a router."""
-    steps, onward = tracer.approaches.steps[vantage], tree.onward
-    best, best_score = None, 0.0
-    for address in steps.keys() & onward.keys():
-        score = steps[address].hop + 1.3 * onward[address].depth
-        if best is None or (score, address) < (best_score, best):
-            best, best_score = address, score
-    if best is None:
-        known = islice(tree.crossings.values(), 8)
-        lengths = [hop + onward[address].depth for hop, address in known]
-        return max(1, round(fmean(lengths or [tracer.usual_length])) - 1), None
-    hop = steps[best].hop
-    # Aiming past a hot router costs a walk back to it, once: the next aim starts from there.
-    for further in tree.rest(hop, best)[:MOST_PAST_HOT]:
-        if not tracer.is_hot(best):
-            break
-        hop, best = further
-    return hop, best
+    def _junction_behind(self, tree: Tree, trace: Trace, hop: int) -> Hop | None:
+        """The junction that explains an answer further on in the tree, if only one route does."""
+        vantage, answer = trace.flow.vantage, trace.routers.get(hop)
+        if answer not in tree.onward or self._tracer.approaches.step(vantage, hop, answer):
+            return None
+        depth = tree.onward[answer].depth
+        fitting = [
+            (at, address)
+            for _, at, address in self._junctions(tree, vantage)
+            if 0 < hop - at == tree.onward[address].depth - depth
+            and (hop, answer) in tree.rest(at, address)
+        ]
+        if not fitting or hop - max(fitting)[0] > MARGIN or self._tracer.is_hot(max(fitting)[1]):
+            return None
+        on_route = self._tracer.approaches.path(vantage, *max(fitting))
+        return max(fitting) if set(fitting) <= set(on_route) else None

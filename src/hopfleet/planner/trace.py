@@ -17,6 +17,7 @@ MAX_HOPS = 48
 
 # Hops of silence that end a path, after a router where few paths have ended, or many.
 GAP_LIMIT, FAMILIAR_GAP_LIMIT = 4, 2
+PATIENT_DESCENT = 6  # hops, after which a descent takes longer steps
 FAMILIAR_ENDS, USUAL_ENDS = 2, 8
 
 # Tries at a hop before it counts as silent.
@@ -127,7 +128,7 @@ class Trace:
         while hop and hop not in self.routers:
             result = self.results.get(hop) or await self.probe(hop, pool, context_at(hop))
             if result.responder is None:
-                hop -= 1
+                hop -= 1 if len(self.misses) < PATIENT_DESCENT or hop < 5 else 3
             elif hop not in self.routers:
                 hop = min(hop - 1, distance(result))
         return hop

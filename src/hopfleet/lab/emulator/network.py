@@ -178,10 +178,9 @@ class Network:
         *,
         inventory: bool = True,
         asn: bool = True,
-        address: bool = False,
         settings: Settings | None = None,
     ) -> Job:
-        """What the fleet is told. `asn` and `address` are the target file's optional columns."""
+        """What the fleet is told. `asn` is the target file's optional column."""
         count = len(self.prefixes)
         network = np.zeros((count, 16), np.uint8)
         network[:, :8] = self.starts.astype(">u8").view(np.uint8).reshape(count, 8)
@@ -192,7 +191,7 @@ class Network:
             network=network,
             length=self.prefixes["length"].copy(),
             address=probed,
-            free_bits=np.full(count, 0 if address else 16, np.uint8),
+            free_bits=np.full(count, 16, np.uint8),
             asn=asns if asn else np.zeros_like(asns),
         )
         vantages = tuple(
