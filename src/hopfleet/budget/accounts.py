@@ -56,11 +56,11 @@ class BackOff:
     """Watches a router that may be tighter than configured."""
 
     __slots__ = (
+        "_doubling_s",
         "_failures",
         "_first",
         "_heeded_at",
         "_losses",
-        "_doubling_s",
         "_since",
         "rate",
         "until",

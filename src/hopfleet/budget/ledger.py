@@ -20,7 +20,7 @@ FLEET_RATE_PER_REPLY = 0.004
 # A probe that has already queued once may book this far ahead, or it could be passed back and
 # forth between two busy routers for ever.
 SECOND_QUEUE_AHEAD_S = 0.04
-# How far a gate may be overdrawn: a little saves most claims a turn, and more saves a router's slot.
+# How far a gate may be overdrawn: a little saves most claims a turn, more saves a router's slot.
 GATE_AHEAD_S, ROUTERS_TURN_AHEAD_S = 0.01, 0.06
 MOVES_PER_TURN = 4  # from one queue to others, before it is left alone for RETRY_S
 RETRY_S = 0.03

@@ -46,14 +46,21 @@ class Census:
             self._count(lookout, part, AT_ONCE // len(parts))
             for lookout, (_, part) in zip(self._lookouts, parts, strict=True)
         )
-        # Which router of a loop is the last hop is best told by where other prefixes end.
         for prefix, end, trace in self._loops:
-            turn = [
-                (hop, a) for hop, a in trace.routers.items() if a in end.loop and a in self._sites
-            ]
-            if turn and end.address not in self._sites:
-                end = end._replace(hop=min(turn)[0], address=min(turn)[1])
-            self._sites.end(block, prefix, end, trace)
+            self._sites.end(block, prefix, self._last_in_loop(end, trace), trace)
+
+    def _last_in_loop(self, end: End, trace: Trace) -> End:
+        """Which router of a loop is the last hop is best told once other prefixes have ended."""
+        first, last = end.loop[0], end.loop[-1]
+        wanted = [address for address in (end.address, *end.loop) if address in self._sites]
+        # Two ends of one link look like a last hop and the way back from it. But then only that
+        # one router would lead to the first.
+        if first[:8] == last[:8] and self._tracer.graph.is_shared(first):
+            wanted = [last]
+        if not wanted or wanted[0] == end.address:
+            return end
+        hop = min(hop for hop, address in trace.routers.items() if address == wanted[0])
+        return end._replace(hop=hop, address=wanted[0])
 
     def _divide(self, prefixes: list[int]) -> list[tuple[int | None, list[int]]]:
         """Among lookouts, keeping to the vantages that have seen these prefixes before."""

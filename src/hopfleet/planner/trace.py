@@ -250,9 +250,10 @@ class Trace:
                 return True
             if graph.between(near, far) or far in graph.unstable:
                 tries = DOUBTED_TRIES
-            if await self._stays_silent(near, between, tries) and graph.leads_to_drained(near):
-                if await self._stays_silent(near, between, DOUBTED_TRIES):
-                    raise Abandoned  # rather than call a drained router silent
+            silent = await self._stays_silent(near, between, tries)
+            drained = silent and graph.leads_to_drained(near)
+            if drained and await self._stays_silent(near, between, DOUBTED_TRIES):
+                raise Abandoned  # rather than call a drained router silent
             return not any(self.results[hop].responder for hop in between)
         return await self._stays_silent(near or far or self.flow.target, between, tries)
 
