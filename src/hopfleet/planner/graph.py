@@ -38,7 +38,7 @@ class Graph:
         self.links: set[Link] = set()
         self.on_link: Callable[[Address, Address], None] | None = None
         self.proven: set[Link] = set()  # though next to a per-packet balancer
-        self.doubted: set[Link] = set()
+        self.doubters: dict[Link, set[int]] = {}  # vantages from which it did not hold
         self.repeats: defaultdict[int, Context] = defaultdict(partial(Context, one_router=True))
         self.checking: set[Link] = set()
         self.foreign: set[Address] = set()  # another shard found it, and explores around it
@@ -138,23 +138,17 @@ class Graph:
         if self._add(link):
             self._notebook.note("links", *link, False)
 
-    def doubt(self, link: Link) -> None:
-        """One flow took two paths here: a per-packet balancer, or a route that changed."""
-        if link not in self.doubted and link not in self.links:
-            self.doubted.add(link)
-            self.unstable.update(link[:2])
-            self._notebook.note("links", *link, True)
+    def is_suspect(self, link: Link) -> bool:
+        """It passed one check, but both its ends have since proved unstable."""
+        near, far, _ = link
+        unstable = near in self.unstable and far in self.unstable
+        return unstable and link not in self.proven and far not in self.foreign
 
-    def review(self) -> None:
-        """Doubt the links that passed one check before both their ends proved unstable."""
-        for far in self.unstable:
-            for near, gap in self.nears.get(far, ()):
-                if (
-                    near in self.unstable
-                    and (near, far, gap) not in self.proven
-                    and far not in self.foreign
-                ):
-                    self._notebook.note("links", near, far, gap, True)
+    def note_doubts(self) -> None:
+        """When tracing is over, mark the links that no flow could prove."""
+        known = ((near, far, gap) for far in self.unstable for near, gap in self.nears.get(far, ()))
+        for link in sorted({*filter(self.is_suspect, known), *self.doubters.keys() - self.links}):
+            self._notebook.note("links", *link, True)
 
     def add_siblings(self, a: Address, b: Address, terminal: bool) -> None:
         key = (a, b, terminal) if a < b else (b, a, terminal)

@@ -107,7 +107,7 @@ class Shard:
         await self._sample.finish()
         while tracer.graph.checking:
             await self._prober.sleep(TICK_S)
-        tracer.graph.review()
+        tracer.graph.note_doubts()
 
     def tick(self, now: float, authority_until: float) -> None:
         """Plan, and book slots up to `authority_until`. Call every TICK_S, or at once if `busy`."""

@@ -9,6 +9,7 @@ from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.approaches import Hop
+from hopfleet.planner.confirming import REFUND, Sighting, report_link
 from hopfleet.planner.graph import anonymous
 from hopfleet.planner.prober import Flow
 from hopfleet.planner.tracer import Tracer
@@ -23,9 +24,6 @@ FAMILIAR_ENDS, USUAL_ENDS = 2, 8
 # Tries at a hop before it counts as silent.
 TRIES, LOSSY_TRIES, DOUBTED_TRIES = 2, 4, 8
 
-GAP_RETRY_S = 1.5  # time for a drained bucket to refill, or to be noticed
-UNSTABLE_CHECKS = 7
-REFUND = 8
 LATE_CHANCE = 0.15  # that a probe past the end draws an error, seconds later
 
 
@@ -319,78 +317,9 @@ class Trace:
         return self.routers[first][:8] == self.routers[second][:8]
 
     def _link(self, near_hop: int, far_hop: int) -> None:
-        graph = self.tracer.graph
-        link = near, far, gap = (
-            self.routers[near_hop],
-            self.routers[far_hop],
-            far_hop - near_hop - 1,
-        )
-        if near == far or self.flow.purpose is not Purpose.MAP or self._linked >> far_hop & 1:
-            return
-        self._linked |= 1 << far_hop
-        if self.flow.roams:
-            graph.cross(near, far)
-        if link in graph.links:
-            return
-        if graph.joins(near, far, gap) and graph.unstable.isdisjoint(link[:2]):
-            graph.confirm(link)
-        elif link not in graph.checking and link not in graph.doubted:
-            graph.checking.add(link)
-            if self.flow.optional:  # routers that still yield links are worth more flows
-                for address in (near, far):
-                    self.tracer.ledger.account(address).spared -= REFUND
-            self.flow.optional = False
-            self.tracer.tasks.spawn(self._confirm(near_hop, far_hop))
-
-    async def _confirm(self, near_hop: int, far_hop: int) -> None:
-        """Ask again at whichever end was asked first. If its answer has not changed, then no
-        single route change can lie between the two ends."""
-        graph, routers = self.tracer.graph, self.routers
-        link = near, far, gap = routers[near_hop], routers[far_hop], far_hop - near_hop - 1
-        earlier = min(near_hop, far_hop, key=lambda hop: self.results[hop].id)
-        again = Trace(self.tracer, self.flow)
-        try:
-            if gap:
-                await self.tracer.prober.sleep(GAP_RETRY_S)
-                silent = await again._stays_silent(near, range(near_hop + 1, far_hop), TRIES)
-                if not silent or graph.leads_to_drained(near):
-                    return
-            steady = near not in graph.unstable and far not in graph.unstable
-            if steady and await self._repeat(earlier, 1) == [True]:
-                graph.confirm(link)
-                return
-            # Behind a per-packet balancer, a link holds if one end always answers, and the
-            # other does again.
-            repeats = (self._repeat(hop, UNSTABLE_CHECKS) for hop in (near_hop, far_hop))
-            ends = await self.tracer.tasks.gather(repeats)
-            if not all(ends):
-                return
-            if not all(map(all, ends)):
-                graph.unstable.update(
-                    a for a, same in zip(link[:2], ends, strict=True) if not all(same)
-                )
-            if any(map(all, ends)) and all(map(any, ends)):
-                graph.proven.add(link)
-                graph.confirm(link)
-            elif not any(map(all, ends)):
-                graph.doubt(link)
-        except Abandoned:
-            pass  # the link is checked again when a trace next crosses it
-        finally:
-            graph.checking.discard(link)
-
-    async def _repeat(self, hop: int, times: int) -> list[bool]:
-        """Whether each answer at a hop is the same as before. Empty if there are too few."""
-        prober, address = self.tracer.prober, self.routers[hop]
-        same: list[bool] = []
-        for _ in range(LOSSY_TRIES):
-            context = self.tracer.graph.repeats[self.flow.priority] if times > 1 else None
-            missing = range(times - len(same))
-            for future in [
-                prober.probe(self.flow, hop, "again", context, address) for _ in missing
-            ]:
-                if (result := await future) and result.responder:
-                    same.append(result.responder == address)
-            if len(same) == times:
-                return same
-        return []
+        near, far = self.routers[near_hop], self.routers[far_hop]
+        if near != far and self.flow.purpose is Purpose.MAP and not self._linked >> far_hop & 1:
+            self._linked |= 1 << far_hop
+            near_came_first = self.results[near_hop].id < self.results[far_hop].id
+            link = near, far, far_hop - near_hop - 1
+            report_link(self.tracer, Sighting(self.flow, link, near_hop, near_came_first))
