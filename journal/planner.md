@@ -1,0 +1,61 @@
+# What to probe
+
+## The problem
+
+Textbook Doubletree spends at least a probe on every pair that it traces, in the middle of the path,
+which is the core. With 5 vantages a prefix it sent 2.1M probes on `medium` for 93.7% of the links
+and 8% of the paths. It remains in `bench/baselines`.
+
+## The choice
+
+Forward walks keyed by (router, group) are exact, but every predecessor of a hot router costs it a
+reply for each group. We chose the other direction: aim one probe where a vantage's known approach
+meets the group's tree, past the core. It assumes that a vantage reaches one interface at one hop by
+one route, which fails where ties are broken by destination: 2% of paths, and up to 5% on `small`.
+Spot checks (`detours`) repair a part. The forward design was not built.
+
+Groups are measured: a last hop, split by witnesses. The `asn` column only says where to look.
+
+## What each step gave
+
+Real processes, `medium`, seed 1, one run each, on a machine shared with other work.
+
+| change | round | hottest router | links | paths |
+|---|---|---|---|---|
+| first full survey | 367 s | 7,065 | 99.25% | 94.9% |
+| no holes in the calendar | 298 s | 6,910 | 99.42% | 95.1% |
+| waiting probes are dropped when moot | 281 s | 5,871 | 99.31% | 94.3% |
+| optional probes last; checks and the sample avoid hot routers; calibration | 237 s | 4,742 | 99.13% | 94.2% |
+| leaps in mid-walk (a tail of 100 s hid any gain) | 284 s | 4,744 | 99.20% | 94.1% |
+| a bounded tail, gradual spans, aiming two hops past the junction | 194 s | 4,273 | 99.12% | 94.9% |
+
+## What failed
+
+Simulated; `mid` is `medium` cut to 25,000 prefixes, 2,500 routers and 40 agents.
+
+- **Grafting within a fixed tail of 7 hops, then gates that move back freely.** One wrong base path
+  moved a gate into the core for every later graft: 4,700 replies at the hottest router of `mid`.
+  Gates now move 3 hops at a time, never past a hot router, and checks go past hot gates: 2,450.
+- **Pooling the MDA by interface alone** left 4.9% of `mid`'s links unseen. Routers that answer from
+  the way out hid 2.2%, the way back in loops 1.4%, and balancers that act toward some destinations
+  only most of the rest. Each needed flows of its own.
+- **More flows for each stretch** (5, 8, 10) changed nothing for an hour. The cap on optional probes
+  was used up by early stretches, and "hot" began at 40 replies, so on `small` most routers were
+  inferred rather than asked. Raising it to 300 gave 0.3 points of links and 1.7 of paths.
+- **Routers that answer from the way back** made 4-6% of paths wrong. `faces` recovers about half.
+- **All trees at once.** Thousands of traces queued for the core before any had filled a stop set.
+  On `meridian` no tree was finished after 360 s.
+- **Aiming at the junction itself.** When the guess is wrong the real route is longer, so the probe
+  falls on the core: on `meridian` up to 80% of the hottest routers' replies were such aims.
+- **Probing only the listed `address`** gave 96-98% of `small`'s links, for per-destination
+  balancers stay hidden. Other flows now vary its last 16 bits.
+- **Flagging a whole block as per-packet** multiplied the census of the largest origin by ten.
+- **Leaps over hot routers** showed no clear gain on `mid` (hottest 2,161 against 3,226 on one seed,
+  3,813 against 3,054 on another).
+
+## Ideas not tried
+
+- Predict a vantage's junction from the vantages that have agreed with it before.
+- Graft single-homed origins onto another origin of the same provider.
+- Carry approaches and crossings into a warm round, and confirm each with one probe.
+- Let a shard run urgent tasks first when it is short of CPU.
