@@ -20,7 +20,7 @@ so the whole origin would go at one router's rate. A measured comparison is stil
 ledgers by router need a transaction for each probe. One ledger is a master on the probing path. We
 put a ledger in each shard, with parts of hot routers' budgets leased from a keeper. Only this was
 built. Its price is visible: with 4 shards the hottest router of `medium` got 30 to 35 replies a
-second while saturated, against about 45 with one; with 8 shards on `meridian`, about 20 before the
+second while saturated, against about 40 with one; with 8 shards on `meridian`, about 20 before the
 fixes below. A single ledger in C deserves a trial.
 
 ## What failed
@@ -35,11 +35,11 @@ routers and 40 agents.
 - **Believing that overruns come from unresolved aliases.** Nearly all that we traced were clumps of
   10 probes within 0.1 s at one identity, at a per-second peak of 20 to 60. Probes toward one block
   converge, whatever contexts they are in. Pools by destination, ramps, and funnels for probes at
-  one hop took `mid` from 1-2 overrun routers a round to none in the last four runs.
+  one hop took `mid` from 0-2 overrun routers a round to none in the last four runs.
 - **Late errors.** A context learns "nobody answers" for 3 s and speeds up: 349 a second on a router
   with 600 such prefixes. Late errors are now presumed at first, and weighed against the trials that
   are old enough to have drawn them.
-- **A back-off that never recovered** stalled a real round for 25 minutes after the machine lagged.
+- **A back-off that never recovered** stalled a real round for over 20 minutes after the machine lagged.
   The next version gave up too soon, because it counted losses from before it took hold.
 - **Holes in the calendar.** A probe put off 40 ms by one router took those 40 ms from every other
   router in its footprint. Fixing that took real `medium` from 367 s to 298 s.

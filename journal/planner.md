@@ -39,7 +39,7 @@ Simulated; `mid` is `medium` cut to 25,000 prefixes, 2,500 routers and 40 agents
 - **Pooling the MDA by interface alone** left 4.9% of `mid`'s links unseen. Routers that answer from
   the way out hid 2.2%, the way back in loops 1.4%, and balancers that act toward some destinations
   only most of the rest. Each needed flows of its own.
-- **More flows for each stretch** (5, 8, 10) changed nothing for an hour. The cap on optional probes
+- **More flows for each stretch** (5, 8, 10) changed nothing. The cap on optional probes
   was used up by early stretches, and "hot" began at 40 replies, so on `small` most routers were
   inferred rather than asked. Raising it to 300 gave 0.3 points of links and 1.7 of paths.
 - **Routers that answer from the way back** made 4-6% of paths wrong. `faces` recovers about half.

@@ -33,6 +33,7 @@ REPORT_S = 0.25
 
 STEPS_PER_TICK = 500  # of tasks, so that agents are answered in between
 MOST_AHEAD_S = 0.25  # booked beyond the lead, when ticks are slow in coming
+FADE_S = 3.0
 MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
 CLOCK_DOUBT_STEP_S, CLOCK_DOUBT_MEMORY_S = 0.05, 10.0
 
@@ -86,7 +87,7 @@ class Shard:
         self._meter = Meter(self._ledger, now)
         self._saving: dict[str, list[Row]] | None = None
         self._ticked_at = self._doubted_at = now
-        self._clock_doubt_s = 0.0
+        self._clock_doubt_s = self._lead_s = self._ahead_s = 0.0
 
         tables = gather(saved)
         self._aliasing = Aliasing(tracer) if index == job.settings.shards - 1 else None
@@ -121,11 +122,14 @@ class Shard:
             if doubt_s != self._clock_doubt_s:
                 self._ledger.revise(self._job, doubt_s)
             self._clock_doubt_s, self._doubted_at = doubt_s, now
-        ahead_s = min(max(1.5 * (now - self._ticked_at), 1.5 * TICK_S), MOST_AHEAD_S)
-        self._ticked_at = now
+        # Slots are lost whenever the lead grows or a tick is late, so both follow recent peaks.
+        elapsed_s, self._ticked_at = now - self._ticked_at, now
+        fade = FADE_S / (FADE_S + elapsed_s)
+        self._lead_s = max(desk.lead_s, self._lead_s * fade)
+        self._ahead_s = min(max(1.2 * elapsed_s, 1.5 * TICK_S, self._ahead_s * fade), MOST_AHEAD_S)
         if self._liaison.knows_identities and len(self._notebook) < MOST_UNSAVED:
-            start = now + desk.lead_s
-            prober.lease(start, min(start + ahead_s, authority_until - 3 * SLOT_WIDTH_S))
+            until = min(now + self._lead_s + self._ahead_s, authority_until - 3 * SLOT_WIDTH_S)
+            prober.lease(now + desk.lead_s, until)
 
     @property
     def busy(self) -> bool:

@@ -19,7 +19,7 @@ FIRST_WAVE, MOST_PER_TREE = 3, 128
 ATTEMPTS = 3
 
 # Traces begun before the approaches are known all walk the core, so the first few go alone.
-FIRST_AT_ONCE, MORE_PER_TRACE, MOST_AT_ONCE = 300, 0.1, 6_000
+FIRST_AT_ONCE, MORE_PER_TRACE, MOST_AT_ONCE = 500, 0.3, 6_000
 
 DEPTH_WEIGHT = 1.3  # in choosing a junction, a hop of the tree against one of the approach
 MARGIN = 2  # hops
