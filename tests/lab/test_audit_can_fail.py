@@ -20,11 +20,19 @@ class NoLeases(Ledger):
         return [(claim, start) for claim in claims]
 
 
-def test_without_leases_the_audit_finds_overruns_and_false_silent_hops(tmp_path, monkeypatch):
-    network = tiny(1, agents=12, prefixes=400, rate=10, burst=5)
-    Round(network, network.job(), tmp_path / "leased", limit_s=7200).check_promises()
+def test_without_leases_the_audit_finds_overruns(tmp_path, monkeypatch):
+    network = tiny(1, agents=12, prefixes=400)
+    Round(network, network.job(), tmp_path / "leased").check_promises()
 
     monkeypatch.setattr("hopfleet.planner.shard.Ledger", NoLeases)
     score = Round(network, network.job(), tmp_path / "unleased").score
-    assert {"overruns", "false silent hops"} <= set(score.failures())
+    assert "overruns" in score.failures()
     assert score.load.overruns_known > 0
+
+
+def test_without_leases_the_audit_finds_false_silent_hops(tmp_path, monkeypatch):
+    """The routers are tight, so that even the planner's retries find their buckets empty."""
+    network = tiny(1, agents=12, prefixes=400, rate=3, burst=2)
+    monkeypatch.setattr("hopfleet.planner.shard.Ledger", NoLeases)
+    score = Round(network, network.job(), tmp_path).score
+    assert {"overruns", "false silent hops"} <= set(score.failures())
