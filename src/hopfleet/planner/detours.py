@@ -1,10 +1,12 @@
 """Doubletree's blind spot: a vantage may reach one interface, at one hop, by two different routes,
-chosen by destination. So approaches are spot-checked, the more often the more they have erred."""
+chosen by destination. So inferred hops are spot-checked, more often where they have erred."""
 
 from contextlib import suppress
+from itertools import pairwise
 
 from hopfleet.core.addresses import Address
 from hopfleet.planner.approaches import Hop
+from hopfleet.planner.graph import anonymous
 from hopfleet.planner.stitch import stitch
 from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
@@ -16,56 +18,72 @@ TOLERATED = 0.05  # the chance of error at which an interface is no longer check
 SPOT_CHECKS = 0.05  # of the other paths
 FLOWS_TO_DIFFER = (1, 3)  # more, before a different answer is blamed on routing
 
+# To call a hop silent that is not is the worse error, and asking a silent router costs little.
+TOLERATED_SILENT = 0.005
+
 
 async def check_approach(tracer: Tracer, tree: Tree, vantage: int, crossing: Hop) -> None:
-    """Probe the inferred hop most likely to be wrong. If it is, trace the real route."""
-    approaches = tracer.approaches
-    checks, errors = approaches.checks, approaches.errors
-    inferred = approaches.path(vantage, *crossing)[:-1]
-    risks = [
-        ((errors[vantage, a] + PRIOR_ERRORS) / (checks[vantage, a] + PRIOR_CHECKS), hop, a)
-        for hop, a in inferred[:-1]
-        if hop in CHECKED_HOPS and not tracer.is_hot(a)
+    """Probe the inferred hops most likely to be wrong. If one is, trace the real route."""
+    inferred = tracer.approaches.path(vantage, *crossing)
+    doubts: list[tuple[int, Address, Address | None]] = [
+        (near_hop + 1, anonymous(near), None)
+        for (near_hop, near), (far_hop, _) in pairwise(inferred)
+        if far_hop > near_hop + 1 and _risk(tracer, vantage, anonymous(near)) > TOLERATED_SILENT
     ]
-    if not risks:
+    if riskiest := _riskiest(tracer, vantage, inferred[:-2]):
+        doubts.append((*riskiest, riskiest[1]))
+    approaches = tracer.approaches
+    approaches.checks.update((vantage, key) for _, key, _ in doubts)
+    asked = (_detour(tracer, tree, vantage, hop, expected) for hop, _, expected in doubts)
+    for (hop, key, _), trace in zip(doubts, await tracer.tasks.gather(asked), strict=True):
+        if trace is None:
+            continue
+        with suppress(Abandoned):
+            hops = await stitch(trace, tree, hop, back_to=hop)
+            if hops and approaches.step(vantage, *hops[0]):
+                tree.cross(vantage, hops[0])
+                missed = {address for _, address in inferred} - {a for _, a in tree.path(vantage)}
+                approaches.errors.update((vantage, address) for address in missed | {key})
+                approaches.checks.update((vantage, address) for address in missed - {key})
         return
-    risk, hop, expected = max(risks)
-    if risk < TOLERATED:
-        if tracer.rng.random() > SPOT_CHECKS:
-            return
-        _, hop, expected = tracer.rng.choice(risks)
-    checks[vantage, expected] += 1
-    with suppress(Abandoned):
-        if (trace := await _detour(tracer, tree, vantage, hop, expected)) is None:
-            return
-        hops = await stitch(trace, tree, hop, back_to=hop)
-        if hops and approaches.step(vantage, *hops[0]):
-            tree.cross(vantage, hops[0])
-            passed = {address for _, address in tree.path(vantage)}
-            missed = [(vantage, address) for _, address in inferred if address not in passed]
-            errors.update(missed)
-            checks.update(key for key in missed if key[1] != expected)
+
+
+def _risk(tracer: Tracer, vantage: int, address: Address) -> float:
+    errors, checks = tracer.approaches.errors, tracer.approaches.checks
+    return (errors[vantage, address] + PRIOR_ERRORS) / (checks[vantage, address] + PRIOR_CHECKS)
+
+
+def _riskiest(tracer: Tracer, vantage: int, hops: list[Hop]) -> Hop | None:
+    risks = [
+        (_risk(tracer, vantage, address), (hop, address))
+        for hop, address in hops
+        if hop in CHECKED_HOPS and not tracer.is_hot(address)
+    ]
+    if risks and max(risks)[0] >= TOLERATED:
+        return max(risks)[1]
+    return tracer.rng.choice(risks)[1] if risks and tracer.rng.random() < SPOT_CHECKS else None
 
 
 async def _detour(
-    tracer: Tracer, tree: Tree, vantage: int, hop: int, expected: Address
+    tracer: Tracer, tree: Tree, vantage: int, hop: int, expected: Address | None
 ) -> Trace | None:
     """A trace that went elsewhere at this hop, if no flow goes where it was expected to."""
     identity, graph = tracer.ledger.identity, tracer.graph
 
+    def agrees(answer: Address | None) -> bool:
+        if answer is None or expected is None:
+            return answer is expected
+        return identity(answer) == identity(expected) or graph.are_siblings(answer, expected)
+
     async def attempt() -> Trace | None:
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
-        trace.flow.optional = True
+        trace.flow.optional = expected is not None
         try:
-            await trace.probe(hop, "detour", tree.contexts["detour"], expected, 0.8)
+            result = await trace.probe(hop, "detour", tree.contexts["detour"], expected, 0.8)
         except Abandoned:
             return None
-        answer = trace.routers.get(hop)
-        agrees = answer and (
-            identity(answer) == identity(expected) or graph.are_siblings(answer, expected)
-        )
         trace.flow.optional = False
-        return None if agrees else trace
+        return None if agrees(result.responder) else trace
 
     traces = [await attempt()]
     for flows in FLOWS_TO_DIFFER:
