@@ -88,6 +88,15 @@ def test_a_router_that_answers_for_two_hops_is_no_loop(tmp_path):
     assert {"twice c", "c d"} <= result.links()
 
 
+def test_a_true_loop_ends_the_trace(tmp_path):
+    script = Script("v a b c", vantages="v", prefixes={"c": 20}, fate=Fate.LOOP)
+    result = script.run(tmp_path).check_promises()
+    assert result.ends() == {("loop", "c", 4)}
+    assert result.path() == "v a b c"
+    traced = [row for row in result.rows("hops") if result.name(row["target"]) not in script.names]
+    assert max(row["hop_limit"] for row in traced) < 20
+
+
 @pytest.mark.parametrize(
     ("fate", "code", "ending"),
     [
