@@ -16,7 +16,7 @@ ALLOWANCE_PER_REPLY = 0.35
 # the rate at which it answered. If that twice fails to help, its limit is not the cause.
 LOSSES_TO_BACK_OFF = 3
 BACK_OFFS_TO_HELP, SETTLE_S = 2, 3.0
-DOUBLING_S = 30.0  # of the rate afterwards; four times as long after each further back-off
+DOUBLING_S = 8.0  # of the rate afterwards; four times as long after each further back-off
 MOST_USUAL_LOSS = 0.03
 
 CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.65
@@ -89,7 +89,7 @@ class BackOff:
         if self._losses > (0.05 + 5 * usual_loss) * answered:
             self._failures += now < self._since + self._doubling_s / 2
             self.rate, self._since = max(answered, 1) / elapsed_s / 2, now
-            self._doubling_s = min(4 * self._doubling_s, 64 * DOUBLING_S)
+            self._doubling_s = min(4 * self._doubling_s, 16 * DOUBLING_S)
             self._heeded_at = now + SETTLE_S
             self.until = 0.0 if self._failures > BACK_OFFS_TO_HELP else now + 5 * self._doubling_s
         self._losses = 0

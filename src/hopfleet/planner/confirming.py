@@ -9,9 +9,8 @@ from hopfleet.planner.tracer import Tracer
 
 GAP_RETRY_S = 1.5  # time for a drained bucket to refill, or to be noticed
 GAP_RETRIES = 2
-REPEATS = 7  # at each end, next to a per-packet balancer
+REPEATS = (2, 5)  # at each end, next to a per-packet balancer
 TRIES = 4  # to get the answers, where some are lost
-MOST_DOUBTS = 2  # of one link; another vantage may reach it without passing the balancer
 
 # Routers that still yield links are worth this many more optional probes.
 REFUND = 8
@@ -35,9 +34,9 @@ def report_link(tracer: Tracer, sighting: Sighting) -> None:
         return
     if graph.unstable.isdisjoint((near, far)) and graph.joins(near, far, gap):
         graph.confirm(link)
-    elif len(graph.doubters.get(link, ())) < MOST_DOUBTS and flow.vantage not in graph.doubters.get(
-        link, ()
-    ):
+    elif {(flow.vantage, near), (flow.vantage, far)} <= graph.scrambled:
+        graph.doubters.setdefault(link, set()).add(flow.vantage)
+    elif flow.vantage not in graph.doubters.get(link, ()):
         graph.checking.add(link)
         if flow.optional:
             tracer.ledger.account(near).spared -= REFUND
@@ -81,15 +80,23 @@ async def _gap_holds(tracer: Tracer, sighting: Sighting) -> bool:
 async def _check_both_ends(tracer: Tracer, sighting: Sighting) -> None:
     """By a per-packet balancer, a link holds if one end always answers and the other recurs."""
     graph, link, ends = tracer.graph, sighting.link, _ends(sighting)
-    same = await tracer.tasks.gather(_repeat(tracer, sighting.flow, *end, REPEATS) for end in ends)
-    if not all(same):
-        return
-    graph.unstable.update(a for (_, a), answers in zip(ends, same, strict=True) if not all(answers))
+    flow = sighting.flow
+    same: list[list[bool]] = [[], []]
+    for times in REPEATS:
+        more = await tracer.tasks.gather(_repeat(tracer, flow, *end, times) for end in ends)
+        if not all(more):
+            return
+        same = [earlier + later for earlier, later in zip(same, more, strict=True)]
+        for (_, address), answers in zip(ends, same, strict=True):
+            if not all(answers):
+                graph.scramble(flow.vantage, address, flow.priority)
+        if not any(map(all, same)):
+            break
     if any(map(all, same)) and all(map(any, same)):
         graph.proven.add(link)
         graph.confirm(link)
     else:
-        graph.doubters.setdefault(link, set()).add(sighting.flow.vantage)
+        graph.doubters.setdefault(link, set()).add(flow.vantage)
 
 
 async def _repeat(tracer: Tracer, flow: Flow, hop: int, address: Address, times: int) -> list[bool]:

@@ -37,6 +37,8 @@ class Graph:
         self._notebook = notebook
         self.links: set[Link] = set()
         self.on_link: Callable[[Address, Address], None] | None = None
+        self.scrambled: set[tuple[int, Address]] = set()  # unstable, and from which vantage
+        self.scrambled_blocks: set[int] = set()
         self.proven: set[Link] = set()  # though next to a per-packet balancer
         self.doubters: dict[Link, set[int]] = {}  # vantages from which it did not hold
         self.repeats: defaultdict[int, Context] = defaultdict(partial(Context, one_router=True))
@@ -137,6 +139,13 @@ class Graph:
     def confirm(self, link: Link) -> None:
         if self._add(link):
             self._notebook.note("links", *link, False)
+
+    def scramble(self, vantage: int, address: Address, priority: int) -> None:
+        """One of a vantage's flows was answered by this address and another at one hop."""
+        self.unstable.add(address)
+        self.scrambled.add((vantage, address))
+        self.scrambled_blocks.add(priority // 2)
+        self._ledger.account(address).back_off = None  # its silences were no sign of a limit
 
     def is_suspect(self, link: Link) -> bool:
         """It passed one check, but both its ends have since proved unstable."""

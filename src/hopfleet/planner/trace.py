@@ -117,7 +117,9 @@ class Trace:
                 self.tracer.ledger.account(result.responder).spared -= REFUND
             if self.flow.roams:
                 self.tracer.graph.hits[result.responder] += 1
-            if hop in self.misses and result.responder not in self.tracer.graph.unstable:
+            # Behind a per-packet balancer, the first try may have gone elsewhere.
+            scrambled = self.flow.priority // 2 in self.tracer.graph.scrambled_blocks
+            if hop in self.misses and not scrambled:
                 self.tracer.ledger.lose_reply(result.responder, self._missed_at)
         return result
 
