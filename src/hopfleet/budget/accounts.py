@@ -112,6 +112,7 @@ class Account(Gate):
         "pace",
         "part",
         "part_until",
+        "remembered",
         "replies",
         "spared",
         "spent_s",
@@ -128,6 +129,7 @@ class Account(Gate):
         self.part_until = 0.0
         self.spent_s = 0.0  # of the whole budget, since the last report
         self.replies = 0
+        self.remembered = 0  # the last round's replies, as far as they still count as evidence
         self.expected = 0  # replies that planners have chosen to ask it for
         self.spared = 0.0  # replies to optional probes
         self.charged = self.heard = 0.0  # recent replies: as booked, and as they came
@@ -157,7 +159,10 @@ class Account(Gate):
             # The replies that it dropped have made it look less likely than it is.
             cost_s = max(cost_s, min(10 * chance, 1.0) / self.back_off.rate_at(start))
         if self.name is None:
-            cost_s = max(cost_s, chance / (FIRST_ALLOWANCE + ALLOWANCE_PER_REPLY * self.replies))
+            cost_s = max(
+                cost_s,
+                chance / (FIRST_ALLOWANCE + ALLOWANCE_PER_REPLY * (self.replies + self.remembered)),
+            )
         self.spent_s += whole_s
         # A probe that another router has put off must not take the time between from this one.
         self.free_at = max(self.free_at, start if whole_s * slots > 0.5 else now) + cost_s
@@ -174,6 +179,7 @@ class Account(Gate):
         """Become one with `other`, whose booked slots still count."""
         self.free_at = max(self.free_at, now) + max(other.free_at - now, 0.0)
         self.replies += other.replies
+        self.remembered += other.remembered
         self.back_off = self.back_off or other.back_off
         self.known_since = min(self.known_since, other.known_since)
-        other.replies = 0
+        other.replies = other.remembered = 0

@@ -16,6 +16,10 @@ from hopfleet.core.job import Job
 # starts at a rate that is safe on any network, and speeds up with the replies that resolve them.
 FIRST_FLEET_RATE = 2.0  # times the default budget's rate
 FLEET_RATE_PER_REPLY = 0.004
+MOST_REMEMBERED, MOST_REMEMBERED_IN_ALL = (
+    12,
+    2_000,
+)  # replies: from an interface, and from the fleet
 
 # A probe that has already queued once may book this far ahead, or it could be passed back and
 # forth between two busy routers for ever.
@@ -94,7 +98,7 @@ class Ledger:
         self.cursor = now  # slots before it have been dealt out
         self.replies = 0
         self.most_replies = 0  # from one router
-        self.losses = 0
+        self.losses = self._remembered = 0
         self._recent_loss = 0.0
         self.waiting = 0
         self.counters: Counter[str] = Counter()
@@ -162,11 +166,17 @@ class Ledger:
         return account
 
     def credit(self, address: Address, replies: int) -> None:
-        """Count replies that an earlier owner or round drew."""
+        """Count replies that an earlier owner drew."""
         account = self.account(address)
         account.replies += replies
         self.most_replies = max(self.most_replies, account.replies)
         self.replies += replies
+
+    def remember(self, replies: Mapping[Address, int]) -> None:
+        """Take a head start from the last round. It is small, because routes and aliases change."""
+        for address, count in replies.items():
+            self.account(address).remembered += min(count, MOST_REMEMBERED) // self.shards
+        self._remembered = min(sum(replies.values()), MOST_REMEMBERED_IN_ALL)
 
     def lease(self, parts: Mapping[Address, float], until: float) -> None:
         for identity, part in parts.items():
@@ -301,7 +311,9 @@ class Ledger:
             first_rate = CONTEXT_FIRST_RATE if pool.local else POOL_FIRST_RATE
             pool.admit(now, pool_s, first_rate * usual.reserve)
         kind, fleet = claim.pools[0], self._fleet
-        fleet_rate = FIRST_FLEET_RATE + FLEET_RATE_PER_REPLY * self.replies * self.shards
+        fleet_rate = FIRST_FLEET_RATE + FLEET_RATE_PER_REPLY * (
+            self.replies * self.shards + self._remembered
+        )
         reply_chance = (kind.replies + 1) / (kind.trials + 1)
         fleet.free_at = max(fleet.free_at, now) + reply_chance / (fleet_rate * self._fleet_unit)
         claim.charged = footprint

@@ -51,11 +51,17 @@ class Census:
 
     def _last_in_loop(self, end: End, trace: Trace) -> End:
         """Which router of a loop is the last hop is best told once other prefixes have ended."""
+        graph = self._tracer.graph
         first, last = end.loop[0], end.loop[-1]
         wanted = [address for address in (end.address, *end.loop) if address in self._sites]
         # Two ends of one link look like a last hop and the way back from it. But then only that
         # one router would lead to the first.
-        if first[:8] == last[:8] and self._tracer.graph.is_shared(first):
+        if (
+            not wanted
+            and first[:8] == last[:8]
+            and first in graph.transit
+            and graph.is_shared(first)
+        ):
             wanted = [last]
         if not wanted or wanted[0] == end.address:
             return end

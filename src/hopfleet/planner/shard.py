@@ -94,8 +94,8 @@ class Shard:
         if self._aliasing:
             self._aliasing.restore(to_rows(tables["aliases"]))
         resume_tracer(tracer, tables)
-        for address, replies in previous.replies.items() if previous else ():
-            self._ledger.credit(address, -(-replies // job.settings.shards))
+        if previous is not None:
+            self._ledger.remember(previous.replies)
         blocks = blocks_of(job, index)
         self._prefixes = [prefix for block in blocks for prefix in block.tolist()]
         self._sample = Sample(tracer, self._prefixes)
