@@ -1,5 +1,6 @@
 """A link is published only when no route change or per-packet balancer can have made it up."""
 
+from copy import copy
 from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
@@ -80,7 +81,8 @@ async def _gap_holds(tracer: Tracer, sighting: Sighting) -> bool:
 async def _check_both_ends(tracer: Tracer, sighting: Sighting) -> None:
     """By a per-packet balancer, a link holds if one end always answers and the other recurs."""
     graph, link, ends = tracer.graph, sighting.link, _ends(sighting)
-    flow = sighting.flow
+    flow = copy(sighting.flow)
+    flow.optional = True  # a hot router there has very many such links, most of them false
     same: list[list[bool]] = [[], []]
     for times in REPEATS:
         more = await tracer.tasks.gather(_repeat(tracer, flow, *end, times) for end in ends)
