@@ -43,7 +43,8 @@ def print_ratios(results):
     ours = {(r.seed, r.warm): r for r in results if r.tool == "hopfleet"}
     figures = defaultdict(list)
     for result in results:
-        own = ours[result.seed, result.warm]
+        if (own := ours.get((result.seed, result.warm))) is None:
+            continue
         recall = min(GOAL, result.recall, own.recall)
         (probes, seconds), (own_probes, own_seconds) = result.cost(recall), own.cost(recall)
         ratios = probes / own_probes, seconds / own_seconds
@@ -65,7 +66,7 @@ def print_whole_rounds(results):
             [
                 *(label(r), str(r.seed), f"{r.rate:,}" if r.rate else "", f"{r.recall:.2%}"),
                 *(f"{r.probes:,}", f"{r.round_s:,.0f}", f"{r.overruns:,}"),
-                f"{r.drops / r.requests:.2%}",
+                f"{r.drops / r.requests:.2%}" if r.drops else "0",
             ]
             for r in results
         ],
