@@ -44,7 +44,7 @@ routers and 40 agents.
 - **Holes in the calendar.** A probe put off 40 ms by one router took those 40 ms from every other
   router in its footprint. Fixing that took real `medium` from 367 s to 298 s.
 - **Charging twice.** A wrong guess is booked at the router expected and again at the one that
-  answered. Accounts now calibrate, by at most 35%.
+  answered. Accounts now calibrate, by at most 20%.
 
 ## Still open
 

@@ -11,15 +11,13 @@ successor in common. They bear the mark `~p` of each predecessor `p` instead.
 from dataclasses import dataclass, field
 from typing import TypeAlias
 
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import POOL_HOSTS, Address
 
 Node: TypeAlias = int  # addresses are numbered as they appear, so hot ones have low numbers
 Mark: TypeAlias = int
 
 # Bounds the work that one address can cause. No router has this many neighbours.
 MAX_NEIGHBOURS = 2048
-# A /64 link has tiny or self-assigned interface ids. Any in between belong to a pool.
-POOL_HOSTS = range(16, 1 << 32)
 LAN_NODES_PER_INNER = 8  # a member that answers from its egress shows the LAN twice
 
 

@@ -17,8 +17,8 @@ ROOT = 0.5
 EGRESS_WEIGHT = 0.25  # of the mark of an address that is known to follow any neighbour
 MAX_BEARERS = 16  # that one mark gives votes to; by then they are tiny
 # Between two wide bundles, each interface has seen few of the next, and no two enough of the same.
-# So the marks of a balancer's branches count this many times.
-TIED_MARKS = 3.0
+# So the marks of a balancer's branches count this many times, while their groups are small.
+TIED_MARKS, FEW_KINS = 3.0, 3
 MAX_TIE_VOTES = 2.0  # a silent last hop ties its predecessors, so ties must not outvote everything
 
 # Votes that contrary facts take away. Each can be wrong, so enough shared marks outweigh it.
@@ -140,7 +140,9 @@ class Groups:
         votes, total = self._mark_votes(group)
         nodes = group.nodes()
         for other, vote in self._tie_votes(nodes).items():
-            votes[other] = TIED_MARKS * votes[other] + min(vote, MAX_TIE_VOTES)
+            if max(len(group.kins), len(other.kins)) <= FEW_KINS:
+                votes[other] *= TIED_MARKS
+            votes[other] += min(vote, MAX_TIE_VOTES)
         votes.pop(group, None)
         best, to_beat = None, min(SHARE * total, ROOT * sqrt(total))
         for other in sorted(votes, key=lambda other: (-votes[other], len(other.marks))):

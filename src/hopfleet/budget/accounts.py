@@ -1,8 +1,8 @@
 """What probes queue for: routers' accounts, and gates on what is not yet known."""
 
-import math
 from typing import Any
 
+from hopfleet.budget.backoff import BackOff
 from hopfleet.budget.pacing import Pace
 from hopfleet.core.addresses import Address
 
@@ -12,14 +12,7 @@ from hopfleet.core.addresses import Address
 FIRST_ALLOWANCE = 7.0
 ALLOWANCE_PER_REPLY = 0.35
 
-# A router that loses this many replies, and a far larger part than others do, is asked at half
-# the rate at which it answered. If that twice fails to help, its limit is not the cause.
-LOSSES_TO_BACK_OFF = 3
-BACK_OFFS_TO_HELP, SETTLE_S = 2, 3.0
-DOUBLING_S = 8.0  # of the rate afterwards; four times as long after each further back-off
-MOST_USUAL_LOSS = 0.03
-
-CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.65
+CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.8
 
 RAMP_S, RAMP_GAIN = 0.5, 1.35
 
@@ -52,53 +45,11 @@ class Ramp(Gate):
         self.free_at = max(self.free_at, now) + max(cost_s, ramp_s)
 
 
-class BackOff:
-    """Watches a router that may be tighter than configured."""
-
-    __slots__ = (
-        "_doubling_s",
-        "_failures",
-        "_first",
-        "_heeded_at",
-        "_losses",
-        "_since",
-        "rate",
-        "until",
-    )
-
-    def __init__(self) -> None:
-        self.rate = self.until = 0.0
-        self._heeded_at = -math.inf
-        self._first = 0, 0.0  # replies and time at the first loss of those counted
-        self._losses = self._failures = 0
-        self._since, self._doubling_s = 0.0, DOUBLING_S / 4
-
-    def rate_at(self, now: float) -> float:
-        return float(self.rate * 2 ** ((now - self._since) / self._doubling_s))
-
-    def lose(self, replies: int, usual_loss: float, missed_at: float, now: float) -> None:
-        if missed_at < self._heeded_at:  # from before the last back-off took hold
-            return
-        if not self._losses:
-            self._first = replies, now
-        self._losses += 1
-        answered, elapsed_s = replies - self._first[0], now - self._first[1]
-        usual_loss = min(usual_loss, MOST_USUAL_LOSS)
-        if self._losses < LOSSES_TO_BACK_OFF + 50 * usual_loss or elapsed_s < 0.5:
-            return
-        if self._losses > (0.05 + 5 * usual_loss) * answered:
-            self._failures += now < self._since + self._doubling_s / 2
-            self.rate, self._since = max(answered, 1) / elapsed_s / 2, now
-            self._doubling_s = min(4 * self._doubling_s, 16 * DOUBLING_S)
-            self._heeded_at = now + SETTLE_S
-            self.until = 0.0 if self._failures > BACK_OFFS_TO_HELP else now + 5 * self._doubling_s
-        self._losses = 0
-
-
 class Account(Gate):
     """This shard's slots at one budget identity."""
 
     __slots__ = (
+        "absorbed",
         "addresses",
         "alarm_at",
         "back_off",
@@ -129,6 +80,7 @@ class Account(Gate):
         self.part_until = 0.0
         self.spent_s = 0.0  # of the whole budget, since the last report
         self.replies = 0
+        self.absorbed = 0  # of the replies, those that came with a merge
         self.remembered = 0  # the last round's replies, as far as they still count as evidence
         self.expected = 0  # replies that planners have chosen to ask it for
         self.spared = 0.0  # replies to optional probes
@@ -179,7 +131,8 @@ class Account(Gate):
         """Become one with `other`, whose booked slots still count."""
         self.free_at = max(self.free_at, now) + max(other.free_at - now, 0.0)
         self.replies += other.replies
+        self.absorbed += other.replies
         self.remembered += other.remembered
         self.back_off = self.back_off or other.back_off
         self.known_since = min(self.known_since, other.known_since)
-        other.replies = other.remembered = 0
+        other.replies = other.absorbed = other.remembered = 0

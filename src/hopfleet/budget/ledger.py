@@ -366,15 +366,16 @@ class Ledger:
         reserve_s = 1 / (account.pace.reserve * max(part, 1 / self.shards))
         for pool in pools:
             pool.surprised(account, 1 / account.pace.reserve if pool.local else reserve_s)
-        account.alarm_at = max(account.alarm_at, now) + 1 / (1.5 * account.pace.reserve)
-        if account.alarm_at > now + max(SURPRISE_BURST_S, 3 / account.pace.reserve):
+        account.alarm_at = max(account.alarm_at, now) + reserve_s / 1.5
+        if account.alarm_at > now + (burst_s := max(SURPRISE_BURST_S, 5 * reserve_s)):
             self.counters["breaker_trips"] += 1
-            refilled = min(account.alarm_at - SURPRISE_BURST_S, now + MOST_DEBT_S)
+            refilled = min(account.alarm_at - burst_s, now + MOST_DEBT_S)
             for pool in pools:
                 pool.free_at = max(pool.free_at, refilled)
 
-    def lose_reply(self, address: Address, missed_at: float) -> None:
-        """The router at `address` answered a retry, so the first reply was lost or withheld."""
-        self.account(address).lose_reply(self._recent_loss, missed_at, self.cursor)
+    def lose_reply(self, address: Address | None, missed_at: float) -> None:
+        """A retry was answered. The router at `address`, if given, may have withheld the first."""
+        if address is not None:
+            self.account(address).lose_reply(self._recent_loss, missed_at, self.cursor)
         self._recent_loss += 1 / LOSS_MEMORY
         self.losses += 1

@@ -5,6 +5,9 @@ from typing import TypeAlias
 
 Address: TypeAlias = bytes
 
+# A /64 link has tiny or self-assigned interface ids. Any in between belong to a pool.
+POOL_HOSTS = range(16, 1 << 32)
+
 _IPV4_MAPPED = bytes(10) + b"\xff\xff"
 _UNSPECIFIED = bytes(16)
 
@@ -20,6 +23,13 @@ def parse(text: str) -> Address:
 def text(address: Address) -> str:
     """The RFC 5952 form."""
     return socket.inet_ntop(socket.AF_INET6, address)
+
+
+def share_a_link(a: Address, b: Address) -> bool:
+    """Whether they look like the two ends of a /127, a /126 or a /64."""
+    hosts = int.from_bytes(a[8:]), int.from_bytes(b[8:])
+    in_pool = any(host in POOL_HOSTS for host in hosts)
+    return a[:8] == b[:8] and (hosts[0] >> 2 == hosts[1] >> 2 or not in_pool)
 
 
 def is_identity(address: Address) -> bool:

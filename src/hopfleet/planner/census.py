@@ -50,23 +50,12 @@ class Census:
             self._sites.end(block, prefix, self._last_in_loop(end, trace), trace)
 
     def _last_in_loop(self, end: End, trace: Trace) -> End:
-        """Which router of a loop is the last hop is best told once other prefixes have ended."""
-        graph = self._tracer.graph
-        first, last = end.loop[0], end.loop[-1]
-        wanted = [address for address in (end.address, *end.loop) if address in self._sites]
-        # Two ends of one link look like a last hop and the way back from it. But then only that
-        # one router would lead to the first.
-        if (
-            not wanted
-            and first[:8] == last[:8]
-            and first in graph.transit
-            and graph.is_shared(first)
-        ):
-            wanted = [last]
-        if not wanted or wanted[0] == end.address:
+        """Which router of a loop is the last hop is best told by where other prefixes end."""
+        turn = [(hop, a) for hop, a in trace.routers.items() if a in end.loop and a in self._sites]
+        if not turn or end.address in self._sites:
             return end
-        hop = min(hop for hop, address in trace.routers.items() if address == wanted[0])
-        return end._replace(hop=hop, address=wanted[0])
+        hop, address = min(turn)
+        return end._replace(hop=hop, address=address)
 
     def _divide(self, prefixes: list[int]) -> list[tuple[int | None, list[int]]]:
         """Among lookouts, keeping to the vantages that have seen these prefixes before."""
@@ -98,7 +87,7 @@ class Census:
             same = hint and (hint.hop, hint.last_hop) == (end.hop, end.address)
             self._sites.end(self._block, prefix, end, trace, hint.tree if hint and same else None)
             if end.address:
-                if not tracer.graph.is_fickle(end.address):
+                if not lookout.doubts(end.address):
                     trusted.append((prefix, end.address))
                 if tracer.last_hops[end.address] in TWINS_AT:
                     self._group.start(self._find_twins(prefix, end.address))
@@ -109,7 +98,7 @@ class Census:
             stages = [prefixes]
         for stage in stages:
             await tracer.tasks.each(stage, one, min(len(stage), width))
-        doubted = [prefix for prefix, a in trusted if tracer.graph.is_fickle(a)]
+        doubted = [prefix for prefix, a in trusted if lookout.doubts(a)]
         await tracer.tasks.each(doubted, one, min(len(doubted), width))
 
     async def _find_twins(self, prefix: int, address: Address) -> None:

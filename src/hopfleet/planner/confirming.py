@@ -14,7 +14,7 @@ REPEATS = (2, 5)  # at each end, next to a per-packet balancer
 TRIES = 4  # to get the answers, where some are lost
 
 # Routers that still yield links are worth this many more optional probes.
-REFUND = 8
+REFUND = 16
 
 
 class Sighting(NamedTuple):
@@ -34,6 +34,7 @@ def report_link(tracer: Tracer, sighting: Sighting) -> None:
     if link in graph.checking or (link in graph.links and not graph.is_suspect(link)):
         return
     if graph.unstable.isdisjoint((near, far)) and graph.joins(near, far, gap):
+        graph.sponsors[link] = flow.vantage
         graph.confirm(link)
     elif {(flow.vantage, near), (flow.vantage, far)} <= graph.scrambled:
         graph.doubters.setdefault(link, set()).add(flow.vantage)
@@ -52,8 +53,10 @@ async def _check(tracer: Tracer, sighting: Sighting) -> None:
     if not gap or await _gap_holds(tracer, sighting):
         # If the end that was asked first has not changed, no one route change lies between them.
         first = _ends(sighting)[not sighting.near_came_first]
-        steady = tracer.graph.unstable.isdisjoint((near, far))
+        vantage = sighting.flow.vantage
+        steady = tracer.graph.scrambled.isdisjoint(((vantage, near), (vantage, far)))
         if steady and await _repeat(tracer, sighting.flow, *first, 1) == [True]:
+            tracer.graph.sponsors[sighting.link] = vantage
             tracer.graph.confirm(sighting.link)
         else:
             await _check_both_ends(tracer, sighting)
@@ -95,7 +98,7 @@ async def _check_both_ends(tracer: Tracer, sighting: Sighting) -> None:
         if not any(map(all, same)):
             break
     if any(map(all, same)) and all(map(any, same)):
-        graph.proven.add(link)
+        graph.sponsors.pop(link, None)
         graph.confirm(link)
     else:
         graph.doubters.setdefault(link, set()).add(flow.vantage)
@@ -110,6 +113,8 @@ async def _repeat(tracer: Tracer, flow: Flow, hop: int, address: Address, times:
         for future in [tracer.prober.probe(flow, hop, "again", context, address) for _ in missing]:
             if (result := await future) and result.responder:
                 same.append(result.responder == address)
+            elif result and tracer.ledger.account(address).is_backed_off(tracer.ledger.cursor):
+                tracer.ledger.lose_reply(address, tracer.prober.now)  # so that is not helping
         if len(same) == times:
             return same
     return []

@@ -38,8 +38,8 @@ class Graph:
         self.links: set[Link] = set()
         self.on_link: Callable[[Address, Address], None] | None = None
         self.scrambled: set[tuple[int, Address]] = set()  # unstable, and from which vantage
-        self.scrambled_blocks: set[int] = set()
-        self.proven: set[Link] = set()  # though next to a per-packet balancer
+        self.scrambled_blocks: dict[int, set[int]] = {}  # by vantage
+        self.sponsors: dict[Link, int] = {}  # the vantage whose one check confirmed it
         self.doubters: dict[Link, set[int]] = {}  # vantages from which it did not hold
         self.repeats: defaultdict[int, Context] = defaultdict(partial(Context, one_router=True))
         self.checking: set[Link] = set()
@@ -144,14 +144,19 @@ class Graph:
         """One of a vantage's flows was answered by this address and another at one hop."""
         self.unstable.add(address)
         self.scrambled.add((vantage, address))
-        self.scrambled_blocks.add(priority // 2)
+        self.scrambled_blocks.setdefault(vantage, set()).add(priority // 2)
         self._ledger.account(address).back_off = None  # its silences were no sign of a limit
 
+    def is_scrambled(self, vantage: int, priority: int) -> bool:
+        """Whether a per-packet balancer lies on some of the vantage's paths to this block."""
+        return priority // 2 in self.scrambled_blocks.get(vantage, ())
+
     def is_suspect(self, link: Link) -> bool:
-        """It passed one check, but both its ends have since proved unstable."""
+        """It passed one check, but both its ends have since proved unstable from there."""
         near, far, _ = link
-        unstable = near in self.unstable and far in self.unstable
-        return unstable and link not in self.proven and far not in self.foreign
+        if near not in self.unstable or (vantage := self.sponsors.get(link)) is None:
+            return False
+        return (vantage, near) in self.scrambled and (vantage, far) in self.scrambled
 
     def note_doubts(self) -> None:
         """When tracing is over, mark the links that no flow could prove."""

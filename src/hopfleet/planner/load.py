@@ -28,9 +28,11 @@ class Meter:
             if self._probes is not None:
                 self._probes_per_s = (probes - self._probes) / elapsed_s
             before = self._replies
-            self._rates = {a: (a.replies - before[a]) / elapsed_s for a in busy if a in before}
+            self._rates = {
+                a: (a.replies - a.absorbed - before[a]) / elapsed_s for a in busy if a in before
+            }
             self._read_at, self._probes = now, probes
-            self._replies = {account: account.replies for account in busy}
+            self._replies = {account: account.replies - account.absorbed for account in busy}
         return self._probes_per_s
 
     @staticmethod

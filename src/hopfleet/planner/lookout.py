@@ -29,6 +29,7 @@ LEARNING_PREFIXES = 30
 
 ATTEMPTS = 4
 FICKLE_TRIES = 10
+USUAL_LAST_HOP = 64  # prefixes
 
 SILENT_ENDINGS = (Ending.DARK, Ending.REACHED)
 REFUSALS = (Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
@@ -73,7 +74,7 @@ class Lookout:
                 end = await self._find(
                     trace, sites, hint if hint and hint.vantage == vantage else None
                 )
-                if end.address and not end.loop and tracer.graph.is_fickle(end.address):
+                if end.address and not end.loop and self.doubts(end.address):
                     end, trace = await self._farthest(end, trace)
             except Abandoned:
                 continue
@@ -91,6 +92,13 @@ class Lookout:
                 )
             self._move(None)  # or this vantage may be cut off from the network
         return end, None
+
+    def doubts(self, last_hop: Address) -> bool:
+        """Whether silence after this router is a poor sign, from here, that a path ends there."""
+        tracer, graph = self._tracer, self._tracer.graph
+        is_rare = last_hop in graph.transit and tracer.last_hops.get(last_hop, 0) < USUAL_LAST_HOP
+        scrambled = self._vantage is not None and graph.is_scrambled(self._vantage, self._priority)
+        return (is_rare and scrambled) or graph.is_fickle(last_hop)
 
     async def twin(self, prefix: int, last_hop: Address) -> Address | None:
         """The interface at which another flow toward the prefix ends."""

@@ -29,7 +29,7 @@ FLOWS_PER_INTERFACE = 8
 HALVING = 120  # optional replies from a router, after which its stretches get half the flows
 LEAST_FLOWS = 2
 FLOWS_PER_GAP = 6
-FLOWS_PER_SHARED_LINK = 6
+FLOWS_PER_SHARED_LINK = 8
 FLOWS_PER_BALANCED_LINK = 2  # enough to find out, soon, that an interface is shared
 STRANGERS_PER_INTERFACE = 4  # flows from vantages that are only inferred to pass it
 
@@ -43,9 +43,9 @@ def flows_per_stretch(targets: int) -> int:
     the map. In a small one neither holds, and flows are cheap.
 
     >>> [flows_per_stretch(n) for n in (3_000, 100_000, 2_000_000)]
-    [10, 4, 2]
+    [11, 5, 2]
     """
-    return min(max(round(23.5 - 1.15 * math.log2(targets)), 2), 12)
+    return min(max(round(23.5 - 1.1 * math.log2(targets)), 2), 12)
 
 
 class Branches:

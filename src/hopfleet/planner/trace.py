@@ -5,7 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from hopfleet.budget.odds import Context
-from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.addresses import Address, is_identity, share_a_link
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.approaches import Hop
@@ -118,9 +118,10 @@ class Trace:
             if self.flow.roams:
                 self.tracer.graph.hits[result.responder] += 1
             # Behind a per-packet balancer, the first try may have gone elsewhere.
-            scrambled = self.flow.priority // 2 in self.tracer.graph.scrambled_blocks
-            if hop in self.misses and not scrambled:
-                self.tracer.ledger.lose_reply(result.responder, self._missed_at)
+            graph, flow = self.tracer.graph, self.flow
+            if hop in self.misses and not graph.is_scrambled(flow.vantage, flow.priority):
+                blamed = None if flow.vantage in graph.scrambled_blocks else result.responder
+                self.tracer.ledger.lose_reply(blamed, self._missed_at)
         return result
 
     async def descend(self, hop: int, pool: str, context_at: Callable[[int], Context]) -> int:
@@ -316,7 +317,7 @@ class Trace:
         left = [self.results[hop].reply_hop_limit for hop in hops if hop in self.routers]
         if len(left) == len(hops) and left[1] == left[3] and len(set(left)) > 1:
             return left[0] == left[2]
-        return self.routers[first][:8] == self.routers[second][:8]
+        return share_a_link(self.routers[first], self.routers[second])
 
     def _link(self, near_hop: int, far_hop: int) -> None:
         near, far = self.routers[near_hop], self.routers[far_hop]
