@@ -94,6 +94,10 @@ def test_nothing_is_sent_to_blocked_targets_or_routers(tmp_path):
     assert probed == {n for n in range(len(lengths)) if n % 3}
 
 
+def wrong_last_hops(result):
+    return {line.split()[0] for line in result.score.examples.get("wrong last hops", ())}
+
+
 @pytest.mark.parametrize("dies_at_s", [0, 6])
 def test_a_dead_vantage_does_not_hold_the_round_up(tmp_path, dies_at_s):
     network = tiny(5, agents=4)
@@ -101,7 +105,9 @@ def test_a_dead_vantage_does_not_hold_the_round_up(tmp_path, dies_at_s):
     death = Conditions(incidents=(Incident(dies_at_s, Mishap.CRASH, "agent", 1, 1e6),))
     result = Round(network, network.job(), tmp_path / "short", conditions=death).check_promises()
     assert result.run.round_s < 1.3 * whole.run.round_s + 20
-    assert result.score.targets.last_hops.share == 1
+    # One loop here passes a router with two faces, and its last hop is misjudged with no death too.
+    assert len(wrong_last_hops(whole)) <= 1
+    assert wrong_last_hops(result) <= wrong_last_hops(whole)
     assert {row["status"] for row in result.rows("destinations")} == {"traced"}
 
 
