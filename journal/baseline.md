@@ -1,0 +1,23 @@
+# The baseline
+
+Commit `df380ba` is tagged `baseline`. It is textbook Doubletree under slot leases: five vantages
+trace each prefix, starting at hop 11. It fails the link recall and path accuracy gates by design.
+
+This command runs on the baseline and on later commits. It needs etcd installed.
+
+    python bench/round.py --seed 101 --control etcd
+
+## A run on an overloaded machine
+
+| round time | probes | overruns | false links | link recall |
+|---|---|---|---|---|
+| 1,950 s | 2.12M | 0 | 0 | 93.7% |
+
+The machine was heavily overloaded, and the run is void because the emulator lagged 0.95 s. The lag
+made one router look tighter than configured, and the baseline's back-off never recovered, which later
+commits fixed. No speed-up should be worked out from this time. No timing on an idle machine is
+recorded here yet.
+
+## The audit
+
+The tests showing that the audit can fail were committed after the tag.
