@@ -63,6 +63,23 @@ Every last hop was right, and there was no false link or false silent hop. Of th
 first two rounds missed, 23 were the way back in a loop or the reverse of a found link. Round 1 also spent its last 100 s at
 about 10 probes a second, on serial searches that each takeover disturbed.
 
+**The same again on 710e43c,** with the same network and the 44 faults that had been drawn at random.
+No process crashed. All five promises were kept, on 346,061 receipts and 14,258 readings.
+
+| round | faults | time, s | probes | link recall | path accuracy | gates |
+|--:|--:|--:|--:|--:|--:|---|
+| 1 | 13 | 135 | 104,215 | 99.01% | 95.7% | passed, with one wrong last hop |
+| 2 | 14 | 141 | 105,030 | 98.32% | 91.0% | **recall failed** |
+| 3 | 12 | 112 | 100,276 | 98.17% | 93.0% | **recall and false silent hops failed** |
+| 4 | 5 | 99 | 78,124 | 99.01% | 93.5% | passed |
+
+The three false silent hops were in sampled paths from one vantage, which had been inferred along a
+wrong route. So over both runs, four of the six rounds with a fault every 10 s failed a gate. The likely
+cause, not confirmed, is that a successor does not take up the searches that its predecessor had pending.
+
+**The guide's procedures,** on 7091ff8. No probe arrived between 4 and 12 s after a pause. Reload and resume worked.
+A backup taken in mid-round was restored onto all five replicas, and that round was published.
+
 ## Wide
 
 88 one-core machines each ran one agent and one emulator host, 40 ms from three replicas on etcd. The
@@ -83,9 +100,51 @@ Every promise and gate held. The last 70 s sent under 1% of the probes.
 
 The aim was 600 machines. Only 88 of the first 100 could be started, so more were not asked for.
 
+## 600 agents
+
+Five replicas on etcd and ten machines with 60 agents and one emulator host each, all of four cores.
+Replicas were 30 to 60 ms apart. Eight of the ten were up to 60 ms from them, and two were 200 ms away.
+There were 5 shards, and the seed was 43. In mid-round the leader lost power and 30 agents were killed. All
+came back after 60 s.
+
+| `agents=600 prefixes=20000` | `medium`, on 710e43c | `small`, on 7091ff8 |
+|---|--:|--:|
+| round time | **cancelled** after 491 s, at 43% | 489 s |
+| probes | 2,203,127 | 475,415 |
+| probes a second before the fault; at most | 5,200; 7,500 | 2,300; 3,700 |
+| receipts, all in the map | 2,099,573 | 462,255 |
+| overruns | **1** | 0 |
+| last hops, link recall, path accuracy | not audited | 100%, 99.21%, 96.3% |
+| false links, false silent hops | not audited | 0, 0 |
+| the emulator's greatest lag | 57 ms | 37 ms |
+
+The smaller network kept every promise and passed every gate. It was chosen to fit the time left, and says
+nothing about whether the larger one's overrun is fixed.
+
+**The larger one broke the promise that budgets hold.** A core router with 58 interfaces, not in the
+inventory and answering for 300 s, dropped 2 replies within 5 ms. Its peak was 54 a second, so this was a burst. It came four
+minutes after the fault, and two minutes later the router was one identity. The cause was not found. The
+checker for overload counts the same overrun. The other three promises were kept.
+
+**Distance costs budget.** An agent may send early by as much as its round trip, and a shard paces every
+router for its furthest agent. At 200 ms that leaves 26 slots a second of 50. In the larger run that
+router gave 16 replies a second while 7,271 probes waited for it. The smaller run needed 489 s for 3,502
+requests at its hottest router, so there it was round trips, not budgets, that set the time. Pacing each probe
+by its own agent's doubt would win the rate back, and is not built.
+
+`hopfleet status` twice showed a router at 165 or 297 replies a second, which the counters rule
+out. It probably counts the replies of an identity that has just been merged as new.
+
 ## A void run
 
 `medium` with 60 agents on five machines, four of which had one core for 12 agents and an emulator
 host, reached 14,000 probes a second. Those cores were saturated, and one host fell 13 s behind. The counters showed 146
 overruns and marked themselves void: past 2 s of lag a bucket no longer has the history to judge a late
 request. The run was abandoned. It proves nothing about budgets either way.
+
+## Not run
+
+- A `meridian` round. 128 cores could not be had, and it would not have ended in the time left.
+- 600 machines.
+- Agents that stay dead, a rolling upgrade, and a replica that moves to another host name.
+- The systemd units.
