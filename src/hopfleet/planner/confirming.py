@@ -29,6 +29,7 @@ class Sighting(NamedTuple):
 def report_link(tracer: Tracer, sighting: Sighting) -> None:
     graph, flow, link = tracer.graph, sighting.flow, sighting.link
     near, far, gap = link
+    graph.seen_by[link] |= 1 << flow.vantage
     if flow.roams:
         graph.cross(near, far)
     if link in graph.checking or (link in graph.links and not graph.is_suspect(link)):

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import islice
 from typing import NamedTuple
@@ -15,6 +15,8 @@ from hopfleet.planner.notebook import Notebook, Row
 Link = tuple[Address, Address, int]  # near, far, and the silent hops between them
 
 MOST_CONTEXTS = 200_000
+MOST_NEARS = 256
+OFTEN_SCRAMBLED = 20  # addresses: the vantage has a per-packet balancer on a busy path
 
 
 class Stretch(NamedTuple):
@@ -40,6 +42,7 @@ class Graph:
         self.scrambled: set[tuple[int, Address]] = set()  # unstable, and from which vantage
         self.scrambled_blocks: dict[int, set[int]] = {}  # by vantage
         self.sponsors: dict[Link, int] = {}  # the vantage whose one check confirmed it
+        self.seen_by: defaultdict[Link, int] = defaultdict(int)  # a bit for each vantage
         self.doubters: dict[Link, set[int]] = {}  # vantages from which it did not hold
         self.repeats: defaultdict[int, Context] = defaultdict(partial(Context, one_router=True))
         self.checking: set[Link] = set()
@@ -131,9 +134,9 @@ class Graph:
     def are_siblings(self, a: Address, b: Address) -> bool:
         return ((a, b, False) if a < b else (b, a, False)) in self._siblings
 
-    def between(self, near: Address, far: Address) -> list[Address]:
+    def between(self, near: Address, far: Address, most: int = 16) -> list[Address]:
         """Answering routers that are known to lie between the two."""
-        nears = self.nears.get(far, ())[-16:]
+        nears = self.nears.get(far, ())[-most:]
         return [middle for middle, gap in nears if not gap and self.joins(near, middle, 0)]
 
     def confirm(self, link: Link) -> None:
@@ -161,8 +164,25 @@ class Graph:
     def note_doubts(self) -> None:
         """When tracing is over, mark the links that no flow could prove."""
         known = ((near, far, gap) for far in self.unstable for near, gap in self.nears.get(far, ()))
-        for link in sorted({*filter(self.is_suspect, known), *self.doubters.keys() - self.links}):
+        unproven = self.doubters.keys() - self.links
+        for link in sorted({*filter(self.is_suspect, known), *unproven, *self._shortcuts()}):
             self._notebook.note("links", *link, True)
+
+    def _shortcuts(self) -> Iterator[Link]:
+        """Links that skip a known router, and that only scrambled vantages saw.
+
+        Per-packet branches of unequal length make these all along a path, too many for a check
+        to catch each."""
+        at: defaultdict[Address, int] = defaultdict(int)
+        for vantage, address in self.scrambled:
+            at[address] |= 1 << vantage
+        counts = Counter(vantage for vantage, _ in self.scrambled)
+        often = sum(1 << vantage for vantage, count in counts.items() if count >= OFTEN_SCRAMBLED)
+        for link, vantages in self.seen_by.items():
+            near, far, gap = link
+            steady = vantages & ~(often | at.get(near, 0) | at.get(far, 0))
+            if not gap and not steady and self.between(near, far, MOST_NEARS):
+                yield link
 
     def add_siblings(self, a: Address, b: Address, terminal: bool) -> None:
         key = (a, b, terminal) if a < b else (b, a, terminal)
