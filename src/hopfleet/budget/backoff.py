@@ -29,13 +29,16 @@ class BackOff:
     def rate_at(self, now: float) -> float:
         return float(self.rate * 2 ** ((now - self._since) / self._doubling_s))
 
+    def give_up(self) -> None:
+        self._relapses, self.until = LOSSES, 0.0
+
     def lose(self, replies: int, usual_loss: float, missed_at: float, now: float) -> None:
         if self._relapses >= LOSSES or missed_at < self._since + SETTLE_S:
             return
         if missed_at < self._since + self._doubling_s:
             self._relapses += 1
             if self._relapses >= LOSSES:
-                self.until = 0.0
+                self.give_up()
             return
         if not self._losses:
             self._first = replies, now

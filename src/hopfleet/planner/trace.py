@@ -117,12 +117,18 @@ class Trace:
                 self.tracer.ledger.account(result.responder).spared -= REFUND
             if self.flow.roams:
                 self.tracer.graph.hits[result.responder] += 1
-            # Behind a per-packet balancer, the first try may have gone elsewhere.
-            graph, flow = self.tracer.graph, self.flow
-            if hop in self.misses and not graph.is_scrambled(flow.vantage, flow.priority):
-                blamed = None if flow.vantage in graph.scrambled_blocks else result.responder
-                self.tracer.ledger.lose_reply(blamed, self._missed_at)
+            if hop in self.misses:
+                self._explain_miss(result.responder)
         return result
+
+    def _explain_miss(self, responder: Address) -> None:
+        """A retry was answered. Behind a per-packet balancer, the first try went elsewhere."""
+        graph, ledger, flow = self.tracer.graph, self.tracer.ledger, self.flow
+        if not graph.is_scrambled(flow.vantage, flow.priority):
+            blamed = None if flow.vantage in graph.scrambled_blocks else responder
+            ledger.lose_reply(blamed, self._missed_at)
+        elif (back_off := ledger.account(responder).back_off) is not None:
+            back_off.give_up()
 
     async def descend(self, hop: int, pool: str, context_at: Callable[[int], Context]) -> int:
         """The first hop, from this one down, at which a router answers. 0 if none does."""
