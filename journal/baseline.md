@@ -18,6 +18,11 @@ made one router look tighter than configured, and the baseline's back-off never 
 commits fixed. No speed-up should be worked out from this time. No timing on an idle machine is
 recorded here yet.
 
+## The same command later
+
+On 13a6766, on the same machine under less load, it took 181 s and 1.70M probes, with no overrun, no
+false link and 99.10% of links. That is one run, and not a controlled comparison.
+
 ## The audit
 
 The tests showing that the audit can fail were committed after the tag.

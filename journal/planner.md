@@ -59,3 +59,18 @@ Simulated; `mid` is `medium` cut to 25,000 prefixes, 2,500 routers and 40 agents
 - Graft single-homed origins onto another origin of the same provider.
 - Carry approaches and crossings into a warm round, and confirm each with one probe.
 - Let a shard run urgent tasks first when it is short of CPU.
+
+## Per-packet balancers on a busy path
+
+With branches of unequal length, every hop past the balancer shifts at random. One repeat confirms a
+false link half the time, and `medium` seed 102 published 1,756 of them. Checking both ends of every
+link from such a vantage would leave its true links unproven too. But 89% of the false ones skipped
+a router that the map already had between their ends, and few true ones did. So such shortcuts are
+doubted at the end, at no cost in probes, if no steady vantage saw them. The same seed then gave 176,
+and recall went from 98.90% to 98.86% (one run each).
+
+A silent branch also looks like a router that drops replies. The back-off that followed never learned
+better, because a scrambled vantage's losses were no longer blamed on anyone. Now such a loss ends it.
+Over eight simulated pairs on two such seeds, the slowest round went from 790 s to 243 s. One of
+the eight new rounds overran a router (3 drops), and none of the old ones. That is too few to tell
+chance from cause.
