@@ -39,6 +39,7 @@ class Ending(IntEnum):
     HOP_LIMIT = 6
     BLOCKED = 7
     NO_VANTAGE = 8
+    INCONCLUSIVE = 9
 
 
 def _schema(**columns: pa.DataType) -> pa.Schema:

@@ -41,5 +41,5 @@ def is_traced(ending: Array) -> Array:
 
 def tracing_vantage(prefixes: Prefixes) -> Array:
     """The vantage of each prefix's last hop. An `ends` row names one even if none probed."""
-    unprobed = np.isin(prefixes.ending, (Ending.BLOCKED, Ending.NO_VANTAGE))
-    return np.where(unprobed, NONE, prefixes.vantage)
+    untraced = np.isin(prefixes.ending, (Ending.BLOCKED, Ending.NO_VANTAGE, Ending.INCONCLUSIVE))
+    return np.where(untraced, NONE, prefixes.vantage)

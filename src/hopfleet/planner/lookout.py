@@ -57,13 +57,13 @@ class Lookout:
     ) -> tuple[End, Trace | None]:
         """`sites` are interfaces known to be last hops."""
         tracer = self._tracer
-        end = End(Ending.NO_VANTAGE, 0, 0, None)
+        end = End(Ending.INCONCLUSIVE, 0, 0, None)
         for _ in range(ATTEMPTS):
             if tracer.address(prefix) in tracer.prober.blocklist:
                 return End(Ending.BLOCKED, 0, 0, None), None
             while self._vantage is None or not tracer.prober.desk.is_alive(self._vantage):
                 if (vantage := await tracer.any_vantage()) is None:
-                    return end, None
+                    return End(Ending.NO_VANTAGE, 0, 0, None), None
                 if self._vantage is None or not tracer.prober.desk.is_alive(self._vantage):
                     self._move(vantage)
             vantage = self._vantage

@@ -22,7 +22,7 @@ from hopfleet.lab.faults.readers import Reading
 MAX_EXAMPLES = 5
 
 # Why a target may stay unfinished however much time there is.
-LASTING_REASONS = {"no_reply", "hop_limit", "blocked", "no_vantage"}
+LASTING_REASONS = {"no_reply", "hop_limit", "blocked", "no_vantage", "inconclusive"}
 
 _RECEIPT = pa.schema(
     {
