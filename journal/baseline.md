@@ -25,4 +25,5 @@ false link and 99.10% of links. That is one run, and not a controlled comparison
 
 ## The audit
 
-The tests showing that the audit can fail were committed after the tag.
+At the tag, a test shows that the audit fails a plain tracer without leases. The tests that turn the
+planner's own leases off came after it.

@@ -73,3 +73,11 @@ fell 5 to 10 s behind and two overflowed their sockets. The counters marked all 
 A map built from true traces scored 96% on paths, not 100%. Routers that answer from the interface
 toward the source show different addresses to different vantages, so a path inferred from another
 vantage's trace is wrong there though it names the right router. The audit keeps the strict reading.
+
+## The gate on false silent hops was narrowed
+
+At first the audit counted every untrue silent hop in a sampled path. Since 31afe80 it counts only
+those between two right hops, and gives the rest apart. The reason is that a wrongly inferred path
+can pass a truly silent router, which is a wrong path and not a lost reply. The other option, the
+first count, fails every `medium` round whose figure was read (27 to 62 such hops in 10,000 paths).
+So the narrower gate is an easier one, and passing it does not show that no silent hop is misplaced.
