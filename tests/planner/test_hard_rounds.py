@@ -7,7 +7,8 @@ import pytest
 from hopfleet.core.addresses import parse
 from hopfleet.core.job import Budget, Prefix, Settings
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.planner.lookout import Abandoned, Lookout
+from hopfleet.planner.lookout import Lookout
+from hopfleet.planner.trace import Abandoned
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 

@@ -16,10 +16,8 @@ from hopfleet.core.job import Job
 # starts at a rate that is safe on any network, and speeds up with the replies that resolve them.
 FIRST_FLEET_RATE = 2.0  # times the default budget's rate
 FLEET_RATE_PER_REPLY = 0.004
-MOST_REMEMBERED, MOST_REMEMBERED_IN_ALL = (
-    12,
-    2_000,
-)  # replies: from an interface, and from the fleet
+MOST_REMEMBERED = 12  # replies from an interface
+MOST_REMEMBERED_IN_ALL = 2_000
 
 # A probe that has already queued once may book this far ahead, or it could be passed back and
 # forth between two busy routers for ever.

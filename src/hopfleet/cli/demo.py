@@ -9,7 +9,17 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from hopfleet.core.errors import InputError
+from hopfleet.cli.scenario import (
+    Asn,
+    Changes,
+    Inventory,
+    JsonRounds,
+    Rough,
+    Rounds,
+    Size,
+    require_empty,
+    shape_of,
+)
 
 if TYPE_CHECKING:
     from hopfleet.core.status import FleetStatus
@@ -23,19 +33,14 @@ app = typer.Typer()
 @app.command(context_settings={"allow_extra_args": True})
 def demo(
     context: typer.Context,
-    size: Annotated[Literal["small", "medium", "meridian"], typer.Option()] = "small",
+    size: Size = "small",
     seed: Annotated[int, typer.Option(min=0, help="Of the network.")] = 1,
-    changes: Annotated[
-        list[str] | None,
-        typer.Option("--set", metavar="NAME=VALUE", help="Change a network parameter."),
-    ] = None,
-    rough: Annotated[
-        bool, typer.Option(help="Turn on loss, link failures and odd replies.")
-    ] = False,
-    inventory: Annotated[bool, typer.Option(help="Give the fleet the operator's routers.")] = True,
-    asn: Annotated[bool, typer.Option(help="Give the fleet each prefix's origin.")] = True,
+    changes: Changes = None,
+    rough: Rough = False,
+    inventory: Inventory = True,
+    asn: Asn = True,
     control: Annotated[Literal["embedded", "etcd"], typer.Option()] = "embedded",
-    rounds: Annotated[int, typer.Option(min=1, help="The network changes between them.")] = 1,
+    rounds: Rounds = 1,
     faults: Annotated[
         bool, typer.Option(help="Kill and freeze processes, wipe disks, and check the promises.")
     ] = False,
@@ -43,18 +48,16 @@ def demo(
     keep: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Keep the inputs, logs and maps here.")
     ] = None,
-    as_json: Annotated[bool, typer.Option("--json", help="Print one object a round.")] = False,
+    as_json: JsonRounds = False,
 ) -> None:
     """Map an emulated network with real processes, and audit the map. Exits 1 if a gate fails.
 
     Options after `--` go to `hopfleet map`.
     """
     from hopfleet.lab.demo import Scenario, run_demo
-    from hopfleet.lab.emulator import SIZES
 
-    if keep and keep.exists() and any(keep.iterdir()):
-        raise InputError(f"{keep} is not empty")
-    shape = (SIZES[size].rough() if rough else SIZES[size]).changed(changes or ())
+    require_empty(keep)
+    shape = shape_of(size, rough, changes)
     options = f"--control={control}", *context.args
     scenario = Scenario(
         shape=shape,

@@ -3,10 +3,16 @@
 import signal
 import threading
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from hopfleet.cli.scenario import (
+    Changes,
+    Rough,
+    Size,
+    shape_of,
+)
 from hopfleet.core.errors import InputError
 
 if TYPE_CHECKING:
@@ -23,15 +29,10 @@ AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 @network_app.command()
 def generate(
     directory: Directory,
-    size: Annotated[Literal["small", "medium", "meridian"], typer.Option()] = "small",
+    size: Size = "small",
     seed: Annotated[int, typer.Option(min=0, max=2**63 - 1)] = 1,
-    changes: Annotated[
-        list[str] | None,
-        typer.Option("--set", metavar="NAME=VALUE", help="Change a network parameter."),
-    ] = None,
-    rough: Annotated[
-        bool, typer.Option(help="Turn on loss, link failures and odd replies.")
-    ] = False,
+    changes: Changes = None,
+    rough: Rough = False,
     graph: Annotated[
         Path | None,
         typer.Option(metavar="FILE", help="Take the routers and links from this graph."),
@@ -45,8 +46,7 @@ def generate(
     from hopfleet.lab import emulator
     from hopfleet.lab.emulator import graphs
 
-    shape = emulator.SIZES[size]
-    shape = (shape.rough() if rough else shape).changed(changes or ())
+    shape = shape_of(size, rough, changes)
     if graph and operators:
         raise InputError("give --graph or --operators, not both")
     if graph:

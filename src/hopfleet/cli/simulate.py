@@ -7,7 +7,17 @@ from typing import TYPE_CHECKING, Annotated, Literal
 
 import typer
 
-from hopfleet.core.errors import InputError
+from hopfleet.cli.scenario import (
+    Asn,
+    Changes,
+    Inventory,
+    JsonRounds,
+    Rough,
+    Rounds,
+    Size,
+    require_empty,
+    shape_of,
+)
 
 if TYPE_CHECKING:
     from hopfleet.core.reports import ShardStatus
@@ -18,34 +28,28 @@ app = typer.Typer()
 
 @app.command()
 def simulate(
-    size: Annotated[Literal["small", "medium", "meridian"], typer.Option()] = "small",
+    size: Size = "small",
     seed: Annotated[int, typer.Option(min=0, help="Of the network and of the run.")] = 1,
-    changes: Annotated[
-        list[str] | None,
-        typer.Option("--set", metavar="NAME=VALUE", help="Change a network parameter."),
-    ] = None,
-    rough: Annotated[
-        bool, typer.Option(help="Turn on loss, link failures and odd replies.")
-    ] = False,
-    inventory: Annotated[bool, typer.Option(help="Give the fleet the operator's routers.")] = True,
-    asn: Annotated[bool, typer.Option(help="Give the fleet each prefix's origin.")] = True,
+    changes: Changes = None,
+    rough: Rough = False,
+    inventory: Inventory = True,
+    asn: Asn = True,
     protocol: Annotated[Literal["udp", "icmp", "tcp"], typer.Option()] = "udp",
     shards: Annotated[int, typer.Option(min=1, max=64)] = 1,
-    rounds: Annotated[int, typer.Option(min=1, help="The network changes between them.")] = 1,
+    rounds: Rounds = 1,
     faults: Annotated[bool, typer.Option(help="Crash, pause and cut off processes.")] = False,
     out: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Keep the maps, as DIR/1, DIR/2 and so on.")
     ] = None,
-    as_json: Annotated[bool, typer.Option("--json", help="Print one object a round.")] = False,
+    as_json: JsonRounds = False,
 ) -> None:
     """Run and audit rounds in virtual time, in one process. Exits 1 if a gate fails."""
     from hopfleet.core.job import Budget, Settings
     from hopfleet.lab import simulator
-    from hopfleet.lab.emulator import SIZES, evolve, generate
+    from hopfleet.lab.emulator import evolve, generate
 
-    if out and out.exists() and any(out.iterdir()):
-        raise InputError(f"{out} is not empty")
-    shape = (SIZES[size].rough() if rough else SIZES[size]).changed(changes or ())
+    require_empty(out)
+    shape = shape_of(size, rough, changes)
     budget = Budget(shape.rate, shape.burst)
     settings = Settings(budget=budget, protocol=protocol, shards=shards, seed=seed)
     network, previous, passed = generate(shape, seed), None, True
