@@ -27,3 +27,8 @@ false link and 99.10% of links. That is one run, and not a controlled comparison
 
 At the tag, a test shows that the audit fails a plain tracer without leases. The tests that turn the
 planner's own leases off came after it.
+
+## On an idle machine
+
+On 32 idle cores, two runs of the baseline and one of 710e43c were each stopped at 900 s without a
+result. Why 710e43c did not finish is not known.
