@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
-from hopfleet.maps import compact
+from hopfleet.maps import compact, faces
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, distinct, gather
 from hopfleet.maps.compact import AddressBook
@@ -91,6 +91,7 @@ def _index(
     router, inventory = compact.routers(job.inventory, aliases, book)
     links = compact.links(found["links"], book, router)
     tally = write_hops(out_dir, found["hops"], book, labels, approaches.result(), pool)
+    asked = compact.faces(found["faces"], book)
     seen = tally.seen.copy()
     seen[links.near] = seen[links.far] = True
     index = ix.Index(
@@ -102,7 +103,7 @@ def _index(
         replies=tally.replies,
         links=links,
         siblings=siblings.result(),
-        faces=compact.faces(found["faces"], book),
+        faces=faces.complete(asked, tally.replies, links, siblings.result(), router),
         aliases=aliases,
     )
     return index, labels, tally
