@@ -96,10 +96,6 @@ def test_nothing_is_sent_to_blocked_targets_or_routers(tmp_path):
     assert probed == {n for n in range(len(lengths)) if n % 3}
 
 
-def wrong_last_hops(result):
-    return {line.split()[0] for line in result.score.examples.get("wrong last hops", ())}
-
-
 @pytest.mark.parametrize("dies_at_s", [0, 6])
 def test_a_dead_vantage_does_not_hold_the_round_up(tmp_path, dies_at_s):
     network = tiny(5, agents=4)
@@ -107,9 +103,7 @@ def test_a_dead_vantage_does_not_hold_the_round_up(tmp_path, dies_at_s):
     death = Conditions(incidents=(Incident(dies_at_s, Mishap.CRASH, "agent", 1, 1e6),))
     result = Round(network, network.job(), tmp_path / "short", conditions=death).check_promises()
     assert result.run.round_s < 1.3 * whole.run.round_s + 20
-    # One loop here passes a router with two faces, and its last hop is misjudged with no death too.
-    assert len(wrong_last_hops(whole)) <= 1
-    assert wrong_last_hops(result) <= wrong_last_hops(whole)
+    assert result.score.targets.last_hops.share == 1
     assert {row["status"] for row in result.rows("destinations")} == {"traced"}
 
 
@@ -127,3 +121,11 @@ def test_a_target_given_up_while_agents_live_is_not_blamed_on_them(tmp_path, mon
     monkeypatch.setattr(Lookout, "_find", give_up)
     result = Script("v a b", vantages="v", prefixes={"b": 5}).run(tmp_path)
     assert {row["reason"] for row in result.rows("destinations")} == {"inconclusive"}
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_the_hottest_core_router_and_the_largest_last_hop_may_be_silent(tmp_path, seed):
+    network = tiny(seed, prefixes=400, largest_last_hop=0.2, silent_hot_spots=True)
+    result = Round(network, network.job(inventory=False), tmp_path).check_promises()
+    assert result.score.targets.last_hops.share == 1
+    assert any(row["gap"] for row in result.rows("links"))

@@ -97,6 +97,21 @@ def test_a_true_loop_ends_the_trace(tmp_path):
     assert max(row["hop_limit"] for row in traced) < 20
 
 
+@pytest.mark.parametrize("before", list(Source))
+@pytest.mark.parametrize("last", list(Source))
+def test_a_loop_ends_at_its_far_router_whichever_addresses_answer(tmp_path, before, last):
+    script = Script("v a b c", vantages="v", prefixes={"b": 5, "c": 1})
+    script.network.prefixes["fate"][-1] = Fate.LOOP
+    result = script.set("b", source=before).set("c", source=last).run(tmp_path)
+    assert result.check_promises().ends() == {("dark", "b", 3), ("loop", "c", 4)}
+
+
+@pytest.mark.parametrize(("silent", "path"), [("c", "v a b"), ("b", "v a * c")])
+def test_a_loop_through_a_silent_router_shows_no_router_twice(tmp_path, silent, path):
+    script = Script("v a b c", vantages="v", prefixes={"c": 1}, fate=Fate.LOOP)
+    assert script.set(silent, silent=True).run(tmp_path).check_promises().path() == path
+
+
 @pytest.mark.parametrize(
     ("fate", "code", "ending"),
     [
@@ -129,4 +144,13 @@ def test_a_rewritten_flow_label_loses_no_hop(tmp_path):
     script = Script("v a b", "b c e", "b d e", "e f", vantages="v", prefixes={"f": 20})
     result = script.set("a", quirks=Quirk.ZEROES_LABEL).run(tmp_path).check_promises()
     assert result.links() == {"v a", "a b", "b c", "b d", "c e", "d e", "e f"}
+    assert result.score.paths.accuracy.share == 1
+
+
+def test_each_vantage_is_given_its_own_face_of_a_last_hop(tmp_path):
+    names = [f"v{n}" for n in range(8)]
+    chains = [f"{name} a" for name in names] + ["a b c d", *[f"c x{n}" for n in range(6)]]
+    script = Script(*chains, vantages=" ".join(names), prefixes={"c": 20, "d": 20})
+    script.network.vantages["region"] = np.arange(8) % 4
+    result = script.set("b c", source=Source.TO_SOURCE).run(tmp_path).check_promises()
     assert result.score.paths.accuracy.share == 1

@@ -5,8 +5,10 @@ from collections import Counter
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Group
 from hopfleet.planner.blocks import Block
-from hopfleet.planner.lookout import Lookout
+from hopfleet.planner.lookout import FICKLE_TRIES, SILENT_ENDINGS, Lookout
+from hopfleet.planner.loops import Loops
 from hopfleet.planner.memory import Hint, Memory
+from hopfleet.planner.prober import Flow
 from hopfleet.planner.sites import Sites
 from hopfleet.planner.trace import End, Trace
 from hopfleet.planner.tracer import Tracer
@@ -30,7 +32,6 @@ class Census:
         self._block = block
         self._memory = memory
         self._lookouts: list[Lookout] = []
-        self._loops: list[tuple[int, End, Trace]] = []
 
     async def take(self) -> None:
         tracer, block = self._tracer, self._block
@@ -46,16 +47,6 @@ class Census:
             self._count(lookout, part, AT_ONCE // len(parts))
             for lookout, (_, part) in zip(self._lookouts, parts, strict=True)
         )
-        for prefix, end, trace in self._loops:
-            self._sites.end(block, prefix, self._last_in_loop(end, trace), trace)
-
-    def _last_in_loop(self, end: End, trace: Trace) -> End:
-        """Which router of a loop is the last hop is best told by where other prefixes end."""
-        turn = [(hop, a) for hop, a in trace.routers.items() if a in end.loop and a in self._sites]
-        if not turn or end.address in self._sites:
-            return end
-        hop, address = min(turn)
-        return end._replace(hop=hop, address=address)
 
     def _divide(self, prefixes: list[int]) -> list[tuple[int | None, list[int]]]:
         """Among lookouts, keeping to the vantages that have seen these prefixes before."""
@@ -76,19 +67,21 @@ class Census:
 
     async def _count(self, lookout: Lookout, prefixes: list[int], width: int) -> None:
         tracer = self._tracer
-        trusted: list[tuple[int, Address]] = []
+        looping: list[tuple[End, Trace]] = []
+        dark: list[tuple[End, Flow]] = []
 
         async def one(prefix: int) -> None:
             hint = self._hint(prefix)
             end, trace = await lookout.last_hop(prefix, self._sites, hint)
             if end.loop and trace:
-                self._loops.append((prefix, end, trace))
+                looping.append((end, trace))
                 return
             same = hint and (hint.hop, hint.last_hop) == (end.hop, end.address)
             self._sites.end(self._block, prefix, end, trace, hint.tree if hint and same else None)
-            if end.address:
-                if not lookout.doubts(end.address):
-                    trusted.append((prefix, end.address))
+            if end.address and trace:
+                tries = lookout.tries_past(trace.flow.vantage, end.address)
+                if end.ending in SILENT_ENDINGS and tries < FICKLE_TRIES:
+                    dark.append((end, trace.flow))
                 if tracer.last_hops[end.address] in TWINS_AT:
                     self._group.start(self._find_twins(prefix, end.address))
 
@@ -98,8 +91,23 @@ class Census:
             stages = [prefixes]
         for stage in stages:
             await tracer.tasks.each(stage, one, min(len(stage), width))
-        doubted = [prefix for prefix, a in trusted if lookout.doubts(a)]
-        await tracer.tasks.each(doubted, one, min(len(doubted), width))
+        # Last, since where other prefixes end mostly tells which router of a loop is the last.
+        loops = Loops(tracer, lookout.last_hops)
+        await tracer.tasks.gather(self._end_loop(loops, *loop) for loop in looping)
+        self._group.start(self._look_again(lookout, dark, width))
+
+    async def _end_loop(self, loops: Loops, end: End, trace: Trace) -> None:
+        self._sites.end(self._block, trace.flow.prefix, await loops.settle(end, trace), trace)
+
+    async def _look_again(self, lookout: Lookout, dark: list[tuple[End, Flow]], width: int) -> None:
+        """Only the grown trees show which routers have successors, and where replies get lost."""
+
+        async def one(found: tuple[End, Flow]) -> None:
+            if further := await lookout.look_further(*found):
+                self._sites.end(self._block, found[1].prefix, *further)
+
+        await self._tracer.mature
+        await self._tracer.tasks.each(dark, one, min(len(dark), width))
 
     async def _find_twins(self, prefix: int, address: Address) -> None:
         """Tie a busy last hop's interfaces together early, since they share one budget."""

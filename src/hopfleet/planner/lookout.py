@@ -7,13 +7,14 @@ reply. Neighbouring prefixes, or the last map, say where to start.
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Container
+from contextlib import suppress
 
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import MAX_FLOW, Outcome
 from hopfleet.planner.memory import Hint
-from hopfleet.planner.prober import NO_PRIOR
+from hopfleet.planner.prober import NO_PRIOR, Flow
 from hopfleet.planner.trace import LATE_CHANCE, MAX_HOPS, Abandoned, End, Trace, distance, ending_of
 from hopfleet.planner.tracer import Tracer
 
@@ -28,7 +29,7 @@ UNTRIED_LATE_CHANCE = 0.5
 LEARNING_PREFIXES = 30
 
 ATTEMPTS = 4
-FICKLE_TRIES = 10
+FICKLE_TRIES, SCRAMBLED_TRIES, LOSSY_TRIES = 10, 3, 1
 USUAL_LAST_HOP = 64  # prefixes
 
 SILENT_ENDINGS = (Ending.DARK, Ending.REACHED)
@@ -49,7 +50,7 @@ class Lookout:
         self.lengths: Counter[int] = Counter()
         self._ends = Context()
         self._learning_until = 0.0
-        self._hops: dict[Address, int] = {}
+        self.last_hops: dict[Address, int] = {}  # and how far away each is
         self._contexts: defaultdict[object, Context] = defaultdict(Context)
 
     async def last_hop(
@@ -74,16 +75,14 @@ class Lookout:
                 end = await self._find(
                     trace, sites, hint if hint and hint.vantage == vantage else None
                 )
-                if end.address and not end.loop and self.doubts(end.address):
-                    end, trace = await self._farthest(end, trace)
+                if end.address and self._is_fickle(vantage, end.address):
+                    end, trace = await self._farthest(end, trace, FICKLE_TRIES)
             except Abandoned:
                 continue
             trace.flow.prior = NO_PRIOR
-            if end.loop and end.address in self._hops:  # it was met on a later turn
-                end = end._replace(hop=min(end.hop, self._hops[end.address]))
             if end.address is not None:
-                self._learn(vantage, end, end.address)
                 if not end.loop:
+                    self._learn(vantage, end, end.address)
                     tracer.graph.transit.update(a for _, a in trace.hops(1, end.hop - 1))
                 return end, trace
             if self.lengths:  # the prefix may lie so near that only silent routers are between
@@ -93,12 +92,34 @@ class Lookout:
             self._move(None)  # or this vantage may be cut off from the network
         return end, None
 
-    def doubts(self, last_hop: Address) -> bool:
-        """Whether silence after this router is a poor sign, from here, that a path ends there."""
+    def _is_fickle(self, vantage: int, last_hop: Address) -> bool:
+        """Whether silence after this router is a poor sign, from there, that a path ends."""
         tracer, graph = self._tracer, self._tracer.graph
         is_rare = last_hop in graph.transit and tracer.last_hops.get(last_hop, 0) < USUAL_LAST_HOP
-        scrambled = self._vantage is not None and graph.is_scrambled(self._vantage, self._priority)
+        scrambled = graph.is_scrambled(vantage, self._priority)
         return (is_rare and scrambled) or graph.is_fickle(last_hop)
+
+    def tries_past(self, vantage: int, last_hop: Address) -> int:
+        """How many more probes should stay unanswered after this router, by what is known now."""
+        tracer, graph = self._tracer, self._tracer.graph
+        if last_hop not in graph.transit:
+            return 0
+        if self._is_fickle(vantage, last_hop):
+            return FICKLE_TRIES
+        is_rare = tracer.last_hops.get(last_hop, 0) < USUAL_LAST_HOP
+        if is_rare and vantage in graph.scrambled_blocks:
+            return SCRAMBLED_TRIES
+        return LOSSY_TRIES if tracer.lossy else 0
+
+    async def look_further(self, end: End, flow: Flow) -> tuple[End, Trace] | None:
+        """A later end than the one that was found, now that paths are known to go on from it."""
+        assert end.address
+        with suppress(Abandoned):
+            tries = self.tries_past(flow.vantage, end.address)
+            further = await self._farthest(end, Trace(self._tracer, flow), tries)
+            if further[0].address != end.address and further[0].ending < Ending.NO_REPLY:
+                return further
+        return None
 
     async def twin(self, prefix: int, last_hop: Address) -> Address | None:
         """The interface at which another flow toward the prefix ends."""
@@ -107,7 +128,7 @@ class Lookout:
             return None
         trace = Trace(tracer, tracer.flow(vantage, prefix, self._priority - 1))
         try:
-            if (hop := self._hops.get(last_hop)) is None:
+            if (hop := self.last_hops.get(last_hop)) is None:
                 return (await self._find(trace, (), None)).address
             await trace.probe(hop, "twin", None, last_hop)
             if trace.routers.get(hop, last_hop) == last_hop:
@@ -141,20 +162,20 @@ class Lookout:
         kind = result.responder is None, hint is None
         return await trace.to_end(await trace.descend(start, "census", lambda h: contexts[kind, h]))
 
-    async def _farthest(self, end: End, trace: Trace) -> tuple[End, Trace]:
+    async def _farthest(self, end: End, trace: Trace, tries: int) -> tuple[End, Trace]:
         """Where one flow has paths of several lengths, silence after a router may only mean that
         the next probe took a shorter one. At the greatest length, only the last hop can answer."""
         tracer, graph = self._tracer, self._tracer.graph
         while end.address in graph.transit and end.ending in SILENT_ENDINGS and end.hop < MAX_HOPS:
             hop, context = end.hop + 1, graph.around(end.address, 1)
-            tries = [Trace(tracer, trace.flow) for _ in range(FICKLE_TRIES)]
+            others = [Trace(tracer, trace.flow) for _ in range(tries)]
             futures = [
                 tracer.prober.probe(trace.flow, hop, "retry", context, end.address, LATE_CHANCE)
-                for _ in tries
+                for _ in others
             ]
-            for other, future in zip(tries, futures, strict=True):
+            for other, future in zip(others, futures, strict=True):
                 other.keep(hop, await future)
-            if (longer := next((other for other in tries if other.routers), None)) is None:
+            if (longer := next((other for other in others if other.routers), None)) is None:
                 break
             end, trace = await longer.to_end(hop), longer
         return end, trace
@@ -166,7 +187,7 @@ class Lookout:
             if not self.lengths:
                 tracer.usual_length += (end.hop - tracer.usual_length) / 10
             self.lengths[end.hop] += 1
-            self._hops[address] = end.hop
+            self.last_hops[address] = end.hop
             if self._ends.trials < LEARNING_PREFIXES:
                 self._ends.tried()
                 self._ends.answered(address)

@@ -16,6 +16,7 @@ MOST_BACKLOG = 100
 BEGIN_EVERY_S, MOST_BEGUN_AT_ONCE = 0.05, 20
 # Once this share of the trees is grown, the rest get a little longer to refine themselves.
 NEARLY_GROWN, OVERTIME, LEAST_OVERTIME_S = 0.97, 0.02, 3.0
+MOSTLY_GROWN = 0.6
 GATHERING_S = 0.2  # for the other agents, once one is there
 
 
@@ -60,8 +61,14 @@ class Survey:
 
     async def _close(self, began: float) -> None:
         """Refinements come in chains, so the last few would keep a whole fleet waiting."""
-        prober, targets = self._tracer.prober, sum(len(block.prefixes) for block in self.blocks)
-        while len(self.ended) < targets or self.trees_done < NEARLY_GROWN * self.trees_begun:
-            await prober.sleep(4 * BEGIN_EVERY_S)
+        prober = self._tracer.prober
+        await self._until_grown(MOSTLY_GROWN)
+        self._tracer.tasks.resolve(self._tracer.mature, None)
+        await self._until_grown(NEARLY_GROWN)
         await prober.sleep(max(OVERTIME * (prober.now - began), LEAST_OVERTIME_S))
         self._tracer.closing = True
+
+    async def _until_grown(self, share: float) -> None:
+        targets = sum(len(block.prefixes) for block in self.blocks)
+        while len(self.ended) < targets or self.trees_done < share * self.trees_begun:
+            await self._tracer.prober.sleep(4 * BEGIN_EVERY_S)

@@ -278,7 +278,7 @@ class Trace:
             return End(Ending.DARK, 0, hop, address)
         result = self.results[ahead]
         ending, sender = ending_of(result), result.responder
-        if ending is not Ending.REACHED and self.tracer.graph.is_fickle(address):
+        if ending is not Ending.REACHED and self._has_skipped(address, result):
             return End(ending, result.code, distance(result), sender)
         # A router without a route may say so where others say Time Exceeded. One that was
         # already passed quotes a hop limit with more left.
@@ -289,6 +289,17 @@ class Trace:
                 self._link(hop, ahead)
                 return End(ending, result.code, ahead, sender)
         return End(ending, result.code, hop, address)
+
+    def _has_skipped(self, address: Address, refusal: Result) -> bool:
+        """Whether a refusal took a shorter way than the answer from `address`, one hop before."""
+        tracer, sender = self.tracer, refusal.responder
+        if tracer.graph.is_fickle(address):
+            return True
+        if address not in tracer.graph.transit or sender not in tracer.last_hops:
+            return False
+        router = tracer.ledger.identity(sender)
+        is_new = all(router != tracer.ledger.identity(a) for a in self.routers.values())
+        return is_new and refusal.quoted_hop_limit > 1
 
     async def _loops(self, first: int, again: int) -> bool:
         """A per-packet balancer can also show one interface twice, but hardly a third time."""
@@ -301,29 +312,27 @@ class Trace:
 
     async def _end_of_loop(self, first: int, again: int) -> End:
         """Go back to where the loop begins, and end the path at the last router new to it."""
-        routers, loops = self.routers, self.tracer.loops
-        if (last := loops.get(routers[first])) is None:
-            members = {address for _, address in self.hops(first, again)}
-            period = again - first
-            outside = await self.backward(first, lambda _, address: address not in members)
-            first = min(hop for hop in routers if hop > outside)
-            again = first + period
-        turn = self.hops(first, again - 1)
-        hop, address = next((item for item in turn if item[1] == last), turn[-1])
-        if last is None and len(turn) == 2 and self._is_way_back(first, turn[1][0]):
-            hop, address = turn[0]
-        for _, member in turn:
-            loops.setdefault(member, address)
-        return End(Ending.LOOP, 0, hop, address, tuple(member for _, member in turn))
+        routers, last_hops = self.routers, self.tracer.last_hops
+        members = {address for _, address in self.hops(first, again)}
+        self.tracer.loops |= members
+        outside = await self.backward(first, lambda _, address: address not in members)
+        entry = min(hop for hop in routers if hop > outside)
+        turn = self.hops(entry, entry + again - first - 1)
+        loop, hop = tuple(address for _, address in turn), turn[-1][0]
+        if choice := self.last_in_loop(loop):
+            before, after = (routers[at] for at in choice)
+            # Two of three signs, and one will do if no prefix ends at `after`.
+            if (before in last_hops) + share_a_link(before, after) > (after in last_hops):
+                hop = choice[0]
+        return End(Ending.LOOP, 0, hop, routers[hop], loop)
 
-    def _is_way_back(self, first: int, second: int) -> bool:
-        """Whether a loop's second interface belongs to the router before the loop. Its replies
-        then come as far as that router's or, if they do not tell, it is on the first one's link."""
-        hops = (first - 1, first, second, first + 2)
-        left = [self.results[hop].reply_hop_limit for hop in hops if hop in self.routers]
-        if len(left) == len(hops) and left[1] == left[3] and len(set(left)) > 1:
-            return left[0] == left[2]
-        return share_a_link(self.routers[first], self.routers[second])
+    def last_in_loop(self, loop: tuple[Address, ...]) -> tuple[int, int] | None:
+        """The two hops at which a path may end that enters this loop: the one that closes its
+        first turn, and the one before if that is only the way back. See `loops`."""
+        closing = min(hop for hop, address in self.routers.items() if address == loop[-1])
+        before = max((hop for hop in self.routers if hop < closing), default=0)
+        is_alone = len(set(loop)) == 1 and before == closing - 1
+        return None if is_alone or not before else (before, closing)
 
     def _link(self, near_hop: int, far_hop: int) -> None:
         near, far = self.routers[near_hop], self.routers[far_hop]

@@ -10,6 +10,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Method
+from hopfleet.core.tasks import Future
 from hopfleet.planner.approaches import Approaches
 from hopfleet.planner.graph import Graph
 from hopfleet.planner.prober import Flow, Prober
@@ -37,7 +38,8 @@ class Tracer:
         self.approaches = Approaches(self.vantages, prober.notebook, prober.seen_by)
         self.blind: defaultdict[int, Context] = defaultdict(Context)  # by hop limit
         self.last_hops: dict[Address, int] = {}  # how many traces ended at each
-        self.loops: dict[Address, Address] = {}  # each interface in a loop, and the loop's last hop
+        self.loops: set[Address] = set()  # interfaces that some path goes round
+        self.mature: Future[None] = Future()  # most trees are grown, so most links are known
         self.closing = False  # so little is left that what can wait for the next round should
         self.usual_length = float(FIRST_START_HOP)
         self.on_member: Callable[[int, Tree], None] = lambda *_: None  # a prefix joins a tree
