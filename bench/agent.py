@@ -69,9 +69,8 @@ class Gateway(asyncio.DatagramProtocol):
 async def serve_shard(network, job, rate, outcomes, tasks):
     desk = Desk(job, 1, 1, monotonic())
 
-    def exchange(ask, _):
-        outcomes.update(result.outcome.name for result in desk.receive(ask, monotonic())[1])
-        return desk.grant(ask, monotonic())
+    def receive(ask, _, send):
+        outcomes.update(result.outcome.name for result in desk.receive(ask, send, monotonic())[1])
 
     async def lease():
         ids, slot = itertools.count(), monotonic() + random.random() / rate
@@ -82,13 +81,14 @@ async def serve_shard(network, job, rate, outcomes, tasks):
                 if slot >= now + desk.lead_s:
                     desk.lease(0, Probe(next(ids), Method.UDP, TARGET, 0, 5, slot, 1.0))
                 slot += 1 / rate
+            desk.dispatch(monotonic())
             desk.cut()
             desk.mark_saved()
             await asyncio.sleep(TICK_S)
 
     tasks.append(asyncio.create_task(lease()))
     server = Server(network)
-    server.handle(EXCHANGE, exchange)
+    server.handle_stream(EXCHANGE, receive)
     return await server.listen()
 
 
@@ -133,7 +133,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--shards", type=int, default=8)
     parser.add_argument("--rate", type=float, default=100, help="the agent's probes a second")
-    parser.add_argument("--fleet", type=int, default=600, help="agents, for the poll period")
+    parser.add_argument("--fleet", type=int, default=600, help="agents, for the beat")
     options = parser.parse_args()
     time_pieces()
     with tempfile.TemporaryDirectory() as directory:

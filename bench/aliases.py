@@ -47,7 +47,7 @@ class Watched(Shard):
         super().__init__(*args)
         self.replies, self.router_of, self.began = replies, router_of, args[4]
 
-    def exchange(self, ask, now):
+    def receive(self, ask, send, now):
         second = self.replies[int(now - self.began)]
         for result in ask.results:
             if (
@@ -55,7 +55,7 @@ class Watched(Shard):
                 and (router := self.router_of(result.responder)) is not None
             ):
                 second[router, self.tracer.ledger.identity(result.responder)] += 1
-        return super().exchange(ask, now)
+        super().receive(ask, send, now)
 
 
 def by_identity(seconds):

@@ -20,9 +20,11 @@ async def main(source, target, plan):
     shard = session.Session("a", 1, random.Random())
     for method, hop_limit in plan:
         while not shard.unsaved or (result := shard.unsaved.pop()).outcome.name == "NOT_SENT":
-            shard.clock.observe(0.0, fence.clock(), fence.clock())
+            shard.clock.observe(fence.clock(), 0.0, 0.0, fence.clock())
             wait_s = 0.1 if method == probes.Method.TOO_BIG else 5.0
-            agent.schedule(shard, [probes.Probe(1, method, target, 0, hop_limit, 0.0, wait_s)])
+            probe = probes.Probe(1, method, target, 0, hop_limit, 0.0, wait_s)
+            agent.prober.schedule(shard, [probe])
+            agent.arm()
             while not shard.unsaved:
                 await asyncio.sleep(0.02)
                 agent.settle()

@@ -18,7 +18,7 @@ class Bench:
         self.prober, self.session = Prober(Random(1)), Session("a", 1, Random(2))
 
     def lease(self, id, slot, wait_s=0.2):
-        self.session.clock.observe(slot, slot, slot)
+        self.session.clock.observe(slot, slot, slot, slot)
         self.prober.schedule(self.session, [Probe(id, Method.UDP, TARGET, 0, 5, slot, wait_s)])
 
     def send(self, id, at):

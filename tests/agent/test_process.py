@@ -37,12 +37,18 @@ class Fleet:
         desk = self.desk = Desk(self.job, round, epoch, monotonic())
         results = self.results = []
 
-        def exchange(ask, _):
-            results.extend(desk.receive(ask, monotonic())[1])
-            return desk.grant(ask, monotonic())
+        def receive(ask, _, send):
+            results.extend(desk.receive(ask, send, monotonic())[1])
 
+        async def tick():
+            while True:
+                desk.expire(monotonic())
+                desk.dispatch(monotonic())
+                await asyncio.sleep(0.02)
+
+        self.ticking = asyncio.create_task(tick())
         server = Server(self.switch.network(host))
-        server.handle(EXCHANGE, exchange)
+        server.handle_stream(EXCHANGE, receive)
         self.directory = Directory(round, (await server.listen(f"{host}:1"),))
 
     def sent(self):

@@ -33,11 +33,12 @@ def after_a_pause(packets_for):
         link.receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 20_000)
         with closing(Sender(SOURCE, link)) as sender:
             session = Session("a", 1, Random(0))
-            session.clock.observe(0.0, now := clock(), now)
+            session.clock.observe(now := clock(), 0.0, 0.0, now)
             while sender.prober.timeout_at == float("inf"):  # a loaded machine may miss a slot
                 session.unsaved.clear()
                 probe = Probe(1, Method.UDP, TARGET, 0, 1, clock() - now, WAIT_S)
-                sender.schedule(session, [probe])
+                sender.prober.schedule(session, [probe])
+                sender.arm()
                 await asyncio.sleep(0.001)
             packet, agent = gateway.recvfrom(2000)
             for reply in packets_for(packet):

@@ -1,5 +1,6 @@
 """A desk and agents' sessions, joined in memory."""
 
+from functools import partial
 from random import Random
 
 import pytest
@@ -7,10 +8,11 @@ import pytest
 from hopfleet.agent.session import MAX_ASK_RESULTS, SETTLE_S, Session
 from hopfleet.core.job import Job, Vantage
 from hopfleet.core.probes import Method, Outcome, Probe, Result
-from hopfleet.planner.desk import DEAD_AFTER_S, NO_VANTAGE, Desk, poll_period
+from hopfleet.planner.desk import DEAD_AFTER_S, NO_VANTAGE, SHARD_GRANTS_PER_S, Desk
 
-NAMES = [f"v{index}" for index in range(12)]
+NAMES = [f"v{index}" for index in range(300)]
 JOB = Job(None, tuple(Vantage(name, bytes(16)) for name in NAMES))
+TICK_S = 0.02
 
 
 def result(id):
@@ -21,38 +23,48 @@ class Bench:
     def __init__(self):
         self.now, self.random = 0.0, Random(0)
         self.desk = Desk(JOB, 1, 1, self.now)
-        self.received, self.saved, self.expired = [], [], []
+        self.sessions, self.deaf = {}, False  # and the delay of each
+        self.leased, self.received, self.saved, self.expired = [], [], [], []
         self.session = self.join("v0")
 
     def join(self, name, delay_s=0.0):
         session = Session(name, 1, self.random)
+        self.sessions[name] = session, delay_s
         for _ in range(2):
-            self.exchange(session, delay_s=delay_s)
-        if delay_s:
-            self.now += SETTLE_S + 3 * delay_s
-            self.exchange(session, delay_s=delay_s)
+            self.ask(name)
         return session
 
+    def accept(self, name, grant):
+        session, delay_s = self.sessions[name]
+        if not self.deaf:
+            probes, saved = session.accept(grant, self.now + delay_s)
+            self.leased += probes
+            self.saved += [each.id for each in saved]
+
     def deliver(self, ask):
-        self.received += [each.id for each in self.desk.receive(ask, self.now)[1]]
-        return self.desk.grant(ask, self.now)
+        _, results = self.desk.receive(ask, partial(self.accept, ask.vantage), self.now)
+        self.received += [each.id for each in results]
 
-    def exchange(self, session=None, delay_s=0.0):
-        session = session or self.session
-        ask = session.ask(self.now - delay_s)
-        probes, saved = session.accept(ask, self.deliver(ask), self.now + delay_s)
-        self.saved += [each.id for each in saved]
-        return [probe.id for probe in probes]
+    def ask(self, name="v0"):
+        session, delay_s = self.sessions[name]
+        self.deliver(session.ask(self.now - delay_s))
 
-    def lease(self, id, ahead_s=0.1):
-        self.desk.lease(0, Probe(id, Method.UDP, bytes(16), 0, 1, self.now + ahead_s, 1.0))
+    def lease(self, id, ahead_s=0.1, vantage=0):
+        probe = Probe(id, Method.UDP, bytes(16), 0, 1, self.now + ahead_s, 1.0)
+        self.desk.lease(vantage, probe)
 
-    def wait(self, seconds, polling=True):
-        for _ in range(round(seconds / 0.02)):
-            self.now += 0.02
+    def save(self):
+        self.desk.cut()
+        self.desk.mark_saved()
+
+    def wait(self, seconds=TICK_S, asking=True):
+        for _ in range(round(seconds / TICK_S)):
+            self.desk.dispatch(self.now)
+            for name, (session, delay_s) in self.sessions.items():
+                if asking and session.is_due(self.now - delay_s):
+                    self.ask(name)
+            self.now += TICK_S
             self.expired += self.desk.expire(self.now)
-            if polling:
-                self.exchange()
 
 
 @pytest.fixture
@@ -60,159 +72,175 @@ def bench():
     return Bench()
 
 
-def test_a_lease_ends_with_its_result(bench):
-    assert bench.desk.alive == [0]
+def test_a_lone_lease_leaves_at_once_and_ends_with_its_result(bench):
+    bench.wait(1)
     bench.lease(7)
-    assert (bench.exchange(), bench.exchange()) == ([7], [])
+    bench.wait()
+    assert [probe.id for probe in bench.leased] == [7]
     bench.session.unsaved.append(result(7))
+    bench.wait()
+    assert bench.received == [7]
     bench.wait(10)
-    assert (bench.received, bench.expired) == ([7], [])
+    assert (len(bench.leased), bench.received, bench.expired) == (1, [7], [])
+
+
+def test_an_idle_pair_speaks_once_a_beat_and_stays_in_touch(bench):
+    bench.wait(20)
+    assert bench.desk.counters["grants"] <= 20 / bench.desk.beat_s + 1
+    assert bench.desk.alive == [0] and bench.session.silent_at > bench.now
+
+
+def test_many_leases_share_grants_and_still_come_in_time(bench):
+    for name in NAMES[1:]:
+        bench.join(name)
+    for tick in range(400):
+        if tick == 300:
+            bench.desk.counters.clear()
+        for id in range(100 * tick, 100 * tick + 100):
+            bench.lease(id, bench.desk.lead_s, bench.random.randrange(len(NAMES)))
+        bench.leased.clear()
+        bench.wait()
+        assert all(probe.slot >= bench.now - TICK_S for probe in bench.leased)
+    assert 0.8 < bench.desk.counters["grants"] / 2 / SHARD_GRANTS_PER_S < 1.2
+    assert bench.desk.counters["leases_missed"] == 0
+    bench.wait(4)
+    assert bench.desk.lead_s < 0.01
 
 
 def test_only_results_in_a_saved_batch_are_acknowledged(bench):
     bench.session.unsaved.append(result(1))
-    bench.exchange()
+    bench.ask()
     bench.desk.cut()
     bench.session.unsaved.append(result(2))
-    bench.exchange()
+    bench.wait(3)
     assert bench.saved == []
     bench.desk.mark_saved()
-    bench.exchange()
-    assert (bench.saved, bench.desk.unsaved_acks) == ([1], True)
-    bench.exchange()
+    assert bench.desk.unsaved_acks
+    bench.wait(0.3)
     assert (bench.saved, bench.desk.unsaved_acks) == ([1], False)
 
 
-def test_a_repeated_ask_brings_no_result_and_takes_no_probe_twice(bench):
+def test_a_repeated_ask_brings_no_result_twice(bench):
     bench.session.unsaved.append(result(1))
     ask = bench.session.ask(bench.now)
-    bench.lease(2)
-    assert len(bench.deliver(ask).probes) == 1
-    bench.lease(3)
-    assert bench.deliver(ask).probes == []
+    bench.deliver(ask)
+    bench.deliver(ask)
     assert bench.received == [1]
 
 
-def test_a_lost_grant_gives_its_probes_back(bench):
-    bench.lease(7)
-    ask = bench.session.ask(bench.now)
-    grant = bench.deliver(ask)
-    bench.wait(0.04)
-    assert bench.expired == [7]
-    assert bench.session.accept(ask, grant, bench.now) == ([], [])
+def test_a_repeated_grant_leases_nothing_twice(bench):
+    grants = []
+    bench.desk.receive(bench.session.ask(bench.now), grants.append, bench.now)
+    bench.lease(1)
+    bench.wait(2 * TICK_S, asking=False)
+    assert [len(bench.session.accept(grants[0], bench.now)[0]) for _ in range(2)] == [1, 0]
 
 
-def test_a_slot_that_passed_before_pickup_is_not_handed_out(bench):
+def test_the_results_of_a_lost_ask_are_sent_again(bench):
+    bench.session.unsaved.append(result(1))
+    bench.session.ask(bench.now)
+    bench.session.unsaved.append(result(2))
+    bench.wait(0.1)
+    assert bench.received == [1, 2]
+
+
+def test_a_lease_whose_grant_was_lost_is_overdue(bench):
+    bench.deaf = True
+    bench.lease(1)
+    bench.wait(2)
+    assert bench.expired == []
+    bench.wait(3)
+    assert (bench.leased, bench.expired, bench.desk.alive) == ([], [1], [0])
+
+
+def test_a_slot_that_has_passed_is_not_handed_out(bench):
     bench.lease(7, ahead_s=0.0)
-    bench.wait(0.1, polling=False)
-    assert bench.exchange() == []
-    assert bench.desk.expire(bench.now) == [7]
+    bench.now += 0.1
+    bench.wait()
+    assert (bench.leased, bench.expired) == ([], [7])
 
 
 def test_a_dead_agents_leases_expire_once(bench):
     bench.lease(1)
-    bench.exchange()
+    bench.wait(bench.desk.beat_s + DEAD_AFTER_S + 0.3, asking=False)
+    assert (bench.expired, bench.desk.alive) == ([1], [])
     bench.lease(2)
-    bench.wait(DEAD_AFTER_S + 0.3, polling=False)
-    assert (bench.expired, bench.desk.alive) == ([1, 2], [])
-    bench.lease(3)
-    bench.wait(10, polling=False)
-    assert bench.expired == [1, 2, 3]
-    bench.exchange()
+    bench.wait(10, asking=False)
+    assert bench.expired == [1, 2]
+    bench.ask()
     assert bench.desk.is_alive(0)
 
 
 def test_a_restart_gives_back_what_the_old_process_held(bench):
     bench.lease(1)
-    bench.exchange()
+    bench.wait(2 * TICK_S)
     bench.join("v0")
     assert bench.desk.expire(bench.now) == [1]
 
 
-def test_a_result_that_never_comes_is_overdue(bench):
-    bench.lease(1)
-    bench.wait(2)
-    assert bench.expired == []
-    bench.wait(3)
-    assert (bench.expired, bench.desk.alive) == ([1], [0])
-
-
 def test_the_shards_own_pause_kills_no_agent(bench):
     bench.lease(1)
-    bench.exchange()
+    bench.wait(2 * TICK_S)
     bench.now += 60
-    bench.wait(0.3, polling=False)
+    bench.wait(0.3, asking=False)
     assert (bench.expired, bench.desk.alive) == ([], [0])
 
 
 @pytest.mark.parametrize("epoch", [2, 1])
 def test_a_new_desk_gets_exactly_the_unsaved_results(bench, epoch):
     bench.session.unsaved.append(result(1))
-    bench.exchange()
-    bench.desk.cut()
-    bench.desk.mark_saved()
+    bench.ask()
+    bench.save()
     bench.session.unsaved.append(result(2))
-    bench.exchange()
+    bench.wait(0.3)
     bench.desk, bench.received = Desk(JOB, 1, epoch, bench.now), []
-    bench.wait(0.1)
-    bench.desk.cut()
-    bench.desk.mark_saved()
-    bench.exchange()
+    bench.wait(2)
+    bench.save()
+    bench.wait(0.3)
     assert (bench.received, bench.saved) == ([2], [1, 2])
 
 
 def test_a_backlog_goes_up_in_parts(bench):
     ids = list(range(MAX_ASK_RESULTS + 5))
     bench.session.unsaved += map(result, ids)
-    bench.exchange()
-    assert (len(bench.received), bench.session.ask_at) == (MAX_ASK_RESULTS, bench.now)
-    bench.exchange()
+    bench.wait()
+    assert len(bench.received) == MAX_ASK_RESULTS
+    bench.wait()
     assert bench.received == ids
 
 
 def test_strangers_and_other_rounds_get_nothing(bench):
     bench.lease(1)
     for name, round, vantage in [("nobody", 1, NO_VANTAGE), ("v0", 2, 0)]:
-        ask = bench.session.ask(bench.now)
+        ask, grants = bench.session.ask(bench.now), []
         ask.vantage, ask.round, ask.results = name, round, [result(9)]
-        assert bench.desk.receive(ask, bench.now) == (vantage, [])
-        assert bench.desk.grant(ask, bench.now).probes == []
+        assert bench.desk.receive(ask, grants.append, bench.now) == (vantage, [])
+        assert not any(grant.probes for grant in grants)
 
 
 def test_the_lead_is_short_nearby_and_reaches_one_distant_agent(bench):
-    for name in NAMES[1:-1]:
+    for name in NAMES[1:11]:
         bench.join(name)
-    assert bench.desk.lead_s < 0.035
-    bench.join(NAMES[-1], delay_s=0.1)
-    assert bench.desk.early_s == pytest.approx(0.2, abs=0.01)
-    assert bench.desk.lead_s > 0.4
+    bench.wait(1)
+    assert bench.desk.lead_s < 0.01
+    distant = bench.join(NAMES[11], delay_s=0.1)
+    bench.wait(2 * SETTLE_S)
+    assert bench.desk.is_alive(11) and 0.1 < bench.desk.lead_s < 0.15
+    assert distant.clock.offset_s == pytest.approx(0, abs=0.002)
 
 
-def test_a_slow_first_connection_leaves_no_doubt(bench):
+def test_a_slow_first_exchange_does_not_set_the_clock(bench):
     session = Session("v1", 1, bench.random)
-    bench.exchange(session, delay_s=0.15)
-    bench.exchange(session)
+    bench.sessions["v1"] = session, 0.0
+    bench.deliver(session.ask(bench.now - 0.3))
+    bench.ask("v1")
     assert bench.desk.alive == [0]
-    bench.exchange(session)
-    assert (bench.desk.alive, bench.desk.early_s) == ([0, 1], 0)
+    bench.wait()
+    assert bench.desk.alive == [0, 1]
+    assert session.clock.offset_s == pytest.approx(0, abs=0.002)
 
 
 def test_an_agent_unsure_of_the_time_is_not_alive(bench):
     bench.join("v1", delay_s=0.4)
+    bench.wait(5)
     assert bench.desk.alive == [0]
-
-
-def test_the_lead_covers_the_slow_polls_of_an_idle_shard(bench):
-    bench.wait(3)
-    next_ask = bench.session.ask_at
-    assert next_ask - bench.now > 0.2
-    bench.lease(1, ahead_s=5)
-    while bench.now < next_ask:
-        assert bench.now + bench.desk.lead_s >= next_ask
-        bench.wait(0.02, polling=False)
-    bench.wait(1)
-    assert bench.desk.lead_s < 0.035
-
-
-def test_the_poll_period_grows_with_the_fleet():
-    assert [poll_period(*size) for size in [(12, 1), (600, 8), (600, 16)]] == [0.025, 0.6, 0.8]

@@ -7,11 +7,10 @@ import pyarrow as pa
 import pytest
 
 from hopfleet.core.job import Settings
-from hopfleet.core.probes import SLOT_WIDTH_S
+from hopfleet.core.probes import MAX_DOUBT_S, SLOT_WIDTH_S
 from hopfleet.lab.emulator import SIZES, Routers, generate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap, random_conditions, simulate
 from hopfleet.lab.simulator.world import World
-from hopfleet.planner.desk import MAX_DOUBT_S
 from tests.support.sweep import HOPS, IdleKeeper, SweepShard
 
 PREFIXES, SHARDS = 120, 2
@@ -59,11 +58,19 @@ def test_under_faults_nothing_is_lost_and_no_probe_leaves_late(sweep, monkeypatc
     slots, sends, send = defaultdict(list), [], Routers.probe
 
     class Watched(SweepShard):
-        def exchange(self, ask, now):
-            grant = super().exchange(ask, now)
-            for probe in grant.probes:
-                slots[probe.target, probe.hop_limit].append(probe.slot - now + world.now)
-            return grant
+        def tick(self, now, authority_until):
+            super().tick(now, authority_until)
+            self.until = authority_until
+
+        def receive(self, ask, send, now):
+            def note(grant):
+                ahead_s = world.now - grant.clock
+                for probe in grant.probes:
+                    times = probe.slot + ahead_s, self.until + ahead_s
+                    slots[probe.target, probe.hop_limit].append(times)
+                send(grant)
+
+            super().receive(ask, note, now)
 
     def probe(routers, vantage, method, target, label, ports, hop_limit, sent_s):
         sends.append((target, hop_limit, sent_s))
@@ -78,9 +85,11 @@ def test_under_faults_nothing_is_lost_and_no_probe_leaves_late(sweep, monkeypatc
     assert (run.finished, run.lost_results) == (True, 0)
     assert len({(hop["target"], hop["hop_limit"]) for hop in hops(run)}) == PREFIXES * len(HOPS)
     assert len(sends) == run.counters.probes
-    for target, hop_limit, sent_s in sends:  # each uses up a slot of its own
+    latest_s = SLOT_WIDTH_S + 2e-3 + 3 * conditions.jitter_s  # jitter alone makes the ways differ
+    for target, hop_limit, sent_s in sends:  # each uses up a slot, within its owner's authority
         own = slots[target, hop_limit]
-        own.remove(next(s for s in own if s - MAX_DOUBT_S <= sent_s <= s + SLOT_WIDTH_S + 1e-3))
+        fits = (s for s in own if -MAX_DOUBT_S / 2 <= sent_s - s[0] <= latest_s and sent_s < s[1])
+        own.remove(next(fits))
 
 
 @pytest.mark.parametrize("mishap", Mishap)
@@ -93,10 +102,10 @@ def test_a_lost_holder_is_replaced_after_its_term(sweep, role, mishap):
 
 def test_results_confirmed_before_they_are_saved_are_found_out(sweep):
     class Hasty(SweepShard):
-        def exchange(self, ask, now):
-            grant = super().exchange(ask, now)
-            grant.saved = grant.received
-            return grant
+        def receive(self, ask, send, now):
+            super().receive(ask, send, now)
+            self.desk.cut()
+            self.desk.mark_saved()
 
     crash = Conditions(incidents=(Incident(3.0, Mishap.CRASH, "shard"),))
     assert sweep(partial(Hasty, rate=150), conditions=crash).lost_results > 0

@@ -3,7 +3,7 @@
 from collections import deque
 
 from hopfleet.core.findings import Purpose
-from hopfleet.core.probes import SLOT_WIDTH_S, Method, Outcome, Probe
+from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe
 from hopfleet.planner.desk import Desk
 from hopfleet.planner.notebook import Notebook, to_findings
 
@@ -35,7 +35,7 @@ class SweepShard:
     def tick(self, now, authority_until):
         self.work.extend(self.leased.pop(id) for id in self.desk.expire(now))
         self.slot = max(self.slot, now + self.desk.lead_s)
-        until = min(now + self.desk.lead_s + 0.03, authority_until - SLOT_WIDTH_S)
+        until = min(now + self.desk.lead_s + 0.03, authority_until - LATEST_SEND_S)
         while self.work and self.slot < until:
             self.next_id += 1
             vantage, target, hop = self.leased[self.next_id] = self.work.popleft()
@@ -44,8 +44,11 @@ class SweepShard:
             )
             self.slot += self.gap_s
 
-    def exchange(self, ask, now):
-        vantage, results = self.desk.receive(ask, now)
+    def dispatch(self, now):
+        self.desk.dispatch(now)
+
+    def receive(self, ask, send, now):
+        vantage, results = self.desk.receive(ask, send, now)
         for r in results:
             work = self.leased.pop(r.id, None)
             if r.outcome == Outcome.NOT_SENT:
@@ -53,7 +56,6 @@ class SweepShard:
             elif r.outcome != Outcome.LATE:
                 sent = vantage, 0, Purpose.MAP, r.id, r.method, r.target, r.flow, r.hop_limit
                 self.notebook.note("hops", *sent, r.outcome, r.responder, r.rtt_ms, r.code, ())
-        return self.desk.grant(ask, now)
 
     def take_findings(self):
         if not len(self.notebook):

@@ -8,29 +8,31 @@ MAX_DRIFT = 1e-3
 
 
 class ShardClock:
-    """Bounds on the agent's time at which the shard's clock showed `reading`.
+    """Bounds on how far the agent's clock is ahead of the shard's.
 
-    A Grant was stamped after its Ask left and before it arrived. Each exchange narrows the bounds
-    and drift widens them, so they stay about one shortest round trip apart. Nothing is assumed
-    of wall clocks, or of the two directions being equally fast.
+    No message arrives before it was sent. Each one narrows the bounds and drift widens them, so
+    they stay about one shortest round trip apart. Nothing is assumed of wall clocks.
     """
 
-    __slots__ = ("earliest", "latest", "reading")
+    __slots__ = ("_at", "_least", "_most")
 
     def __init__(self) -> None:
-        self.reading, self.earliest, self.latest = 0.0, -math.inf, math.inf
+        self._at, self._least, self._most = 0.0, -math.inf, math.inf
 
-    def observe(self, reading: float, asked_at: float, answered_at: float) -> None:
-        elapsed = reading - self.reading
-        slack = abs(elapsed) * MAX_DRIFT
-        earliest, latest = self.earliest + elapsed - slack, self.latest + elapsed + slack
-        if earliest > answered_at or latest < asked_at:  # a clock stood still, as in a paused VM
-            earliest, latest = asked_at, answered_at
-        self.reading = reading
-        self.earliest = earliest if earliest > asked_at else asked_at
-        self.latest = latest if latest < answered_at else answered_at
+    def observe(self, asked_at: float, heard_at: float, granted_at: float, now: float) -> None:
+        """An Ask's way up and a later Grant's way down. The middle two are the shard's times."""
+        least, most = asked_at - heard_at - (now - asked_at) * MAX_DRIFT, now - granted_at
+        slack = (now - self._at) * MAX_DRIFT
+        # Bounds that contradict each other show that a clock stood still, as in a paused VM.
+        if self._least - slack <= most and self._most + slack >= least:
+            least, most = max(least, self._least - slack), min(most, self._most + slack)
+        self._at, self._least, self._most = now, least, most
 
-    def before(self, reading: float) -> float:
-        """The last time at which the shard's clock has surely not passed `reading`."""
-        ahead = reading - self.reading
-        return self.earliest + ahead - abs(ahead) * MAX_DRIFT
+    @property
+    def doubt_s(self) -> float:
+        return abs(self._most - self._least)
+
+    @property
+    def offset_s(self) -> float:
+        """Exact if both ways are equally fast, and never wrong by more than half the doubt."""
+        return (self._least + self._most) / 2

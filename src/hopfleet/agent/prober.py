@@ -54,14 +54,18 @@ class Prober:
 
     @property
     def timeout_at(self) -> float:
-        return self._timeouts[0][0] if self._timeouts else math.inf
+        """When the next unanswered probe's wait ends."""
+        timeouts = self._timeouts
+        while timeouts and timeouts[0][2].reported:
+            self._remembered.append(heappop(timeouts))
+        return timeouts[0][0] if timeouts else math.inf
 
     def schedule(self, session: Session, probes: list[Probe]) -> None:
         """Take the probes that `session` has just accepted."""
-        before, waiting = session.clock.before, self._waiting
+        offset_s, waiting = session.clock.offset_s, self._waiting
         full = len(waiting) + len(self._flights) + len(probes) > MAX_PROBES
         for probe in probes:
-            start = before(probe.slot)
+            start = probe.slot + offset_s
             flight = Flight(probe, session, start + _WINDOW_S)
             if full:
                 self.missed(flight)

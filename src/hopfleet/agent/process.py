@@ -1,11 +1,10 @@
-"""The agent process: it finds the round's shards, and polls each of them."""
+"""The agent process: it finds the round's shards, and keeps a line to each of them."""
 
 import asyncio
-import itertools
 import logging
-import math
 from collections.abc import Sequence
 from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
 from random import Random, randrange
 from typing import NoReturn
@@ -20,16 +19,13 @@ from hopfleet.core.directory import Directory, Lookup
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Vantage
 from hopfleet.core.probes import Ask, Grant
-from hopfleet.net import Client, Method, Network, Role, RpcError
+from hopfleet.net import Client, Method, Network, Refused, Role, RpcError
 
 LOOK_UP = Method(directory.LOOK_UP, Lookup, Directory, callers={Role.AGENT})
 EXCHANGE = Method(directory.EXCHANGE, Ask, Grant, callers={Role.AGENT})
 
-CALL_TIMEOUT_S = 2.0
-CONNECT_TIMEOUT_S = 4.0  # a new owner shakes hands with every agent at once
 LOOK_UP_TIMEOUT_S = 1.0
 RETRY_S = 0.2
-CALM_LOOK_UP_S = 2.0  # while every shard answers
 IDLE_LOOK_UP_S = 1.0  # once something has been missing for EAGER_S, as between rounds
 EAGER_S = 15.0
 COMPLAIN_EVERY_S = 300.0
@@ -70,29 +66,26 @@ class _Agent:
         self._name, self._network, self._sender, self._receipts = name, network, sender, receipts
         self._directory = Directory(0, ())
         self._round = 0  # the last in which a shard answered
-        self._pollers: dict[int, list[asyncio.Task[NoReturn]]] = {0: []}  # by round
+        self._followers: dict[int, list[asyncio.Task[NoReturn]]] = {0: []}  # by round
         self._answering: set[Session] = set()
+        self._uneasy = asyncio.Event()  # a shard has stopped answering
+        self._tasks = asyncio.TaskGroup()
         self._complain_at = clock() + EAGER_S
 
     async def run(self, coordinators: list[Client]) -> NoReturn:
-        """Keep the directory fresh. A stale or dead coordinator is left behind by moving on."""
-        turn, calm_at, looked_at = randrange(len(coordinators)), clock(), -math.inf
-        try:
+        """Look for missing shards. A stale or dead coordinator is left behind by moving on."""
+        turn, calm_at = randrange(len(coordinators)), clock()
+        async with self._tasks:
             while True:
-                now = clock()
-                if calm := 0 < len(self._answering) == len(self._pollers[self._round]):
-                    calm_at, interval_s = now, CALM_LOOK_UP_S
+                if 0 < len(self._answering) == len(self._followers[self._round]):
+                    self._uneasy.clear()
+                    await self._uneasy.wait()
+                    calm_at = clock()
+                    self._complain_at = calm_at + EAGER_S
                 else:
-                    interval_s = IDLE_LOOK_UP_S if now > calm_at + EAGER_S else 0.0
-                if now >= looked_at + interval_s:
-                    turn, looked_at = turn + (not calm), now
-                    await self._look_up(coordinators[turn % len(coordinators)])
-                for poller in itertools.chain(*self._pollers.values()):
-                    if poller.done():
-                        poller.result()  # raises what ended it
-                await asyncio.sleep(RETRY_S)
-        finally:
-            self._keep_only()
+                    turn += 1
+                await self._look_up(coordinators[turn % len(coordinators)])
+                await asyncio.sleep(IDLE_LOOK_UP_S if clock() > calm_at + EAGER_S else RETRY_S)
 
     async def _look_up(self, coordinator: Client) -> None:
         try:
@@ -105,56 +98,64 @@ class _Agent:
         self._directory, self._complain_at = found, clock() + EAGER_S
         # Word of another round may be stale. So it is tried only when ours has gone quiet, and
         # our unsaved results are kept until one of its shards answers.
-        if found.round and found.round not in self._pollers and not self._answering:
+        if found.round and found.round not in self._followers and not self._answering:
             self._keep_only(self._round)
-            self._pollers[found.round] = [
-                asyncio.create_task(self._follow(shard, Session(self._name, found.round, Random())))
-                for shard in range(len(found.shards))
+            sessions = (Session(self._name, found.round, Random()) for _ in found.shards)
+            self._followers[found.round] = [
+                self._tasks.create_task(self._follow(*each)) for each in enumerate(sessions)
             ]
 
-    def _keep_only(self, kept: int | None = None) -> None:
-        for round in self._pollers.keys() - {kept}:
-            for poller in self._pollers.pop(round):
-                poller.cancel()
+    def _keep_only(self, kept: int) -> None:
+        for round in self._followers.keys() - {kept}:
+            for follower in self._followers.pop(round):
+                follower.cancel()
 
     async def _follow(self, shard: int, session: Session) -> NoReturn:
-        """Stay with a shard's owner for as long as it answers, whatever the directory says."""
         while True:
-            if (address := self._address(shard, session)) is None:
-                await asyncio.sleep(RETRY_S)
-                continue
-            # The connection outlives a timeout. If every agent answered a slow shard with a new
-            # handshake, the shard would never have time for anything else again.
-            with closing(Client(self._network, address)) as client:
-                while address == self._address(shard, session):
+            if address := self._address(shard, session):
+                with closing(Client(self._network, address)) as client:
                     try:
-                        await self._poll(client, session)
+                        await self._converse(client, shard, session)
                     except RpcError as error:
                         log.debug("lost shard %d: %s", shard, error)
-                    finally:
-                        self._answering.discard(session)
-                    await asyncio.sleep(RETRY_S)
+            if address == self._address(shard, session):
+                await asyncio.sleep(RETRY_S)
 
     def _address(self, shard: int, session: Session) -> str | None:
         return self._directory.shards[shard] if self._directory.round == session.round else None
 
-    async def _poll(self, client: Client, session: Session) -> None:
-        sender = self._sender
-        while True:
-            sender.settle()
-            ask = session.ask(clock())
-            timeout_s = CALL_TIMEOUT_S if session in self._answering else CONNECT_TIMEOUT_S
-            grant = await client.call(EXCHANGE, ask, timeout_s)
-            if grant.round != session.round:
-                return
-            probes, saved = session.accept(ask, grant, clock())
-            if probes:
-                sender.schedule(session, probes)
-            if saved and self._receipts:
-                self._receipts.append(saved)
-            if session not in self._answering:
-                self._enter(session)
-            await asyncio.sleep(session.ask_at - clock())
+    async def _converse(self, client: Client, shard: int, session: Session) -> None:
+        """Stay with a shard's owner while it answers, whatever the directory says.
+
+        The connection also outlives silence. If every agent answered a slow shard with a new
+        handshake, the shard would never have time for anything else again.
+        """
+        send, ended = client.stream(EXCHANGE, partial(self._accept, session))
+        self._sender.courier.connect(session, send, clock())
+        self._sender.arm()
+        try:
+            while not ended.done():
+                if (wait_s := session.silent_at - clock()) <= 0 or session not in self._answering:
+                    self._lose(session)
+                    if client.address != self._address(shard, session):
+                        return
+                    wait_s = RETRY_S
+                await asyncio.wait([ended], timeout=wait_s)
+            ended.result()
+        finally:
+            ended.cancel()
+            self._sender.courier.disconnect(session)
+            self._lose(session)
+
+    def _accept(self, session: Session, grant: Grant) -> None:
+        if grant.round != session.round:
+            raise Refused(f"it is in round {grant.round}")
+        saved = self._sender.courier.accept(session, grant, clock())
+        self._sender.arm()
+        if saved and self._receipts:
+            self._receipts.append(saved)
+        if session not in self._answering:
+            self._enter(session)
 
     def _enter(self, session: Session) -> None:
         self._answering.add(session)
@@ -162,3 +163,8 @@ class _Agent:
         if session.round != self._round:
             self._round = session.round
             log.debug("in round %d; so far %s", self._round, dict(self._sender.prober.counters))
+
+    def _lose(self, session: Session) -> None:
+        if session in self._answering:
+            self._answering.remove(session)
+            self._uneasy.set()

@@ -1,4 +1,4 @@
-"""A prober at work on a real link, in real time."""
+"""A prober and its courier at work on a real link, in real time."""
 
 import asyncio
 import logging
@@ -6,16 +6,16 @@ import math
 import os
 from random import Random
 
+from hopfleet.agent.courier import Courier
 from hopfleet.agent.fence import clock
 from hopfleet.agent.links import Link
 from hopfleet.agent.prober import Flight, Prober
-from hopfleet.agent.session import Session
 from hopfleet.core.addresses import Address
-from hopfleet.core.probes import Probe
 from hopfleet.packets.probes import KEY_BYTES, build
 from hopfleet.packets.replies import Reply, parse
 
 SENDS_BETWEEN_READS = 32  # so that a burst's replies do not overflow the socket
+TIMER_S = 0.001  # the event loop's resolution
 
 log = logging.getLogger(__name__)
 
@@ -23,33 +23,45 @@ log = logging.getLogger(__name__)
 class Sender:
     """Owns the link. Make it inside the event loop.
 
-    Waking up is most of what an agent costs. So replies wait in the socket, with the kernel's
-    timestamps, until the agent is awake anyway, unless the socket has ever overflowed.
+    While the courier is not listening, replies wait in the socket with the kernel's timestamps,
+    unless the socket has ever overflowed.
     """
 
     def __init__(self, source: Address, link: Link) -> None:
         self.prober = Prober(Random())
+        self.courier = Courier(self.prober)
         self._source, self._link = source, link
         self._key = os.urandom(KEY_BYTES)  # so that replies to an earlier process are foreign
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
+        self._unread = 0  # sends since the socket was last read
+        self._watching = self._overflowed = False
         self._errors: set[int | None] = set()
 
-    def schedule(self, session: Session, probes: list[Probe]) -> None:
-        self.prober.schedule(session, probes)
-        self._wake_for_next()
+    def arm(self) -> None:
+        """Wake for what is due next. Call after giving the prober or the courier work."""
+        if (at := min(self.prober.send_at, self.courier.due_at)) < self._timer_at:
+            if self._timer:
+                self._timer.cancel()
+            wait_s = max(math.ceil((at - clock()) / TIMER_S), 0) * TIMER_S
+            self._timer, self._timer_at = self._loop.call_later(wait_s, self._ring), at
+        if self._watching != (wanted := self.courier.listening or self._overflowed):
+            self._watching = wanted
+            if wanted:
+                self._loop.add_reader(self._link.receiver, self._hear)
+            else:
+                self._loop.remove_reader(self._link.receiver)
 
     def settle(self) -> None:
         """Bring every session's results up to date."""
         now = clock()
         self._read()
-        if self.prober.timeout_at <= now:
-            # However long we were paused, a reply that came by `now` was read or counted as lost.
-            if self._link.overflowed():
-                self.prober.deafened(clock())
-                self._loop.add_reader(self._link.receiver, self._read)
-            self.prober.expire(now)
+        # However long we were paused, a reply that came by `now` was read or counted as lost.
+        if self.prober.timeout_at <= now and self._link.overflowed():
+            self.prober.deafened(clock())
+            self._overflowed = True
+        self.prober.expire(now)
 
     def close(self) -> None:
         if self._timer:
@@ -57,23 +69,28 @@ class Sender:
         self._loop.remove_reader(self._link.receiver)
         self._link.close()
 
-    def _wake_for_next(self) -> None:
-        if (at := self.prober.send_at) < self._timer_at:
-            if self._timer:
-                self._timer.cancel()
-            self._timer, self._timer_at = self._loop.call_later(at - clock(), self._send_due), at
-
-    def _send_due(self) -> None:
-        for _ in range(SENDS_BETWEEN_READS):
-            if (flight := self.prober.due(clock())) is None:
-                break
+    def _ring(self) -> None:
+        self._timer, self._timer_at = None, math.inf
+        missed = self.prober.counters["missed"]
+        while self._unread < SENDS_BETWEEN_READS and (flight := self.prober.due(clock())):
+            self._unread += 1
             if (sent_at := self._send(flight)) is None:
                 self.prober.missed(flight)
             else:
                 self.prober.sent(flight, sent_at)
-        self._timer, self._timer_at = None, math.inf
-        self._read()
-        self._wake_for_next()
+        if (
+            self._unread >= SENDS_BETWEEN_READS
+            or self.prober.counters["missed"] > missed
+            or clock() >= self.courier.due_at
+        ):
+            self._hear()
+        else:
+            self.arm()
+
+    def _hear(self) -> None:
+        self.settle()
+        self.courier.dispatch(clock())
+        self.arm()
 
     def _send(self, flight: Flight) -> float | None:
         packet = build(self._source, self._key, flight.probe, flight.tag)
@@ -87,6 +104,7 @@ class Sender:
             return None
 
     def _read(self) -> None:
+        self._unread = 0
         for packet, at in self._link.receive():
             reply = parse(packet, self._source, self._key)
             if isinstance(reply, Reply):

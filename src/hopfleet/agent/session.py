@@ -4,19 +4,22 @@ import math
 from random import Random
 
 from hopfleet.agent.clock import ShardClock
-from hopfleet.core.probes import Ask, Grant, Probe, Result
+from hopfleet.core.probes import MAX_DOUBT_S, Ask, Grant, Probe, Result
 
 MAX_ASK_RESULTS = 4_096
 MAX_UNSAVED = 100_000  # with this many results waiting, leases are left unused
 NO_EPOCH = -1
 
-# First exchanges include connecting, amid every other agent's. Until this long after them, only
-# a good reading of the shard's clock is owned up to, so that a passing doubt slows nobody.
-SETTLE_S = 1.0
+FIRST_BEAT_S = 1.0  # until the shard has named its own
+SILENT_AFTER_S = 1.5  # beyond a beat, the shard may have a successor
+SOONEST = 0.75  # of a beat or a hold: an agent that is awake anyway asks a little early
+
+# First exchanges wait amid every other agent's handshake. Until this long after them, only a
+# good reading of the shard's clock is owned up to.
+SETTLE_S, SETTLING_ASK_S = 1.0, 0.1
 GOOD_DOUBT_S = 0.02
 
-_ROUND_TRIP_DECAY = 0.8  # for each exchange, so that one slow answer is soon forgotten
-_MAX_ROUND_TRIP_S = 1.0
+_DELAY_DECAY = 0.8  # for each Grant, so that one slow one is soon forgotten
 
 
 class Session:
@@ -25,64 +28,83 @@ class Session:
     def __init__(self, vantage: str, round: int, random: Random) -> None:
         self.vantage, self.round = vantage, round
         self.unsaved: list[Result] = []
-        self.ask_at = -math.inf  # when the next Ask is due
         self.clock = ShardClock()
+        self.ask_at = -math.inf  # even without results
+        self.silent_at = -math.inf  # unless another Grant comes
         self._random = random
-        self._pending: Ask | None = None
-        self._asked_at = self._settled_at = self._round_trip_s = 0.0
-        self._serial = self._heard = 0
-        self._epoch, self._id = NO_EPOCH, 0
-        self._received = self._saved = 0  # counts of this session's results
+        self._asked_at = self._reported_at = -math.inf
+        self._settled_at = math.inf
+        self._delay_s = self._hold_s = 0.0
+        self._beat_s = FIRST_BEAT_S
+        self._epoch, self._id, self._heard = NO_EPOCH, random.getrandbits(63), 0
+        self._sent = self._saved = 0  # counts of this session's results
+
+    @property
+    def _has_news(self) -> bool:
+        return self._sent < self._saved + len(self.unsaved) and self._epoch != NO_EPOCH
+
+    def is_due(self, now: float) -> bool:
+        if self._has_news and now >= self._reported_at + SOONEST * self._hold_s:
+            return True
+        return now >= min(self.ask_at, self._asked_at + SOONEST * self._beat_s)
+
+    def hold_until(self, now: float) -> float:
+        """When results may next go up, or infinity if the next one may do so at once."""
+        until = self._reported_at + self._hold_s
+        return until if now < until or self._has_news else math.inf
 
     def ask(self, now: float) -> Ask:
-        """The next Ask. From here on, Grants for earlier ones are ignored."""
-        self._serial += 1
+        first, results = self._sent, []
+        if self._has_news:
+            start = first - self._saved
+            results = self.unsaved[start : start + MAX_ASK_RESULTS]
+            self._sent, self._reported_at = first + len(results), now
         self._asked_at = now
-        start = self._received - self._saved
-        doubt_s = self.clock.latest - self.clock.earliest
-        self._pending = ask = Ask(
+        self.ask_at = now if self._has_news else now + self._beat_s
+        if self.clock.doubt_s <= GOOD_DOUBT_S:
+            self._settled_at = min(self._settled_at, now)
+        return Ask(
             self.vantage,
             self.round,
             self._epoch,
             self._id,
-            self._serial,
             self._heard,
-            self._received,
-            self.unsaved[start : start + MAX_ASK_RESULTS],
-            self._saved,
-            self._round_trip_s,
-            doubt_s if doubt_s <= GOOD_DOUBT_S or now >= self._settled_at else math.inf,
+            now,
+            first,
+            results,
+            self._delay_s,
+            self.clock.doubt_s if now >= self._settled_at else math.inf,
         )
-        return ask
 
-    def accept(self, ask: Ask, grant: Grant, now: float) -> tuple[list[Probe], list[Result]]:
+    def accept(self, grant: Grant, now: float) -> tuple[list[Probe], list[Result]]:
         """The probes that `grant` leases, and the results that it confirms as saved."""
-        if ask is not self._pending:
+        if grant.round != self.round or grant.session != self._id:
             return [], []
-        self._pending = None
-        self.ask_at = self._asked_at + grant.ask_again_s
-        if grant.round != self.round:
-            return [], []
-        new_owner = grant.epoch != self._epoch or grant.received < self._received
-        if new_owner:
+        if not grant.serial:
             self._restart(grant.epoch, now)
-        self._heard = ask.serial
-        self.clock.observe(grant.clock, self._asked_at, now)
-        if new_owner:
+        elif grant.serial <= self._heard:
             return [], []
-
-        peak = max(now - self._asked_at, self._round_trip_s * _ROUND_TRIP_DECAY)
-        self._round_trip_s = min(peak, _MAX_ROUND_TRIP_S)
-        self._received = grant.received
+        self._heard, self._hold_s, self._beat_s = grant.serial, grant.hold_s, grant.beat_s
+        self.silent_at = now + grant.beat_s + SILENT_AFTER_S
+        self.clock.observe(grant.asked_at, grant.heard_at, grant.clock, now)
+        delay_s = now - self.clock.offset_s - grant.clock
+        self._delay_s = max(delay_s, self._delay_s * _DELAY_DECAY)
+        if self._asked_at < self._settled_at:
+            wait_s = SETTLING_ASK_S if self.clock.doubt_s > GOOD_DOUBT_S else 0.0
+            self.ask_at = min(self.ask_at, now + wait_s)
+        if grant.resend_from is not None:
+            self._sent, self.ask_at = grant.resend_from, now
         saved = self.unsaved[: grant.saved - self._saved]
         del self.unsaved[: len(saved)]
-        self._saved = grant.saved
-        if len(ask.results) == MAX_ASK_RESULTS:
-            self.ask_at = now
-        return grant.probes if len(self.unsaved) < MAX_UNSAVED else [], saved
+        self._saved, self._sent = grant.saved, max(self._sent, grant.saved)
+        if saved and not grant.probes:
+            self.ask_at = now  # the end of the round may wait for this
+        fit = len(self.unsaved) < MAX_UNSAVED and self.clock.doubt_s <= MAX_DOUBT_S
+        return grant.probes if fit else [], saved
 
     def _restart(self, epoch: int, now: float) -> None:
         """A new owner has another clock, and none of the results that were not saved."""
         self._epoch, self._id = epoch, self._random.getrandbits(63)
-        self._received = self._saved = 0
-        self.clock, self._settled_at = ShardClock(), now + SETTLE_S
+        self._sent = self._saved = 0
+        self.clock, self._settled_at, self.ask_at = ShardClock(), now + SETTLE_S, now
+        self._delay_s = 0.0

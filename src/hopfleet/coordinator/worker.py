@@ -4,7 +4,7 @@ import asyncio
 import dataclasses
 import gc
 import logging
-from collections.abc import Awaitable, Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import closing
 from time import monotonic
 from typing import Any, NoReturn
@@ -41,7 +41,6 @@ SAVE_S = 0.05  # the least between the starts of two batches
 REPORT_TIMEOUT_S = 2.0
 MAX_TRACES = 64  # live ones at once
 YOUNG_OBJECTS = 50_000
-LAPSE_HOLD_S = 1.5  # less than an agent waits for a grant
 
 _NEVER = 2**31 - 1
 
@@ -168,27 +167,19 @@ class _ShardWorker(_Worker):
         saved = self._log.saved if self._log else ()
         self.planner = Shard(self.job, duty.round, index, epoch, monotonic(), saved, previous)
         self._traces = 0
-        self.server.handle(EXCHANGE, self._exchange)
+        self.server.handle_stream(EXCHANGE, self._receive)
         self.server.handle(calls.DONE, self._done)
         self.server.handle(calls.SHARD_STATUS, self._status)
         self.server.handle(calls.SHARD_IDENTITIES, self._identities)
         self.server.handle(calls.TRACE, self._trace)
         return [self._plan(), self._save(), self._report()]
 
-    def _exchange(self, ask: Ask, peer: Peer) -> Grant | Awaitable[Grant]:
+    def _receive(self, ask: Ask, peer: Peer, send: Callable[[Grant], None]) -> None:
         if ask.vantage != peer.name:
             raise Denied(f"these credentials are for {peer.name}, not {ask.vantage}")
-        now = monotonic()
-        if now > self.mandate.tenure.authority_until:
-            return self._exchange_after_lapse(ask)
-        return self.planner.exchange(ask, now)
-
-    async def _exchange_after_lapse(self, ask: Ask) -> Grant:
-        """Send the agent to look for a successor, but not so fast that all reconnect in a storm."""
-        await asyncio.sleep(LAPSE_HOLD_S)
-        if (now := monotonic()) > self.mandate.tenure.authority_until:
-            raise Refused("this shard's tenure has lapsed")
-        return self.planner.exchange(ask, now)
+        # Silence sends the agents to look for a successor.
+        if (now := monotonic()) < self.mandate.tenure.authority_until:
+            self.planner.receive(ask, send, now)
 
     def _done(self, round: int, _: Peer) -> bool:
         self.check_round(round)
@@ -224,6 +215,8 @@ class _ShardWorker(_Worker):
     async def _plan(self) -> NoReturn:
         while True:
             self.planner.tick(monotonic(), self.mandate.authority_until)
+            if (now := monotonic()) < self.mandate.tenure.authority_until:
+                self.planner.dispatch(now)
             await asyncio.sleep(0 if self.planner.busy else TICK_S)
 
     async def _save(self) -> NoReturn:

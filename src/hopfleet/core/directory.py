@@ -4,7 +4,7 @@ import msgspec
 
 # Names of the remote calls that agents make.
 LOOK_UP = "look_up"  # to any coordinator: Lookup -> Directory
-EXCHANGE = "exchange"  # to a shard: Ask -> Grant
+EXCHANGE = "exchange"  # with a shard: a stream of Asks, and one of Grants
 
 
 class Lookup(msgspec.Struct):

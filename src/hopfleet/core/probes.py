@@ -9,9 +9,12 @@ from hopfleet.core.addresses import Address
 MAX_HOP_LIMIT = 64
 MAX_FLOW = 0xFFFF
 
-# A probe leaves within this long after its slot, or not at all. It may be early by the agent's
-# `doubt_s`, which is about its shortest round trip to the shard.
+# A probe leaves within this long after its slot, or not at all, by the agent's reading of the
+# shard's clock. That is off by half the difference between the two directions' delays, and so by
+# at most half of the doubt, which is about its shortest round trip.
 SLOT_WIDTH_S = 0.03
+MAX_DOUBT_S = 0.5  # an agent that knows the shard's clock no better than this gets no leases
+LATEST_SEND_S = SLOT_WIDTH_S + MAX_DOUBT_S / 2 + 0.02  # after a slot, drift included
 
 
 class Method(IntEnum):
@@ -62,29 +65,33 @@ class Result(msgspec.Struct, array_like=True, gc=False):
     live: bool = False
 
 
-class Ask(msgspec.Struct, array_like=True):
-    """Agent to shard. Losing or repeating one is harmless."""
+class Ask(msgspec.Struct, array_like=True, gc=False):
+    """Agent to shard, with results or once a beat. Losing or repeating one is harmless."""
 
     vantage: str
     round: int  # that the results belong to
     epoch: int  # of the last Grant; a shard with another only introduces itself
-    session: int  # random; new when the agent starts, and when the shard's epoch changes
-    serial: int  # counts Asks
-    heard: int  # the serial of the last Ask whose Grant arrived
+    session: int  # random; new when the agent starts, and after each introduction
+    heard: int  # the serial of the last Grant
+    clock: float  # the agent's monotonic clock
     first: int  # how many results this session sent before `results`
     results: list[Result]
-    saved: int  # how many of the session's results the agent knows to be saved
-    round_trip_s: float  # of recent exchanges, so that slots are booked far enough ahead
-    doubt_s: float  # how far the agent's reading of the shard's clock may run ahead
+    delay_s: float  # of recent Grants, so that slots are booked far enough ahead
+    doubt_s: float  # about the shard's clock; beyond MAX_DOUBT_S, the shard answers at once
 
 
-class Grant(msgspec.Struct, array_like=True):
-    """Shard to agent. Each probe is handed out once, so a lost Grant only loses its slots."""
+class Grant(msgspec.Struct, array_like=True, gc=False):
+    """Shard to agent, with probes or once a beat. A lost one only loses its slots."""
 
     round: int
     epoch: int  # of the shard's owner: a new one has another clock and lacks unsaved results
-    clock: float  # the shard's monotonic clock when it answered
-    probes: list[Probe]
-    received: int  # how many of the session's results have arrived
-    saved: int  # how many of them a majority of replicas has fsynced
-    ask_again_s: float
+    session: int
+    serial: int  # counts the session's Grants; 0 introduces an owner that does not know it
+    asked_at: float  # the `clock` of the last Ask
+    heard_at: float  # the shard's monotonic clock when that arrived
+    clock: float  # and now
+    hold_s: float  # between two Asks with results
+    beat_s: float  # the longest that either side stays silent
+    probes: list[Probe] = []
+    saved: int = 0  # how many of the session's results a majority of replicas has fsynced
+    resend_from: int | None = None  # if an Ask was lost, how many results have arrived

@@ -1,13 +1,13 @@
 """Typed calls between the fleet's processes, over mutual TLS.
 
-    ASK = Method("shard.ask", Ask, Grant, callers={Role.AGENT})
+    LOOK_UP = Method("look_up", Lookup, Directory, callers={Role.AGENT})
 
     server = Server(TlsNetwork(coordinator_file(directory)))
-    server.handle(ASK, lambda ask, peer: shard.answer(ask))
+    server.handle(LOOK_UP, lambda lookup, peer: view.directory())
     address = await server.listen()
 
     client = Client(TlsNetwork(agent_file(directory, "oslo")), address)
-    grant = await client.call(ASK, ask, timeout_s=1)
+    found = await client.call(LOOK_UP, Lookup("oslo"), timeout_s=1)
 
 Agents import this package, so only `hopfleet.net.authority`, which issues the credentials, may
 need more than msgspec.

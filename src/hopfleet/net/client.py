@@ -1,7 +1,9 @@
 """The calling end."""
 
 import asyncio
-from typing import Any
+from collections.abc import Callable
+from functools import partial
+from typing import Any, TypeAlias
 
 import msgspec
 
@@ -24,6 +26,7 @@ from hopfleet.net.wire import (
 
 RECONNECT_S = 0.1  # between attempts, so that a caller's retry loop cannot spin
 
+_Listener: TypeAlias = Callable[[Any], None] | None
 _ERRORS: dict[int, type[RpcError]] = {Status.REFUSED: Refused, Status.DENIED: Denied}
 
 
@@ -47,22 +50,42 @@ class Client:
     ) -> Reply:
         """Raise Unavailable, Refused or Denied. The timeout includes connecting."""
         loop = asyncio.get_running_loop()
-        self._number = number = (self._number + 1) & 0xFFFFFFFF
-        data = frame(number, method.tag, request, method.max_bytes)
+        connection, number, future = self._begin(method)
+        timer = loop.call_later(timeout_s, connection.fail, number, "no answer in time")
+        try:
+            connection.send(number, request)
+            reply: Reply = await future
+            return reply
+        finally:
+            timer.cancel()
+            connection.forget(number)
+
+    def stream(
+        self, method: Method[Request, Reply], listener: Callable[[Reply], None]
+    ) -> tuple[Callable[[Request], None], "asyncio.Future[None]"]:
+        """A call with any number of requests and replies, in order and in no relation.
+
+        Return how to send, and a future that gets the error which ends the call, the listener's
+        own included. Of the requests made before there is a connection, only the last is sent.
+        """
+        connection, number, ended = self._begin(method, listener)
+        ended.add_done_callback(lambda _: connection.forget(number))
+        return partial(connection.send, number), ended
+
+    def _begin(
+        self, method: Method[Any, Any], listener: _Listener = None
+    ) -> tuple["_Connection", int, "asyncio.Future[Any]"]:
+        loop = asyncio.get_running_loop()
+        self._number = (self._number + 1) & 0xFFFFFFFF
         connection = self._connection
         if connection is None or connection.ended:
             # Connecting outlives the call, or short timeouts would never let a busy server
             # finish a handshake.
             self._connection = connection = _Connection(self.address)
             self._connecting = loop.create_task(self._connect(connection))
-        future: asyncio.Future[Reply] = loop.create_future()
-        connection.begin(number, method, future, data)
-        timer = loop.call_later(timeout_s, connection.fail, number, "no answer in time")
-        try:
-            return await future
-        finally:
-            timer.cancel()
-            connection.forget(number)
+        future = loop.create_future()
+        connection.begin(self._number, method, future, listener)
+        return connection, self._number, future
 
     def close(self) -> None:
         """Fail the calls in flight and hang up."""
@@ -87,28 +110,34 @@ class _Connection(Framer):
         self.ended = False
         self._address = address
         self._connected = False
-        self._calls: dict[int, tuple[Method[Any, Any], asyncio.Future[Any]]] = {}
+        self._calls: dict[int, tuple[Method[Any, Any], asyncio.Future[Any], _Listener]] = {}
         self._unsent: dict[int, bytearray] = {}
 
     def begin(
-        self, call: int, method: Method[Any, Any], future: asyncio.Future[Any], data: bytearray
+        self, call: int, method: Method[Any, Any], future: asyncio.Future[Any], listener: _Listener
     ) -> None:
         if len(self._calls) >= MAX_CALLS:
             raise Unavailable(f"{self._address}: more than {MAX_CALLS} calls in flight")
+        self._calls[call] = method, future, listener
+
+    def send(self, call: int, request: object) -> None:
+        if call not in self._calls:
+            return
+        method = self._calls[call][0]
+        data = frame(call, method.tag, request, method.max_bytes)
         if not self._connected:
             self._unsent[call] = data
         elif self.transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
-            raise Unavailable(f"{self._address}: the server is not reading")
+            self.fail(call, "the server is not reading")
         else:
             self.transport.write(data)
-        self._calls[call] = method, future
 
     def forget(self, call: int) -> None:
         del self._calls[call]
         self._unsent.pop(call, None)
 
     def fail(self, call: int, reason: str) -> None:
-        method, future = self._calls[call]
+        method, future, _ = self._calls[call]
         if not future.done():
             future.set_exception(Unavailable(f"{method.name} at {self._address}: {reason}"))
 
@@ -145,15 +174,17 @@ class _Connection(Framer):
     def frame_received(self, call: int, tag: int, body: memoryview) -> None:
         if call not in self._calls:
             return
-        method, future = self._calls[call]
+        method, future, listener = self._calls[call]
         if future.done():
             return
         try:
             if tag == Status.OK:
-                future.set_result(method.decode_reply(body))
+                (listener or future.set_result)(method.decode_reply(body))
             elif tag in _ERRORS:
                 future.set_exception(_ERRORS[tag](msgspec.msgpack.decode(body, type=str)))
             else:
                 self.fail(call, msgspec.msgpack.decode(body, type=str))
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             self.fail(call, f"malformed reply: {error}")
+        except Exception as error:
+            future.set_exception(error)

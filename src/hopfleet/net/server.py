@@ -30,6 +30,7 @@ from hopfleet.net.wire import (
 MAX_CONNECTIONS = {Role.AGENT: 16, Role.OPERATOR: 256, Role.COORDINATOR: 4096}
 
 Handler: TypeAlias = Callable[[Request, Peer], Reply | Awaitable[Reply]]
+StreamHandler: TypeAlias = Callable[[Request, Peer, Callable[[Reply], None]], None]
 
 log = logging.getLogger(__name__)
 
@@ -40,16 +41,25 @@ class Server:
 
     def __init__(self, network: Network) -> None:
         self._network = network
-        self._handlers: dict[int, tuple[Method[Any, Any], Handler[Any, Any]]] = {}
+        self._handlers: dict[int, tuple[Method[Any, Any], Callable[..., Any], bool]] = {}
         self._listeners: list[Listener] = []
         self._connections: set[_Connection] = set()
         self._by_peer: Counter[Peer] = Counter()
         self._running: set[asyncio.Future[Any]] = set()
 
     def handle(self, method: Method[Request, Reply], handler: Handler[Request, Reply]) -> None:
+        self._add(method, handler, streams=False)
+
+    def handle_stream(
+        self, method: Method[Request, Reply], handler: StreamHandler[Request, Reply]
+    ) -> None:
+        """The handler also gets a way to reply, at any later time and any number of times."""
+        self._add(method, handler, streams=True)
+
+    def _add(self, method: Method[Any, Any], handler: Callable[..., Any], streams: bool) -> None:
         if method.tag in self._handlers:
             raise ValueError(f"{method.name} already has a handler")
-        self._handlers[method.tag] = method, handler
+        self._handlers[method.tag] = method, handler, streams
 
     async def listen(self, address: str = f"{LOOPBACK}:0") -> str:
         """Return the address, with the port that was picked if it was 0."""
@@ -106,29 +116,33 @@ class _Connection(Framer):
         return False
 
     def frame_received(self, call: int, tag: int, body: memoryview) -> None:
-        method, handler = self._server._handlers[tag]
+        method, handler, streams = self._server._handlers[tag]
         try:
             request = method.decode_request(body)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             self._fail(call, Refused(f"malformed {method.name} request: {error}"))
             return
         try:
-            reply = handler(request, self._peer)
-            if isawaitable(reply):
+            if streams:
+                handler(request, self._peer, partial(self._reply, call, method))
+            elif isawaitable(reply := handler(request, self._peer)):
                 running = asyncio.ensure_future(reply)
                 self._calls += 1
                 self._server._running.add(running)
                 running.add_done_callback(partial(self._finish, call, method))
             else:
-                self._send(frame(call, Status.OK, reply, method.max_bytes))
+                self._reply(call, method, reply)
         except Exception as error:
             self._fail(call, error)
+
+    def _reply(self, call: int, method: Method[Any, Any], reply: object) -> None:
+        self._send(frame(call, Status.OK, reply, method.max_bytes))
 
     def _finish(self, call: int, method: Method[Any, Any], running: asyncio.Future[Any]) -> None:
         self._calls -= 1
         self._server._running.discard(running)
         try:
-            self._send(frame(call, Status.OK, running.result(), method.max_bytes))
+            self._reply(call, method, running.result())
         except asyncio.CancelledError:
             self._fail(call, Unavailable("the call was cancelled"))
         except Exception as error:

@@ -3,27 +3,30 @@
 import heapq
 import math
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from hopfleet.core.job import Job
-from hopfleet.core.probes import SLOT_WIDTH_S, Ask, Grant, Probe, Result
+from hopfleet.core.probes import MAX_DOUBT_S, SLOT_WIDTH_S, Ask, Grant, Probe, Result
 
 MAX_LEAD_S = 1.5
-DEAD_AFTER_S = 3.0
-MAX_DOUBT_S = 0.5  # an agent that knows the shard's clock no better than this gets no leases
+DEAD_AFTER_S = 2.5  # beyond the time by which an agent should have spoken
 MAX_GRANT_PROBES = 16_384
 NO_VANTAGE = -1
 
-# The poll period is the shortest that keeps within all of these.
-MIN_POLL_S, MAX_POLL_S = 0.025, 0.8
-AGENT_ASKS_PER_S = 100
-SHARD_ASKS_PER_S = 1_000
-FLEET_ASKS_PER_S = 8_000
+# A message costs more than a probe. So leases and results leave at once while they are few, and
+# are otherwise held back just long enough for the Grants to stay within these.
+SHARD_GRANTS_PER_S, FLEET_GRANTS_PER_S = 1_000, 8_000
+MIN_HOLD_S, MAX_HOLD_S = 0.01, 0.8
+HOLD_GROWTH = 0.2  # seconds a second; the lead would skip slots if it grew faster
+LOAD_MEMORY_S = 1.0
 
-IDLE_AFTER_S = 2.0  # without a lease outstanding
-IDLE_POLL_S = 0.25
+MIN_BEAT_S, MAX_BEAT_S = 0.5, 2.0
+SHARD_BEATS_PER_S = 250
+
 LEAD_MARGIN_S = 0.005
-ROUND_TRIP_QUANTILE = 0.9
+DELAY_QUANTILE = 0.9
+PEAK_MEMORY_S = 3.0
 REVIEW_S = 0.2
 STALL_S = 0.5  # a longer gap between ticks was the shard's own pause
 MAX_SESSIONS = 4  # kept for each vantage, so that a straggling Ask is still recognised
@@ -31,10 +34,14 @@ MAX_SESSIONS = 4  # kept for each vantage, so that a straggling Ask is still rec
 
 @dataclass(slots=True, eq=False)
 class _Session:
+    ask: Ask  # the last
+    send: Callable[[Grant], None]
+    heard_at: float = 0.0
     received: int = 0
     saved: int = 0
-    told: int = 0  # how much of `saved` the agent has confirmed
-    serial: int = -1
+    told: int = 0  # how much of `saved` a Grant has carried
+    told_in: int = 0  # the serial of the first that did
+    serial: int = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -46,10 +53,11 @@ class _Seat:
     sessions: dict[int, _Session] = field(default_factory=dict)
     alive: bool = False
     heard_at: float = 0.0
-    round_trip_s: float = 0.0
+    granted_at: float = 0.0
+    delay_s: float = 0.0
     doubt_s: float = 0.0
+    load: float = 0.0  # recent leases a second
     queued: list[Probe] = field(default_factory=list)
-    granted: list[Probe] = field(default_factory=list)  # in the last Grant, which may be lost
     open: set[int] = field(default_factory=set)  # ids leased, and neither answered nor expired
 
 
@@ -64,19 +72,22 @@ class Desk:
         self.round, self.epoch = round, epoch
         self.alive: list[int] = []  # in order; replaced on change, never altered
         self.lead_s = 0.0  # how far ahead slots must lie to reach their agents in time
-        self.early_s = 0.0  # how long before its slot a live agent's probe may leave
         self.counters: Counter[str] = Counter()
         self._seats = [_Seat(vantage) for vantage in range(len(job.vantages))]
         self._by_name = {v.name: seat for v, seat in zip(job.vantages, self._seats, strict=True)}
-        self._busy_poll_s = self._poll_s = poll_period(len(job.vantages), job.settings.shards)
+        self._grants_per_s = min(SHARD_GRANTS_PER_S, FLEET_GRANTS_PER_S / job.settings.shards)
+        self.beat_s = min(max(len(job.vantages) / SHARD_BEATS_PER_S, MIN_BEAT_S), MAX_BEAT_S)
+        self._hold_s = self._wanted_hold_s = MIN_HOLD_S
+        self._transit_s = 0.0
+        self._tick_s = self._gap_s = 0.0  # recent peaks: of a tick, and between two dispatches
+        self._due: list[tuple[float, int]] = []  # a heap of times and vantages
         self._expired: list[int] = []
         self._deadlines: list[tuple[float, int, _Seat, list[Probe]]] = []
         self._uncut: set[_Session] = set()
         self._cut: list[tuple[_Session, int]] = []
         # Agents are judged by a clock that stands still while the shard itself is stalled.
         self._stalled_s = 0.0
-        self._ticked_at = self._busy_at = self._review_at = now
-        self._asked_by = now  # when every agent will have asked again, however slowly it polls
+        self._ticked_at = self._dispatched_at = self._reviewed_at = now
         self._review(now)
 
     def is_alive(self, vantage: int) -> bool:
@@ -85,66 +96,68 @@ class Desk:
     def lease(self, vantage: int, probe: Probe) -> None:
         seat = self._seats[vantage]
         if seat.alive and len(seat.queued) < MAX_GRANT_PROBES:
+            if not seat.queued:
+                heapq.heappush(self._due, (self._ticked_at + self._hold_s - MIN_HOLD_S, vantage))
             seat.queued.append(probe)
             seat.open.add(probe.id)
+            seat.load += 1 / LOAD_MEMORY_S
         else:
             self._expired.append(probe.id)
             self.counters["leases_refused"] += 1
 
-    def receive(self, ask: Ask, now: float) -> tuple[int, list[Result]]:
+    def receive(
+        self, ask: Ask, send: Callable[[Grant], None], now: float
+    ) -> tuple[int, list[Result]]:
         """The asker's vantage, or NO_VANTAGE, and its results not seen before."""
         seat = self._by_name.get(ask.vantage)
         if seat is None:
             self.counters["asks_from_strangers"] += 1
             return NO_VANTAGE, []
-        if ask.epoch != self.epoch or ask.round != self.round:
-            return seat.vantage, []
         session = seat.sessions.get(ask.session)
+        if ask.epoch != self.epoch or ask.round != self.round or (ask.heard and not session):
+            send(self._grant(_Session(ask, send, now), now))
+            return seat.vantage, []
         if session is None or session is not seat.session:
-            session = self._switch(seat, ask.session)
+            session = self._switch(seat, session or _Session(ask, send))
+        session.ask, session.send, session.heard_at = ask, send, now
         if now - self._ticked_at > STALL_S:
             self._note_stall(now)
         seat.heard_at = now - self._stalled_s
-        seat.round_trip_s, seat.doubt_s = ask.round_trip_s, ask.doubt_s
+        seat.delay_s, seat.doubt_s = ask.delay_s, ask.doubt_s
         if not seat.alive and ask.doubt_s <= MAX_DOUBT_S:
             seat.alive = True
-            self._review(now)
-        if ask.saved > session.told:
-            session.told = ask.saved
-        if not ask.results or ask.first > session.received:
-            return seat.vantage, []
-        fresh = ask.results[session.received - ask.first :]
-        session.received += len(fresh)
-        self._uncut.add(session)
-        seat.open.difference_update([result.id for result in fresh])
+            self.alive = sorted([*self.alive, seat.vantage])
+            self._transit_s = max(self._transit_s, _least_transit_s(seat))
+        fresh = ask.results[session.received - ask.first :] if ask.first <= session.received else []
+        if fresh:
+            session.received += len(fresh)
+            self._uncut.add(session)
+            seat.open.difference_update([result.id for result in fresh])
+        if ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
+            self._send(seat, now)
         return seat.vantage, fresh
 
-    def grant(self, ask: Ask, now: float) -> Grant:
-        """The answer to an Ask that `receive` has just seen."""
-        seat = self._by_name.get(ask.vantage)
-        if seat is None or ask.round != self.round:
-            return Grant(self.round, self.epoch, now, [], 0, 0, IDLE_POLL_S)
-        session = seat.session
-        if session is None or ask.epoch != self.epoch:
-            return Grant(self.round, self.epoch, now, [], 0, 0, 0.0)
-        probes: list[Probe] = []
-        if ask.serial > session.serial:
-            if ask.heard < session.serial:
-                self._give_up(seat, seat.granted, "leases_lost")
-            if seat.queued:
-                probes = self._hand_out(seat, now)
-            session.serial, seat.granted = ask.serial, probes
-        return Grant(
-            self.round, self.epoch, now, probes, session.received, session.saved, self._poll_s
-        )
+    def dispatch(self, now: float) -> None:
+        """Send the Grants that cannot wait for the next tick. Call at the end of each."""
+        gap_s, self._dispatched_at = min(now - self._dispatched_at, STALL_S), now
+        fade = PEAK_MEMORY_S / (PEAK_MEMORY_S + gap_s)
+        self._gap_s = max(gap_s, self._gap_s * fade)
+        self._tick_s = max(min(now - self._ticked_at, STALL_S), self._tick_s * fade)
+        self._hold_s = min(self._wanted_hold_s, self._hold_s + HOLD_GROWTH * gap_s)
+        due = self._due
+        while due and due[0][0] <= now + self._gap_s:
+            if (seat := self._seats[heapq.heappop(due)[1]]).session:
+                self._send(seat, now)
 
     def expire(self, now: float) -> list[int]:
         """Ids of leases to plan again, each once. Call every tick."""
         if now - self._ticked_at > STALL_S:
             self._note_stall(now)
         self._ticked_at = now
-        if now >= self._review_at:
+        if now >= self._reviewed_at + REVIEW_S:
             self._review(now)
+        lead_s = self._hold_s - MIN_HOLD_S + self._tick_s + self._transit_s + LEAD_MARGIN_S
+        self.lead_s = min(lead_s, MAX_LEAD_S)
         deadlines = self._deadlines
         while deadlines and deadlines[0][0] < now - self._stalled_s:
             _, _, seat, probes = heapq.heappop(deadlines)
@@ -165,16 +178,35 @@ class Desk:
     @property
     def unsaved_acks(self) -> bool:
         """Whether a live agent has yet to learn that results of its own are saved."""
-        return any(s.alive and s.session and s.session.told < s.session.saved for s in self._seats)
+        sessions = (seat.session for seat in self._seats if seat.alive and seat.session)
+        return any(each.told < each.saved or each.ask.heard < each.told_in for each in sessions)
 
-    def _switch(self, seat: _Seat, session_id: int) -> _Session:
+    def _switch(self, seat: _Seat, session: _Session) -> _Session:
         """The agent has restarted, so nothing that it was handed will be sent or answered."""
         self._drop(seat, seat.open.difference(p.id for p in seat.queued), "leases_restarted")
-        seat.granted = []
-        seat.session = seat.sessions[session_id] = seat.sessions.pop(session_id, _Session())
+        seat.sessions.pop(session.ask.session, None)
+        seat.session = seat.sessions[session.ask.session] = session
         if len(seat.sessions) > MAX_SESSIONS:
             del seat.sessions[next(iter(seat.sessions))]
-        return seat.session
+        return session
+
+    def _send(self, seat: _Seat, now: float) -> None:
+        session = seat.session
+        assert session
+        session.serial += 1
+        seat.granted_at = now
+        if session.told < session.saved:
+            session.told, session.told_in = session.saved, session.serial
+        grant = self._grant(session, now)
+        grant.probes, grant.saved = self._hand_out(seat, now), session.saved
+        if session.ask.first > session.received:
+            grant.resend_from = session.received
+        self.counters["grants"] += 1
+        session.send(grant)
+
+    def _grant(self, session: _Session, now: float) -> Grant:
+        ask, times = session.ask, (session.heard_at, now, self._hold_s, self.beat_s)
+        return Grant(self.round, self.epoch, ask.session, session.serial, ask.clock, *times)
 
     def _hand_out(self, seat: _Seat, now: float) -> list[Probe]:
         queued, seat.queued = seat.queued, []
@@ -184,9 +216,8 @@ class Desk:
             self._give_up(seat, [p for p in queued if p.slot < oldest], "leases_missed")
         if probes:
             answered = max([probe.slot + probe.wait_s for probe in probes])
-            deadline = answered + self._poll_s + DEAD_AFTER_S - self._stalled_s
+            deadline = answered + MAX_HOLD_S + DEAD_AFTER_S - self._stalled_s
             heapq.heappush(self._deadlines, (deadline, probes[0].id, seat, probes))
-            self._busy_at = now
         return probes
 
     def _give_up(self, seat: _Seat, probes: list[Probe], reason: str) -> None:
@@ -203,37 +234,41 @@ class Desk:
         self._ticked_at = now
 
     def _review(self, now: float) -> None:
-        """Bury the dead, then fit the poll period and the lead to the living."""
-        self._review_at = now + REVIEW_S
-        silent_since = now - self._stalled_s - DEAD_AFTER_S
+        """Bury the dead, then fit the hold and the lead to the living."""
+        fade = math.exp((self._reviewed_at - now) / LOAD_MEMORY_S)
+        self._reviewed_at = now
+        silent_since = now - self._stalled_s - self.beat_s - DEAD_AFTER_S
         living = []
         for seat in self._seats:
+            seat.load *= fade
             if seat.alive and (seat.heard_at < silent_since or seat.doubt_s > MAX_DOUBT_S):
                 seat.alive, seat.queued = False, []
                 self.counters["agents_lost"] += 1
                 self._drop(seat, seat.open.copy(), "leases_orphaned")
             elif seat.alive:
                 living.append(seat)
-        if (alive := [seat.vantage for seat in living]) != self.alive:
-            self.alive, self._busy_at = alive, now
-        elif any(seat.open for seat in living):
-            self._busy_at = now
+        if len(living) < len(self.alive):
+            self.alive = [seat.vantage for seat in living]
+        self._keep_in_touch(living, now)
 
-        self._asked_by = max(self._asked_by, now + self._poll_s)
-        idle = now - self._busy_at > IDLE_AFTER_S
-        self._poll_s = max(self._busy_poll_s, IDLE_POLL_S if idle else 0.0)
-        self.early_s = max((seat.doubt_s for seat in living), default=0.0)
-        round_trips = sorted(seat.round_trip_s for seat in living) or [0.0]
-        usual = round_trips[math.ceil(ROUND_TRIP_QUANTILE * len(round_trips)) - 1]
+        # One step toward the hold at which leases that come at random fill the Grants allowed.
+        hold_s = self._wanted_hold_s
+        grants_per_s = sum([seat.load / (1 + seat.load * hold_s) for seat in living])
+        hold_s *= grants_per_s / self._grants_per_s
+        self._wanted_hold_s = min(max(hold_s, MIN_HOLD_S), MAX_HOLD_S)
         # One agent's hiccup should not slow every trace, but a distant one must get its turn.
-        round_trip_s = max(usual, 1.25 * self.early_s)
-        until_ask_s = max(self._poll_s, self._asked_by - now, round_trip_s)
-        self.lead_s = min(until_ask_s + round_trip_s + LEAD_MARGIN_S, MAX_LEAD_S)
+        delays = sorted([seat.delay_s for seat in living]) or [0.0]
+        usual_s = delays[math.ceil(DELAY_QUANTILE * len(delays)) - 1]
+        self._transit_s = max([usual_s, *map(_least_transit_s, living)])
+
+    def _keep_in_touch(self, living: list[_Seat], now: float) -> None:
+        """Word of saved results rides on other Grants, until there are none to come."""
+        idle = not any(seat.open for seat in living)
+        for seat in living:
+            owed = idle and seat.session and seat.session.told < seat.session.saved
+            if not seat.queued and (owed or now >= seat.granted_at + self.beat_s):
+                heapq.heappush(self._due, (now, seat.vantage))
 
 
-def poll_period(agents: int, shards: int) -> float:
-    """How often each agent asks each busy shard."""
-    needed = max(
-        shards / AGENT_ASKS_PER_S, agents / SHARD_ASKS_PER_S, agents * shards / FLEET_ASKS_PER_S
-    )
-    return min(max(needed, MIN_POLL_S), MAX_POLL_S)
+def _least_transit_s(seat: _Seat) -> float:
+    return 0.6 * seat.doubt_s  # a little over half of its shortest round trip

@@ -11,7 +11,7 @@ from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
-from hopfleet.core.probes import SLOT_WIDTH_S, Ask, Grant, Result
+from hopfleet.core.probes import LATEST_SEND_S, Ask, Grant, Result
 from hopfleet.core.reports import Advice, Report, RouterLoad, ShardStatus
 from hopfleet.core.tasks import Future
 from hopfleet.planner.aliasing import Aliasing
@@ -35,7 +35,6 @@ STEPS_PER_TICK = 500  # of tasks, so that agents are answered in between
 MOST_AHEAD_S = 0.25  # booked beyond the lead, when ticks are slow in coming
 FADE_S = 3.0
 MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
-CLOCK_DOUBT_STEP_S, CLOCK_DOUBT_MEMORY_S = 0.05, 10.0
 
 PREFIXES_PER_SHARD = 25_000
 MOST_SHARDS = 8
@@ -86,8 +85,8 @@ class Shard:
         self._liaison = Liaison(tracer, index, epoch, now)
         self._meter = Meter(self._ledger, now)
         self._saving: dict[str, list[Row]] | None = None
-        self._ticked_at = self._doubted_at = now
-        self._clock_doubt_s = self._lead_s = self._ahead_s = 0.0
+        self._ticked_at = now
+        self._lead_s = self._ahead_s = 0.0
 
         tables = gather(saved)
         self._aliasing = Aliasing(tracer) if index == job.settings.shards - 1 else None
@@ -117,27 +116,25 @@ class Shard:
         if self._aliasing:
             self._aliasing.catch_up()
         prober.tasks.run(STEPS_PER_TICK)
-        doubt_s = CLOCK_DOUBT_STEP_S * round(desk.early_s / CLOCK_DOUBT_STEP_S)
-        if doubt_s >= self._clock_doubt_s or now > self._doubted_at + CLOCK_DOUBT_MEMORY_S:
-            if doubt_s != self._clock_doubt_s:
-                self._ledger.revise(self._job, doubt_s)
-            self._clock_doubt_s, self._doubted_at = doubt_s, now
         # Slots are lost whenever the lead grows or a tick is late, so both follow recent peaks.
         elapsed_s, self._ticked_at = now - self._ticked_at, now
         fade = FADE_S / (FADE_S + elapsed_s)
         self._lead_s = max(desk.lead_s, self._lead_s * fade)
         self._ahead_s = min(max(1.2 * elapsed_s, 1.5 * TICK_S, self._ahead_s * fade), MOST_AHEAD_S)
         if self._liaison.knows_identities and len(self._notebook) < MOST_UNSAVED:
-            until = min(now + self._lead_s + self._ahead_s, authority_until - 3 * SLOT_WIDTH_S)
+            until = min(now + self._lead_s + self._ahead_s, authority_until - LATEST_SEND_S)
             prober.lease(now + desk.lead_s, until)
 
     @property
     def busy(self) -> bool:
         return bool(self._prober.tasks.ready)
 
-    def exchange(self, ask: Ask, now: float) -> Grant:
-        self._prober.deliver(*self._desk.receive(ask, now))
-        return self._desk.grant(ask, now)
+    def receive(self, ask: Ask, send: Callable[[Grant], None], now: float) -> None:
+        self._prober.deliver(*self._desk.receive(ask, send, now))
+
+    def dispatch(self, now: float) -> None:
+        """Send the Grants that are due. Call after every `tick`."""
+        self._desk.dispatch(now)
 
     def take_findings(self) -> Findings | None:
         """The next batch. Save it, call `mark_saved`, and only then take another."""
@@ -198,7 +195,7 @@ class Shard:
     def revise(self, job: Job) -> None:
         """Apply a changed inventory, blocklist, default budget or share to the running round."""
         self._job = job
-        self._ledger.revise(job, self._clock_doubt_s)
+        self._ledger.revise(job)
         self._prober.blocklist = Blocklist(job.blocklist)
 
     def trace(self, vantage: str, target: Address) -> Future[list[Result]]:

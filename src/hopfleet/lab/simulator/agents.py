@@ -2,12 +2,13 @@
 
 import math
 from array import array
-from functools import cache
+from functools import cache, partial
 from heapq import heappop, heappush
 from random import Random
 
+from hopfleet.agent.courier import Courier
 from hopfleet.agent.prober import Prober
-from hopfleet.agent.process import CALL_TIMEOUT_S, RETRY_S
+from hopfleet.agent.process import RETRY_S
 from hopfleet.agent.receipts import is_hop
 from hopfleet.agent.session import Session
 from hopfleet.core.probes import Ask, Grant, Method, Probe
@@ -29,33 +30,60 @@ class AgentProcess(Process):
         self._vantage, self._probe = vantage, routers.probe
         random = Random(self.world.random.getrandbits(64))
         self._prober = Prober(random)
+        self._courier = Courier(self._prober)
         self._inbox: list[tuple[float, int, Reply]] = []
         self._wake_at = math.inf
         for post in fleet.shards:
             session = Session(fleet.job.vantages[vantage].name, fleet.round, random)
-            self.after(random.uniform(0, RETRY_S), _Poller(self, post, session).ask)
+            self.after(random.uniform(0, RETRY_S), partial(self._follow, post, session, None))
 
-    def settle(self, now: float) -> None:
-        """Replies wait until their results are needed, which spares each an event of its own."""
-        inbox, prober = self._inbox, self._prober
-        while inbox and inbox[0][0] <= now:
-            at, _, reply = heappop(inbox)
-            prober.receive(reply, at)
-        prober.expire(now)
+    def _follow(
+        self, post: Post[ShardProcess], session: Session, owner: ShardProcess | None
+    ) -> None:
+        """Stay with a shard's owner while it answers, and then turn to whoever holds the post."""
+        now = self.clock()
+        if owner is None or (now >= session.silent_at and owner is not post.holder):
+            owner = holder = post.holder
 
-    def schedule(self, session: Session, probes: list[Probe]) -> None:
-        self._prober.schedule(session, probes)
-        self._wake_for_next()
+            def grant(grant: Grant) -> None:
+                holder.transmit(self, partial(self._accept, session, grant))
 
-    def _wake_for_next(self) -> None:
-        if (at := self._prober.send_at) < self._wake_at:
+            def ask(ask: Ask) -> None:
+                self.transmit(holder, partial(holder.receive, ask, grant))
+
+            self._courier.connect(session, ask, now)
+            self._arm()
+        self.at(max(session.silent_at, now + RETRY_S), partial(self._follow, post, session, owner))
+
+    def _accept(self, session: Session, grant: Grant) -> None:
+        if saved := self._courier.accept(session, grant, self.clock()):
+            self.receipts.extend([result.id for result in saved if is_hop(result)])
+        self._arm()
+
+    def _arm(self) -> None:
+        at = min(self._prober.send_at, self._courier.due_at)
+        if self._inbox and self._courier.listening:
+            at = min(at, self._inbox[0][0])
+        if at < self._wake_at:
             self._wake_at = at
-            self.at(at, self._send_due)
+            self.at(at, self._wake)
 
-    def _send_due(self) -> None:
-        now, prober, world = self.clock(), self._prober, self.world
+    def _wake(self) -> None:
+        now, inbox, prober, courier = self.clock(), self._inbox, self._prober, self._courier
         if now < self._wake_at:  # an earlier wake took this one's place
             return
+        self._send_due(now)
+        if courier.listening or now >= courier.due_at:
+            while inbox and inbox[0][0] <= now:
+                at, _, reply = heappop(inbox)
+                prober.receive(reply, at)
+            prober.expire(now)
+            courier.dispatch(now)
+        self._wake_at = math.inf
+        self._arm()
+
+    def _send_due(self, now: float) -> None:
+        prober, world = self._prober, self.world
         while (flight := prober.due(now)) is not None:
             prober.sent(flight, now)
             probe = flight.probe
@@ -79,35 +107,6 @@ class AgentProcess(Process):
             )
             for _ in range(answer.copies):
                 heappush(self._inbox, (now + answer.rtt_s, next(world.order), reply))
-        self._wake_at = math.inf
-        self._wake_for_next()
-
-
-class _Poller:
-    """One agent's exchanges with whoever holds one shard."""
-
-    def __init__(self, agent: AgentProcess, post: Post[ShardProcess], session: Session) -> None:
-        self._agent, self._post, self._session = agent, post, session
-        self._owner = post.holder
-
-    def ask(self) -> None:
-        agent, owner = self._agent, self._owner
-        now = agent.clock()
-        agent.settle(now)
-        agent.call(owner, owner.exchange, self._session.ask(now), self._accept, CALL_TIMEOUT_S)
-
-    def _accept(self, ask: Ask, grant: Grant | None) -> None:
-        agent, session = self._agent, self._session
-        if grant is None:
-            self._owner = self._post.holder
-            agent.after(RETRY_S, self.ask)
-            return
-        probes, saved = session.accept(ask, grant, agent.clock())
-        if probes:
-            agent.schedule(session, probes)
-        if saved:
-            agent.receipts.extend([result.id for result in saved if is_hop(result)])
-        agent.at(session.ask_at, self.ask)
 
 
 @cache

@@ -124,12 +124,14 @@ class ShardProcess(Holder):
         for loop in (self._tick, self._report, self._take_batch):
             self.after(self.world.random.uniform(0, TICK_S), loop)
 
-    def exchange(self, ask: Ask) -> Grant | None:
-        now = self.clock()
-        return self.shard.exchange(ask, now) if now < self.authority_until else None
+    def receive(self, ask: Ask, send: Callable[[Grant], None]) -> None:
+        if (now := self.clock()) < self.authority_until:
+            self.shard.receive(ask, send, now)
 
     def _tick(self) -> None:
-        self.shard.tick(self.clock(), self.authority_until)
+        self.shard.tick(now := self.clock(), self.authority_until)
+        if now < self.authority_until:
+            self.shard.dispatch(now)
         if self.shard.done and self.epoch == self._post.epoch:
             self.fleet.unfinished.discard(self._index)
         self.after(BUSY_TICK_S if self.shard.busy else TICK_S, self._tick)

@@ -97,12 +97,13 @@ class Process:
 
         def serve() -> None:
             reply = answer(request)
-            callee._transmit(self, lambda: end(reply))
+            callee.transmit(self, lambda: end(reply))
 
         self.after(timeout_s, end)
-        self._transmit(callee, serve)
+        self.transmit(callee, serve)
 
-    def _transmit(self, to: "Process", arrive: Callable[[], object]) -> None:
+    def transmit(self, to: "Process", arrive: Callable[[], object]) -> None:
+        """One message, which may be lost or overtaken."""
         world, conditions = self.world, self.world.conditions
         cut = world.now < max(self._mute_until, to._deaf_until)
         if not cut and world.random.random() >= conditions.loss:
