@@ -29,10 +29,10 @@ from hopfleet.net.authority import make_credentials
 from hopfleet.packets import wire
 from hopfleet.packets.probes import build
 from hopfleet.packets.replies import parse
-from hopfleet.planner.desk import Desk
+from hopfleet.planner import desk as desks
 
 SOURCE, TARGET, ROUTER = (addresses.parse(f"2001:db8:{n}::1") for n in "af1")
-WARM_UP_S, MEASURE_S, TICK_S = 3.0, 20.0, 0.02
+WARM_UP_S, MEASURE_S, TICK_S = 8.0, 20.0, 0.02
 
 
 def time_exceeded(packet):
@@ -67,7 +67,7 @@ class Gateway(asyncio.DatagramProtocol):
 
 
 async def serve_shard(network, job, rate, outcomes, tasks):
-    desk = Desk(job, 1, 1, monotonic())
+    desk = desks.Desk(job, 1, 1, monotonic())
 
     def receive(ask, _, send):
         outcomes.update(result.outcome.name for result in desk.receive(ask, send, monotonic())[1])
@@ -133,8 +133,10 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--shards", type=int, default=8)
     parser.add_argument("--rate", type=float, default=100, help="the agent's probes a second")
-    parser.add_argument("--fleet", type=int, default=600, help="agents, for the beat")
+    parser.add_argument("--fleet", type=int, default=600, help="agents like it")
     options = parser.parse_args()
+    desks.SHARD_GRANTS_PER_S /= options.fleet  # this agent's part of them
+    desks.FLEET_GRANTS_PER_S /= options.fleet
     time_pieces()
     with tempfile.TemporaryDirectory() as directory:
         asyncio.run(measure_process(options, Path(directory)))

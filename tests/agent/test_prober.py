@@ -46,6 +46,14 @@ def test_a_probe_leaves_only_within_its_slot(bench):
     assert bench.prober.due(10.0).deadline <= 10.0 + SLOT_WIDTH_S
 
 
+def test_probes_with_close_slots_leave_together(bench):
+    bench.lease(1, slot=10.0)
+    bench.lease(2, slot=10.5)
+    assert bench.prober.send_at == 10.0
+    bench.lease(3, slot=10.01)
+    assert 10.01 <= bench.prober.send_at < 10.0 + 0.6 * SLOT_WIDTH_S
+
+
 def test_missed_slots_are_not_made_up(bench):
     for id in range(3):
         bench.lease(id, slot=10.0 + id)

@@ -17,6 +17,7 @@ from hopfleet.packets.replies import Reply
 
 REMEMBER_S = 20.0  # after its wait ends, so that a late error is still charged to its router
 MAX_PROBES = 200_000  # waiting, in flight and remembered; further leases are NOT_SENT
+GATHER_S = SLOT_WIDTH_S / 2  # waking up costs far more than sending
 
 _WINDOW_S = SLOT_WIDTH_S * (1 - MAX_DRIFT)
 
@@ -49,8 +50,13 @@ class Prober:
 
     @property
     def send_at(self) -> float:
-        """When `due` next has something."""
-        return self._waiting[0][0] if self._waiting else math.inf
+        """When to send what is `due`. A probe waits a little for others that follow closely."""
+        waiting = self._waiting
+        if not waiting:
+            return math.inf
+        gathered_at = waiting[0][0] + GATHER_S
+        followed = len(waiting) > 1 and min(waiting[1:3])[0] <= gathered_at  # the heap's second
+        return gathered_at if followed else waiting[0][0]
 
     @property
     def timeout_at(self) -> float:

@@ -37,7 +37,7 @@ from hopfleet.planner.memory import Memory, recall
 from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
 from hopfleet.store import Fenced
 
-SAVE_S = 0.05  # the least between the starts of two batches
+SAVE_S = 0.2  # the least between the starts of two batches
 REPORT_TIMEOUT_S = 2.0
 MAX_TRACES = 64  # live ones at once
 YOUNG_OBJECTS = 50_000

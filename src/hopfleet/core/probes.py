@@ -12,7 +12,7 @@ MAX_FLOW = 0xFFFF
 # A probe leaves within this long after its slot, or not at all, by the agent's reading of the
 # shard's clock. That is off by half the difference between the two directions' delays, and so by
 # at most half of the doubt, which is about its shortest round trip.
-SLOT_WIDTH_S = 0.03
+SLOT_WIDTH_S = 0.04
 MAX_DOUBT_S = 0.5  # an agent that knows the shard's clock no better than this gets no leases
 LATEST_SEND_S = SLOT_WIDTH_S + MAX_DOUBT_S / 2 + 0.02  # after a slot, drift included
 
