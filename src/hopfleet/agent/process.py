@@ -24,7 +24,8 @@ from hopfleet.net import Client, Method, Network, Refused, Role, RpcError
 LOOK_UP = Method(directory.LOOK_UP, Lookup, Directory, callers={Role.AGENT})
 EXCHANGE = Method(directory.EXCHANGE, Ask, Grant, callers={Role.AGENT})
 
-LOOK_UP_TIMEOUT_S = 1.0
+LOOK_UP_TIMEOUT_S = 1.5
+TURN_S = 3.0  # with one coordinator that answers, since the next costs a handshake
 RETRY_S = 0.2
 IDLE_LOOK_UP_S = 1.0  # once something has been missing for EAGER_S, as between rounds
 EAGER_S = 15.0
@@ -75,26 +76,27 @@ class _Agent:
     async def run(self, coordinators: list[Client]) -> NoReturn:
         """Look for missing shards. A stale or dead coordinator is left behind by moving on."""
         turn, calm_at = randrange(len(coordinators)), clock()
+        turned_at = calm_at
         async with self._tasks:
             while True:
                 if 0 < len(self._answering) == len(self._followers[self._round]):
                     self._uneasy.clear()
                     await self._uneasy.wait()
-                    calm_at = clock()
+                    turned_at = calm_at = clock()
                     self._complain_at = calm_at + EAGER_S
-                else:
-                    turn += 1
-                await self._look_up(coordinators[turn % len(coordinators)])
+                answered = await self._look_up(coordinators[turn % len(coordinators)])
+                if not answered or clock() > turned_at + TURN_S:
+                    turn, turned_at = turn + 1, clock()
                 await asyncio.sleep(IDLE_LOOK_UP_S if clock() > calm_at + EAGER_S else RETRY_S)
 
-    async def _look_up(self, coordinator: Client) -> None:
+    async def _look_up(self, coordinator: Client) -> bool:
         try:
             found = await coordinator.call(LOOK_UP, Lookup(self._name), LOOK_UP_TIMEOUT_S)
         except RpcError as error:
             if clock() > self._complain_at:
                 self._complain_at = clock() + COMPLAIN_EVERY_S
                 log.warning("no coordinator answers: %s", error)
-            return
+            return False
         self._directory, self._complain_at = found, clock() + EAGER_S
         # Word of another round may be stale. So it is tried only when ours has gone quiet, and
         # our unsaved results are kept until one of its shards answers.
@@ -104,6 +106,7 @@ class _Agent:
             self._followers[found.round] = [
                 self._tasks.create_task(self._follow(*each)) for each in enumerate(sessions)
             ]
+        return True
 
     def _keep_only(self, kept: int) -> None:
         for round in self._followers.keys() - {kept}:
