@@ -99,6 +99,15 @@ def test_an_interface_that_is_new_gets_a_small_allowance():
     assert 0 < driver.count(HOT) <= 12
 
 
+def test_a_router_that_stays_in_two_pieces_keeps_its_budget_under_a_flood():
+    driver = Driver(familiar=[THIRD])
+    driver.ask(HOT, 800)
+    driver.ask(COLD, 800)
+    driver.run(60)
+    assert driver.count(HOT) == driver.count(COLD) == 800
+    assert driver.keeps(USUAL, HOT, COLD)
+
+
 def test_a_merge_keeps_old_bookings_and_waiting_claims():
     slow = Budget(1, 1)
     driver = Driver(budget=slow)

@@ -62,8 +62,7 @@ def test_independent_arrivals_cannot_go_as_fast_as_slots():
 
 @pytest.mark.parametrize("budget", BUDGETS, ids=str)
 @pytest.mark.parametrize("share", [0.05, 0.5, 1.0])
-def test_a_pace_keeps_within_the_share_and_slows_with_doubtful_clocks(budget, share):
-    sure, doubtful = pace(budget, share), pace(budget, share, 0.2)
-    assert 0 < sure.reserve < sure.slots <= share * budget.rate
-    assert sure.random <= sure.slots
-    assert 0 < doubtful.slots <= min(sure.slots, slot_rate(budget, TIMING_SPREAD_S + 0.2))
+def test_a_pace_keeps_within_the_share(budget, share):
+    safe = pace(budget, share)
+    assert 0 < safe.reserve < safe.slots <= min(share * budget.rate, slot_rate(budget))
+    assert safe.random <= safe.slots

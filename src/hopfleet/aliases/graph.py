@@ -18,6 +18,7 @@ Mark: TypeAlias = int
 
 # Bounds the work that one address can cause. No router has this many neighbours.
 MAX_NEIGHBOURS = 2048
+FUNNEL_WAYS_IN = 4  # for each way out
 LAN_NODES_PER_INNER = 8  # a member that answers from its egress shows the LAN twice
 
 
@@ -68,6 +69,7 @@ class Graph:
         after, before = self._after[near], self._before[far]
         if far in after or len(after) >= MAX_NEIGHBOURS:
             return []
+        funnels = [self._is_funnel(node) for node in (near, far)]
         after[far] = None
         if len(before) < MAX_NEIGHBOURS:
             before[near] = None
@@ -76,9 +78,12 @@ class Graph:
         for node in near, self._mate.get(near), self._mate.get(far):
             if node is not None:
                 self._classify(node)
-        if near in self._shared and len(after) == 2:
-            self.revised.add(near)
-        conferred = [] if near in self.egress else [(near, far)]
+        for node, was_funnel in zip((near, far), funnels, strict=True):
+            if was_funnel != self._is_funnel(node):
+                self.revised.add(node)
+        if is_loop := near in self._after[far]:
+            self.revised.add(far)
+        conferred = [] if is_loop or near in self.egress else [(near, far)]
         if self._may_be_egress(far):
             conferred.append((far, ~near))
         return conferred
@@ -94,7 +99,8 @@ class Graph:
         if self._may_be_egress(node):
             marks = dict.fromkeys(~near for near in self._before[node])
         if node not in self.egress:
-            marks |= self._after[node]
+            # A loop may lead back to a loopback, which all that router's neighbours share.
+            marks |= {far: None for far in self._after[node] if node not in self._after[far]}
             # The first step of a routing loop looks like an egress too, but has only one way in.
             mate = self._mate.get(node)
             if mate is not None and not (mate in self.egress and mate in self._shared):
@@ -102,9 +108,13 @@ class Graph:
         return marks
 
     def _may_be_egress(self, node: Node) -> bool:
-        """The next router may hide an egress's mate. It still has many ways in and one way out."""
-        funnel = node in self._shared and len(self._after[node]) <= 1
-        return node in self.egress or (funnel and not self.subnet[node].may_be_lan)
+        return node in self.egress or (self._is_funnel(node) and not self.subnet[node].may_be_lan)
+
+    def _is_funnel(self, node: Node) -> bool:
+        """The next router may hide an egress's mate, or show several egresses of its own. An egress
+        still has many more ways in than out."""
+        ways_in, ways_out = len(self._before[node]), len(self._after[node])
+        return node in self._shared and (ways_out <= 1 or ways_in >= FUNNEL_WAYS_IN * ways_out)
 
     def _quad(self, address: Address) -> list[Node | None]:
         """The four addresses of the /126 around this one."""

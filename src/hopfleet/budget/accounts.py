@@ -12,6 +12,10 @@ from hopfleet.core.addresses import Address
 FIRST_ALLOWANCE = 7.0
 ALLOWANCE_PER_REPLY = 0.35
 
+# Some routers stay in two or three pieces for good. So an inferred identity gets only this part of
+# the pace, and the rest as it nears the hottest ones, which cannot be pieces of anything.
+LEAST_TRUST = 0.4
+
 CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.8
 
 RAMP_S, RAMP_GAIN = 0.5, 1.35
@@ -80,7 +84,7 @@ class Account(Gate):
         self.part_until = 0.0
         self.spent_s = 0.0  # of the whole budget, since the last report
         self.replies = 0
-        self.absorbed = 0  # of the replies, those that came with a merge
+        self.absorbed = 0  # of the replies, those that came with an interface, less those that left
         self.remembered = 0  # the last round's replies, as far as they still count as evidence
         self.expected = 0  # replies that planners have chosen to ask it for
         self.spared = 0.0  # replies to optional probes
@@ -89,7 +93,9 @@ class Account(Gate):
         self.heard_at = 0.0  # runs ahead of the clock when replies outrun the slots
         self.back_off: BackOff | None = None
 
-    def charge(self, chance: float, now: float, start: float, standing: float) -> None:
+    def charge(
+        self, chance: float, now: float, start: float, standing: float, trusted_from: float
+    ) -> None:
         """Book a probe that reaches this router with the given chance.
 
         Even at a small chance it costs a whole slot where the bucket is too small to absorb
@@ -106,6 +112,8 @@ class Account(Gate):
                 whole_s *= min(max(self.heard / self.charged, LEAST_CALIBRATION), 1.0)
             if self.charged > 4 * CALIBRATED_AFTER:
                 self.charged, self.heard = self.charged / 2, self.heard / 2
+        if self.name is None:
+            whole_s /= min(LEAST_TRUST + (1 - LEAST_TRUST) * self.replies / trusted_from, 1.0)
         cost_s = whole_s / part
         if self.back_off is not None and start < self.back_off.until:
             # The replies that it dropped have made it look less likely than it is.
@@ -117,7 +125,7 @@ class Account(Gate):
             )
         self.spent_s += whole_s
         # A probe that another router has put off must not take the time between from this one.
-        self.free_at = max(self.free_at, start if whole_s * slots > 0.5 else now) + cost_s
+        self.free_at = max(self.free_at, start if chance > 0.4 else now) + cost_s
 
     def is_backed_off(self, now: float) -> bool:
         return self.back_off is not None and now < self.back_off.until
@@ -127,12 +135,16 @@ class Account(Gate):
             self.back_off = BackOff()
         self.back_off.lose(self.replies, usual_loss, missed_at, now)
 
+    def cede(self, other: "Account", replies: int) -> None:
+        """An interface takes its replies along."""
+        self.replies, self.absorbed = self.replies - replies, self.absorbed - replies
+        other.replies, other.absorbed = other.replies + replies, other.absorbed + replies
+
     def absorb(self, other: "Account", now: float) -> None:
         """Become one with `other`, whose booked slots still count."""
         self.free_at = max(self.free_at, now) + max(other.free_at - now, 0.0)
-        self.replies += other.replies
-        self.absorbed += other.replies
+        other.cede(self, other.replies)
         self.remembered += other.remembered
         self.back_off = self.back_off or other.back_off
         self.known_since = min(self.known_since, other.known_since)
-        other.replies = other.absorbed = other.remembered = 0
+        other.remembered = 0

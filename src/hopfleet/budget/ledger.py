@@ -36,9 +36,19 @@ LEAST_SPARE, SPARE_SHARE = 600, 0.1
 OPTIONAL_PRIORITY = 1 << 30
 REFUSED = -math.inf
 
+# An identity gets the full pace once it has this many replies, and this share of the most.
+LEAST_TRUSTED, TRUSTED_SHARE = 500.0, 0.33
+
+# Claims that will hardly reach a router go ahead there, since they cost it little.
+UNLIKELY, UNLIKELY_FIRST = 0.25, 1 << 31
+
+# Probes that may all go astray alike get this share of one router's slots, so that they fit
+# beside that router's booked ones.
+STREAM_SHARE = 0.5
+
 LOSS_MEMORY = 2_000  # replies
 
-CONTEXT_FIRST_RATE, POOL_FIRST_RATE = 2, 10  # times the reserve, after a lull
+CONTEXT_FIRST_RATE, POOL_FIRST_RATE = 2, 5  # times the reserve, after a lull
 
 
 class Claim:
@@ -96,12 +106,14 @@ class Ledger:
         self.cursor = now  # slots before it have been dealt out
         self.replies = 0
         self.most_replies = 0  # from one router
+        self._trusted_from = LEAST_TRUSTED / shards  # replies
         self.losses = self._remembered = 0
         self._recent_loss = 0.0
         self.waiting = 0
         self.counters: Counter[str] = Counter()
         self.active: set[Account] = set()  # charged or queued for since the last `take_active`
         self._accounts: dict[Address, Account] = {}  # by interface
+        self._replies: Counter[Address] = Counter()  # by interface
         self._identities: dict[Address, Account] = {}
         self._fleet = Gate()
         self._arrivals: list[tuple[int, int, Claim]] = []
@@ -109,10 +121,10 @@ class Ledger:
         self._age = itertools.count()
         self.revise(job)
 
-    def revise(self, job: Job, clock_doubt_s: float = 0.0) -> None:
-        """Take the budgets and the inventory from `job`. Agents may be `clock_doubt_s` early."""
+    def revise(self, job: Job) -> None:
+        """Take the budgets and the inventory from `job`."""
         settings = job.settings
-        self._usual = pace(settings.budget, settings.share, clock_doubt_s)
+        self._usual = pace(settings.budget, settings.share)
         self._fleet_unit = settings.budget.rate / self.shards
         for account in self._identities.values():
             account.pace, account.name = self._usual, None
@@ -123,7 +135,7 @@ class Ledger:
         for router in job.inventory:
             self.identify(dict.fromkeys(router.addresses, router.addresses[0]))
             account = self.account(router.addresses[0])
-            account.pace = pace(router.budget, settings.share, clock_doubt_s)
+            account.pace = pace(router.budget, settings.share)
             account.name = router.name
             paces.append(account.pace)
         # An unseen responder could be the tightest router.
@@ -150,6 +162,7 @@ class Ledger:
             new = self._join(address, identity)
             if old is not None:
                 old.addresses.remove(address)
+                old.cede(new, self._replies[address])
                 if not old.addresses:
                     new.absorb(old, self.cursor)
                     self._arrivals += old.queue
@@ -167,6 +180,7 @@ class Ledger:
         """Count replies that an earlier owner drew."""
         account = self.account(address)
         account.replies += replies
+        self._replies[address] += replies
         self.most_replies = max(self.most_replies, account.replies)
         self.replies += replies
 
@@ -213,6 +227,7 @@ class Ledger:
         A claim that is optional, or moot, may come back with REFUSED for a slot.
         """
         now = self.cursor = max(self.cursor, start)
+        self._trusted_from = max(TRUSTED_SHARE * self.most_replies, LEAST_TRUSTED / self.shards)
         if now > until:
             return
         arrivals, self._arrivals = sorted(self._arrivals), []
@@ -255,7 +270,7 @@ class Ledger:
             self.waiting -= 1
             return REFUSED
         slot, blocking = now, None
-        for account, _ in footprint:
+        for account, chance in footprint:
             free_at = account.free_at
             if has_queued and 0 < account.part < 0.5:
                 # Slots are so far apart that two routers' would seldom meet, so one may be early.
@@ -263,12 +278,13 @@ class Ledger:
             if free_at > slot:
                 slot = free_at
                 if slot > ahead or (account.queue and not has_queued):
-                    blocking = account
+                    blocking, its_chance = account, chance
         if blocking is None:
             self._charge(claim, footprint, slot, now)
             return slot
         self.active.add(blocking)
-        self._queue(entry, blocking)
+        rank = claim.priority + OPTIONAL_PRIORITY * claim.optional
+        self._queue((rank - UNLIKELY_FIRST * (its_chance < UNLIKELY), entry[1], claim), blocking)
         return None
 
     def _queue(self, entry: tuple[int, int, Claim], gate: Gate) -> None:
@@ -292,17 +308,18 @@ class Ledger:
 
     def _charge(self, claim: Claim, footprint: Footprint, slot: float, now: float) -> None:
         for account, chance in footprint:
-            account.charge(chance, now, slot, self.standing)
+            account.charge(chance, now, slot, self.standing, self._trusted_from)
             account.spared += chance * claim.optional
             self.active.add(account)
         usual, serial_s = self._usual, self._one_at_a_time_s
+        stream_s = 1 / (STREAM_SHARE * usual.slots)
         if (context := claim.context) is not None:
-            left_out_s = min(context.left_out / self._unseen_reserve, serial_s)
+            left_out_s = min(context.left_out / self._unseen_reserve, serial_s / STREAM_SHARE)
             if context.one_router:
-                left_out_s = max(left_out_s, 1 / usual.random)
+                left_out_s = max(left_out_s, stream_s)
             context.admit(now, left_out_s, CONTEXT_FIRST_RATE * usual.reserve)
         if claim.funnel is not None:
-            claim.funnel.free_at = max(claim.funnel.free_at, now) + 1 / usual.slots
+            claim.funnel.free_at = max(claim.funnel.free_at, now) + stream_s
         for pool in claim.pools:
             sharers = 1 if pool.local else self.shards
             pool_s = min(pool.cost_s(self._unseen_reserve / sharers), serial_s * sharers)
@@ -335,6 +352,7 @@ class Ledger:
         """Count an error. A `late` one came after its probe was settled."""
         account = self.account(responder)
         account.replies += 1
+        self._replies[responder] += 1
         account.heard += 1
         claim.pools[0].replies += 1
         if account.replies > self.most_replies:
@@ -343,7 +361,7 @@ class Ledger:
         self._recent_loss *= 1 - 1 / LOSS_MEMORY
         if claim.context is not None and late:
             claim.context.answered_late(responder, claim.trial)
-        elif claim.context is not None and responder != claim.guess:
+        elif claim.context is not None and self._accounts.get(claim.guess or b"") is not account:
             claim.context.answered(responder)
         account.heard_at = max(account.heard_at, self.cursor) + 1 / account.pace.slots
         account.free_at = max(account.free_at, account.heard_at - REPLY_BURST_S)
@@ -358,7 +376,7 @@ class Ledger:
         now = self.cursor
         self.counters["surprises"] += 1
         if account.free_at < now + MOST_DEBT_S:
-            account.charge(1.0, now, now, self.standing)
+            account.charge(1.0, now, now, self.standing, self._trusted_from)
         self.active.add(account)
         part = account.part if now < account.part_until else 0.0
         reserve_s = 1 / (account.pace.reserve * max(part, 1 / self.shards))

@@ -12,6 +12,7 @@ Footprint = list[tuple[Account, float]]
 
 # Rarer responders are left out of footprints and count as surprises, unless their budget is tight.
 LEAST_CHANCE = 0.02
+FEW_TRIALS = 3  # after more, so is one that has answered only once
 
 # An unseen router may take about this many in every n probes after n have missed it.
 UNSEEN = 2.0
@@ -89,7 +90,7 @@ class Context(Ramp):
                 counts[account] = counts.get(account, 0.0) + weight * times
         self._footprint, most_left_out = [], 0.0
         for account, count in counts.items():
-            if count >= LEAST_CHANCE * trials or is_tight(account):
+            if count >= max(LEAST_CHANCE * trials, 1 + (trials > FEW_TRIALS)) or is_tight(account):
                 chance = (count + math.sqrt(count) / 2) / max(trials, 1)
                 self._footprint.append((account, min(chance, 1.0)))
             else:

@@ -8,7 +8,7 @@ from hopfleet.core.job import Budget
 
 # How far a probe's arrival may lie from its slot: the delay to the router (up to 150 ms), which
 # is not compensated, plus the agent's lateness.
-TIMING_SPREAD_S = 0.18
+TIMING_SPREAD_S = 0.19
 
 # The accepted chance that a probe arriving at random finds the bucket empty.
 OVERRUN_CHANCE = 5e-8
@@ -27,7 +27,7 @@ def slot_rate(budget: Budget, spread_s: float = TIMING_SPREAD_S) -> float:
     """The highest even rate that no shift within `spread_s` turns into an overrun.
 
     >>> round(slot_rate(Budget(100, 10))), round(slot_rate(Budget(1, 1)), 2)
-    (53, 0.85)
+    (50, 0.84)
     """
     bucket = budget.burst / (spread_s + 1 / budget.rate)
     whole = math.floor(budget.rate) or budget.rate
@@ -51,8 +51,8 @@ def random_rate(budget: Budget) -> float:
 
 
 @cache
-def pace(budget: Budget, share: float, clock_doubt_s: float = 0.0) -> Pace:
-    slots = min(slot_rate(budget, TIMING_SPREAD_S + clock_doubt_s), share * budget.rate)
+def pace(budget: Budget, share: float) -> Pace:
+    slots = min(slot_rate(budget), share * budget.rate)
     random = min(random_rate(budget), slots)
     # A small bucket has no safe Poisson rate to speak of, but some surprises cannot be avoided.
     return Pace(budget, slots, random, reserve=max(0.6 * random, 0.1 * slots))

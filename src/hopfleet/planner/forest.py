@@ -26,7 +26,7 @@ class Forest:
     def __init__(self, tracer: Tracer, group: Group) -> None:
         self._tracer = tracer
         self._group = group
-        self._spanner = Spanner(tracer)
+        self._spanner = Spanner(tracer, group)
         self.trees: dict[int, Tree] = {}
         self.grown = 0
         self.spanned: list[Tree] = []

@@ -29,6 +29,11 @@ TIGHT_CHANCE = 0.25  # that a probe meets a tight router where others toward its
 NO_PRIOR: tuple[Footprint, float] = [], 0.0
 PAST_THE_END = frozenset({"beyond", "census", "descend", "retry"})  # pools
 AT_ONE_HOP = frozenset({"again", "face", "twin", "witness"})  # pools that come in bunches
+# Pools in which who answers instead of a guess is best told by the guess itself.
+BY_GUESS = frozenset({"aim", "check", "detour", "witness"})
+# A flow's first pool gives its stage. Early stages go first, for more is still to follow them.
+STAGES = {"witness": 1, "branch": 2, "loop": 2, "face": 2, "detour": 3}
+STAGE_SHIFT = 26  # above any block's priority
 ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
 
 
@@ -45,6 +50,7 @@ class Flow:
         "priority",
         "purpose",
         "roams",
+        "stage",
         "target",
         "vantage",
     )
@@ -67,6 +73,7 @@ class Flow:
         self.purpose = purpose  # None keeps the results out of the findings
         self.priority = priority
         self.prior: tuple[Footprint, float] = NO_PRIOR  # see Claim
+        self.stage: int | None = None
         self.optional = False  # better dropped than sent to a hot router
         self.roams = False  # it is a fair draw among balancers' branches, and counts as one
         self.patient = True  # no other vantage would do, so wait for an absent agent
@@ -97,6 +104,8 @@ class Prober:
         self.seen_by: dict[Address, int] = {}  # a vantage for each router interface
         self._toward: defaultdict[int, Pool] = defaultdict(lambda: Pool(local=True))  # by priority
         self._tight: dict[tuple[int, int], set[Address]] = {}  # routers, by block and hop limit
+        self._instead: defaultdict[tuple[str, Address], Context] = defaultdict(Context)
+        self._guesses: defaultdict[tuple[str, Address], Gate] = defaultdict(Gate)
         self._ids = itertools.count(first_id)
         self._leased: dict[int, Request] = {}
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
@@ -128,7 +137,12 @@ class Prober:
         pools: tuple[Pool, ...] = self.pools[pool], self._toward[flow.priority]
         if flow.prefix == NO_PREFIX:
             pools = pools[:1]
-        request = Request(pools, context, guess, guess_chance, flow.priority, flow.optional)
+        if guess is not None and pool in BY_GUESS:
+            context = self._instead[pool, self.ledger.identity(guess)]
+        if flow.stage is None:
+            flow.stage = STAGES.get(pool, 0)
+        rank = flow.stage << STAGE_SHIFT | flow.priority
+        request = Request(pools, context, guess, guess_chance, rank, flow.optional)
         request.flow, request.hop_limit, request.wait_s = flow, hop_limit, wait_s
         request.result = Future()
         if (refuser := self.refusers.get(flow.prefix)) is not None:
@@ -136,7 +150,10 @@ class Prober:
         elif also:
             request.also = also
         request.moot = moot
-        request.funnel = None if guess and pool not in AT_ONE_HOP else self.funnels.get(flow.prefix)
+        if guess is not None and guess_chance < 1:
+            request.funnel = self._guesses[pool, self.ledger.identity(guess)]
+        elif guess is None or pool in AT_ONE_HOP:
+            request.funnel = self.funnels.get(flow.prefix)
         request.prior, request.prior_until = flow.prior
         if self._tight and (tight := self._tight.get((flow.priority // 2, hop_limit))):
             request.also = request.also + [(self.ledger.account(a), TIGHT_CHANCE) for a in tight]

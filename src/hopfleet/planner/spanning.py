@@ -7,7 +7,7 @@ from statistics import fmean
 from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.tasks import Task, Turnstile
+from hopfleet.core.tasks import Group, Task, Turnstile
 from hopfleet.planner.approaches import Hop
 from hopfleet.planner.detours import check_approach
 from hopfleet.planner.stitch import stitch
@@ -33,8 +33,9 @@ class Aim(NamedTuple):
 
 
 class Spanner:
-    def __init__(self, tracer: Tracer) -> None:
+    def __init__(self, tracer: Tracer, group: Group) -> None:
         self._tracer = tracer
+        self._group = group  # of spot checks, which may wait long at hot routers
         self._turnstile = Turnstile(tracer.tasks, FIRST_AT_ONCE)
 
     async def span(self, tree: Tree) -> None:
@@ -70,7 +71,7 @@ class Spanner:
             turnstile.width = min(turnstile.width + MORE_PER_TRACE, MOST_AT_ONCE)
             turnstile.leave()
         if crossing:
-            await check_approach(tracer, tree, vantage, crossing)
+            self._group.start(check_approach(tracer, tree, vantage, crossing))
 
     async def _cross(self, tree: Tree, vantage: int) -> Hop | None:
         tracer = self._tracer

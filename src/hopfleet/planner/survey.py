@@ -58,6 +58,7 @@ class Survey:
         tracer.tasks.spawn(self._close(began))
         await self.group.finish()
         await self.forest.include_latecomers()
+        await self.group.finish()
 
     async def _close(self, began: float) -> None:
         """Refinements come in chains, so the last few would keep a whole fleet waiting."""
