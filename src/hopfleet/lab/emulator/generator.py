@@ -169,6 +169,7 @@ def _draw_troubles(numbered: Numbered, shape: Shape, rng: np.random.Generator) -
     tight = _deal(count, rng, {True: shape.tight_budgets}).astype(bool)
     routers["rate"][tight] = max(1, shape.rate / 10)
     routers["burst"][tight] = max(1, shape.burst // 2)
+    routers["inventory"] |= tight & shape.tight_listed
     routers["drained"] = _deal(count, rng, {True: shape.drained})
     tunnels = rng.random(routers["domain"].max() + 1) < shape.mpls
     routers["mpls"] = tunnels[routers["domain"]] & (routers["first_exit"] == routers["end_edge"])

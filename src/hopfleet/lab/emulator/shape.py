@@ -88,6 +88,7 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     link_failures: Annotated[int, Meta(ge=0, le=100)] = 0
     failure_interval_s: Annotated[float, Meta(gt=0)] = 20.0  # counted from the first probe
     tight_budgets: Share = 0.0  # routers with a tenth of the rate and half the burst
+    tight_listed: bool = False  # the inventory also lists those, with their budgets
     drained: Share = 0.0  # routers that also answer other people
     drain: Share = 0.3  # of such a router's rate
     mpls: Share = 0.0  # ASes whose inner routers quote a label stack
