@@ -107,6 +107,10 @@ class Graph:
                 marks[mate] = None
         return marks
 
+    def is_ingress(self, node: Node) -> bool:
+        """Whether it is one end of a point-to-point link, and does not lead to the other."""
+        return node in self._mate and self._mate[node] not in self._after[node]
+
     def _may_be_egress(self, node: Node) -> bool:
         return node in self.egress or (self._is_funnel(node) and not self.subnet[node].may_be_lan)
 

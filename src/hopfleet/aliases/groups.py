@@ -161,7 +161,9 @@ class Groups:
         total = 0.0
         for mark, witness in zip(group.marks, witnesses, strict=True):
             bearers = self.bearers[mark]
-            weight = 1 / (len(bearers) - 1 or 1) / repeats[witness]
+            # Between two wide bundles a mark has many bearers only because none has merged yet.
+            others = 1 if mark >= 0 and self.graph.is_ingress(mark) else len(bearers) - 1 or 1
+            weight = 1 / others / repeats[witness]
             if mark in self.graph.egress:
                 weight *= EGRESS_WEIGHT
             total += weight

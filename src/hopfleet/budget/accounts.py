@@ -9,8 +9,7 @@ from hopfleet.core.addresses import Address
 # An identity may be a fragment of a router whose other interfaces are not yet tied to it. Its
 # allowance therefore grows with its replies, which are also what ties fragments together. Being
 # linear, the allowances of all the fragments add up to about that of the whole.
-FIRST_ALLOWANCE = 7.0
-ALLOWANCE_PER_REPLY = 0.35
+FIRST_ALLOWANCE, ALLOWANCE_PER_REPLY = 0.18, 0.007  # of the slots
 
 # Some routers stay in two or three pieces for good. So an inferred identity gets only this part of
 # the pace, and the rest as it nears the hottest ones, which cannot be pieces of anything.
@@ -102,9 +101,9 @@ class Account(Gate):
         two probes that happen to arrive together.
         """
         part = self.part if start < self.part_until else standing
-        budget, slots, random, _ = self.pace
+        budget, slots, random, _, most = self.pace
         even = chance * max(part, 1 - 1 / (part * budget.burst))  # others' slots may coincide
-        whole_s = min(chance / (random + (slots - random) * even), 1 / slots)
+        whole_s = min(chance / (random + (slots - random) * even), max(chance / slots, 1 / most))
         self.charged += chance
         if self.charged > CALIBRATED_AFTER:
             # A wrong guess is booked twice: at the router expected, and at the one that answered.
@@ -119,10 +118,8 @@ class Account(Gate):
             # The replies that it dropped have made it look less likely than it is.
             cost_s = max(cost_s, min(10 * chance, 1.0) / self.back_off.rate_at(start))
         if self.name is None:
-            cost_s = max(
-                cost_s,
-                chance / (FIRST_ALLOWANCE + ALLOWANCE_PER_REPLY * (self.replies + self.remembered)),
-            )
+            allowance = FIRST_ALLOWANCE + ALLOWANCE_PER_REPLY * (self.replies + self.remembered)
+            cost_s = max(cost_s, chance / (allowance * slots))
         self.spent_s += whole_s
         # A probe that another router has put off must not take the time between from this one.
         self.free_at = max(self.free_at, start if chance > 0.4 else now) + cost_s

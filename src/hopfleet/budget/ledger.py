@@ -8,14 +8,14 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from hopfleet.budget.accounts import Account, Gate
 from hopfleet.budget.odds import Context, Footprint, Pool
-from hopfleet.budget.pacing import pace
+from hopfleet.budget.pacing import overrun_chance, pace
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 
 # Until aliases are resolved, replies understate how much any one router gets. So the whole fleet
 # starts at a rate that is safe on any network, and speeds up with the replies that resolve them.
-FIRST_FLEET_RATE = 2.0  # times the default budget's rate
-FLEET_RATE_PER_REPLY = 0.004
+FIRST_FLEET_RATE = 3.0  # times the default budget's rate
+FLEET_RATE_PER_REPLY = 0.008
 MOST_REMEMBERED = 12  # replies from an interface
 MOST_REMEMBERED_IN_ALL = 2_000
 
@@ -45,6 +45,7 @@ UNLIKELY, UNLIKELY_FIRST = 0.25, 1 << 31
 # Probes that may all go astray alike get this share of one router's slots, so that they fit
 # beside that router's booked ones.
 STREAM_SHARE = 0.5
+SEASONED_TRIALS, SEASONED_GAIN = 60, 1.3  # by then most of their responders are booked
 
 LOSS_MEMORY = 2_000  # replies
 
@@ -124,7 +125,8 @@ class Ledger:
     def revise(self, job: Job) -> None:
         """Take the budgets and the inventory from `job`."""
         settings = job.settings
-        self._usual = pace(settings.budget, settings.share)
+        chance = overrun_chance(len(job.targets))
+        self._usual = pace(settings.budget, settings.share, chance)
         self._fleet_unit = settings.budget.rate / self.shards
         for account in self._identities.values():
             account.pace, account.name = self._usual, None
@@ -135,7 +137,7 @@ class Ledger:
         for router in job.inventory:
             self.identify(dict.fromkeys(router.addresses, router.addresses[0]))
             account = self.account(router.addresses[0])
-            account.pace = pace(router.budget, settings.share)
+            account.pace = pace(router.budget, settings.share, chance)
             account.name = router.name
             paces.append(account.pace)
         # An unseen responder could be the tightest router.
@@ -213,7 +215,12 @@ class Ledger:
         return account.pace.slots < self._usual.slots or account.is_backed_off(self.cursor)
 
     def can_spare(self, account: Account) -> bool:
-        return account.spared < LEAST_SPARE / self.shards + SPARE_SHARE * self.most_replies
+        room = LEAST_SPARE / self.shards + SPARE_SHARE * self.most_replies
+        return account.spared * math.sqrt(self.dearness(account)) < room
+
+    def dearness(self, account: Account) -> float:
+        """How many times longer than usual a reply from this router takes to earn."""
+        return self._usual.slots / account.pace.slots
 
     def submit(self, claim: Claim) -> None:
         self.waiting += 1
@@ -316,7 +323,8 @@ class Ledger:
         if (context := claim.context) is not None:
             left_out_s = min(context.left_out / self._unseen_reserve, serial_s / STREAM_SHARE)
             if context.one_router:
-                left_out_s = max(left_out_s, stream_s)
+                seasoned = context.trials > SEASONED_TRIALS
+                left_out_s = max(left_out_s, stream_s / (SEASONED_GAIN if seasoned else 1))
             context.admit(now, left_out_s, CONTEXT_FIRST_RATE * usual.reserve)
         if claim.funnel is not None:
             claim.funnel.free_at = max(claim.funnel.free_at, now) + stream_s
@@ -341,7 +349,7 @@ class Ledger:
     def settle(self, claim: Claim, responder: Address | None) -> None:
         """Learn from a probe that was sent. `responder` is the router that spent an error on it."""
         for pool in claim.pools:
-            pool.tried(self.cursor)
+            pool.tried(self.cursor, self._usual.reserve)
         if claim.context is not None:
             claim.context.tried()
             claim.trial = claim.context.trials

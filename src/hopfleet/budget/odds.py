@@ -18,6 +18,7 @@ FEW_TRIALS = 3  # after more, so is one that has answered only once
 UNSEEN = 2.0
 
 POOL_HALF_LIFE_S = 2.0
+POOL_LEAST_TRIALS = 1_400  # over the reserve: a small one must be judged on many probes
 
 
 class Context(Ramp):
@@ -113,10 +114,10 @@ class Pool(Ramp):
         self._most_used = 0.0
         self._halve_at = 0.0
 
-    def tried(self, now: float) -> None:
+    def tried(self, now: float, reserve: float) -> None:
         self.trials += 1
         self._recent_trials += 1
-        if now >= self._halve_at and self._recent_trials > 60:
+        if now >= self._halve_at and self._recent_trials > POOL_LEAST_TRIALS / reserve:
             self._halve_at = now + POOL_HALF_LIFE_S
             self._recent_trials /= 2
             self._most_used /= 2

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 
 from hopfleet.budget.accounts import Gate
+from hopfleet.budget.haunts import Haunts
 from hopfleet.budget.ledger import REFUSED, Claim, Ledger
 from hopfleet.budget.odds import Context, Footprint, Pool
 from hopfleet.core.addresses import Address
@@ -25,12 +26,11 @@ LATE_MEMORY_S = 20.0
 # The wait for a reply follows the slowest recent ones.
 FIRST_WAIT_S, LEAST_WAIT_S, MOST_WAIT_S = 1.0, 0.25, 3.0
 
-TIGHT_CHANCE = 0.25  # that a probe meets a tight router where others toward its block did
 NO_PRIOR: tuple[Footprint, float] = [], 0.0
 PAST_THE_END = frozenset({"beyond", "census", "descend", "retry"})  # pools
 AT_ONE_HOP = frozenset({"again", "face", "twin", "witness"})  # pools that come in bunches
 # Pools in which who answers instead of a guess is best told by the guess itself.
-BY_GUESS = frozenset({"aim", "check", "detour", "witness"})
+BY_GUESS = frozenset({"aim", "branch", "check", "detour", "witness"})
 # A flow's first pool gives its stage. Early stages go first, for more is still to follow them.
 STAGES = {"witness": 1, "branch": 2, "loop": 2, "face": 2, "detour": 3}
 STAGE_SHIFT = 26  # above any block's priority
@@ -103,9 +103,10 @@ class Prober:
         self.refusers: dict[int, Address] = {}  # who answers probes past the end of each prefix
         self.seen_by: dict[Address, int] = {}  # a vantage for each router interface
         self._toward: defaultdict[int, Pool] = defaultdict(lambda: Pool(local=True))  # by priority
-        self._tight: dict[tuple[int, int], set[Address]] = {}  # routers, by block and hop limit
-        self._instead: defaultdict[tuple[str, Address], Context] = defaultdict(Context)
-        self._guesses: defaultdict[tuple[str, Address], Gate] = defaultdict(Gate)
+        self._haunts = Haunts(ledger)  # by block and hop limit
+        self._instead: defaultdict[tuple[str, Address], Context] = defaultdict(
+            lambda: Context(one_router=True)  # they may all be wrong in the same way
+        )
         self._ids = itertools.count(first_id)
         self._leased: dict[int, Request] = {}
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
@@ -137,6 +138,7 @@ class Prober:
         pools: tuple[Pool, ...] = self.pools[pool], self._toward[flow.priority]
         if flow.prefix == NO_PREFIX:
             pools = pools[:1]
+        fan = context if context and context.one_router else None
         if guess is not None and pool in BY_GUESS:
             context = self._instead[pool, self.ledger.identity(guess)]
         if flow.stage is None:
@@ -150,13 +152,13 @@ class Prober:
         elif also:
             request.also = also
         request.moot = moot
-        if guess is not None and guess_chance < 1:
-            request.funnel = self._guesses[pool, self.ledger.identity(guess)]
-        elif guess is None or pool in AT_ONE_HOP:
+        if guess is None or pool in AT_ONE_HOP:
             request.funnel = self.funnels.get(flow.prefix)
+        elif fan is not context:
+            request.funnel = fan
         request.prior, request.prior_until = flow.prior
-        if self._tight and (tight := self._tight.get((flow.priority // 2, hop_limit))):
-            request.also = request.also + [(self.ledger.account(a), TIGHT_CHANCE) for a in tight]
+        if self._haunts and (guess is None or guess_chance < 1):
+            request.also = request.also + self._haunts.footprint((flow.priority // 2, hop_limit))
         self._submit(request)
         return request.result
 
@@ -260,10 +262,9 @@ class Prober:
         self.ledger.settle(request, router)
         if router is not None and request.flow.purpose is not Purpose.ALIAS:
             self.seen_by.setdefault(router, request.flow.vantage)
-            account = self.ledger.account(router)
-            if self.ledger.is_tight(account):
-                place = request.flow.priority // 2, request.hop_limit
-                self._tight.setdefault(place, set()).add(account.identity)
+        if router or self._haunts:
+            place = request.flow.priority // 2, request.hop_limit
+            self._haunts.settle(place, router, foreseen=router == request.guess)
         self.tasks.resolve(request.result, result)
 
     def _charge_late(self, result: Result) -> None:

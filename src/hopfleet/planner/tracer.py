@@ -51,10 +51,12 @@ class Tracer:
         """Whether replies are being lost, so that silence takes more tries to believe."""
         return self.ledger.losses > 1 + self.ledger.replies / 20_000
 
-    def heat(self, address: Address) -> int:
+    def heat(self, address: Address) -> float:
         """What the round has asked of a router so far, and is about to."""
         account = self.ledger.account(address)
-        return account.replies + len(account.queue) + account.expected
+        return (account.replies + len(account.queue) + account.expected) * self.ledger.dearness(
+            account
+        )
 
     def is_hot(self, address: Address) -> bool:
         return self.heat(address) > max(
