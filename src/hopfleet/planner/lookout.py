@@ -15,7 +15,16 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.probes import MAX_FLOW, Outcome
 from hopfleet.planner.memory import Hint
 from hopfleet.planner.prober import NO_PRIOR, Flow
-from hopfleet.planner.trace import LATE_CHANCE, MAX_HOPS, Abandoned, End, Trace, distance, ending_of
+from hopfleet.planner.trace import (
+    FAMILIAR_GAP_LIMIT,
+    LATE_CHANCE,
+    MAX_HOPS,
+    Abandoned,
+    End,
+    Trace,
+    distance,
+    ending_of,
+)
 from hopfleet.planner.tracer import Tracer
 
 START_QUANTILE = 0.9
@@ -29,7 +38,7 @@ UNTRIED_LATE_CHANCE = 0.5
 LEARNING_PREFIXES = 30
 
 ATTEMPTS = 4
-FICKLE_TRIES, SCRAMBLED_TRIES, LOSSY_TRIES = 10, 3, 1
+FICKLE_TRIES, SCRAMBLED_TRIES = 10, 3
 USUAL_LAST_HOP = 64  # prefixes
 
 SILENT_ENDINGS = (Ending.DARK, Ending.REACHED)
@@ -50,7 +59,7 @@ class Lookout:
         self.lengths: Counter[int] = Counter()
         self._ends = Context()
         self._learning_until = 0.0
-        self.last_hops: dict[Address, int] = {}  # and how far away each is
+        self.last_hops: dict[Address, tuple[int, Flow]] = {}  # and where a flow met each
         self._contexts: defaultdict[object, Context] = defaultdict(Context)
 
     async def last_hop(
@@ -82,7 +91,7 @@ class Lookout:
             trace.flow.prior = NO_PRIOR
             if end.address is not None:
                 if not end.loop:
-                    self._learn(vantage, end, end.address)
+                    self._learn(trace.flow, end, end.address)
                     tracer.graph.transit.update(a for _, a in trace.hops(1, end.hop - 1))
                 return end, trace
             if self.lengths:  # the prefix may lie so near that only silent routers are between
@@ -109,7 +118,7 @@ class Lookout:
         is_rare = tracer.last_hops.get(last_hop, 0) < USUAL_LAST_HOP
         if is_rare and vantage in graph.scrambled_blocks:
             return SCRAMBLED_TRIES
-        return LOSSY_TRIES if tracer.lossy else 0
+        return int(tracer.lossy or graph.longest_gap.get(last_hop, 0) >= FAMILIAR_GAP_LIMIT)
 
     async def look_further(self, end: End, flow: Flow) -> tuple[End, Trace] | None:
         """A later end than the one that was found, now that paths are known to go on from it."""
@@ -128,8 +137,9 @@ class Lookout:
             return None
         trace = Trace(tracer, tracer.flow(vantage, prefix, self._priority - 1))
         try:
-            if (hop := self.last_hops.get(last_hop)) is None:
+            if last_hop not in self.last_hops:
                 return (await self._find(trace, (), None)).address
+            hop, _ = self.last_hops[last_hop]
             await trace.probe(hop, "twin", None, last_hop)
             if trace.routers.get(hop, last_hop) == last_hop:
                 return None
@@ -167,27 +177,35 @@ class Lookout:
         the next probe took a shorter one. At the greatest length, only the last hop can answer."""
         tracer, graph = self._tracer, self._tracer.graph
         while end.address in graph.transit and end.ending in SILENT_ENDINGS and end.hop < MAX_HOPS:
-            hop, context = end.hop + 1, graph.around(end.address, 1)
-            others = [Trace(tracer, trace.flow) for _ in range(tries)]
+            offsets = sorted({1, 1 + graph.longest_gap.get(end.address, 0)}) * tries
+            others = [(end.hop + offset, Trace(tracer, trace.flow)) for offset in offsets]
             futures = [
-                tracer.prober.probe(trace.flow, hop, "retry", context, end.address, LATE_CHANCE)
-                for _ in others
+                tracer.prober.probe(
+                    trace.flow,
+                    end.hop + offset,
+                    "retry",
+                    graph.around(end.address, offset),
+                    end.address,
+                    LATE_CHANCE,
+                )
+                for offset in offsets
             ]
-            for other, future in zip(others, futures, strict=True):
+            for (hop, other), future in zip(others, futures, strict=True):
                 other.keep(hop, await future)
-            if (longer := next((other for other in others if other.routers), None)) is None:
+            if (longer := next((other for other in others if other[1].routers), None)) is None:
                 break
-            end, trace = await longer.to_end(hop), longer
+            hop, trace = longer
+            end = await trace.to_end(hop)
         return end, trace
 
-    def _learn(self, vantage: int, end: End, address: Address) -> None:
+    def _learn(self, flow: Flow, end: End, address: Address) -> None:
         tracer = self._tracer
         tracer.last_hops[address] = tracer.last_hops.get(address, 0) + 1
-        if vantage == self._vantage and end.ending is not Ending.HOP_LIMIT:
+        if flow.vantage == self._vantage and end.ending is not Ending.HOP_LIMIT:
             if not self.lengths:
                 tracer.usual_length += (end.hop - tracer.usual_length) / 10
             self.lengths[end.hop] += 1
-            self.last_hops[address] = end.hop
+            self.last_hops[address] = end.hop, flow
             if self._ends.trials < LEARNING_PREFIXES:
                 self._ends.tried()
                 self._ends.answered(address)

@@ -4,7 +4,7 @@ Answers that go `a b c b c` fit two stories. Either `c` is the last hop, and `b`
 address whichever way a packet comes. Or `b` is, and `c` is the way back into the router of `a`.
 """
 
-from collections.abc import Container
+from collections.abc import Mapping
 from contextlib import suppress
 
 from hopfleet.budget.odds import Context
@@ -20,36 +20,61 @@ FLOWS = 4  # toward an interface, since a balancer may take some round the route
 
 
 class Loops:
-    """`ends` are the last hops that one vantage found for prefixes that do not loop."""
+    """`ends` are the last hops that one vantage found for prefixes that do not loop, each with
+    its hop and a flow that met it."""
 
-    def __init__(self, tracer: Tracer, ends: Container[Address]) -> None:
+    def __init__(self, tracer: Tracer, ends: Mapping[Address, tuple[int, Flow]]) -> None:
         self._tracer = tracer
         self._ends = ends
-        self._tests: dict[tuple[Address, ...], Task[bool | None]] = {}
+        self._verdicts: dict[tuple[Address, ...], Task[bool | None]] = {}
 
     async def settle(self, end: End, trace: Trace) -> End:
-        if (choice := trace.last_in_loop(end.loop)) is None:
+        if (hops := trace.last_in_loop(end.loop)) is None:
             return end
-        before, after = (end._replace(hop=hop, address=trace.routers[hop]) for hop in choice)
-        assert before.address and after.address
-        if before.address in self._ends and share_a_link(before.address, after.address):
-            return before
-        if after.address in self._ends:
-            return after
-        key = before.address, after.address
-        if key not in self._tests:
-            self._tests[key] = self._tracer.tasks.spawn(self._lies_beyond(trace, after.hop))
-        beyond = await self._tests[key]
-        if beyond is None:
-            return before if before.address in self._ends else end
-        return after if beyond else before
+        key = tuple(trace.routers[hop] for hop in hops)
+        if key not in self._verdicts:
+            self._verdicts[key] = self._tracer.tasks.spawn(self._is_new(trace, *hops))
+        if (is_new := await self._verdicts[key]) is None:
+            return end
+        return end._replace(hop=hops[is_new], address=key[is_new])
 
-    async def _lies_beyond(self, loop: Trace, hop: int) -> bool | None:
-        """Whether the way to the interface at `hop` itself leads through the two hops before it.
-        None if nothing answers on that way."""
+    async def _is_new(self, loop: Trace, before_hop: int, hop: int) -> bool | None:
+        """Whether the router at `hop` is new to the path. None if nothing tells."""
+        before, after = loop.routers[before_hop], loop.routers[hop]
+        passed = [address for _, address in loop.hops(min(before_hop, hop - 2), hop - 1)]
+        ends, identity = self._ends, self._tracer.ledger.identity
+        is_link = share_a_link(before, after)
+        if after in ends and (before not in ends or identity(passed[0]) != identity(after)):
+            if not is_link and ends[after][0] == hop:
+                return True
+            if await self._hop_before_end(after, hop - before_hop) == before:
+                return True
+        if is_link and before in ends and after not in self._tracer.last_hops:
+            return False
+        # The way to the interface itself cannot pass its own router. It may pass the last hop.
+        beyond = await self._lies_beyond(
+            loop, hop, passed[:1] if before in ends or is_link else passed
+        )
+        return (
+            None
+            if beyond is None
+            else beyond or (not is_link and after in ends and before not in ends)
+        )
+
+    async def _hop_before_end(self, last_hop: Address, back: int) -> Address | None:
+        hop, flow = self._ends[last_hop]
+        trace = Trace(self._tracer, flow)
+        if hop > back:
+            with suppress(Abandoned):
+                await trace.probe(hop - back, "loop", self._tracer.graph.before(last_hop))
+        return trace.routers.get(hop - back)
+
+    async def _lies_beyond(self, loop: Trace, hop: int, others: list[Address]) -> bool | None:
+        """Whether the way to the interface at `hop` passes any of the others' routers. None if
+        nothing answers on that way."""
         tracer, identity = self._tracer, self._tracer.ledger.identity
         target, priority = loop.routers[hop], loop.flow.priority
-        before = {identity(address) for _, address in loop.hops(hop - 2, hop - 1)}
+        before = set(map(identity, others))
         context, answered = Context(), False
 
         async def ask(flow: int, at: int) -> Address | None:
