@@ -129,3 +129,10 @@ def test_the_hottest_core_router_and_the_largest_last_hop_may_be_silent(tmp_path
     result = Round(network, network.job(inventory=False), tmp_path).check_promises()
     assert result.score.targets.last_hops.share == 1
     assert any(row["gap"] for row in result.rows("links"))
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_prefixes_announced_through_one_provider_get_their_own_paths(tmp_path, seed):
+    network = tiny(seed, agents=8, prefixes=600, multihomed=1.0, engineered_origins=1.0)
+    result = Round(network, network.job(), tmp_path).check_promises()
+    assert result.score.paths.engineered.share > 0.93

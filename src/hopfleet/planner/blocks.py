@@ -22,6 +22,7 @@ SPARSE_BITS = 5
 PREFIX_COST, PAIR_COST = 7, 2.5
 
 MOST_TELLING = 8
+EXPLORATIONS = 48  # tests in search of another route, at first and after each that is found
 
 
 @dataclass(eq=False)
@@ -30,8 +31,9 @@ class Block:
     priority: int  # of its probes; one more for those of the census, which is long and can wait
     has_origin: bool
     telling: list[int] = field(default_factory=list)  # vantages from which its prefixes differ
-    matches: int = 0  # prefixes that were compared with a tree
-    mixed: bool = False  # two prefixes behind one last hop have differed
+    explorations: int = (
+        EXPLORATIONS  # prefixes that are still to be tested at a place drawn at random
+    )
     lengths: dict[int, Counter[int]] = field(default_factory=dict)  # of saved paths, by vantage
 
     def tell(self, vantages: list[int]) -> None:

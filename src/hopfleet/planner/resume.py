@@ -62,7 +62,6 @@ def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
     for prefix, tree in trees.items():
         block = block_of[prefix]
         site = sites.site(block, last_hops[prefix])
-        block.mixed |= bool(site.trees)
         if prefix in bases:
             tree.base = trees.get(bases[prefix])
             site.trees.append(tree)
@@ -77,7 +76,6 @@ def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
         site = sites.site(block_of[prefix], last_hop)
         if prefix in members:
             site.placed.append(prefix)
-            site.block.matches += 1
         elif site.trees:
             sites.place(site, prefix)
         else:

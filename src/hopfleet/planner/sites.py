@@ -1,21 +1,27 @@
 """Sites: the prefixes behind one last hop, sorted into the trees that they follow."""
 
+from collections import defaultdict
+
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Group
-from hopfleet.planner.blocks import Block
+from hopfleet.planner.blocks import EXPLORATIONS, Block
 from hopfleet.planner.forest import Forest
 from hopfleet.planner.trace import End, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
-from hopfleet.planner.witness import Witnesses
+from hopfleet.planner.witness import Witnesses, distinct
 
-# Prefixes that must match before the rest of a last hop, or of a block, are taken on trust.
-SITE_TRUST, BLOCK_TRUST = 32, 96
-FIRST_BATCH = 8
-MOST_TREES = 8
+# Prefixes that must match before the rest of a last hop are taken to have no further route.
+SITE_TRUST = 24
+FIRST_BATCH = 12
+
+# Most tests that look for an unheard-of route are shared out over a block, since an origin's routes
+# cut across its last hops. In case they do not, one in so many prefixes gets its own.
+PREFIXES_PER_EXPLORATION = 6
+
+MOST_TREES, MOST_ALIKE = 12, 1
 NOISE = 0.04  # fewer strangers than this share are put down to balancers
-MOST_RESORTED = 128  # when another tree turns up
 
 # In a warm round, prefixes that end as they did stay together, but for this share.
 RESORTED_SHARE = 0.2
@@ -25,10 +31,28 @@ class Site:
     def __init__(self, block: Block) -> None:
         self.block = block
         self.trees: list[Tree] = []
+        self.kinds: list[Tree] = []  # those of the trees that surely differ
         self.heirs: dict[int, Tree] = {}  # of the last round's trees
         self.pending: list[int] = []
         self.placed: list[int] = []  # since the last tree turned up
+        self.choices: dict[int, tuple[Tree, int]] = {}  # each prefix's tree, and among how many
+        self.explored = 0  # tests at places drawn at random
         self.sorting = False
+
+    def candidates(self, prefix: int, trees: list[Tree]) -> list[Tree]:
+        """The trees that no earlier test has ruled out."""
+        if prefix not in self.choices:
+            return trees
+        chosen, among = self.choices[prefix]
+        return [chosen, *trees[among:]]
+
+
+class Kin:
+    """Sites of one origin, which announces the same kinds of route at each."""
+
+    def __init__(self) -> None:
+        self.sites: dict[Site, None] = {}
+        self.kinds: list[Tree] = []  # of the site that has most trees
 
 
 class Sites:
@@ -37,7 +61,9 @@ class Sites:
         self._group = group
         self._forest = forest
         self._sites: dict[Address, Site] = {}
+        self._kin: defaultdict[Block | Tree, Kin] = defaultdict(Kin)
         self.ended: set[int] = set()
+        self.unsorted = 0  # prefixes
 
     def __contains__(self, address: object) -> bool:
         return address in self._sites
@@ -98,8 +124,9 @@ class Sites:
                 if is_identity(address) and address not in self._tracer.graph.transit:
                     self._sites.setdefault(address, site)
 
-    def place(self, site: Site, prefix: int) -> None:
-        site.pending.append(prefix)
+    def place(self, site: Site, *prefixes: int) -> None:
+        site.pending += prefixes
+        self.unsorted += len(prefixes)
         if not site.sorting:
             site.sorting = True
             self._group.start(self._sort(site))
@@ -112,43 +139,99 @@ class Sites:
             trees = list(site.trees)
             for tree in trees:
                 await tree.ready
-            unmixed = block.matches >= BLOCK_TRUST and not block.mixed
-            if len(trees) == 1 and (len(site.placed) >= SITE_TRUST or unmixed or tracer.closing):
-                for prefix in site.pending:
-                    self._forest.join(prefix, trees[0])
-                site.pending.clear()
-                break
-            size = FIRST_BATCH + len(site.placed) if len(trees) == 1 else len(site.pending)
-            size = min(size, 4 * (SITE_TRUST + len(site.placed)))
-            batch, site.pending = site.pending[:size], site.pending[size:]
-            found = await tracer.tasks.gather(witnesses.match(prefix, trees) for prefix in batch)
-            block.matches += len(batch)
-            strangers = []
-            differing = sum(isinstance(match, int) for match in found)
-            may_branch = differing > NOISE * len(batch) and self._may_branch(site)
-            for prefix, match in zip(batch, found, strict=True):
-                if isinstance(match, int) and may_branch:
-                    strangers.append((prefix, match))
-                elif prefix not in self._forest.trees:
-                    site.placed.append(prefix)
-                    self._forest.join(prefix, match if isinstance(match, Tree) else trees[0])
-            if strangers:
-                self._branch_out(site, strangers)
+            site.kinds = distinct(tracer, trees)
+            kinds = self._related_kinds(site)
+            is_trusted = len(site.placed) >= SITE_TRUST or tracer.closing
+            batch = self._take(site, len(site.pending) if is_trusted else FIRST_BATCH * len(trees))
+            explored = 0 if is_trusted else self._explorations(site, len(batch))
+            matches = await tracer.tasks.gather(
+                witnesses.match(
+                    prefix,
+                    site.candidates(prefix, trees),
+                    [] if is_trusted else kinds,
+                    n < explored,
+                )
+                for n, prefix in enumerate(batch)
+            )
+            found = dict(zip(batch, matches, strict=True))
+            strangers = [(p, match) for p, match in found.items() if isinstance(match, int)]
+            may_branch = len(strangers) > NOISE * len(batch) and self._may_branch(site)
+            for prefix, match in found.items():
+                if isinstance(match, Tree):
+                    self._join(site, prefix, match, trees)
+                elif not may_branch:
+                    self._join(site, prefix, site.candidates(prefix, trees)[0], trees)
+            if may_branch:
+                self._branch_out(site, strangers, len(kinds))
+            elif len(self._related_kinds(site)) > len(kinds):
+                self._sort_again(site)
         site.sorting = False
 
-    def _may_branch(self, site: Site) -> bool:
-        """Not if it has led to trees on one base before, for those are routed alike."""
-        bases = {tree.base or tree for tree in site.trees}
-        return len(site.trees) < min(len(bases) + 1, MOST_TREES) and not self._tracer.closing
+    def _take(self, site: Site, count: int) -> list[int]:
+        batch, site.pending = site.pending[:count], site.pending[count:]
+        self.unsorted -= len(batch)
+        return batch
 
-    def _branch_out(self, site: Site, strangers: list[tuple[int, int]]) -> None:
+    @staticmethod
+    def _explorations(site: Site, most: int) -> int:
+        size = most + len(site.placed) + len(site.pending)
+        own = min(max(-(-size // PREFIXES_PER_EXPLORATION) - site.explored, 0), most)
+        shared = min(site.block.explorations, most - own)
+        site.block.explorations -= shared
+        site.explored += own + shared
+        return own + shared
+
+    def _join(self, site: Site, prefix: int, tree: Tree, among: list[Tree]) -> None:
+        if prefix not in self._forest.trees:
+            site.placed.append(prefix)
+            if site.choices.get(prefix, (None,))[0] is not tree:
+                self._forest.join(prefix, tree)
+            site.choices[prefix] = tree, len(among)
+
+    def _related_kinds(self, site: Site) -> list[Tree]:
+        """The trees of a related site, if it has more kinds. Sites that prove to have fewer
+        were sorted without knowing what to look for."""
+        trees = site.kinds
+        keys: list[Block | Tree] = [site.block]
+        if not site.block.has_origin:
+            keys += [tree.base or tree for tree in trees]
+        related = [self._kin[key] for key in keys]
+        for kin in related:
+            kin.sites[site] = None
+            if len(trees) > max(len(kin.kinds), 1):
+                kin.kinds = trees
+                for other in kin.sites:
+                    if len(other.kinds) < len(trees) and not other.sorting:
+                        self._sort_again(other)
+        kinds = max((kin.kinds for kin in related), key=len)
+        return kinds if len(kinds) > len(trees) else []
+
+    def _sort_again(self, site: Site) -> None:
+        if not self._tracer.closing:
+            placed, site.placed = site.placed, []
+            self.place(site, *placed)
+
+    def _may_branch(self, site: Site) -> bool:
+        """Not if it has led to trees that are routed alike too often."""
+        most = min(len(site.kinds) + 1 + MOST_ALIKE, MOST_TREES)
+        return len(site.trees) < most and not self._tracer.closing
+
+    def _branch_out(self, site: Site, strangers: list[tuple[int, int]], kinds: int) -> None:
         """Each stranger comes with a vantage from which it follows none of the site's trees."""
         tracer, block = self._tracer, site.block
-        block.mixed = True
+        if len(site.kinds) >= kinds:
+            block.explorations = EXPLORATIONS
         block.tell([vantage for _, vantage in strangers[:2]])
-        (prefix, vantage), *others = strangers
-        site.pending += [other for other, _ in others] + site.placed[:MOST_RESORTED]
-        site.placed = []
-        if prefix not in self._forest.trees:
-            trace = Trace(tracer, tracer.flow(vantage, prefix, block.priority))
-            self.plant(site, Tree(tracer, prefix, block.priority), trace, None)
+        # A loop's way back would be taken for a part of the tree.
+        strangers.sort(key=lambda stranger: stranger[0] in self._forest.looping)
+        # A tree takes seconds to grow, so where there are many routes, several are tried at once.
+        count = 2 if max(len(site.kinds), kinds) > 2 else 1
+        count = min(count, MOST_TREES - len(site.trees))
+        placed, site.placed = site.placed, []
+        for prefix, _ in strangers:  # an earlier choice for them was wrong
+            site.choices.pop(prefix, None)
+        self.place(site, *(prefix for prefix, _ in strangers[count:]), *placed)
+        for prefix, vantage in strangers[:count]:
+            if prefix not in self._forest.trees:
+                trace = Trace(tracer, tracer.flow(vantage, prefix, block.priority))
+                self.plant(site, Tree(tracer, prefix, block.priority), trace, None)

@@ -17,6 +17,7 @@ BEGIN_EVERY_S, MOST_BEGUN_AT_ONCE = 0.05, 20
 # Once this share of the trees is grown, the rest get a little longer to refine themselves.
 NEARLY_GROWN, OVERTIME, LEAST_OVERTIME_S = 0.97, 0.02, 3.0
 MOSTLY_GROWN = 0.6
+MOST_UNSORTED = 2  # times as large a share of the prefixes may be left as of the trees
 GATHERING_S = 0.2  # for the other agents, once one is there
 
 
@@ -71,5 +72,9 @@ class Survey:
 
     async def _until_grown(self, share: float) -> None:
         targets = sum(len(block.prefixes) for block in self.blocks)
-        while len(self.ended) < targets or self.trees_done < share * self.trees_begun:
+        while (
+            len(self.ended) < targets
+            or self.trees_done < share * self.trees_begun
+            or self.sites.unsorted > MOST_UNSORTED * (1 - share) * targets
+        ):
             await self._tracer.prober.sleep(4 * BEGIN_EVERY_S)

@@ -4,11 +4,15 @@ Prefixes behind one router need not share a path: some may be announced through 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from itertools import combinations, groupby
+from operator import itemgetter
 from typing import NamedTuple
 
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
+from hopfleet.core.tasks import Task
 from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
@@ -17,18 +21,54 @@ from hopfleet.planner.tree import Tree
 # farther, they may not have parted yet.
 LONE_DEPTHS = range(8)
 SHALLOW_HEAT = 2  # the last two hops tell less
-MOST_WITNESSES = 4  # for one prefix
-VANTAGES_TRIED = 10  # in search of one from which the trees differ
+MOST_WITNESSES = 5  # for one prefix
+VANTAGES_TRIED = 12  # in search of one from which the trees differ
+VANTAGES_COMPARED, VANTAGES_TO_TELL = 4, 24
 BALANCED_HEAT = 3  # a balanced hop costs this many probes, to tell its branches from a difference
+HOT_HEAT, UNSTABLE_HEAT = 3, 100
+
+# Paths that differ in only a router or two are mostly a balancer's branches.
+RUN_HEATS = (25, 5, 1)
 
 FLOWS_TO_DIFFER = 6  # toward a tree, none of which shows what the prefix did
-REUSES = 8  # of one witness, by prefixes of one last hop
+FLOWS_TO_PROVE, CHOICES_TO_PROVE = 2, 3  # that trees differ at a witness
+REUSES = 24  # of one proven witness
+
+Path = dict[int, Address]
 
 
 class Witness(NamedTuple):
     vantage: int
     hop: int
     expected: list[Address]  # of each tree
+    kinds: list[list[Tree]]  # those that pass there, as each tree does
+    context: Context
+
+
+def _runs_apart(tracer: Tracer, ours: Path, theirs: Path) -> list[list[int]]:
+    """The runs of our hops whose routers the other path does not pass."""
+    identity = tracer.ledger.identity
+    shared = set(map(identity, theirs.values()))
+    runs = groupby(ours, lambda hop: identity(ours[hop]) in shared)
+    return [list(run) for is_shared, run in runs if not is_shared]
+
+
+def distinct(tracer: Tracer, trees: Sequence[Tree]) -> list[Tree]:
+    """One of each kind: a balancer may have made a prefix look like a stranger, and a few
+    paths of any two trees differ by wrong inference."""
+    vantages = range(0, tracer.vantages, -(-tracer.vantages // VANTAGES_TO_TELL))
+    kinds: dict[Tree, list[Path]] = {}
+
+    def differ(ours: list[Path], theirs: list[Path]) -> bool:
+        pairs = [(a, b) for a, b in zip(ours, theirs, strict=True) if a and b]
+        longest = [max(map(len, _runs_apart(tracer, *pair)), default=0) for pair in pairs]
+        return sum(run >= len(RUN_HEATS) for run in longest) > len(pairs) // 12
+
+    for tree in trees if len(trees) > 1 else ():
+        paths = [dict(tree.path(vantage)) for vantage in vantages]
+        if all(differ(paths, other) for other in kinds.values()):
+            kinds[tree] = paths
+    return list(kinds or trees)
 
 
 class Witnesses:
@@ -38,17 +78,29 @@ class Witnesses:
         self._tracer = tracer
         self._priority = priority
         self._telling = telling  # vantages from which prefixes of this block have differed
-        self._contexts = Context(), Context()  # with one tree, and with several
+        self._context = Context()  # of lone trees' witnesses, each of which is used once
         self._seen: dict[tuple[int, int, int], set[Address | None]] = defaultdict(set)
         self._flows: Counter[tuple[int, int, int]] = Counter()
-        self._chosen: dict[tuple[int, ...], Witness | None] = {}
-        self._uses: Counter[tuple[int, ...]] = Counter()
+        self._chosen: dict[tuple[Tree, ...], Task[Witness | None]] = {}
+        self._uses: Counter[tuple[Tree, ...]] = Counter()
 
-    async def match(self, prefix: int, trees: Sequence[Tree]) -> Tree | int:
-        """The tree that the prefix follows, or else a vantage from which it follows none."""
-        candidates = list(trees)
+    async def match(
+        self, prefix: int, trees: Sequence[Tree], kinds: Sequence[Tree], explore: bool
+    ) -> Tree | int:
+        """The tree that the prefix follows, or else a vantage from which it follows none.
+
+        `kinds` are the trees of a related last hop that has more. They show where a prefix would
+        differ that follows a route which this one has no tree for yet. To `explore` is to look
+        for unheard-of routes too, at a place drawn at random.
+        """
+        candidates, rivals = list(trees), list(kinds)
         for _ in range(MOST_WITNESSES):
-            if (witness := self._witness(candidates)) is None:
+            is_open = len(candidates) > 1 or len(rivals) > 1
+            witness = await self._witness(candidates, rivals) if is_open else None
+            if witness is None and explore:
+                candidates, rivals, explore = candidates[:1], [], False
+                witness = self._choose(candidates, rivals)
+            if witness is None:
                 break
             try:
                 matches = await self._matches(prefix, candidates, witness)
@@ -56,15 +108,16 @@ class Witnesses:
                 continue
             if not matches:
                 return witness.vantage
-            if len(matches) in (1, len(candidates)):
-                return matches[0]
-            candidates = matches
+            if len(matches) == len(candidates) > 1:
+                self._uses[(*candidates, *rivals)] = 0  # it has stopped telling them apart
+            candidates = [candidates[i] for i in matches]
+            rivals = [kind for kind in rivals if any(kind in witness.kinds[i] for i in matches)]
         return candidates[0]
 
-    async def _matches(self, prefix: int, trees: list[Tree], witness: Witness) -> list[Tree]:
+    async def _matches(self, prefix: int, trees: list[Tree], witness: Witness) -> list[int]:
         """A different answer may be a balancer's doing, so more flows are tried, toward the
         prefix and toward the trees, until some meet."""
-        vantage, hop, expected = witness
+        vantage, hop, expected, _, context = witness
         seen = [self._seen[tree.prefix, vantage, hop] for tree in trees]
         for addresses, address in zip(seen, expected, strict=True):
             addresses.add(address)
@@ -74,7 +127,6 @@ class Witnesses:
         def has_heated_up() -> bool:
             return not was_hot and self._tracer.is_hot(expected[0])
 
-        context = self._contexts[len(trees) > 1]
         if not await trace.probe_unless(has_heated_up, hop, "witness", context, expected[0], 0.7):
             self._uses.clear()
             raise Abandoned
@@ -95,7 +147,7 @@ class Witnesses:
                 more = max(flows - self._flows[key], 0)
                 asked += [(tree.prefix, address, addresses)] * more
             await self._tracer.tasks.gather(
-                self._sample(target, vantage, hop, guess, into) for target, guess, into in asked
+                self._sample(witness, target, guess, into) for target, guess, into in asked
             )
             for tree in trees:
                 key = tree.prefix, vantage, hop
@@ -103,65 +155,114 @@ class Witnesses:
         matches = [i for i, addresses in enumerate(seen) if not answers.isdisjoint(addresses)]
         if len(matches) == 1:
             seen[matches[0]] |= answers
-        return [trees[i] for i in matches]
+        return matches
 
     def _are_branches(self, expected: Address, answer: Address | None) -> bool:
-        """Whether two answers are known to be a balancer's, or one router's faces."""
+        """Whether two answers are known to be branches, parallel links, or one router's faces."""
         graph = self._tracer.graph
         if expected in graph.unstable:
             return True
-        if answer in graph.faces:
-            return self._tracer.ledger.identity(answer) == self._tracer.ledger.identity(expected)
-        return answer is not None and graph.are_siblings(expected, answer)
+        if answer is None:
+            return False
+        if self._tracer.ledger.identity(answer) == self._tracer.ledger.identity(expected):
+            nears = graph.nears.get(expected, ())[:1]
+            if answer in graph.faces or any(graph.joins(n, answer, gap) for n, gap in nears):
+                return True
+        return graph.are_siblings(expected, answer)
 
-    def _witness(self, trees: list[Tree]) -> Witness | None:
-        key = tuple(tree.prefix for tree in trees)
-        # A lone tree is tested from ever new vantages, since it is not known which would tell.
-        if len(trees) == 1 or self._uses[key] % REUSES == 0:
-            self._chosen[key] = self._choose(trees)
+    async def _witness(self, trees: list[Tree], kinds: list[Tree]) -> Witness | None:
+        """A lone tree is tested from ever new vantages, since it is not known which would tell."""
+        if len(trees) == 1:
+            return self._choose(trees, kinds)
+        key = (*trees, *kinds)
+        if self._uses[key] % REUSES == 0:
+            self._chosen[key] = self._tracer.tasks.spawn(self._prove(trees, kinds))
         self._uses[key] += 1
-        if witness := self._chosen[key]:
+        if witness := await self._chosen[key]:
             self._tracer.expect(witness.expected[0])
         return witness
 
-    def _choose(self, trees: list[Tree]) -> Witness | None:
-        """Where the trees differ most, at the coldest router."""
+    async def _prove(self, trees: list[Tree], kinds: list[Tree]) -> Witness | None:
+        """The paths are inferred, and hold one branch of each balancer. Where they differ for
+        either reason, prefixes would be sorted by chance."""
+        for _ in range(CHOICES_TO_PROVE):
+            if (witness := self._choose(trees, kinds)) is None:
+                break
+            witness = witness._replace(context=Context())
+            vantage, hop, expected, _, context = witness
+            context.answers, context.trials = Counter(expected), len(expected)
+            keys = [(tree.prefix, vantage, hop) for tree in trees]
+            asked = []
+            for key, address in zip(keys, expected, strict=True):
+                self._seen[key].add(address)
+                asked += [(key[0], address, self._seen[key])] * (FLOWS_TO_PROVE - self._flows[key])
+                self._flows[key] = max(self._flows[key], FLOWS_TO_PROVE)
+            await self._tracer.tasks.gather(self._sample(witness, *ask) for ask in asked)
+            if any(self._seen[a].isdisjoint(self._seen[b]) for a, b in combinations(keys, 2)):
+                return witness
+        return None
+
+    def _choose(self, trees: list[Tree], kinds: list[Tree]) -> Witness | None:
+        """Where the trees differ most surely, at the coldest router."""
         tracer = self._tracer
-        alive, rng, identity = tracer.prober.desk.alive, tracer.rng, tracer.ledger.identity
-        best, best_score = None, (0, 0.0)
+        alive, rng, graph = tracer.prober.desk.alive, tracer.rng, tracer.graph
+        is_lone = len(trees) == 1 and not kinds
+        options: list[tuple[float, Witness]] = []
+        best = None
         for attempt in range(VANTAGES_TRIED if alive else 0):
             known = self._telling and attempt % 4 == 0 and rng.random() < 0.6
             vantage = rng.choice(self._telling if known else alive)
             paths = [dict(tree.path(vantage)) for tree in trees]
             if not all(paths) or not tracer.prober.desk.is_alive(vantage):
                 continue
-            end = min(map(max, paths))
-            lone = [end - depth for depth in LONE_DEPTHS if 2 * depth <= end] or [end - 1]
-            for hop in lone if len(trees) == 1 else range(2, end):
-                addresses = [path[hop] for path in paths if hop in path]
-                if len(addresses) == len(paths):
-                    balanced = not tracer.graph.balanced.isdisjoint(addresses)
-                    heat = (max(map(tracer.heat, addresses)) + 50) * BALANCED_HEAT**balanced
-                    heat *= SHALLOW_HEAT if len(trees) == 1 and hop > end - 2 else 1
-                    score = len(trees) - len({identity(address) for address in addresses}), heat
-                    if best is None or score < best_score:
-                        best, best_score = Witness(vantage, hop, addresses), score
-            if best and best_score[0] == 0 and (len(trees) == 1 or attempt >= 3):
-                break
+            others = [dict(kind.path(vantage)) for kind in kinds]
+            routers = [set(map(tracer.ledger.identity, path.values())) for path in others]
+            for hop, doubt in self._lone(paths[0]) if is_lone else self._partings(paths, others):
+                if not all(hop in path for path in paths):
+                    continue
+                addresses = [path[hop] for path in paths]
+                passing = [
+                    [kind for kind, on in zip(kinds, routers, strict=True) if router in on]
+                    for router in map(tracer.ledger.identity, addresses)
+                ]
+                # Where no kind passes, the path has come to what is this last hop's own.
+                if is_lone or len(trees) > 1 or passing[0]:
+                    heat = doubt * (max(map(tracer.heat, addresses)) + 50)
+                    heat *= HOT_HEAT if any(map(tracer.is_hot, addresses)) else 1
+                    heat *= 1 if graph.balanced.isdisjoint(addresses) else BALANCED_HEAT
+                    heat *= 1 if graph.unstable.isdisjoint(addresses) else UNSTABLE_HEAT
+                    options.append((heat, Witness(vantage, hop, addresses, passing, self._context)))
+            if options:
+                _, best = min(options, key=itemgetter(0))
+                is_cool = not any(map(tracer.is_hot, best.expected))
+                if is_cool and (is_lone or attempt + 1 >= VANTAGES_COMPARED):
+                    break
+        if best:
+            tracer.expect(best.expected[0])
         return best
 
-    async def _ask(
-        self, prefix: int, vantage: int, hop: int, guess: Address | None
-    ) -> Address | None:
-        trace = Trace(self._tracer, self._tracer.flow(vantage, prefix, self._priority))
-        return (await trace.probe(hop, "witness", self._contexts[0], guess, 0.8)).responder
+    @staticmethod
+    def _lone(path: Path) -> list[tuple[int, float]]:
+        end = max(path)
+        hops = [end - depth for depth in LONE_DEPTHS if 2 * depth <= end]
+        return [(hop, SHALLOW_HEAT if hop > end - 2 else 1) for hop in hops]
+
+    def _partings(self, paths: list[Path], kinds: list[Path]) -> Iterator[tuple[int, float]]:
+        """The hops that tell some of the paths apart, or a lone one from some kinds. Each comes
+        with a weight, which is low where it tells many apart and does so surely."""
+        pairs = combinations(paths, 2) if len(paths) > 1 else ((paths[0], kind) for kind in kinds)
+        told: defaultdict[int, float] = defaultdict(float)
+        for ours, theirs in pairs:
+            for run in _runs_apart(self._tracer, ours, theirs):
+                for hop in run:
+                    told[hop] += 1 / RUN_HEATS[min(len(run), len(RUN_HEATS)) - 1]
+        return ((hop, 1 / count) for hop, count in told.items())
 
     async def _sample(
-        self, prefix: int, vantage: int, hop: int, guess: Address | None, into: set[Address | None]
+        self, witness: Witness, prefix: int, guess: Address | None, into: set[Address | None]
     ) -> None:
-        try:
-            answer = await self._ask(prefix, vantage, hop, guess)
-        except Abandoned:
-            return
-        if answer is not None or not self._tracer.lossy:
-            into.add(answer)
+        trace = Trace(self._tracer, self._tracer.flow(witness.vantage, prefix, self._priority))
+        with suppress(Abandoned):
+            result = await trace.probe(witness.hop, "witness", witness.context, guess, 0.8)
+            if result.responder is not None or not self._tracer.lossy:
+                into.add(result.responder)
