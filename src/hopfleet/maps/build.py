@@ -78,8 +78,8 @@ def build(
 def _index(
     job: Job, found: Findings, book: AddressBook, out_dir: Path, pool: Executor
 ) -> tuple[ix.Index, Labels, Tally]:
-    approaches = pool.submit(compact.approaches, found["approaches"], book)
-    onward = pool.submit(compact.onward, found["onward"], book)
+    approaches = pool.submit(compact.approaches, found["approaches"], found["links"], book)
+    onward = pool.submit(compact.onward, found["onward"], found["links"], book)
     crossings = pool.submit(compact.crossings, found["crossings"], book, approaches, onward)
     siblings = pool.submit(compact.siblings, found["siblings"], book)
     prefixes = compact.prefixes(job, found, book)

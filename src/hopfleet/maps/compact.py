@@ -73,8 +73,17 @@ class AddressBook:
         }
 
 
-def approaches(table: pa.Table, book: AddressBook) -> ix.Approaches:
-    found = book.columns(table)
+def _steps(table: pa.Table, links: pa.Table, book: AddressBook) -> dict[str, Array]:
+    """The steps, less those across a silence that no link bears out. Paths are unknown there."""
+    found, confirmed = book.columns(table), book.columns(links)
+    gaps = distinct(ix.pair_key(confirmed["gap"], confirmed["far"]))
+    keep = (found["gap"] == 0) | (found["near"] == NONE)
+    keep[~keep] = find(gaps, ix.pair_key(found["gap"][~keep], found["far"][~keep])) != NONE
+    return {name: column[keep] for name, column in found.items()}
+
+
+def approaches(table: pa.Table, links: pa.Table, book: AddressBook) -> ix.Approaches:
+    found = _steps(table, links, book)
     key = ix.approach_key(found["vantage"], found["hop"], found["far"])
     rows = first_rows(key)
     key, near, gap = key[rows], found["near"][rows], found["gap"][rows]
@@ -85,8 +94,8 @@ def approaches(table: pa.Table, book: AddressBook) -> ix.Approaches:
     return ix.Approaches(key, near, gap, previous.astype(np.int32), witness)
 
 
-def onward(table: pa.Table, book: AddressBook) -> ix.Onward:
-    found = book.columns(table)
+def onward(table: pa.Table, links: pa.Table, book: AddressBook) -> ix.Onward:
+    found = _steps(table, links, book)
     key = ix.pair_key(found["tree"], found["near"])
     rows = first_rows(key)
     key, far = key[rows], found["far"][rows]

@@ -70,11 +70,10 @@ class Loops:
         return trace.routers.get(hop - back)
 
     async def _lies_beyond(self, loop: Trace, hop: int, others: list[Address]) -> bool | None:
-        """Whether the way to the interface at `hop` passes any of the others' routers. None if
+        """Whether the way to the interface at `hop` passes any of the others. None if
         nothing answers on that way."""
-        tracer, identity = self._tracer, self._tracer.ledger.identity
+        tracer = self._tracer
         target, priority = loop.routers[hop], loop.flow.priority
-        before = set(map(identity, others))
         context, answered = Context(), False
 
         async def ask(flow: int, at: int) -> Address | None:
@@ -88,7 +87,7 @@ class Loops:
         for flow in range(FLOWS if is_identity(target) else 0):
             asked = (ask(flow, at) for at in range(max(hop - 3, 1), hop + 1))
             answers = set(filter(None, await tracer.tasks.gather(asked)))
-            if any(identity(answer) in before for answer in answers):
+            if not answers.isdisjoint(others):
                 return True
             answered |= bool(answers)
         return False if answered else None
