@@ -15,6 +15,7 @@ def sketch():
     sketch.approach(0, [1, 2, 3])
     sketch.approach(1, [None, 11, None, None, 5])
     sketch.onward(0, [3, 4, 5, None, 6])
+    sketch.link([11, None, None, 5, None, 6])
     sketch.add("crossings", 0, 0, 3, 3)
     sketch.add("crossings", 0, 1, 5, 5)
     sketch.add("trees", 0, None)
@@ -27,6 +28,12 @@ def test_a_path_joins_an_approach_to_a_tree(sketch, tmp_path):
     map_ = sketch.build(tmp_path)
     assert path_of(map_, 0, 1) == "1 2 3 4 5 * 6"
     assert path_of(map_, 1, 0) == "* 11 * * 5 * 6"
+
+
+def test_a_silence_that_no_link_bears_out_is_unknown(sketch, tmp_path):
+    sketch.approach(2, [21, None, 3])
+    sketch.add("crossings", 0, 2, 3, 3)
+    assert path_of(sketch.build(tmp_path), 2, 0) == "? ? 3 4 5 * 6"
 
 
 def test_a_tree_with_a_base_is_entered_at_its_first_interface_on_the_way(sketch, tmp_path):

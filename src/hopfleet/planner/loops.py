@@ -55,11 +55,9 @@ class Loops:
         beyond = await self._lies_beyond(
             loop, hop, passed[:1] if before in ends or is_link else passed
         )
-        return (
-            None
-            if beyond is None
-            else beyond or (not is_link and after in ends and before not in ends)
-        )
+        if beyond or (before in ends) == (after in ends):
+            return beyond
+        return after in ends and not is_link
 
     async def _hop_before_end(self, last_hop: Address, back: int) -> Address | None:
         hop, flow = self._ends[last_hop]
@@ -82,7 +80,7 @@ class Loops:
             trace = Trace(tracer, echo)
             with suppress(Abandoned):
                 await trace.probe(at, "loop", context, loop.routers.get(at), 0.5)
-            return trace.routers.get(at)
+            return trace.results[at].responder if at in trace.results else None
 
         for flow in range(FLOWS if is_identity(target) else 0):
             asked = (ask(flow, at) for at in range(max(hop - 3, 1), hop + 1))
