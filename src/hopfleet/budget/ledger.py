@@ -33,7 +33,6 @@ REPLY_BURST_S = 0.5  # of slots; replies beyond it show that footprints were too
 # Optional probes only add certainty. At any router they stay a small part of the hottest one's
 # load, so that they hardly lengthen the round.
 LEAST_SPARE, SPARE_SHARE = 600, 0.1
-OPTIONAL_PRIORITY = 1 << 30
 REFUSED = -math.inf
 
 # An identity gets the full pace once it has this many replies, and this share of the most.
@@ -224,9 +223,7 @@ class Ledger:
 
     def submit(self, claim: Claim) -> None:
         self.waiting += 1
-        self._arrivals.append(
-            (claim.priority + OPTIONAL_PRIORITY * claim.optional, next(self._age), claim)
-        )
+        self._arrivals.append((claim.priority, next(self._age), claim))
 
     def book(self, start: float, until: float) -> Iterator[tuple[Claim, float]]:
         """Deal out the slots between two times. Those before `start` are lost, never made up.
@@ -290,8 +287,8 @@ class Ledger:
             self._charge(claim, footprint, slot, now)
             return slot
         self.active.add(blocking)
-        rank = claim.priority + OPTIONAL_PRIORITY * claim.optional
-        self._queue((rank - UNLIKELY_FIRST * (its_chance < UNLIKELY), entry[1], claim), blocking)
+        rank = claim.priority - UNLIKELY_FIRST * (its_chance < UNLIKELY)
+        self._queue((rank, entry[1], claim), blocking)
         return None
 
     def _queue(self, entry: tuple[int, int, Claim], gate: Gate) -> None:
