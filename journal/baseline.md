@@ -1,34 +1,27 @@
 # The baseline
 
 Commit `df380ba` is tagged `baseline`. It is textbook Doubletree under slot leases: five vantages
-trace each prefix, starting at hop 11. It fails the link recall and path accuracy gates by design.
+trace each prefix, starting at hop 11. It fails the gates on link recall and path accuracy by design.
 
 This command runs on the baseline and on later commits. It needs etcd installed.
 
     python bench/round.py --seed 101 --control etcd
 
-## A run on an overloaded machine
+## Its figures
 
-| round time | probes | overruns | false links | link recall |
-|---|---|---|---|---|
-| 1,950 s | 2.12M | 0 | 0 | 93.7% |
+`medium`, real processes, three replicas on etcd, on a 32-core machine that was half busy.
 
-The machine was heavily overloaded, and the run is void because the emulator lagged 0.95 s. The lag
-made one router look tighter than configured, and the baseline's back-off never recovered, which later
-commits fixed. No speed-up should be worked out from this time. No timing on an idle machine is
-recorded here yet.
+| round time | probes | overruns | false links | link recall | path accuracy | CPU seconds |
+|---|---|---|---|---|---|---|
+| 1,950 s | 2.11M | 0 | 0 | 93.56% | 7.8% | 5,620 |
 
-## The same command later
+Every target was accounted for, and the emulator kept up. Fewer than 99.9% of the last hops were right.
+The first 97% of the probes left in 560 s. The rest went at about 30 a second, which is one router's pace.
 
-On 13a6766, on the same machine under less load, it took 181 s and 1.70M probes, with no overrun, no
-false link and 99.10% of links. That is one run, and not a controlled comparison.
+An earlier run on an overloaded machine was void, and also took 1,950 s. We blamed a back-off that the
+lag had set off. That was a wrong guess, since the tail is there without any lag.
 
 ## The audit
 
 At the tag, a test shows that the audit fails a plain tracer without leases. The tests that turn the
 planner's own leases off came after it.
-
-## On an idle machine
-
-On 32 idle cores, two runs of the baseline and one of 710e43c were each stopped at 900 s without a
-result. Why 710e43c did not finish is not known.
