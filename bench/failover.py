@@ -1,6 +1,6 @@
 """How soon probing is back at 90% of its rate after a coordinator is killed or frozen.
 
-    python -m bench.failover [--size medium] [--tries 20] [--control etcd]
+    python -m bench.failover [--size medium] [--tries 20] [--control etcd] [--shards 4]
 
 The victim hosts a shard, and a frozen one stays frozen, with its children, for 12 s. Rates are
 counted at the emulator. Rounds follow one another until there have been enough tries.
@@ -14,6 +14,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from itertools import pairwise
 from pathlib import Path
 
 from hopfleet.lab.emulator import SIZES, generate
@@ -45,17 +46,20 @@ def one_try(emulator: Emulator, striker: Injector, kind: Kind, rate: float) -> f
             (start, low), *_, (end, high) = samples[-1 - round(WINDOW_S / STEP_S) :]
             if high - low >= 0.9 * rate * max(end - start, WINDOW_S):
                 break
+    shares = (f"{(b - a) / (t - s) / rate:.0%}" for (s, a), (t, b) in pairwise(samples[::2]))
+    print("each second:", *shares)
     return samples[-1][0] - began
 
 
 def main(directory: Path, options: argparse.Namespace) -> None:
     injector.PAUSE_S = FROZEN_S, FROZEN_S
-    network = generate(SIZES[options.size], options.seed)
+    network = generate(SIZES[options.size].changed(options.set), options.seed)
     network.save(directory / "network")
     command = [
         *(sys.executable, "-m", "hopfleet", "map", f"--control={options.control}"),
         *(f"--{name}={directory / name}.csv" for name in ("targets", "vantages", "routers")),
         *(f"--state={directory / 'state'}", f"--out={directory / 'map'}"),
+        *([f"--shards={options.shards}"] if options.shards else []),
     ]
     times: list[float] = []
     highest = 0.0
@@ -81,6 +85,8 @@ def main(directory: Path, options: argparse.Namespace) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", choices=SIZES, default="medium")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--shards", type=int)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--tries", type=int, default=20)
     parser.add_argument("--control", default="embedded")

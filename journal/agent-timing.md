@@ -15,13 +15,19 @@ slot of 30 ms, so the error has to go somewhere. These were weighed on paper:
 | option | cost |
 |---|---|
 | send only when provably inside the slot | distant agents never send |
-| aim at the middle, as NTP does | late by up to half a round trip on an asymmetric path, so past the shard's authority |
-| count from the Ask, and report the doubt (chosen) | early by up to a round trip, which the ledger must allow for |
+| count from the Ask, and report the doubt (until d4d37b0) | early by up to a round trip, which the ledger must allow for |
+| aim at the middle, as NTP does (chosen) | off by half the asymmetry; at worst late by half a round trip |
 
-An early probe still leaves after its Grant was made, so it is inside that owner's authority.
+Counting from the Ask came first, because an early probe is always inside its owner's authority. But
+the ledger then paced every router for the furthest agent: one agent 200 ms away cut 50 slots a second
+to 26. Now the shard stops booking 310 ms
+before its authority ends, which costs nothing while tenures are renewed and keeps that guarantee.
+What was given up is the proof of even spacing on very asymmetric routes. That is now assumed, like the
+delay to the router, which is the larger term.
 
-Distance costs time twice: each step of a trace waits for two more round trips, and the ledger's
-pace falls. A cold `small` round (seed 1, one shard, virtual time, an early planner, one run each):
+With counting from the Ask, and polling, distance cost time twice:
+each step of a trace waited for two more round trips, and the ledger's
+pace fell. A cold `small` round (seed 1, one shard, virtual time, an early planner, one run each):
 
 | one-way delay | 0 | 20 ms | 100 ms | 200 ms |
 |---|---|---|---|---|

@@ -145,7 +145,7 @@ class Desk:
         self._tick_s = max(min(now - self._ticked_at, STALL_S), self._tick_s * fade)
         self._hold_s = min(self._wanted_hold_s, self._hold_s + HOLD_GROWTH * gap_s)
         due = self._due
-        while due and due[0][0] <= now + self._gap_s:
+        while due and due[0][0] <= now + self._gap_s - self._slack_s:
             if (seat := self._seats[heapq.heappop(due)[1]]).session:
                 self._send(seat, now)
 
@@ -156,8 +156,8 @@ class Desk:
         self._ticked_at = now
         if now >= self._reviewed_at + REVIEW_S:
             self._review(now)
-        lead_s = self._hold_s - MIN_HOLD_S + self._tick_s + self._transit_s + LEAD_MARGIN_S
-        self.lead_s = min(lead_s, MAX_LEAD_S)
+        held_s = self._hold_s - MIN_HOLD_S + self._slack_s
+        self.lead_s = min(held_s + self._tick_s + self._transit_s + LEAD_MARGIN_S, MAX_LEAD_S)
         deadlines = self._deadlines
         while deadlines and deadlines[0][0] < now - self._stalled_s:
             _, _, seat, probes = heapq.heappop(deadlines)
@@ -180,6 +180,12 @@ class Desk:
         """Whether a live agent has yet to learn that results of its own are saved."""
         sessions = (seat.session for seat in self._seats if seat.alive and seat.session)
         return any(each.told < each.saved or each.ask.heard < each.told_in for each in sessions)
+
+    @property
+    def _slack_s(self) -> float:
+        """How long past its hold a lease may wait for a tick. Without it, one slow tick would
+        make every Grant go early."""
+        return min(self._gap_s, (self._hold_s - MIN_HOLD_S) / 2)
 
     def _switch(self, seat: _Seat, session: _Session) -> _Session:
         """The agent has restarted, so nothing that it was handed will be sent or answered."""
