@@ -15,11 +15,12 @@ from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
-FIRST_WAVE, MOST_PER_TREE = 3, 128
+FIRST_WAVE, MOST_PER_TREE = 3, 32  # more would only queue for the routers that they share
 ATTEMPTS = 3
 
-# Traces begun before the approaches are known all walk the core, so the first few go alone.
-FIRST_AT_ONCE, MORE_PER_TRACE, MOST_AT_ONCE = 500, 0.3, 6_000
+# Traces begun before a vantage's approaches are known all walk the core, so its first few go alone.
+FIRST_PER_VANTAGE, MORE_PER_TRACE, MOST_AT_ONCE = 8, 0.3, 30_000
+LEAST_AT_ONCE = 500
 
 DEPTH_WEIGHT = 1.3  # in choosing a junction, a hop of the tree against one of the approach
 MARGIN = 2  # hops
@@ -36,7 +37,10 @@ class Spanner:
     def __init__(self, tracer: Tracer, group: Group) -> None:
         self._tracer = tracer
         self._group = group  # of spot checks, which may wait long at hot routers
-        self._turnstile = Turnstile(tracer.tasks, FIRST_AT_ONCE)
+        self._turnstile = Turnstile(
+            tracer.tasks,
+            max(FIRST_PER_VANTAGE * tracer.vantages / tracer.ledger.shards, LEAST_AT_ONCE),
+        )
 
     async def span(self, tree: Tree) -> None:
         """Each trace that ends starts two more, so that most can aim at what others found."""
