@@ -1,8 +1,11 @@
 """Doubletree's blind spot: a vantage may reach one interface, at one hop, by two different routes,
 chosen by destination. So inferred hops are spot-checked, more often where they have erred."""
 
+from collections import defaultdict
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import pairwise
+from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
 from hopfleet.planner.approaches import Hop
@@ -21,6 +24,16 @@ FLOWS_TO_DIFFER = (1, 3)  # more, before a different answer is blamed on routing
 # To call a hop silent that is not is the worse error, and asking a silent router costs little.
 TOLERATED_SILENT = 0.005
 
+REVIEWED_PER_PREFIX = 4  # vantages
+LEAST_DETOUR = 2  # routers; a route that differs in one is nearly always a balancer's branch
+MOST_RIVALS = 32  # ways to one interface
+
+
+class Doubt(NamedTuple):
+    vantage: int
+    hop: int
+    expected: Address | None  # None for silence
+
 
 async def check_approach(tracer: Tracer, tree: Tree, vantage: int, crossing: Hop) -> None:
     """Probe the inferred hops most likely to be wrong. If one is, trace the real route."""
@@ -38,14 +51,87 @@ async def check_approach(tracer: Tracer, tree: Tree, vantage: int, crossing: Hop
     for (hop, key, _), trace in zip(doubts, await tracer.tasks.gather(asked), strict=True):
         if trace is None:
             continue
-        with suppress(Abandoned):
-            hops = await stitch(trace, tree, hop, back_to=hop)
-            if hops and approaches.step(vantage, *hops[0]):
-                tree.cross(vantage, hops[0])
-                missed = {address for _, address in inferred} - {a for _, a in tree.path(vantage)}
-                approaches.errors.update((vantage, address) for address in missed | {key})
-                approaches.checks.update((vantage, address) for address in missed - {key})
+        if await _reroute(trace, tree, hop):
+            missed = {address for _, address in inferred} - {a for _, a in tree.path(vantage)}
+            approaches.errors.update((vantage, address) for address in missed | {key})
+            approaches.checks.update((vantage, address) for address in missed - {key})
         return
+
+
+async def review(tracer: Tracer, tree: Tree) -> None:
+    """Check a tree's paths where the grown map gives cause for doubt. One vantage is asked for all
+    that share a doubt, and the others only if it proves right."""
+    await tracer.mature
+    doubts: defaultdict[Address, list[Doubt]] = defaultdict(list)
+    reviewed = min(tracer.vantages, REVIEWED_PER_PREFIX * tree.weight)
+    for vantage in tracer.rng.sample(range(tracer.vantages), reviewed):
+        _cut_short(tracer, tree, vantage)
+        for key, doubt in _doubts(tracer, tree, vantage):
+            doubts[key].append(doubt)
+    rerouted: set[int] = set()
+
+    async def is_wrong(doubt: Doubt) -> bool:
+        trace = None if tracer.closing else await _detour(tracer, tree, *doubt)
+        if trace and doubt.vantage not in rerouted:
+            rerouted.add(doubt.vantage)
+            await _reroute(trace, tree, doubt.hop)
+        return trace is not None
+
+    async def settle(first: Doubt, *others: Doubt) -> None:
+        if await is_wrong(first):
+            await tracer.tasks.gather(map(is_wrong, others))
+
+    await tracer.tasks.gather(settle(*shared) for shared in doubts.values())
+
+
+def _cut_short(tracer: Tracer, tree: Tree, vantage: int) -> None:
+    """No route passes a router twice. An approach and a tree that do so meet earlier than they
+    were thought to."""
+    if (crossing := tree.crossings.get(vantage)) is None:
+        return
+    path = tree.path(vantage)
+    last_at = {tracer.ledger.identity(address): hop for hop, address in path}
+    for hop, address in path:
+        is_repeated = last_at[tracer.ledger.identity(address)] > hop + 1
+        if hop < crossing[0] and is_repeated:
+            met = [(at, a) for at, a in path if at <= hop and a in tree.onward]
+            if met:
+                tree.cross(vantage, met[-1])
+            return
+
+
+def _doubts(tracer: Tracer, tree: Tree, vantage: int) -> Iterator[tuple[Address, Doubt]]:
+    """Each after the router that it is about."""
+    approaches, identity = tracer.approaches, tracer.ledger.identity
+    if tree.base:  # whose silent hops were checked toward another prefix
+        for (near_hop, near), (far_hop, _) in pairwise(tree.path(vantage)):
+            if far_hop > near_hop + 1 and near not in tree.onward:
+                yield anonymous(identity(near)), Doubt(vantage, near_hop + 1, None)
+    if (crossing := tree.crossings.get(vantage)) is None:
+        return
+    path = approaches.path(vantage, *crossing)
+    for index in range(2, len(path)):
+        hop, far = path[index]
+        for near, gap in tracer.graph.nears.get(far, ())[:MOST_RIVALS]:
+            rival = hop - 1 - gap, near
+            if rival != path[index - 1] and approaches.step(vantage, *rival):
+                theirs = {(at, identity(a)) for at, a in approaches.path(vantage, *rival)}
+                own = [(at, a) for at, a in path[:index] if (at, identity(a)) not in theirs]
+                if len(own) >= LEAST_DETOUR:
+                    at, address = min(own, key=lambda hop: tracer.heat(hop[1]))
+                    yield identity(address), Doubt(vantage, at, address)
+                    break
+
+
+async def _reroute(trace: Trace, tree: Tree, hop: int) -> bool:
+    """Make a trace that went elsewhere at this hop its vantage's path."""
+    vantage = trace.flow.vantage
+    with suppress(Abandoned):
+        hops = await stitch(trace, tree, hop, back_to=hop)
+        if hops and trace.tracer.approaches.step(vantage, *hops[0]):
+            tree.cross(vantage, hops[0])
+            return True
+    return False
 
 
 def _risk(tracer: Tracer, vantage: int, address: Address) -> float:

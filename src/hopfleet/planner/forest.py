@@ -6,6 +6,7 @@ from contextlib import suppress
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Group
 from hopfleet.planner.blocks import Block
+from hopfleet.planner.detours import review
 from hopfleet.planner.faces import find_faces
 from hopfleet.planner.grafting import Base, Graft
 from hopfleet.planner.multipath import Branches
@@ -55,6 +56,9 @@ class Forest:
     def join(self, prefix: int, tree: Tree) -> None:
         self._tracer.notebook.note("members", prefix, tree.prefix)
         self._tracer.on_member(prefix, tree)
+        tree.weight += 1
+        if tree.base:
+            tree.base.weight += 1
         if prefix in self.looping and tree.prefix not in self._looped:
             self._looped.add(tree.prefix)
             self._group.start(self._explore_loop(prefix, tree))
@@ -86,6 +90,7 @@ class Forest:
         tracer.tasks.resolve(tree.ready, None)
         await Branches(tracer, tree).enumerate()
         tracer.tasks.resolve(tree.explored, None)
+        self._group.start(review(tracer, tree))
         await find_faces(tracer, tree)
         tree.contexts.clear()
         tracer.notebook.note("trees", tree.prefix, tree.base.prefix if tree.base else None)

@@ -16,6 +16,7 @@ from hopfleet.planner.tree import Tree
 # A pair takes about 45 probes, which keeps the sample near 3% of a cold round at most.
 MOST_PAIRS = 2_000  # in the whole round; gives about one point either way
 PREFIXES_PER_PAIR = 120
+LEAST_PAIRS, FEW_PREFIXES_PER_PAIR = 100, 30  # with fewer, one wrong path moves it by points
 
 # The flows sent at a hop, wave by wave, before it counts as wrong. A branch that one flow in 32
 # takes is missed once in 170 times. Waves are narrow because nothing says who will answer.
@@ -33,7 +34,9 @@ class Sample:
 
     def __init__(self, tracer: Tracer, prefixes: list[int]) -> None:
         self._tracer, self._began = tracer, tracer.prober.now
-        share = min(1 / PREFIXES_PER_PAIR, MOST_PAIRS / max(len(tracer.job.targets), 1))
+        targets = max(len(tracer.job.targets), 1)
+        least = min(LEAST_PAIRS, targets / FEW_PREFIXES_PER_PAIR)
+        share = min(max(targets / PREFIXES_PER_PAIR, least), MOST_PAIRS) / targets
         chosen = tracer.rng.sample(prefixes, round(share * len(prefixes)))
         self._vantages = {prefix: tracer.rng.randrange(tracer.vantages) for prefix in chosen}
         self._running = 0
@@ -128,6 +131,11 @@ class Sample:
 
     def _shows(self, trace: Trace, hop: int, address: Address | None) -> bool:
         """None stands for a silent hop."""
-        if address and (faces := self._tracer.graph.faces.get(address)):
-            address = faces.get(trace.flow.vantage, address)  # as the map will
-        return trace.results[hop].responder == address
+        tracer, vantage, answer = self._tracer, trace.flow.vantage, trace.results[hop].responder
+        if answer == address or not (address and answer):
+            return answer == address
+        # The map gives each vantage its own face of a router, between the same neighbours.
+        graph, identity = tracer.graph, tracer.ledger.identity
+        if address in tracer.approaches.steps[vantage] or identity(answer) != identity(address):
+            return graph.faces.get(address, {}).get(vantage) == answer
+        return any(graph.joins(near, answer, gap) for near, gap in graph.nears.get(address, ()))

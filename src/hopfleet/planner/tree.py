@@ -34,6 +34,7 @@ class Tree:
         self.onward: dict[Address, Onward] = {}
         self.crossings: dict[int, Hop] = {}
         self.tried: set[int] = set()  # vantages from which no router answers
+        self.weight = 0  # prefixes whose paths depend on it
         self.base: Tree | None = None
         self.ready: Future[None] = Future()  # it has a path for every vantage
         self.explored: Future[None] = Future()  # and its balancers' branches are known
