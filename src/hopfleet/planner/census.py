@@ -5,15 +5,15 @@ from collections import Counter
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Group
 from hopfleet.planner.blocks import Block
-from hopfleet.planner.lookout import FICKLE_TRIES, SILENT_ENDINGS, Lookout
-from hopfleet.planner.loops import Loops
+from hopfleet.planner.lookout import Lookout
+from hopfleet.planner.loops import Loops, busiest
 from hopfleet.planner.memory import Hint, Memory
 from hopfleet.planner.prober import Flow
 from hopfleet.planner.sites import Sites
 from hopfleet.planner.trace import End, Trace
 from hopfleet.planner.tracer import Tracer
 
-AT_ONCE = 4_000  # prefixes
+AT_ONCE, AGAIN_AT_ONCE = 4_000, 200  # prefixes
 PREFIXES_PER_LOOKOUT, MOST_LOOKOUTS = 15_000, 3
 PATIENT_PREFIXES = 20_000  # in a block, from which on it pays to wait for late errors
 PREFIXES_PER_SCOUT, MOST_SCOUTS = 40, 6  # that go ahead to find how long paths are
@@ -68,7 +68,7 @@ class Census:
     async def _count(self, lookout: Lookout, prefixes: list[int], width: int) -> None:
         tracer = self._tracer
         looping: list[tuple[End, Trace]] = []
-        dark: list[tuple[End, Flow]] = []
+        found: list[tuple[End, Flow]] = []
 
         async def one(prefix: int) -> None:
             hint = self._hint(prefix)
@@ -79,9 +79,7 @@ class Census:
             same = hint and (hint.hop, hint.last_hop) == (end.hop, end.address)
             self._sites.end(self._block, prefix, end, trace, hint.tree if hint and same else None)
             if end.address and trace:
-                tries = lookout.tries_past(trace.flow.vantage, end.address)
-                if end.ending in SILENT_ENDINGS and tries < FICKLE_TRIES:
-                    dark.append((end, trace.flow))
+                found.append((end, trace.flow))
                 if tracer.last_hops[end.address] in TWINS_AT:
                     self._group.start(self._find_twins(prefix, end.address))
 
@@ -93,21 +91,29 @@ class Census:
             await tracer.tasks.each(stage, one, min(len(stage), width))
         # Last, since where other prefixes end mostly tells which router of a loop is the last.
         loops = Loops(tracer, lookout.last_hops)
-        await tracer.tasks.gather(self._end_loop(loops, *loop) for loop in looping)
-        self._group.start(self._look_again(lookout, dark, width))
+        for end, trace in looping:
+            self._group.start(self._end_loop(lookout, loops, end, trace))
+        self._group.start(self._look_again(lookout, found))
 
-    async def _end_loop(self, loops: Loops, end: End, trace: Trace) -> None:
-        self._sites.end(self._block, trace.flow.prefix, await loops.settle(end, trace), trace)
+    async def _end_loop(self, lookout: Lookout, loops: Loops, end: End, trace: Trace) -> None:
+        tracer, flow = self._tracer, trace.flow
+        end = await loops.settle(end, trace)
+        self._sites.end(self._block, flow.prefix, end, trace)
+        await tracer.mature
+        if flow.vantage in tracer.graph.scrambled_blocks and end.address not in lookout.last_hops:
+            self._sites.end(self._block, flow.prefix, busiest(tracer, end, trace.routers), trace)
 
-    async def _look_again(self, lookout: Lookout, dark: list[tuple[End, Flow]], width: int) -> None:
-        """Only the grown trees show which routers have successors, and where replies get lost."""
+    async def _look_again(self, lookout: Lookout, found: list[tuple[End, Flow]]) -> None:
+        """Only the grown trees show which routers have successors, and where replies are lost or
+        scrambled."""
+        tracer = self._tracer
 
-        async def one(found: tuple[End, Flow]) -> None:
-            if further := await lookout.look_further(*found):
-                self._sites.end(self._block, found[1].prefix, *further)
+        async def one(item: tuple[End, Flow]) -> None:
+            if later := await lookout.look_further(*item):
+                self._sites.end(self._block, item[1].prefix, *later)
 
-        await self._tracer.mature
-        await self._tracer.tasks.each(dark, one, min(len(dark), width))
+        await tracer.mature
+        await tracer.tasks.each(found, one, min(len(found), AGAIN_AT_ONCE))
 
     async def _find_twins(self, prefix: int, address: Address) -> None:
         """Tie a busy last hop's interfaces together early, since they share one budget."""

@@ -18,7 +18,6 @@ from hopfleet.planner.prober import NO_PRIOR, Flow
 from hopfleet.planner.trace import (
     FAMILIAR_GAP_LIMIT,
     LATE_CHANCE,
-    MAX_HOPS,
     Abandoned,
     End,
     Trace,
@@ -38,8 +37,9 @@ UNTRIED_LATE_CHANCE = 0.5
 LEARNING_PREFIXES = 30
 
 ATTEMPTS = 4
-FICKLE_TRIES, SCRAMBLED_TRIES = 10, 3
-USUAL_LAST_HOP = 64  # prefixes
+FICKLE_TRIES, MOST_STEPS_FURTHER = 10, 8
+SAME_HOP = -1  # as an offset of `Graph.around`, where 0 stands for retries
+RARE_LAST_HOP, USUAL_LAST_HOP = 12, 64  # prefixes
 
 SILENT_ENDINGS = (Ending.DARK, Ending.REACHED)
 REFUSALS = (Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
@@ -84,8 +84,8 @@ class Lookout:
                 end = await self._find(
                     trace, sites, hint if hint and hint.vantage == vantage else None
                 )
-                if end.address and self._is_fickle(vantage, end.address):
-                    end, trace = await self._farthest(end, trace, FICKLE_TRIES)
+                if end.address and not end.loop and tracer.graph.is_fickle(end.address):
+                    end, trace = await self._farthest(end, trace)
             except Abandoned:
                 continue
             trace.flow.prior = NO_PRIOR
@@ -101,32 +101,24 @@ class Lookout:
             self._move(None)  # or this vantage may be cut off from the network
         return end, None
 
-    def _is_fickle(self, vantage: int, last_hop: Address) -> bool:
-        """Whether silence after this router is a poor sign, from there, that a path ends."""
+    def _tries_past(self, vantage: int, last_hop: Address) -> int:
+        """How many probes past this router should go unanswered, to believe that a path ends."""
         tracer, graph = self._tracer, self._tracer.graph
-        is_rare = last_hop in graph.transit and tracer.last_hops.get(last_hop, 0) < USUAL_LAST_HOP
-        scrambled = graph.is_scrambled(vantage, self._priority)
-        return (is_rare and scrambled) or graph.is_fickle(last_hop)
-
-    def tries_past(self, vantage: int, last_hop: Address) -> int:
-        """How many more probes should stay unanswered after this router, by what is known now."""
-        tracer, graph = self._tracer, self._tracer.graph
+        ends, is_scrambled = tracer.last_hops.get(last_hop, 0), vantage in graph.scrambled_blocks
+        nearby = any(graph.is_scrambled(other, self._priority) for other in graph.scrambled_blocks)
         if last_hop not in graph.transit:
-            return 0
-        if self._is_fickle(vantage, last_hop):
+            return FICKLE_TRIES if is_scrambled and nearby and ends < RARE_LAST_HOP else 0
+        if graph.is_fickle(last_hop) or (nearby and ends < USUAL_LAST_HOP):
             return FICKLE_TRIES
-        is_rare = tracer.last_hops.get(last_hop, 0) < USUAL_LAST_HOP
-        if is_rare and vantage in graph.scrambled_blocks:
-            return SCRAMBLED_TRIES
+        if is_scrambled and ends < USUAL_LAST_HOP:
+            return FICKLE_TRIES if ends < RARE_LAST_HOP else 2
         return int(tracer.lossy or graph.longest_gap.get(last_hop, 0) >= FAMILIAR_GAP_LIMIT)
 
     async def look_further(self, end: End, flow: Flow) -> tuple[End, Trace] | None:
-        """A later end than the one that was found, now that paths are known to go on from it."""
-        assert end.address
+        """A later end than the one that was found, by what is known now of what follows it."""
         with suppress(Abandoned):
-            tries = self.tries_past(flow.vantage, end.address)
-            further = await self._farthest(end, Trace(self._tracer, flow), tries)
-            if further[0].address != end.address and further[0].ending < Ending.NO_REPLY:
+            further = await self._farthest(end, Trace(self._tracer, flow))
+            if further[0].address != end.address:
                 return further
         return None
 
@@ -172,31 +164,49 @@ class Lookout:
         kind = result.responder is None, hint is None
         return await trace.to_end(await trace.descend(start, "census", lambda h: contexts[kind, h]))
 
-    async def _farthest(self, end: End, trace: Trace, tries: int) -> tuple[End, Trace]:
+    async def _farthest(self, end: End, trace: Trace) -> tuple[End, Trace]:
         """Where one flow has paths of several lengths, silence after a router may only mean that
-        the next probe took a shorter one. At the greatest length, only the last hop can answer."""
-        tracer, graph = self._tracer, self._tracer.graph
-        while end.address in graph.transit and end.ending in SILENT_ENDINGS and end.hop < MAX_HOPS:
-            offsets = sorted({1, 1 + graph.longest_gap.get(end.address, 0)}) * tries
-            others = [(end.hop + offset, Trace(tracer, trace.flow)) for offset in offsets]
-            futures = [
-                tracer.prober.probe(
-                    trace.flow,
-                    end.hop + offset,
-                    "retry",
-                    graph.around(end.address, offset),
-                    end.address,
-                    LATE_CHANCE,
-                )
-                for offset in offsets
-            ]
-            for (hop, other), future in zip(others, futures, strict=True):
-                other.keep(hop, await future)
-            if (longer := next((other for other in others if other[1].routers), None)) is None:
+        the next probe took a shorter one. Only a router that comes later can answer past it, and
+        on a shorter path that one answers at the same hop."""
+        tracer, graph, flow = self._tracer, self._tracer.graph, trace.flow
+        for _ in range(MOST_STEPS_FURTHER):
+            if end.address is None or end.ending >= Ending.LOOP:
                 break
-            hop, trace = longer
-            end = await trace.to_end(hop)
+            if not (tries := self._tries_past(flow.vantage, end.address)):
+                break
+            past = sorted({1, 1 + graph.longest_gap.get(end.address, 0)}) * tries
+            waves = [past if end.ending in SILENT_ENDINGS else [1]]
+            waves += [[0]] * (tries // 3 if end.address in graph.transit else 0)
+            for offsets in waves:
+                asked = (self._ask_past(end, Trace(tracer, flow), offset) for offset in offsets)
+                if later := [found for found in await tracer.tasks.gather(asked) if found]:
+                    break
+            else:
+                break
+            end, trace = max(later, key=lambda found: found[0].hop)
+            if end.hop in trace.routers and end.address not in tracer.last_hops:
+                end = await trace.to_end(end.hop)
         return end, trace
+
+    async def _ask_past(self, end: End, trace: Trace, offset: int) -> tuple[End, Trace] | None:
+        assert end.address
+        tracer, graph, hop = self._tracer, self._tracer.graph, end.hop + offset
+        context = graph.around(end.address, offset or SAME_HOP)
+        chance = LATE_CHANCE if offset and end.ending in SILENT_ENDINGS else 1.0
+        with suppress(Abandoned):
+            result = await trace.probe(hop, "retry", context, end.address, chance)
+            if (sender := result.responder) is None or sender == result.target:
+                return None
+            follows = graph.joins(end.address, sender, 0) and not graph.joins(
+                sender, end.address, 0
+            )
+            if result.outcome in REFUSALS:
+                later = End(ending_of(result), result.code, distance(result), sender)
+                is_other = sender != end.address and sender in tracer.last_hops
+                return (later, trace) if follows or is_other else None
+            if hop in trace.routers and (offset or follows):
+                return end._replace(hop=hop, address=sender), trace
+        return None
 
     def _learn(self, flow: Flow, end: End, address: Address) -> None:
         tracer = self._tracer

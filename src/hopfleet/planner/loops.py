@@ -19,6 +19,32 @@ from hopfleet.planner.tracer import Tracer
 FLOWS = 4  # toward an interface, since a balancer may take some round the routers before it
 
 
+def busiest(tracer: Tracer, end: End, routers: Mapping[int, Address]) -> End:
+    """The interface on a loop's links at which most paths end. It is all there is to go by where
+    a per-packet balancer has put the answers out of order."""
+    members = [
+        (hop, address)
+        for hop, address in sorted(routers.items())
+        if any(share_a_link(address, member) for member in end.loop) or address in end.loop
+    ]
+    hop, address = max(members, key=lambda member: tracer.last_hops.get(member[1], 0))
+    return end._replace(hop=hop, address=address) if address in tracer.last_hops else end
+
+
+def _come_back_unlike(loop: Trace, hop: int) -> bool:
+    """Whether the replies at `hop` and two hops before are of two routers, by the hop limits that
+    they arrive with. The next turn shows how much these vary for one router."""
+    if hop - 2 not in loop.routers:
+        return False
+    left = {at: loop.results[at].reply_hop_limit for at in loop.routers}
+    turns = [
+        left[at + 2] - left[at]
+        for at, address in loop.routers.items()
+        if loop.routers.get(at + 2) == address
+    ]
+    return len(set(turns)) == 1 and left[hop] - left[hop - 2] != turns[0]
+
+
 class Loops:
     """`ends` are the last hops that one vantage found for prefixes that do not loop, each with
     its hop and a flow that met it."""
@@ -29,6 +55,9 @@ class Loops:
         self._verdicts: dict[tuple[Address, ...], Task[bool | None]] = {}
 
     async def settle(self, end: End, trace: Trace) -> End:
+        repeats = len(end.loop) - len(set(end.loop))
+        if repeats or len(end.loop) > 2 or not self._tracer.graph.unstable.isdisjoint(end.loop):
+            return busiest(self._tracer, end, trace.routers)
         if (hops := trace.last_in_loop(end.loop)) is None:
             return end
         key = tuple(trace.routers[hop] for hop in hops)
@@ -41,20 +70,24 @@ class Loops:
     async def _is_new(self, loop: Trace, before_hop: int, hop: int) -> bool | None:
         """Whether the router at `hop` is new to the path. None if nothing tells."""
         before, after = loop.routers[before_hop], loop.routers[hop]
-        passed = [address for _, address in loop.hops(min(before_hop, hop - 2), hop - 1)]
-        ends, identity = self._ends, self._tracer.ledger.identity
+        passed = [(a, at) for at, a in loop.hops(min(before_hop, hop - 2), hop - 1)]
+        tracer, ends = self._tracer, self._ends
         is_link = share_a_link(before, after)
-        if after in ends and (before not in ends or identity(passed[0]) != identity(after)):
-            if not is_link and ends[after][0] == hop:
+        if _come_back_unlike(loop, hop):
+            return True
+        # Other prefixes may end at the way back too, if they come in by another border. Then they
+        # pass the last hop, but not the hop before it.
+        if after in ends:
+            sign, at = passed[0] if before in ends else passed[-1]
+            if await self._hop_before_end(after, hop - at) == sign:
                 return True
-            if await self._hop_before_end(after, hop - before_hop) == before:
-                return True
-        if is_link and before in ends and after not in self._tracer.last_hops:
+        if is_link and before in ends and after not in tracer.last_hops:
             return False
+        if not is_link and before in tracer.graph.transit and before not in tracer.last_hops:
+            return True
         # The way to the interface itself cannot pass its own router. It may pass the last hop.
-        beyond = await self._lies_beyond(
-            loop, hop, passed[:1] if before in ends or is_link else passed
-        )
+        others = [address for address, _ in passed[: 1 if before in ends or is_link else 2]]
+        beyond = await self._lies_beyond(loop, hop, others)
         if beyond or (before in ends) == (after in ends):
             return beyond
         return after in ends and not is_link

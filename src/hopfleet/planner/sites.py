@@ -62,6 +62,7 @@ class Sites:
         self._forest = forest
         self._sites: dict[Address, Site] = {}
         self._kin: defaultdict[Block | Tree, Kin] = defaultdict(Kin)
+        self._site_of: dict[int, Site] = {}  # of each prefix, by its latest end
         self.ended: set[int] = set()
         self.unsorted = 0  # prefixes
 
@@ -81,6 +82,9 @@ class Sites:
         if end.address is None or end.ending >= Ending.NO_REPLY or prefix in self._forest.trees:
             return
         site = self.site(block, end.address)
+        if self._site_of.get(prefix) is site:
+            return
+        self._site_of[prefix] = site
         heir = None if old_tree is None else site.heirs.get(old_tree)
         if heir and self._tracer.rng.random() >= RESORTED_SHARE:
             self._forest.join(prefix, heir)
@@ -182,7 +186,7 @@ class Sites:
         return own + shared
 
     def _join(self, site: Site, prefix: int, tree: Tree, among: list[Tree]) -> None:
-        if prefix not in self._forest.trees:
+        if prefix not in self._forest.trees and self._site_of.get(prefix, site) is site:
             site.placed.append(prefix)
             if site.choices.get(prefix, (None,))[0] is not tree:
                 self._forest.join(prefix, tree)
