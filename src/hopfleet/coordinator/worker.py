@@ -40,9 +40,7 @@ from hopfleet.store import Fenced
 SAVE_S = 0.2  # the least between the starts of two batches
 REPORT_TIMEOUT_S = 2.0
 MAX_TRACES = 64  # live ones at once
-YOUNG_OBJECTS = 50_000
-
-_NEVER = 2**31 - 1
+COLLECT_S = 1.0
 
 log = logging.getLogger(__name__)
 
@@ -50,9 +48,7 @@ log = logging.getLogger(__name__)
 async def run_worker(config: Config, replica: str, duty: Duty, vacancy: Vacancy) -> None:
     """Hold one role until the round is over or another takes it."""
     if not duty.standby:
-        # One pass over a planner's tens of millions of objects would outlast every lease. Young
-        # ones are still collected, because a closed TLS connection is a cycle.
-        gc.set_threshold(YOUNG_OBJECTS, _NEVER)
+        gc.disable()  # see _Worker._collect
     kind = _KeeperWorker if vacancy.role == KEEPER else _ShardWorker
     try:
         await kind(config, replica, duty, vacancy).run()
@@ -91,7 +87,7 @@ class _Worker:
         gc.freeze()
         await self.server.listen(address)
         log.info("ready in epoch %d after %.1f s", self.mandate.tenure.epoch, monotonic() - began)
-        tasks = map(asyncio.create_task, (self._revise(), *loops))
+        tasks = map(asyncio.create_task, (self._revise(), self._collect(), *loops))
         ended, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
         ended.pop().result()
 
@@ -120,6 +116,17 @@ class _Worker:
             except InputError as error:  # such as a format from before an upgrade
                 log.warning("this round is cold: %s", error)
                 return None
+
+    async def _collect(self) -> NoReturn:
+        """A planner makes no cycles, and walking its objects would stall it for seconds. But a
+        failed handshake is a cycle, so new objects are collected while connections come in."""
+        while True:
+            accepted = self.server.accepted
+            await asyncio.sleep(COLLECT_S)
+            if self.server.accepted > accepted:
+                gc.collect(0)
+            elif not gc.isenabled():
+                gc.freeze()
 
     async def _revise(self) -> None:
         """A planner's vantages are fixed. So return if they change: a successor will know them."""

@@ -40,6 +40,7 @@ class Server:
     caller gives up, unless the server closes."""
 
     def __init__(self, network: Network) -> None:
+        self.accepted = 0  # connections, before their handshakes
         self._network = network
         self._handlers: dict[int, tuple[Method[Any, Any], Callable[..., Any], bool]] = {}
         self._listeners: list[Listener] = []
@@ -79,6 +80,7 @@ class Server:
 class _Connection(Framer):
     def __init__(self, server: Server) -> None:
         super().__init__()
+        server.accepted += 1
         self._server = server
         self._calls = 0
 
