@@ -4,7 +4,7 @@ from copy import copy
 from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
-from hopfleet.planner.graph import Link
+from hopfleet.planner.graph import Link, Passage
 from hopfleet.planner.prober import Flow
 from hopfleet.planner.tracer import Tracer
 
@@ -30,8 +30,9 @@ def report_link(tracer: Tracer, sighting: Sighting) -> None:
     graph, flow, link = tracer.graph, sighting.flow, sighting.link
     near, far, gap = link
     graph.seen_by[link] |= 1 << flow.vantage
-    if flow.roams:
-        graph.cross(near, far)
+    if not gap and (near, far) not in graph.passages:
+        far_hop = sighting.near_hop + 1
+        graph.passages[near, far] = Passage(flow.vantage, flow.prefix, flow.priority, far_hop)
     if link in graph.checking or (link in graph.links and not graph.is_suspect(link)):
         return
     if graph.unstable.isdisjoint((near, far)) and graph.joins(near, far, gap):

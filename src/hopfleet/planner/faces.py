@@ -10,39 +10,45 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
 # To rule out that a balancer chooses between the two addresses:
-FLOWS_TO_RULE_OUT, ANSWERS_TO_RULE_OUT = (2, 4, 8), 5
+FLOWS_TO_RULE_OUT, ANSWERS_TO_RULE_OUT = (2, 4, 8), 6
 ATTEMPTS = 3
 IDLE_SWEEPS = 3  # that find no new vantage, after which grafts no longer look
 
 
-async def is_two_faced(
-    tracer: Tracer, tree: Tree, trace: Trace, hop: int, near: Address, expected: Address
-) -> bool:
-    """Whether a trace got another face of the router that was `expected` at a hop."""
-    vantage, other, identity = trace.flow.vantage, trace.routers[hop], tracer.ledger.identity
-    ours, theirs = tree.onward.get(other), tree.onward.get(expected)
-    if not ours or not theirs or expected in tracer.approaches.steps[vantage]:
-        return False
-    same_next = ours.far == theirs.far or bool(
-        ours.far and theirs.far and identity(ours.far) == identity(theirs.far)
-    )
-    if not same_next and identity(other) != identity(expected):
-        return False
-    answers = [other]
+async def unmask(tracer: Tracer, tree: Tree) -> None:
+    """Test the addresses that lie between the same two routers, but have no vantage in common."""
+    graph, identity = tracer.graph, tracer.ledger.identity
+    first: dict[tuple[Address, Address | None], Address] = {}
+    tests = []
+    for (near, far, after), places in tree.sightings.items():
+        if near is None:
+            continue
+        other = first.setdefault((identity(near), identity(after[0]) if after else None), far)
+        known = far in graph.faces and other in graph.faces
+        if not (
+            known
+            or graph.coverage.viewers[far] & graph.coverage.viewers[other]
+            or (far, other) in graph.tested
+        ):
+            graph.tested.update(((far, other), (other, far)))
+            tests.append(_test(tracer, tree, *places[0], far, other))
+    await tracer.tasks.gather(tests)
+
+
+async def _test(
+    tracer: Tracer, tree: Tree, vantage: int, hop: int, own: Address, other: Address
+) -> None:
+    """They are two faces if no balancer ever takes the vantage to the other."""
+    answers: list[Address | None] = [own]
     for flows in FLOWS_TO_RULE_OUT:
-        asked = (_ask(tracer, tree, vantage, hop, other) for _ in range(flows))
-        answers += filter(None, await tracer.tasks.gather(asked))
-        if expected in answers:
-            return False
-        if answers.count(other) >= ANSWERS_TO_RULE_OUT:
-            before = trace.routers.get(hop - 1)
-            if before is None:
-                with suppress(Abandoned):
-                    await trace.backward(hop, lambda at, _: at < hop)
-            return (before := trace.routers.get(hop - 1)) is None or (
-                identity(before) == identity(near) or tracer.graph.joins(before, expected, 0)
-            )
-    return False
+        answers += await tracer.tasks.gather(
+            _ask(tracer, tree, vantage, hop, own) for _ in range(flows)
+        )
+        if other in answers:
+            return
+        if answers.count(own) >= ANSWERS_TO_RULE_OUT:
+            tracer.graph.add_faces(own, other)
+            return
 
 
 async def find_faces(tracer: Tracer, tree: Tree) -> None:
@@ -83,12 +89,12 @@ async def _find_face(
             await trace.probe(hop, "face", None, address)
             if (face := trace.routers.get(hop)) is None:
                 continue
-            if not graph.joins(near, face, 0):
+            if (near, face, 0) not in graph.links:
                 await trace.backward(hop, lambda at, _: at < hop)
             if face not in graph.longest_gap:
                 await trace.forward(hop, tree.onward)
             if face in graph.faces or identity(face) == identity(address):
-                graph.faces.setdefault(face, {})
+                graph.add_faces(address, face)
                 if graph.faces[address].get(vantage) == address != face:
                     graph.faces[address][vantage] = face
                     tracer.notebook.note("faces", vantage, address, face)

@@ -9,12 +9,15 @@ from hopfleet.planner.blocks import Block
 from hopfleet.planner.detours import review
 from hopfleet.planner.faces import find_faces
 from hopfleet.planner.grafting import Base, Graft
+from hopfleet.planner.loose_ends import LooseEnds
 from hopfleet.planner.multipath import Branches
+from hopfleet.planner.pairs import Pairs
 from hopfleet.planner.spanning import Spanner
 from hopfleet.planner.stitch import stitch
 from hopfleet.planner.trace import Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
+from hopfleet.planner.ways_back import find_ways_back
 
 FEW_VANTAGES = 16  # with no more than these, spanning costs what grafting does
 BASES_TRIED = 3
@@ -28,6 +31,9 @@ class Forest:
         self._tracer = tracer
         self._group = group
         self._spanner = Spanner(tracer, group)
+        self._pairs = Pairs(tracer, group)
+        tracer.graph.on_shared = self._pairs.notice
+        tracer.on_answer = LooseEnds(tracer, group, self._pairs).notice
         self.trees: dict[int, Tree] = {}
         self.grown = 0
         self.spanned: list[Tree] = []
@@ -55,6 +61,7 @@ class Forest:
 
     def join(self, prefix: int, tree: Tree) -> None:
         self._tracer.notebook.note("members", prefix, tree.prefix)
+        self._pairs.join(prefix, tree)
         self._tracer.on_member(prefix, tree)
         tree.weight += 1
         if tree.base:
@@ -73,7 +80,7 @@ class Forest:
 
     async def _explore_loop(self, prefix: int, tree: Tree) -> None:
         await tree.explored
-        await Branches(self._tracer, tree).enumerate_loop(prefix)
+        await find_ways_back(self._tracer, tree, prefix)
 
     async def _grow(
         self, block: Block, tree: Tree, trace: Trace | None, end: End | None, start: int

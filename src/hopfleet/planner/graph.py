@@ -9,7 +9,8 @@ from typing import NamedTuple
 
 from hopfleet.budget.ledger import Ledger
 from hopfleet.budget.odds import Context
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.planner.coverage import Coverage
 from hopfleet.planner.notebook import Notebook, Row
 
 Link = tuple[Address, Address, int]  # near, far, and the silent hops between them
@@ -19,13 +20,13 @@ MOST_NEARS = 256
 OFTEN_SCRAMBLED = 20  # addresses: the vantage has a per-packet balancer on a busy path
 
 
-class Stretch(NamedTuple):
-    """An interface, `far`, with the hop before it and the two after."""
+class Passage(NamedTuple):
+    """How a flow once reached the far end of a link."""
 
-    near: Address | None
-    far: Address
-    after: Address | None
-    beyond: Address | None
+    vantage: int
+    prefix: int
+    priority: int
+    hop: int
 
 
 def anonymous(near: Address) -> Address:
@@ -37,8 +38,11 @@ class Graph:
     def __init__(self, ledger: Ledger, notebook: Notebook) -> None:
         self._ledger = ledger
         self._notebook = notebook
+        self.coverage = Coverage(ledger)
         self.links: set[Link] = set()
         self.on_link: Callable[[Address, Address], None] | None = None
+        self.on_shared: Callable[[Address], None] = lambda _: None  # it may have several ways in
+        self.passages: dict[tuple[Address, Address], Passage] = {}
         self.scrambled: set[tuple[int, Address]] = set()  # unstable, and from which vantage
         self.scrambled_blocks: dict[int, set[int]] = {}  # by vantage
         self.sponsors: dict[Link, int] = {}  # the vantage whose one check confirmed it
@@ -46,19 +50,17 @@ class Graph:
         self.doubters: dict[Link, set[int]] = {}  # vantages from which it did not hold
         self.repeats: defaultdict[int, Context] = defaultdict(partial(Context, one_router=True))
         self.checking: set[Link] = set()
-        self.foreign: set[Address] = set()  # another shard found it, and explores around it
         self.nears: dict[Address, list[tuple[Address, int]]] = {}  # of each far address
+        self.fars: dict[Address, list[Address]] = {}  # of each near address
         self.longest_gap: dict[Address, int] = {}  # after each address that has a successor
         self.transit: set[Address] = set()  # some path goes on past it, other than round a loop
         self.unstable: set[Address] = set()  # one flow saw it and another at the same hop
         self.balanced: set[Address] = set()  # it has siblings
-        self.hits: Counter[Address] = Counter()  # distinct flows of this shard that reached it
-        self.top_ups: Counter[Address] = Counter()  # flows sent only to look for its siblings
-        self.stretches: Counter[int] = Counter()  # flows along each, by its `key`
         self.faces: dict[Address, dict[int, Address]] = {}  # of two-faced routers, by vantage
+        self.tested: set[tuple[Address, Address]] = set()  # for being faces of one router
         self.idle_sweeps: Counter[tuple[Address, Address]] = Counter()
-        self._crossed: Counter[tuple[Address, Address]] = Counter()
         self._siblings: set[tuple[Address, Address, bool]] = set()
+        self._faces_with: dict[Address, set[Address]] = {}
         self._after: defaultdict[Address, Context] = defaultdict(Context)
         self._after_toward: dict[tuple[Address, int], Context] = {}
         self._before: defaultdict[Address, Context] = defaultdict(Context)
@@ -116,20 +118,37 @@ class Graph:
         nears, identity = self.nears.get(far, ()), self._ledger.identity
         return len(nears) > 1 and len({identity(n) for n, gap in nears[:12] if not gap}) > 1
 
-    def cross(self, near: Address, far: Address) -> None:
-        self._crossed[near, far] += 1
-
-    def times_crossed(self, near: Address, far: Address) -> int:
-        """How many flows were seen at both ends of the link, from any interface of `near`."""
-        identity, crossed = self._ledger.identity, self._crossed
-        router = identity(near)
-        nears = [n for n, _ in self.nears.get(far, ())[:64] if n != near and identity(n) == router]
-        return sum(crossed[n, far] or 1 for n in nears) + crossed[near, far]
-
-    def key(self, stretch: Stretch) -> int:
-        """The same for all stretches through the same routers."""
+    def ways_in(self, far: Address) -> int:
         identity = self._ledger.identity
-        return hash(tuple([address and identity(address) for address in stretch]))
+        return len({identity(near) for near, _ in self.nears.get(far, ())})
+
+    def faces_with(self, face: Address) -> set[Address]:
+        """All the known faces of a router."""
+        return self._faces_with[face]
+
+    def add_faces(self, a: Address, b: Address) -> None:
+        if b not in self._faces_with.get(a, ()):
+            faces = self._faces_with.get(a, {a}) | self._faces_with.get(b, {b})
+            for face in sorted(faces):
+                self.faces.setdefault(face, {})
+                self._faces_with[face] = faces
+                self.on_shared(face)
+
+    def seers(self, face: Address) -> list[int]:
+        """The vantages that are shown this face."""
+        viewers = self.coverage.viewers[face]
+        for other in self._faces_with[face] - {face}:  # as other shards found
+            viewers |= sum(1 << v for v, shown in self.faces[other].items() if shown == face)
+        return [vantage for vantage in range(viewers.bit_length()) if viewers >> vantage & 1]
+
+    def is_egress(self, address: Address) -> bool:
+        """Whether all that follows it is the other end of its own link. A loop's turn is too."""
+        fars = self.fars.get(address, ())
+        return len(fars) == 1 and address in self.transit and share_a_link(address, fars[0])
+
+    def may_pair(self, far: Address) -> bool:
+        """Whether the address alone does not tell which link a probe came over."""
+        return far in self.faces or self.is_egress(far) or self.is_shared(far)
 
     def are_siblings(self, a: Address, b: Address) -> bool:
         return ((a, b, False) if a < b else (b, a, False)) in self._siblings
@@ -157,9 +176,9 @@ class Graph:
     def is_suspect(self, link: Link) -> bool:
         """It passed one check, but both its ends have since proved unstable from there."""
         near, far, _ = link
-        if near not in self.unstable or (vantage := self.sponsors.get(link)) is None:
+        if not {near, far} <= self.unstable or (vantage := self.sponsors.get(link)) is None:
             return False
-        return (vantage, near) in self.scrambled and (vantage, far) in self.scrambled
+        return (vantage, near) in self.scrambled or (vantage, far) in self.scrambled
 
     def note_doubts(self) -> None:
         """When tracing is over, mark the links that no flow could prove."""
@@ -196,13 +215,13 @@ class Graph:
         for near, far, gap, per_packet in links:
             if per_packet:
                 self.unstable.update((near, far))
-            elif self._add((near, far, gap)) and far not in self.hits:
-                self.foreign.add(far)
+            elif self._add((near, far, gap)) and not self.coverage.hits[far]:
+                self.coverage.foreign.add(far)
 
     def follow_faces(self, faces: Iterable[Row]) -> None:
         for vantage, address, face in faces:
-            self.faces.setdefault(address, {})[vantage] = face
-            self.faces.setdefault(face, {})
+            self.add_faces(address, face)
+            self.faces[address][vantage] = face
 
     def _add(self, link: Link) -> bool:
         if link in self.links:
@@ -210,6 +229,11 @@ class Graph:
         near, far, gap = link
         self.links.add(link)
         self.nears.setdefault(far, []).append((near, gap))
+        self.fars.setdefault(near, []).append(far)
+        if len(self.nears[far]) > 1:
+            self.on_shared(far)
+        if share_a_link(near, far):
+            self.on_shared(near)
         self.longest_gap[near] = max(self.longest_gap.get(near, 0), gap)
         if self.on_link:
             self.on_link(near, far)

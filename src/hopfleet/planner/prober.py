@@ -32,7 +32,7 @@ AT_ONE_HOP = frozenset({"again", "face", "twin", "witness"})  # pools that come 
 # Pools in which who answers instead of a guess is best told by the guess itself.
 BY_GUESS = frozenset({"aim", "branch", "check", "detour", "witness"})
 # A flow's first pool gives its stage. Early stages go first, for more is still to follow them.
-STAGES = {"witness": 1, "branch": 2, "loop": 2, "face": 2, "detour": 3}
+STAGES = {"witness": 1, "branch": 2, "loop": 2, "pair": 2, "face": 2, "detour": 3}
 STAGE_SHIFT = 26  # above any block's priority
 ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
 

@@ -26,7 +26,9 @@ def resume_tracer(tracer: Tracer, saved: Saved) -> None:
     replies = hops.filter(pc.equal(hops["outcome"], int(Outcome.TIME_EXCEEDED)))["responder"]
     # About half of an interface's replies are repeats, which are no evidence about balancers.
     for entry in pc.value_counts(replies).to_pylist():
-        graph.hits[entry["values"]] = graph.top_ups[entry["values"]] = entry["counts"] // 2
+        graph.coverage.hits[entry["values"]] = graph.coverage.top_ups[entry["values"]] = (
+            entry["counts"] // 2
+        )
         tracer.ledger.credit(entry["values"], entry["counts"])
     for name in RESUMED_POOLS:
         pool = tracer.prober.pools[name]
@@ -92,7 +94,7 @@ def _sight_again(tracer: Tracer, tree: Tree) -> None:
         vantage = tracer.prober.seen_by.get(address, -1)
         if (hop := lengths.get(vantage, 0) - tree.onward[address].depth) > 0:
             tree.sight(vantage, [(hop, address)])
-    for stretch in [s for s in tree.sightings if tracer.graph.hits[s.far] > EXPLORED_HITS]:
+    for stretch in [s for s in tree.sightings if tracer.graph.coverage.hits[s.far] > EXPLORED_HITS]:
         del tree.sightings[stretch]
 
 

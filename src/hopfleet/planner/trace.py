@@ -115,8 +115,8 @@ class Trace:
             if self.flow.optional and result.responder not in self.tracer.graph.nears:
                 self.flow.optional = False  # it has found something, so it is seen through
                 self.tracer.ledger.account(result.responder).spared -= REFUND
-            if self.flow.roams:
-                self.tracer.graph.hits[result.responder] += 1
+            self.tracer.graph.coverage.hit(self.flow, result.responder)
+            self.tracer.on_answer(self, hop)
             if hop in self.misses:
                 self._explain_miss(result.responder)
         return result

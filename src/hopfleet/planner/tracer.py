@@ -16,6 +16,7 @@ from hopfleet.planner.graph import Graph
 from hopfleet.planner.prober import Flow, Prober
 
 if TYPE_CHECKING:
+    from hopfleet.planner.trace import Trace
     from hopfleet.planner.tree import Tree
 
 FIRST_START_HOP = 10
@@ -43,6 +44,7 @@ class Tracer:
         self.closing = False  # so little is left that what can wait for the next round should
         self.usual_length = float(FIRST_START_HOP)
         self.on_member: Callable[[int, Tree], None] = lambda *_: None  # a prefix joins a tree
+        self.on_answer: Callable[[Trace, int], None] = lambda *_: None  # from a router, at a hop
         self._addresses = job.targets.address.tobytes()
         self._free_bits = job.targets.free_bits.tobytes()
 

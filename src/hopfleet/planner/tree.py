@@ -9,10 +9,11 @@ from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Future
 from hopfleet.planner.approaches import Hop
-from hopfleet.planner.graph import Stretch
+from hopfleet.planner.coverage import Stretch
 from hopfleet.planner.tracer import Tracer
 
 SIGHTINGS_KEPT = 4
+INFERRED_HOPS = 3  # before the tree, whose stretches get flows too
 
 Place = tuple[int, int]  # a vantage, and the hop at which it meets an interface
 
@@ -21,6 +22,11 @@ class Onward(NamedTuple):
     far: Address | None
     gap: int
     depth: int  # hops from here to the last router
+
+
+def _keep(places: list[Place], place: Place) -> None:
+    if len(places) < SIGHTINGS_KEPT:
+        places.append(place)
 
 
 class Tree:
@@ -39,6 +45,7 @@ class Tree:
         self.ready: Future[None] = Future()  # it has a path for every vantage
         self.explored: Future[None] = Future()  # and its balancers' branches are known
         self.sightings: dict[Stretch, list[Place]] = {}  # that its traces came by
+        self.measured: set[tuple[int, int, Address]] = set()  # places, with who answered there
         self.ends: dict[tuple[Address | None, Address], list[Place]] = {}  # by their last link
         self.gaps: list[tuple[Address, int, int]] = []  # the hop before each, and its place
         self.contexts: defaultdict[str, Context] = defaultdict(Context)
@@ -57,26 +64,31 @@ class Tree:
                 self._tracer.graph.transit.add(near)
 
     def stretch(self, near: Address | None, far: Address) -> Stretch:
-        after = self.onward[far].far
-        return Stretch(near, far, after, after and self.onward[after].far)
+        return Stretch.along(near, far, self.rest(0, far))
+
+    def infer(self, vantage: int, path: list[Hop]) -> None:
+        """Note the stretches by which a path joins the tree. No flow need ever have taken them."""
+        first = next((i for i, (_, address) in enumerate(path) if address in self.onward), 0)
+        for i in range(max(1, first - INFERRED_HOPS), min(first + 1, len(path))):
+            hop, far = path[i]
+            stretch = Stretch.along(path[i - 1][1], far, path[i + 1 :])
+            _keep(self.sightings.setdefault(stretch, []), (vantage, hop))
 
     def sight(self, vantage: int, hops: list[Hop]) -> None:
         """Remember where to find measured hops again, to try other flows there."""
-        graph, identity = self._tracer.graph, self._tracer.ledger.identity
+        coverage, identity = self._tracer.graph.coverage, self._tracer.ledger.identity
         step = self._tracer.approaches.step(vantage, *hops[0])
         near_hop, near = hops[0][0] - 1, step.near if step and not step.gap else None
         for hop, far in hops:
             stretch = self.stretch(near, far)
-            key = graph.key(stretch)
-            if near and hop > near_hop + 1 and not graph.stretches[key]:
+            key = coverage.key(stretch)
+            if near and hop > near_hop + 1 and not coverage.flows[key]:
                 self.gaps.append((near, vantage, near_hop + 1))
-            graph.stretches[key] += 1
-            kept = [self.sightings.setdefault(stretch, [])]
-            if stretch.after is None:
-                kept.append(self.ends.setdefault((near and identity(near), far), []))
-            for places in kept:
-                if len(places) < SIGHTINGS_KEPT:
-                    places.append((vantage, hop))
+            coverage.flows[key] += 1
+            _keep(self.sightings.setdefault(stretch, []), (vantage, hop))
+            self.measured.add((vantage, hop, far))
+            if not stretch.after:
+                _keep(self.ends.setdefault((near and identity(near), far), []), (vantage, hop))
             near_hop, near = hop, far
 
     def cross(self, vantage: int, at: Hop) -> None:

@@ -1,0 +1,86 @@
+"""The MDA's stopping rule, with evidence pooled over all of a shard's vantages and trees.
+
+The MDA stops at a hop when the flows sent outnumber the branches found about eight to one. The
+same holds when every branch has been reached by that many flows, whoever sent them and wherever
+they were going. Put that way it needs no per-hop state, and busy interfaces meet it for free.
+
+A router may balance toward some destinations only, so each *stretch* of routers needs flows too.
+"""
+
+from collections import Counter
+from typing import NamedTuple
+
+from hopfleet.budget.ledger import Ledger
+from hopfleet.core.addresses import Address
+from hopfleet.planner.approaches import Hop
+from hopfleet.planner.prober import Flow
+
+FLOWS_PER_INTERFACE = 8
+ENOUGH_HITS = 4  # once its flows have been sent
+VANTAGES_PER_INTERFACE = 12
+# For a stretch, by the hops that are left. Far from their ends paths share their links with many
+# others, each of which is a further chance to find them.
+FLOWS_BY_DEPTH = (8, 10, 7, 7, 6, 5)
+HALVING = 200  # optional replies from a router, after which its stretches get half the flows
+STRETCH_HOPS = 2  # after the interface, that tell stretches apart
+
+
+class Stretch(NamedTuple):
+    """An interface, `far`, with the hop before it and the next few."""
+
+    near: Address | None
+    far: Address
+    after: tuple[Address, ...]
+
+    @classmethod
+    def along(cls, near: Address | None, far: Address, rest: list[Hop]) -> "Stretch":
+        return cls(near, far, tuple(address for _, address in rest[: len(FLOWS_BY_DEPTH) - 1]))
+
+
+class Coverage:
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        self.hits: Counter[Address] = Counter()  # distinct flows that reached each interface
+        self.viewers: Counter[Address] = Counter()  # a bit for each vantage that it answered
+        self.askers: Counter[Address] = Counter()  # and for each that was sent to its router
+        self.top_ups: Counter[Address] = Counter()  # flows sent only to look for its siblings
+        self.under_way: Counter[Address] = Counter()  # those of them not yet answered
+        self.foreign: set[Address] = set()  # another shard found it, and explores around it
+        self.flows: Counter[int] = Counter()  # along each stretch, by its `key`
+        self.doubts: Counter[tuple[Address, Address]] = Counter()  # tests of a link not seen
+
+    def hit(self, flow: Flow, address: Address) -> None:
+        self.hits[address] += flow.roams
+        self.viewers[address] |= 1 << flow.vantage
+
+    def key(self, stretch: Stretch) -> int:
+        """The same for all stretches through the same routers."""
+        identity, (near, far, after) = self._ledger.identity, stretch
+        return hash((near and identity(near), identity(far), *map(identity, after[:STRETCH_HOPS])))
+
+    def due_at(self, far: Address) -> int:
+        """Flows that must still reach an interface."""
+        if far in self.foreign:
+            return 0
+        # Flows spread unevenly over a wide fan, but it is their total that counts.
+        hits, tried = self.hits[far] + self.under_way[far], self.top_ups[far] >= ENOUGH_HITS
+        return 0 if tried and hits >= ENOUGH_HITS else max(FLOWS_PER_INTERFACE - hits, 0)
+
+    def is_rare(self, far: Address) -> bool:
+        return self.hits[far] <= ENOUGH_HITS and far not in self.foreign
+
+    def strangers_due(self, far: Address) -> int:
+        """Vantages that should still be asked, since its router may show them another address."""
+        asked = (self.viewers[far] | self.askers[self._ledger.identity(far)]).bit_count()
+        return 0 if far in self.foreign else max(VANTAGES_PER_INTERFACE - asked, 0)
+
+    def due_along(self, stretch: Stretch) -> int:
+        """Flows that must still take a stretch. Its first ones find the most, so a busy router's
+        room goes to many stretches."""
+        ledger = self._ledger
+        account = ledger.account(stretch.far)
+        if not ledger.can_spare(account):
+            return 0
+        load = max(account.spared, 0) * ledger.shards / HALVING
+        wanted = FLOWS_BY_DEPTH[len(stretch.after)] / (1 + load)
+        return max(round(wanted) - self.flows[self.key(stretch)], 0)
