@@ -51,7 +51,10 @@ def test_probes_with_close_slots_leave_together(bench):
     bench.lease(2, slot=10.5)
     assert bench.prober.send_at == 10.0
     bench.lease(3, slot=10.01)
-    assert 10.01 <= bench.prober.send_at < 10.0 + 0.6 * SLOT_WIDTH_S
+    assert bench.prober.send_at == 10.01
+    bench.lease(4, slot=10.002)
+    bench.lease(5, slot=10.001)
+    assert bench.prober.send_at == 10.002
 
 
 def test_missed_slots_are_not_made_up(bench):

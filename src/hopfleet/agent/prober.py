@@ -50,13 +50,13 @@ class Prober:
 
     @property
     def send_at(self) -> float:
-        """When to send what is `due`. A probe waits a little for others that follow closely."""
-        waiting = self._waiting
-        if not waiting:
+        """When to send what is `due`. A probe waits for up to two that follow closely."""
+        if not self._waiting:
             return math.inf
-        gathered_at = waiting[0][0] + GATHER_S
-        followed = len(waiting) > 1 and min(waiting[1:3])[0] <= gathered_at  # the heap's second
-        return gathered_at if followed else waiting[0][0]
+        # The heap's three earliest are among its first seven. Gathering more would bunch a dense
+        # stream, whose probes are the likeliest to meet at one router.
+        starts = sorted([entry[0] for entry in self._waiting[:7]])[:3]
+        return max([start for start in starts if start <= starts[0] + GATHER_S])
 
     @property
     def timeout_at(self) -> float:

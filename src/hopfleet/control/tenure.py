@@ -24,7 +24,7 @@ from hopfleet.net import Unavailable
 
 TERM_S = 4.0
 RENEW_S = 0.5
-WATCH_S = 0.2
+WATCH_S = 0.1
 RETRY_S = 0.1
 MAX_DRIFT = 0.01  # between two clocks; quartz and NTP's slewing stay under 0.001
 # No more of the time between two reads counts as the holder's silence, so that the holder gets

@@ -153,13 +153,11 @@ class _Replica:
 
     async def _cover(self, duty: Duty, role: str) -> None:
         """Start a worker whenever the role is vacant, even if our own frozen one holds it."""
-        replicas, control = self._config.replicas, self._view.mirror
-        turn = (replicas.index(self._me) - duty.roles.index(role)) % len(replicas)
         async with asyncio.TaskGroup() as group:
             worker: asyncio.Task[None] | None = None
             while True:
-                vacancy = await wait_for_vacancy(control, role)
-                await asyncio.sleep(turn * STAGGER_S)
+                vacancy = await wait_for_vacancy(self._view.mirror, role)
+                await asyncio.sleep(self._turn(duty, role) * STAGGER_S)
                 await self._defer_if_full()
                 if not await self._still_vacant(vacancy):
                     await asyncio.sleep(GLANCE_S)
@@ -169,6 +167,13 @@ class _Replica:
                     await asyncio.wait([worker])
                 worker = group.create_task(self._work(duty, vacancy))
                 await asyncio.sleep(TERM_S)  # its time to claim the role
+
+    def _turn(self, duty: Duty, role: str) -> int:
+        """Replicas with fewer workers go first, so that one failure does not take most shards."""
+        names = [replica.name for replica in self._config.replicas]
+        first = duty.roles.index(role) % len(names)
+        seats = [seat.replica for seat in self._view.seats.values() if seat.round == duty.round]
+        return sorted(names[first:] + names[:first], key=seats.count).index(self._name)
 
     async def _defer_if_full(self) -> None:
         """A handicap and not a ban, so that a fleet with only full disks ends with their error."""
