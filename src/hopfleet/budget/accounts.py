@@ -17,7 +17,7 @@ LEAST_TRUST = 0.4
 
 CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.8
 
-RAMP_S, RAMP_GAIN = 0.5, 1.35
+RAMP_GAIN = 1.45  # over the recent rate
 
 
 class Gate:
@@ -41,8 +41,9 @@ class Ramp(Gate):
         self._rate = 0.0
         self._admitted_at = 0.0
 
-    def admit(self, now: float, cost_s: float, first_rate: float) -> None:
-        self._rate = self._rate * RAMP_S / (RAMP_S + max(now - self._admitted_at, 0.0)) + 1 / RAMP_S
+    def admit(self, now: float, cost_s: float, first_rate: float, memory_s: float) -> None:
+        kept = memory_s / (memory_s + max(now - self._admitted_at, 0.0))
+        self._rate = self._rate * kept + 1 / memory_s
         self._admitted_at = now
         ramp_s = 1 / (first_rate + RAMP_GAIN * self._rate)
         self.free_at = max(self.free_at, now) + max(cost_s, ramp_s)

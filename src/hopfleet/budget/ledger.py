@@ -22,9 +22,9 @@ MOST_REMEMBERED_IN_ALL = 2_000
 # A probe that has already queued once may book this far ahead, or it could be passed back and
 # forth between two busy routers for ever.
 SECOND_QUEUE_AHEAD_S = 0.04
-# How far a gate may be overdrawn: a little saves most claims a turn, more saves a router's slot.
-GATE_AHEAD_S, ROUTERS_TURN_AHEAD_S = 0.01, 0.06
-MOVES_PER_TURN = 4  # from one queue to others, before it is left alone for RETRY_S
+GATE_AHEAD_S = 0.01  # by which others may overdraw a gate, which saves most claims a turn
+# Claims at a router or in a context are alike. If so many must wait elsewhere, so must the rest.
+MOVES_PER_TURN = 3
 RETRY_S = 0.03
 
 MOST_DEBT_S = 2.0  # that surprises can put on an account
@@ -48,7 +48,9 @@ SEASONED_TRIALS, SEASONED_GAIN = 60, 1.3  # by then most of their responders are
 
 LOSS_MEMORY = 2_000  # replies
 
-CONTEXT_FIRST_RATE, POOL_FIRST_RATE = 2, 5  # times the reserve, after a lull
+CONTEXT_FIRST_RATE, POOL_FIRST_RATE = 1.5, 5  # times the reserve, after a lull
+# Ramps remember for this many times as long as a reply takes to be heard.
+RAMP_DELAYS, LEAST_RAMP_S, DELAY_MEMORY = 2, 0.8, 500
 
 
 class Claim:
@@ -70,6 +72,7 @@ class Claim:
         "prior",
         "prior_until",
         "priority",
+        "slot",
         "trial",
     )
 
@@ -94,6 +97,7 @@ class Claim:
         self.prior: Footprint = []  # likewise, while its context is too young to have heard them
         self.prior_until = 0.0
         self.charged: Footprint = []
+        self.slot = 0.0
         self.trial = 0  # its number in its context
 
 
@@ -109,6 +113,8 @@ class Ledger:
         self._trusted_from = LEAST_TRUSTED / shards  # replies
         self.losses = self._remembered = 0
         self._recent_loss = 0.0
+        self._delay_s = 0.0  # from a slot until its reply can change any booking
+        self._ramp_s = LEAST_RAMP_S
         self.waiting = 0
         self.counters: Counter[str] = Counter()
         self.active: set[Account] = set()  # charged or queued for since the last `take_active`
@@ -232,6 +238,7 @@ class Ledger:
         """
         now = self.cursor = max(self.cursor, start)
         self._trusted_from = max(TRUSTED_SHARE * self.most_replies, LEAST_TRUSTED / self.shards)
+        self._ramp_s = max(RAMP_DELAYS * self._delay_s, LEAST_RAMP_S)
         if now > until:
             return
         arrivals, self._arrivals = sorted(self._arrivals), []
@@ -248,7 +255,7 @@ class Ledger:
                 entry = heapq.heappop(queue)
                 slot = self._admit(entry, now, gate)
                 if slot is None:
-                    moves -= isinstance(gate, Account)
+                    moves -= not (isinstance(gate, Pool) or gate is self._fleet)
                 else:
                     yield entry[2], slot
             gate.armed = False
@@ -261,7 +268,7 @@ class Ledger:
         claim = entry[2]
         ahead = now if turn is None else now + SECOND_QUEUE_AHEAD_S
         has_queued = isinstance(turn, Account)
-        gate_ahead = now + (ROUTERS_TURN_AHEAD_S if has_queued else GATE_AHEAD_S)
+        gate_ahead = now + (SECOND_QUEUE_AHEAD_S if has_queued else GATE_AHEAD_S)
         for gate in (claim.context, claim.funnel, *claim.pools, self._fleet):
             if gate is not None and gate.free_at > gate_ahead:
                 self._queue(entry, gate)
@@ -284,6 +291,9 @@ class Ledger:
                 if slot > ahead or (account.queue and not has_queued):
                     blocking, its_chance = account, chance
         if blocking is None:
+            for gate in (claim.context, claim.funnel):  # overdrawn, but never all at one instant
+                if gate is not None and gate.free_at > slot:
+                    slot = gate.free_at
             self._charge(claim, footprint, slot, now)
             return slot
         self.active.add(blocking)
@@ -322,21 +332,21 @@ class Ledger:
             if context.one_router:
                 seasoned = context.trials > SEASONED_TRIALS
                 left_out_s = max(left_out_s, stream_s / (SEASONED_GAIN if seasoned else 1))
-            context.admit(now, left_out_s, CONTEXT_FIRST_RATE * usual.reserve)
+            context.admit(now, left_out_s, CONTEXT_FIRST_RATE * usual.reserve, self._ramp_s)
         if claim.funnel is not None:
             claim.funnel.free_at = max(claim.funnel.free_at, now) + stream_s
         for pool in claim.pools:
             sharers = 1 if pool.local else self.shards
             pool_s = min(pool.cost_s(self._unseen_reserve / sharers), serial_s * sharers)
             first_rate = CONTEXT_FIRST_RATE if pool.local else POOL_FIRST_RATE
-            pool.admit(now, pool_s, first_rate * usual.reserve)
+            pool.admit(now, pool_s, first_rate * usual.reserve, self._ramp_s)
         kind, fleet = claim.pools[0], self._fleet
         fleet_rate = FIRST_FLEET_RATE + FLEET_RATE_PER_REPLY * (
             self.replies * self.shards + self._remembered
         )
         reply_chance = (kind.replies + 1) / (kind.trials + 1)
         fleet.free_at = max(fleet.free_at, now) + reply_chance / (fleet_rate * self._fleet_unit)
-        claim.charged = footprint
+        claim.charged, claim.slot = footprint, slot
         self.waiting -= 1
 
     def _arm(self, gate: Gate, at: float) -> None:
@@ -351,6 +361,7 @@ class Ledger:
             claim.context.tried()
             claim.trial = claim.context.trials
         if responder is not None:
+            self._delay_s += (self.cursor - claim.slot - self._delay_s) / DELAY_MEMORY
             self.answered(claim, responder)
 
     def answered(self, claim: Claim, responder: Address, *, late: bool = False) -> None:
