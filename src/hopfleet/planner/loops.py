@@ -52,7 +52,7 @@ class Loops:
     def __init__(self, tracer: Tracer, ends: Mapping[Address, tuple[int, Flow]]) -> None:
         self._tracer = tracer
         self._ends = ends
-        self._verdicts: dict[tuple[Address, ...], Task[bool | None]] = {}
+        self._verdicts: dict[tuple[Address | None, ...], Task[bool | None]] = {}
 
     async def settle(self, end: End, trace: Trace) -> End:
         repeats = len(end.loop) - len(set(end.loop))
@@ -60,7 +60,8 @@ class Loops:
             return busiest(self._tracer, end, trace.routers)
         if (hops := trace.last_in_loop(end.loop)) is None:
             return end
-        key = tuple(trace.routers[hop] for hop in hops)
+        # Each of two routers may be the other's hop before, so a verdict goes with the way in.
+        key = tuple(trace.routers.get(hop) for hop in (*hops, hops[1] - 2))
         if key not in self._verdicts:
             self._verdicts[key] = self._tracer.tasks.spawn(self._is_new(trace, *hops))
         if (is_new := await self._verdicts[key]) is None:
