@@ -154,3 +154,9 @@ def test_each_vantage_is_given_its_own_face_of_a_last_hop(tmp_path):
     script.network.vantages["region"] = np.arange(8) % 4
     result = script.set("b c", source=Source.TO_SOURCE).run(tmp_path).check_promises()
     assert result.score.paths.accuracy.share == 1
+
+
+def test_two_silent_routers_after_a_usual_last_hop_do_not_end_a_path(tmp_path):
+    script = Script("v a b quiet mute c", "b d", vantages="v", prefixes={"b": 300, "c": 4, "d": 4})
+    result = script.set("quiet mute", silent=True).run(tmp_path).check_promises()
+    assert result.score.targets.last_hops.share == 1

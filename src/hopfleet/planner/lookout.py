@@ -112,7 +112,7 @@ class Lookout:
             return FICKLE_TRIES
         if is_scrambled and ends < USUAL_LAST_HOP:
             return FICKLE_TRIES if ends < RARE_LAST_HOP else 2
-        return int(tracer.lossy or graph.longest_gap.get(last_hop, 0) >= FAMILIAR_GAP_LIMIT)
+        return int(tracer.lossy)
 
     async def look_further(self, end: End, flow: Flow) -> tuple[End, Trace] | None:
         """A later end than the one that was found, by what is known now of what follows it."""
@@ -172,10 +172,13 @@ class Lookout:
         for _ in range(MOST_STEPS_FURTHER):
             if end.address is None or end.ending >= Ending.LOOP:
                 break
-            if not (tries := self._tries_past(flow.vantage, end.address)):
-                break
-            past = sorted({1, 1 + graph.longest_gap.get(end.address, 0)}) * tries
-            waves = [past if end.ending in SILENT_ENDINGS else [1]]
+            tries = self._tries_past(flow.vantage, end.address)
+            gap = graph.longest_gap.get(end.address, 0)
+            past = sorted({1, 1 + gap}) * tries if end.ending in SILENT_ENDINGS else [1][:tries]
+            if end.ending is Ending.DARK and end.address in graph.transit:
+                # Where paths had ended before, a short silence was taken for the end.
+                past += range(FAMILIAR_GAP_LIMIT + 1, max(FAMILIAR_GAP_LIMIT, gap) + 2)
+            waves = [past]
             waves += [[0]] * (tries // 3 if end.address in graph.transit else 0)
             for offsets in waves:
                 asked = (self._ask_past(end, Trace(tracer, flow), offset) for offset in offsets)

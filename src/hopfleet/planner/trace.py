@@ -204,7 +204,8 @@ class Trace:
         while results[hop + 1].responder is None:
             familiar = tracer.last_hops.get(near, 0) >= FAMILIAR_ENDS
             limit = FAMILIAR_GAP_LIMIT if familiar else GAP_LIMIT
-            window = range(hop + 2, hop + max(limit, graph.longest_gap.get(near, 0) + 1) + 1)
+            # Where one silent router follows, some paths may have a second after it.
+            window = range(hop + 2, hop + max(limit, graph.longest_gap.get(near, 0) + 2) + 1)
             ahead = await self._first_answer(near, hop, window)
             if ahead:
                 if await self._is_silent(hop, ahead):
