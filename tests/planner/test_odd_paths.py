@@ -160,3 +160,13 @@ def test_two_silent_routers_after_a_usual_last_hop_do_not_end_a_path(tmp_path):
     script = Script("v a b quiet mute c", "b d", vantages="v", prefixes={"b": 300, "c": 4, "d": 4})
     result = script.set("quiet mute", silent=True).run(tmp_path).check_promises()
     assert result.score.targets.last_hops.share == 1
+
+
+def test_a_path_through_a_per_packet_diamond_fits_one_flow(tmp_path):
+    ways_out = [f"d e{n}" for n in range(8)]
+    prefixes = {f"e{n}": 3 for n in range(8)}
+    script = Script(
+        "v a", "a b d", "a c d", "a x d", *ways_out, vantages="v v v", prefixes=prefixes
+    )
+    result = script.set("a", hashed=Hashed.PACKET).run(tmp_path).check_promises()
+    assert result.score.paths.accuracy.share == 1

@@ -18,6 +18,7 @@ from hopfleet.maps.estimate import estimate
 from hopfleet.maps.hops import Tally, write_hops
 from hopfleet.maps.labels import Labels, ending_word, is_traced, prefix_texts, tracing_vantage
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
+from hopfleet.maps.merges import find_merges
 
 # Arrow and numpy release the GIL. A thread holds about 200 MB while it writes a part of the hops.
 MAX_THREADS = 12
@@ -104,6 +105,7 @@ def _index(
         links=links,
         siblings=siblings.result(),
         faces=faces.complete(asked, tally.replies, links, siblings.result(), router),
+        merges=find_merges(links),
         aliases=aliases,
     )
     return index, labels, tally

@@ -27,25 +27,29 @@ LEAST_AGREEMENT = 0.8  # between two vantages' faces, for one to stand in for th
 def complete(
     known: ix.Faces, replies: ix.Replies, links: ix.Links, siblings: ix.Siblings, router: Array
 ) -> ix.Faces:
-    """The planners' faces, and those that all replies together show."""
+    """The faces that all replies together show, and the planners' where these do not object."""
     seen = distinct(ix.pair_key(replies.address, replies.vantage(np.arange(len(replies.key)))))
+    viewers = _viewers(seen, len(router))
+    sound = ~(viewers[ix.low(known.key)] & viewers[known.face]).any(axis=1)
+    known = ix.Faces(known.key[sound], known.face[sound])
     a, b = _stand_ins(links, siblings, router)
-    apart = _never_seen_together(seen, len(router), a, b)
+    apart = ~(viewers[a] & viewers[b]).any(axis=1)
+    apart &= np.bitwise_count(viewers[a] | viewers[b]).sum(axis=1) >= LEAST_VIEWERS
     a, b = a[apart], b[apart]
     if not len(a):
         return known
     members = distinct(np.concatenate([a, b]))
     _, group = np.unique(components(len(router), a, b)[members], return_inverse=True)
 
-    owners, viewers = _partners(seen, members)
+    owners, saw = _partners(seen, members)
     faces = np.full((group.max() + 1, ix.low(seen).max(initial=0) + 1), NONE, np.int32)
-    faces[group[owners], viewers] = members[owners]
+    faces[group[owners], saw] = members[owners]
     _borrow(faces)
     wanted = faces[group]
-    wanted[owners, viewers] = NONE  # what a vantage saw stands
+    wanted[owners, saw] = NONE  # what a vantage saw stands
     rows, vantages = np.nonzero((wanted >= 0) & (wanted != members[:, None]))
-    key = np.concatenate([known.key, ix.pair_key(vantages, members[rows])])
-    face = np.concatenate([known.face, wanted[rows, vantages].astype(known.face.dtype)])
+    key = np.concatenate([ix.pair_key(vantages, members[rows]), known.key])
+    face = np.concatenate([wanted[rows, vantages], known.face])
     rows = first_rows(key)
     return ix.Faces(key[rows], face[rows])
 
@@ -80,14 +84,12 @@ def _stand_ins(links: ix.Links, siblings: ix.Siblings, router: Array) -> tuple[A
     return ix.high(pairs), ix.low(pairs)
 
 
-def _never_seen_together(seen: Array, addresses: int, a: Array, b: Array) -> Array:
+def _viewers(seen: Array, addresses: int) -> Array:
+    """For each address, a bit for each vantage that saw it."""
     vantage = ix.low(seen)
     bits = np.zeros((addresses, vantage.max(initial=0) // 64 + 1), "u8")
     np.bitwise_or.at(bits, (ix.high(seen), vantage // 64), 1 << (vantage % 64).astype("u8"))
-    a, b = bits[a], bits[b]
-    enough = np.bitwise_count(a | b).sum(axis=1) >= LEAST_VIEWERS
-    apart: Array = enough & ~(a & b).any(axis=1)
-    return apart
+    return bits
 
 
 def _borrow(faces: Array) -> None:

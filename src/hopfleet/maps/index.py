@@ -159,6 +159,12 @@ class Faces:
 
 
 @dataclass(frozen=True)
+class Merges:
+    key: Array  # a per-packet balancer, and an interface two hops on; repeats
+    other: Array  # that another branch leads to
+
+
+@dataclass(frozen=True)
 class Aliases:
     address: Array
     signals: Array
@@ -176,6 +182,7 @@ class Index:
     links: Links
     siblings: Siblings
     faces: Faces
+    merges: Merges
     aliases: Aliases
 
 

@@ -43,14 +43,23 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     trees = index.prefixes.tree[prefixes]
     lenders = np.where((trees == prefixes) | _loops(index, trees), NONE, trees)
     lent, lent_address, lent_hop = _sightings(index, vantages, lenders)
-    places = np.concatenate([own[own_hop], lent[lent_hop]])
-    addresses = np.concatenate([own_address[own_hop], lent_address[lent_hop]])
+    merging, merging_address = _merging(index.merges, flat)
+    places = np.concatenate([own[own_hop], lent[lent_hop], merging])
+    addresses = np.concatenate([own_address[own_hop], lent_address[lent_hop], merging_address])
     rows = first_rows(ix.pair_key(places, addresses))
     places, addresses, borrowed = places[rows], addresses[rows], rows >= own_hop.sum()
     loops = _loops(index, prefixes)
     extra = (flat[places] >= 0) & (flat[places] != addresses) & ~loops[places // WIDTH]
     extra &= ~(borrowed & measured[places])  # it would turn a measured hop into an inferred one
     return Paths(cells, measured.reshape(cells.shape), places[extra], addresses[extra])
+
+
+def _merging(merges: ix.Merges, flat: Array) -> tuple[Array, Array]:
+    """The flat positions at which per-packet branches merge, and another address at each."""
+    places = np.flatnonzero((flat[:-2] >= 0) & (flat[2:] >= 0) if len(merges.key) else []) + 2
+    keys = ix.pair_key(flat[places - 2], flat[places])
+    owners, rows = spans(search(merges.key, keys), search(merges.key, keys + 1))
+    return places[owners], merges.other[rows]
 
 
 def _loops(index: ix.Index, prefixes: Array) -> Array:

@@ -110,6 +110,7 @@ def _doubts(tracer: Tracer, tree: Tree, vantage: int) -> Iterator[tuple[Address,
     if (crossing := tree.crossings.get(vantage)) is None:
         return
     path = approaches.path(vantage, *crossing)
+    yield from _erred_before(tracer, vantage, path)
     for index in range(2, len(path)):
         hop, far = path[index]
         for near, gap in tracer.graph.nears.get(far, ())[:MOST_RIVALS]:
@@ -121,6 +122,21 @@ def _doubts(tracer: Tracer, tree: Tree, vantage: int) -> Iterator[tuple[Address,
                     at, address = min(own, key=lambda hop: tracer.heat(hop[1]))
                     yield identity(address), Doubt(vantage, at, address)
                     break
+
+
+def _erred_before(tracer: Tracer, vantage: int, path: list[Hop]) -> list[tuple[Address, Doubt]]:
+    """The silent hops of an approach, and its one worst other, that proved wrong elsewhere."""
+    errors = tracer.approaches.errors
+    silent = [
+        (anonymous(near), Doubt(vantage, hop + 1, None))
+        for (hop, near), (far_hop, _) in pairwise(path)
+        if far_hop > hop + 1 and errors[vantage, anonymous(near)]
+    ]
+    erred = [(hop, a) for hop, a in path[:-1] if errors[vantage, a] and not tracer.is_hot(a)]
+    if silent or not erred:
+        return silent
+    hop, address = max(erred, key=lambda hop: _risk(tracer, vantage, hop[1]))
+    return [(tracer.ledger.identity(address), Doubt(vantage, hop, address))]
 
 
 async def _reroute(trace: Trace, tree: Tree, hop: int) -> bool:

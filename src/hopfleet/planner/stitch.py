@@ -7,7 +7,7 @@ from collections.abc import Container, Mapping
 from itertools import pairwise
 from types import MappingProxyType
 
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.planner.approaches import Hop
 from hopfleet.planner.trace import MAX_HOPS, Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
@@ -114,9 +114,9 @@ def _hot_router_before(
         met.insert(0, expected)
     # A router that answers from the way out has another address for each next hop.
     linked = [near for near in met if (near, address, 0) in graph.links]
-    if linked or (met and not graph.is_shared(met[0]) and not graph.is_shared(nears[0][0])):
-        return (linked or met)[0]
-    return None
+    if linked or not met or any(share_a_link(near, address) for near, _ in nears):
+        return next(iter(linked), None)
+    return None if graph.is_shared(met[0]) or graph.is_shared(nears[0][0]) else met[0]
 
 
 def _note_end(tracer: Tracer, tree: Tree, address: Address) -> None:
