@@ -3,7 +3,7 @@
 A path there lists the interfaces of all branches, so that one flow runs through.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import numpy as np
 
@@ -22,15 +22,18 @@ def find_merges(links: ix.Links) -> ix.Merges:
                 shifted |= {near, far}
     before = _successors(links.far[doubted].tolist(), links.near[doubted].tolist())
     rows: set[tuple[int, int, int]] = set()
-    for balancer, branches in list(after.items()):
-        fars = {far for near in branches - shifted for far in unsure.get(near, ())} - shifted
-        for far in fars:
-            alike = {f for f in fars if after[f] & after[far] or after[f] == after[far]}
+    for balancer, successors in list(after.items()):
+        branches = successors - shifted
+        if unsure.keys().isdisjoint(branches):
+            continue
+        ways = Counter(far for near in branches for far in after[near] - shifted)
+        for far in ways:
+            alike = {f for f in ways if after[f] & after[far] or after[f] == after[far]}
             nears = set[int]().union(*(before[f] for f in alike))
             # Unless all have been seen after most of the same branches, and after nothing else,
             # some are on the way to other prefixes only.
-            is_mixed = all(len(before[f]) > max(len(nears) / 2, 1) for f in alike)
-            if is_mixed and nears <= branches:
+            is_mixed = all(ways[f] > max(len(nears) / 2, 1) for f in alike)
+            if is_mixed and nears and nears <= branches:
                 rows.update((balancer, far, other) for other in alike - {far})
     starts, ends, others = np.array(sorted(rows), np.int32).reshape(-1, 3).T
     return ix.Merges(ix.pair_key(starts, ends), np.ascontiguousarray(others))

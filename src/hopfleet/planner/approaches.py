@@ -1,9 +1,10 @@
 """Doubletree's local stop sets: for each vantage, how it reaches the interfaces it has seen."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple, Optional
 
+from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
 from hopfleet.planner.notebook import Notebook, Row
 
@@ -24,6 +25,7 @@ class Approaches:
         self.steps: list[dict[Address, Step]] = [{} for _ in range(vantages)]
         self.checks: Counter[tuple[int, Address]] = Counter()  # of a vantage's interface
         self.errors: Counter[tuple[int, Address]] = Counter()
+        self.contexts: defaultdict[Address, Context] = defaultdict(Context)  # of checks, by router
         self._notebook = notebook
         self._seen_by = seen_by
         self._addresses: dict[Address | None, Address] = {}  # one copy of each

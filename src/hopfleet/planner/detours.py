@@ -24,6 +24,8 @@ FLOWS_TO_DIFFER = (1, 3)  # more, before a different answer is blamed on routing
 # To call a hop silent that is not is the worse error, and asking a silent router costs little.
 TOLERATED_SILENT = 0.005
 
+HOT_CHANCE = 0.2  # that a hot router answers a check, from which on it is left out
+
 REVIEWED_PER_PREFIX = 4  # vantages
 LEAST_DETOUR = 2  # routers; a route that differs in one is nearly always a balancer's branch
 MOST_RIVALS = 32  # ways to one interface
@@ -32,29 +34,30 @@ MOST_RIVALS = 32  # ways to one interface
 class Doubt(NamedTuple):
     vantage: int
     hop: int
-    expected: Address | None  # None for silence
+    about: Address  # the interface that is inferred there, or the stand-in for a silent router
+    is_silent: bool = False
 
 
 async def check_approach(tracer: Tracer, tree: Tree, vantage: int, crossing: Hop) -> None:
     """Probe the inferred hops most likely to be wrong. If one is, trace the real route."""
-    inferred = tracer.approaches.path(vantage, *crossing)
-    doubts: list[tuple[int, Address, Address | None]] = [
-        (near_hop + 1, anonymous(near), None)
-        for (near_hop, near), (far_hop, _) in pairwise(inferred)
-        if far_hop > near_hop + 1 and _risk(tracer, vantage, anonymous(near)) > TOLERATED_SILENT
+    approaches = tracer.approaches
+    inferred = approaches.path(vantage, *crossing)
+    doubts = [
+        doubt
+        for doubt in _silences(vantage, inferred)
+        if _risk(tracer, vantage, doubt.about) > TOLERATED_SILENT
     ]
     if riskiest := _riskiest(tracer, vantage, inferred[:-2]):
-        doubts.append((*riskiest, riskiest[1]))
-    approaches = tracer.approaches
-    approaches.checks.update((vantage, key) for _, key, _ in doubts)
-    asked = (_detour(tracer, tree, vantage, hop, expected) for hop, _, expected in doubts)
-    for (hop, key, _), trace in zip(doubts, await tracer.tasks.gather(asked), strict=True):
+        doubts.append(Doubt(vantage, *riskiest))
+    approaches.checks.update((vantage, doubt.about) for doubt in doubts)
+    traces = await tracer.tasks.gather(_detour(tracer, tree, doubt) for doubt in doubts)
+    for (_, hop, about, _), trace in zip(doubts, traces, strict=True):
         if trace is None:
             continue
         if await _reroute(trace, tree, hop):
             missed = {address for _, address in inferred} - {a for _, a in tree.path(vantage)}
-            approaches.errors.update((vantage, address) for address in missed | {key})
-            approaches.checks.update((vantage, address) for address in missed - {key})
+            approaches.errors.update((vantage, address) for address in missed | {about})
+            approaches.checks.update((vantage, address) for address in missed - {about})
         return
 
 
@@ -66,12 +69,12 @@ async def review(tracer: Tracer, tree: Tree) -> None:
     reviewed = min(tracer.vantages, REVIEWED_PER_PREFIX * tree.weight)
     for vantage in tracer.rng.sample(range(tracer.vantages), reviewed):
         _cut_short(tracer, tree, vantage)
-        for key, doubt in _doubts(tracer, tree, vantage):
-            doubts[key].append(doubt)
+        for doubt in _doubts(tracer, tree, vantage):
+            doubts[tracer.ledger.identity(doubt.about)].append(doubt)
     rerouted: set[int] = set()
 
     async def is_wrong(doubt: Doubt) -> bool:
-        trace = None if tracer.closing else await _detour(tracer, tree, *doubt)
+        trace = None if tracer.closing else await _detour(tracer, tree, doubt)
         if trace and doubt.vantage not in rerouted:
             rerouted.add(doubt.vantage)
             await _reroute(trace, tree, doubt.hop)
@@ -81,7 +84,7 @@ async def review(tracer: Tracer, tree: Tree) -> None:
         if await is_wrong(first):
             await tracer.tasks.gather(map(is_wrong, others))
 
-    await tracer.tasks.gather(settle(*shared) for shared in doubts.values())
+    await tracer.tasks.gather(settle(*dict.fromkeys(shared)) for shared in doubts.values())
 
 
 def _cut_short(tracer: Tracer, tree: Tree, vantage: int) -> None:
@@ -92,51 +95,48 @@ def _cut_short(tracer: Tracer, tree: Tree, vantage: int) -> None:
     path = tree.path(vantage)
     last_at = {tracer.ledger.identity(address): hop for hop, address in path}
     for hop, address in path:
-        is_repeated = last_at[tracer.ledger.identity(address)] > hop + 1
-        if hop < crossing[0] and is_repeated:
-            met = [(at, a) for at, a in path if at <= hop and a in tree.onward]
-            if met:
+        if hop < crossing[0] and last_at[tracer.ledger.identity(address)] > hop + 1:
+            if met := [(at, a) for at, a in path if at <= hop and a in tree.onward]:
                 tree.cross(vantage, met[-1])
             return
 
 
-def _doubts(tracer: Tracer, tree: Tree, vantage: int) -> Iterator[tuple[Address, Doubt]]:
-    """Each after the router that it is about."""
-    approaches, identity = tracer.approaches, tracer.ledger.identity
+def _doubts(tracer: Tracer, tree: Tree, vantage: int) -> Iterator[Doubt]:
     if tree.base:  # whose silent hops were checked toward another prefix
-        for (near_hop, near), (far_hop, _) in pairwise(tree.path(vantage)):
-            if far_hop > near_hop + 1 and near not in tree.onward:
-                yield anonymous(identity(near)), Doubt(vantage, near_hop + 1, None)
+        whole = tree.path(vantage)
+        borrowed = sum(address not in tree.onward for _, address in whole)
+        yield from _silences(vantage, whole[: borrowed + 1])
     if (crossing := tree.crossings.get(vantage)) is None:
         return
-    path = approaches.path(vantage, *crossing)
-    yield from _erred_before(tracer, vantage, path)
-    for index in range(2, len(path)):
-        hop, far = path[index]
+    path, errors = tracer.approaches.path(vantage, *crossing), tracer.approaches.errors
+    yield from (doubt for doubt in _silences(vantage, path) if errors[vantage, doubt.about])
+    if erred := [(at, a) for at, a in path[:-1] if errors[vantage, a] and not tracer.is_hot(a)]:
+        yield Doubt(vantage, *max(erred, key=lambda hop: _risk(tracer, vantage, hop[1])))
+    rivals = list(_rivals(tracer, vantage, path))
+    if tree.base:  # whose path was checked, and which a graft's should follow at first
+        rivals.append(tree.base.path(vantage))
+    identity = tracer.ledger.identity
+    for rival in rivals:
+        theirs = {(hop, identity(address)) for hop, address in rival}
+        met = max((hop for hop, a in path if (hop, identity(a)) in theirs), default=0)
+        own = [(hop, a) for hop, a in path if hop < met and (hop, identity(a)) not in theirs]
+        if len(own) >= LEAST_DETOUR:
+            yield Doubt(vantage, *min(own, key=lambda hop: tracer.heat(hop[1])))
+
+
+def _silences(vantage: int, path: list[Hop]) -> Iterator[Doubt]:
+    for (near_hop, near), (far_hop, _) in pairwise(path):
+        if far_hop > near_hop + 1:
+            yield Doubt(vantage, near_hop + 1, anonymous(near), is_silent=True)
+
+
+def _rivals(tracer: Tracer, vantage: int, path: list[Hop]) -> Iterator[list[Hop]]:
+    """The vantage's other routes to an interface of the path, of the same length."""
+    approaches = tracer.approaches
+    for before, (hop, far) in pairwise(path):
         for near, gap in tracer.graph.nears.get(far, ())[:MOST_RIVALS]:
-            rival = hop - 1 - gap, near
-            if rival != path[index - 1] and approaches.step(vantage, *rival):
-                theirs = {(at, identity(a)) for at, a in approaches.path(vantage, *rival)}
-                own = [(at, a) for at, a in path[:index] if (at, identity(a)) not in theirs]
-                if len(own) >= LEAST_DETOUR:
-                    at, address = min(own, key=lambda hop: tracer.heat(hop[1]))
-                    yield identity(address), Doubt(vantage, at, address)
-                    break
-
-
-def _erred_before(tracer: Tracer, vantage: int, path: list[Hop]) -> list[tuple[Address, Doubt]]:
-    """The silent hops of an approach, and its one worst other, that proved wrong elsewhere."""
-    errors = tracer.approaches.errors
-    silent = [
-        (anonymous(near), Doubt(vantage, hop + 1, None))
-        for (hop, near), (far_hop, _) in pairwise(path)
-        if far_hop > hop + 1 and errors[vantage, anonymous(near)]
-    ]
-    erred = [(hop, a) for hop, a in path[:-1] if errors[vantage, a] and not tracer.is_hot(a)]
-    if silent or not erred:
-        return silent
-    hop, address = max(erred, key=lambda hop: _risk(tracer, vantage, hop[1]))
-    return [(tracer.ledger.identity(address), Doubt(vantage, hop, address))]
+            if (rival := (hop - 1 - gap, near)) != before and approaches.step(vantage, *rival):
+                yield [*approaches.path(vantage, *rival), (hop, far)]
 
 
 async def _reroute(trace: Trace, tree: Tree, hop: int) -> bool:
@@ -166,29 +166,36 @@ def _riskiest(tracer: Tracer, vantage: int, hops: list[Hop]) -> Hop | None:
     return tracer.rng.choice(risks)[1] if risks and tracer.rng.random() < SPOT_CHECKS else None
 
 
-async def _detour(
-    tracer: Tracer, tree: Tree, vantage: int, hop: int, expected: Address | None
-) -> Trace | None:
-    """A trace that went elsewhere at this hop, if no flow goes where it was expected to."""
+async def _detour(tracer: Tracer, tree: Tree, doubt: Doubt) -> Trace | None:
+    """A trace that went elsewhere at the doubted hop, if no flow goes where it was expected to."""
     identity, graph = tracer.ledger.identity, tracer.graph
+    expected = None if doubt.is_silent else doubt.about
+    context = tracer.approaches.contexts[identity(doubt.about)]
+
+    def falls_on_hot() -> bool:
+        """As where a hot router is the other branch of a balancer."""
+        likely = tracer.ledger.footprint(context)
+        return sum(p for account, p in likely if tracer.is_hot(account.identity)) > HOT_CHANCE
 
     def agrees(answer: Address | None) -> bool:
         if answer is None or expected is None:
             return answer is expected
         return identity(answer) == identity(expected) or graph.are_siblings(answer, expected)
 
-    async def attempt() -> Trace | None:
-        trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
+    async def attempt(is_first: bool) -> Trace | None:
+        trace = Trace(tracer, tracer.flow(doubt.vantage, tree.prefix, tree.priority))
         trace.flow.optional = expected is not None
-        try:
-            result = await trace.probe(hop, "detour", tree.contexts["detour"], expected, 0.8)
-        except Abandoned:
-            return None
-        trace.flow.optional = False
-        return None if agrees(result.responder) else trace
+        moot = falls_on_hot if is_first else bool
+        with suppress(Abandoned):
+            if not moot() and await trace.probe_unless(
+                moot, doubt.hop, "detour", context, expected, 0.8
+            ):
+                trace.flow.optional = False
+                return None if agrees(trace.results[doubt.hop].responder) else trace
+        return None
 
-    traces = [await attempt()]
+    traces = [await attempt(is_first=True)]
     for flows in FLOWS_TO_DIFFER:
         if all(traces):
-            traces += await tracer.tasks.gather(attempt() for _ in range(flows))
+            traces += await tracer.tasks.gather(attempt(is_first=False) for _ in range(flows))
     return traces[0] if all(traces) else None

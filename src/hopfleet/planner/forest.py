@@ -55,6 +55,7 @@ class Forest:
         self.trees[tree.prefix] = tree
         self._tracer.tasks.resolve(tree.ready, None)
         self._tracer.tasks.resolve(tree.explored, None)
+        self._group.start(review(self._tracer, tree))
         self.grown += 1
         if tree.base is None:
             self._enrol(block, tree)
@@ -63,9 +64,7 @@ class Forest:
         self._tracer.notebook.note("members", prefix, tree.prefix)
         self._pairs.join(prefix, tree)
         self._tracer.on_member(prefix, tree)
-        tree.weight += 1
-        if tree.base:
-            tree.base.weight += 1
+        tree.add_member()
         if prefix in self.looping and tree.prefix not in self._looped:
             self._looped.add(tree.prefix)
             self._group.start(self._explore_loop(prefix, tree))

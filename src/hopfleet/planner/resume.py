@@ -78,6 +78,7 @@ def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
         site = sites.site(block_of[prefix], last_hop)
         if prefix in members:
             site.placed.append(prefix)
+            trees[members[prefix]].add_member()
         elif site.trees:
             sites.place(site, prefix)
         else:

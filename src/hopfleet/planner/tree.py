@@ -50,6 +50,11 @@ class Tree:
         self.gaps: list[tuple[Address, int, int]] = []  # the hop before each, and its place
         self.contexts: defaultdict[str, Context] = defaultdict(Context)
 
+    def add_member(self) -> None:
+        self.weight += 1
+        if self.base:
+            self.base.weight += 1
+
     def extend(self, hops: list[Hop]) -> None:
         """Add a run of hops whose last is in the tree, or ends a path."""
         onward, note = self.onward, self._tracer.notebook.note
