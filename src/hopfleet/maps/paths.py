@@ -44,13 +44,15 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     lenders = np.where((trees == prefixes) | _loops(index, trees), NONE, trees)
     lent, lent_address, lent_hop = _sightings(index, vantages, lenders)
     merging, merging_address = _merging(index.merges, flat)
-    places = np.concatenate([own[own_hop], lent[lent_hop], merging])
-    addresses = np.concatenate([own_address[own_hop], lent_address[lent_hop], merging_address])
+    places = np.concatenate([own[own_hop], merging, lent[lent_hop]])
+    addresses = np.concatenate([own_address[own_hop], merging_address, lent_address[lent_hop]])
     rows = first_rows(ix.pair_key(places, addresses))
     places, addresses, borrowed = places[rows], addresses[rows], rows >= own_hop.sum()
     loops = _loops(index, prefixes)
     extra = (flat[places] >= 0) & (flat[places] != addresses) & ~loops[places // WIDTH]
-    extra &= ~(borrowed & measured[places])  # it would turn a measured hop into an inferred one
+    needed = rows < own_hop.sum() + len(merging)
+    extra &= needed | ~(borrowed & measured[places])  # it would make a measured hop inferred
+    measured[places[extra & borrowed]] = False
     return Paths(cells, measured.reshape(cells.shape), places[extra], addresses[extra])
 
 

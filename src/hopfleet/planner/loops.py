@@ -74,7 +74,7 @@ class Loops:
         passed = [(a, at) for at, a in loop.hops(min(before_hop, hop - 2), hop - 1)]
         tracer, ends = self._tracer, self._ends
         is_link = share_a_link(before, after)
-        if _come_back_unlike(loop, hop):
+        if _come_back_unlike(loop, hop) or (after in ends and before_hop < hop - 1):
             return True
         # Other prefixes may end at the way back too, if they come in by another border. Then they
         # pass the last hop, but not the hop before it.
