@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
 from itertools import groupby
 from operator import attrgetter
@@ -21,6 +22,7 @@ FORMAT = 2
 # A round has a great many small batches, and Arrow's cost is mostly per table. So neighbours are
 # read as one, up to this size.
 JOINED_BYTES = 16 << 20
+THREADS, RUN_RECORDS = 6, 128  # each reads that many at a time; Arrow and zstd release the GIL
 
 _ZSTD = pa.Codec("zstd")
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
@@ -91,9 +93,18 @@ class Batches:
     _tables: Collection[str] | None = None
 
     def __iter__(self) -> Iterator[Findings]:
-        for path, records in groupby(self._records, attrgetter("path")):
-            places = ((record.sequence, record.offset) for record in records)
-            yield from decode(segments.read(path, places), self._tables)
+        runs = []
+        for _, group in groupby(self._records, attrgetter("path")):
+            records = list(group)
+            runs += [records[at : at + RUN_RECORDS] for at in range(0, len(records), RUN_RECORDS)]
+        with ThreadPoolExecutor(THREADS) as pool:
+            for at in range(0, len(runs), THREADS):  # so that a slow reader holds only a few
+                for joined in pool.map(self._read, runs[at : at + THREADS]):
+                    yield from joined
+
+    def _read(self, run: list[Location]) -> list[Findings]:
+        places = ((record.sequence, record.offset) for record in run)
+        return list(decode(segments.read(run[0].path, places), self._tables))
 
     def only(self, tables: Collection[str]) -> "Batches":
         """The same batches, without the cost of decoding any other table."""
