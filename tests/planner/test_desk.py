@@ -115,7 +115,7 @@ def test_only_results_in_a_saved_batch_are_acknowledged(bench):
     bench.wait(3)
     assert bench.saved == []
     bench.desk.mark_saved()
-    assert bench.desk.unsaved_acks
+    assert bench.desk.unsaved_acks and bench.desk.counters["saved_in_5000ms"] == 1
     bench.wait(0.3)
     assert (bench.saved, bench.desk.unsaved_acks) == ([1], False)
 

@@ -38,7 +38,8 @@ from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
 from hopfleet.store import Fenced
 
 SAVE_S = 0.2  # the least between the starts of two batches
-REPORT_TIMEOUT_S = 2.0
+REPORT_TIMEOUT_S = 30.0  # late advice is safe, and asking again would only add to the backlog
+BREATH_S = 0.002
 MAX_TRACES = 64  # live ones at once
 COLLECT_S = 1.0
 
@@ -224,7 +225,11 @@ class _ShardWorker(_Worker):
             self.planner.tick(monotonic(), self.mandate.authority_until)
             if (now := monotonic()) < self.mandate.tenure.authority_until:
                 self.planner.dispatch(now)
-            await asyncio.sleep(0 if self.planner.busy else TICK_S)
+            # A turn of the loop reads only 32 KiB from a connection, so even a busy shard must
+            # leave it many: one breath goes on the agents, and the next on large messages.
+            busy = self.planner.busy
+            await asyncio.sleep(BREATH_S)
+            await asyncio.sleep(BREATH_S if busy else TICK_S - BREATH_S)
 
     async def _save(self) -> NoReturn:
         while True:
@@ -239,17 +244,22 @@ class _ShardWorker(_Worker):
         while True:
             if address := self.mandate.keeper:
                 with closing(Client(self.network, address)) as keeper:
-                    while address == self.mandate.keeper:
-                        await self._consult(keeper)
-            await asyncio.sleep(TICK_S)
+                    async with asyncio.TaskGroup() as tasks:
+                        consulting = tasks.create_task(self._consult(keeper))
+                        while address == self.mandate.keeper:
+                            await asyncio.sleep(REPORT_S)
+                        consulting.cancel()
+            else:
+                await asyncio.sleep(TICK_S)
 
-    async def _consult(self, keeper: Client) -> None:
-        began = monotonic()
-        post = calls.RoundReport(self.duty.round, self.planner.report(began))
-        try:
-            advice = await keeper.call(calls.REPORT, post, REPORT_TIMEOUT_S)
-        except RpcError as error:
-            log.debug("no advice: %s", error)
-        else:
-            self.planner.follow(advice, monotonic())
-        await asyncio.sleep(began + REPORT_S - monotonic())
+    async def _consult(self, keeper: Client) -> NoReturn:
+        while True:
+            began = monotonic()
+            post = calls.RoundReport(self.duty.round, self.planner.report(began))
+            try:
+                advice = await keeper.call(calls.REPORT, post, REPORT_TIMEOUT_S)
+            except RpcError as error:
+                log.debug("no advice: %s", error)
+            else:
+                self.planner.follow(advice, monotonic())
+            await asyncio.sleep(began + REPORT_S - monotonic())

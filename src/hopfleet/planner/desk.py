@@ -28,6 +28,7 @@ LEAD_MARGIN_S = 0.005
 DELAY_QUANTILE = 0.9
 PEAK_MEMORY_S = 3.0
 REVIEW_S = 0.2
+SAVE_LIMITS_MS = (300, 500, 1_000, 2_000, 5_000)  # results are counted by how long saving took
 STALL_S = 0.5  # a longer gap between ticks was the shard's own pause
 MAX_SESSIONS = 4  # kept for each vantage, so that a straggling Ask is still recognised
 
@@ -85,6 +86,7 @@ class Desk:
         self._deadlines: list[tuple[float, int, _Seat, list[Probe]]] = []
         self._uncut: set[_Session] = set()
         self._cut: list[tuple[_Session, int]] = []
+        self._uncut_since = self._cut_since = math.inf  # when the oldest result of each came
         # Agents are judged by a clock that stands still while the shard itself is stalled.
         self._stalled_s = 0.0
         self._ticked_at = self._dispatched_at = self._reviewed_at = now
@@ -132,6 +134,7 @@ class Desk:
         if fresh:
             session.received += len(fresh)
             self._uncut.add(session)
+            self._uncut_since = min(self._uncut_since, now)
             seat.open.difference_update([result.id for result in fresh])
         if ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
             self._send(seat, now)
@@ -169,9 +172,13 @@ class Desk:
         """A batch was taken that holds every result received so far."""
         self._cut += [(session, session.received) for session in self._uncut]
         self._uncut.clear()
+        self._cut_since, self._uncut_since = min(self._cut_since, self._uncut_since), math.inf
 
     def mark_saved(self) -> None:
+        took_ms, self._cut_since = 1000 * (self._ticked_at - self._cut_since), math.inf
+        limit = next((f"{ms}ms" for ms in SAVE_LIMITS_MS if took_ms <= ms), "longer")
         for session, count in self._cut:
+            self.counters[f"saved_in_{limit}"] += count - session.saved
             session.saved = count
         self._cut.clear()
 
