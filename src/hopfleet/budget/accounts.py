@@ -1,5 +1,6 @@
 """What probes queue for: routers' accounts, and gates on what is not yet known."""
 
+import math
 from typing import Any
 
 from hopfleet.budget.backoff import BackOff
@@ -23,12 +24,12 @@ RAMP_GAIN = 1.45  # over the recent rate
 class Gate:
     """Admits work in turn: each admission moves `free_at` on by its cost in seconds."""
 
-    __slots__ = ("armed", "free_at", "queue")
+    __slots__ = ("free_at", "queue", "turn_at")
 
     def __init__(self) -> None:
         self.free_at = 0.0
         self.queue: list[tuple[int, int, Any]] = []  # a heap of (priority, age, claim)
-        self.armed = False  # the ledger will come back to its queue
+        self.turn_at: float | None = None  # when the ledger will come back to its queue
 
 
 class Ramp(Gate):
@@ -112,9 +113,10 @@ class Account(Gate):
                 whole_s *= min(max(self.heard / self.charged, LEAST_CALIBRATION), 1.0)
             if self.charged > 4 * CALIBRATED_AFTER:
                 self.charged, self.heard = self.charged / 2, self.heard / 2
+        standing_s = whole_s / standing if standing < LEAST_TRUST else math.inf
         if self.name is None:
             whole_s /= min(LEAST_TRUST + (1 - LEAST_TRUST) * self.replies / trusted_from, 1.0)
-        cost_s = whole_s / part
+        cost_s = min(whole_s / part, standing_s)
         if self.back_off is not None and start < self.back_off.until:
             # The replies that it dropped have made it look less likely than it is.
             cost_s = max(cost_s, min(10 * chance, 1.0) / self.back_off.rate_at(start))

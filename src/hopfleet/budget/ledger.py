@@ -6,7 +6,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
-from hopfleet.budget.accounts import Account, Gate
+from hopfleet.budget.accounts import LEAST_TRUST, Account, Gate
 from hopfleet.budget.odds import Context, Footprint, Pool
 from hopfleet.budget.pacing import overrun_chance, pace
 from hopfleet.core.addresses import Address
@@ -200,8 +200,16 @@ class Ledger:
     def lease(self, parts: Mapping[Address, float], until: float) -> None:
         for identity, part in parts.items():
             account = self._identities.get(identity)
-            if account is not None:
-                account.part, account.part_until = max(part, self.standing), until
+            if account is None:
+                continue
+            before = account.part if self.cursor < account.part_until else self.standing
+            account.part, account.part_until = max(part, self.standing), until if part else 0.0
+            if LEAST_TRUST * account.part > before and account.free_at > self.cursor:
+                # What was booked at the smaller part is paid off at the new one.
+                owed_s = (account.free_at - self.cursor) * before / account.part
+                account.free_at = self.cursor + owed_s / LEAST_TRUST
+                if account.queue:
+                    self._arm(account, account.free_at)
 
     @property
     def backlog(self) -> int:
@@ -249,6 +257,8 @@ class Ledger:
         turns = self._turns
         while turns and turns[0][0] <= until:
             at, _, gate = heapq.heappop(turns)
+            if at != gate.turn_at:  # it was given an earlier one
+                continue
             now = max(now, at)
             queue, moves = gate.queue, MOVES_PER_TURN
             while queue and moves and gate.free_at <= now:
@@ -258,7 +268,7 @@ class Ledger:
                     moves -= not (isinstance(gate, Pool) or gate is self._fleet)
                 else:
                     yield entry[2], slot
-            gate.armed = False
+            gate.turn_at = None
             if queue:
                 self._arm(gate, max(gate.free_at, now if moves else now + RETRY_S))
         self.cursor = until
@@ -303,7 +313,7 @@ class Ledger:
 
     def _queue(self, entry: tuple[int, int, Claim], gate: Gate) -> None:
         heapq.heappush(gate.queue, entry)
-        if not gate.armed:
+        if gate.turn_at is None:
             self._arm(gate, gate.free_at)
 
     def _footprint_of(self, claim: Claim) -> Footprint:
@@ -350,7 +360,7 @@ class Ledger:
         self.waiting -= 1
 
     def _arm(self, gate: Gate, at: float) -> None:
-        gate.armed = True
+        gate.turn_at = at
         heapq.heappush(self._turns, (at, next(self._age), gate))
 
     def settle(self, claim: Claim, responder: Address | None) -> None:
@@ -394,7 +404,8 @@ class Ledger:
         if account.free_at < now + MOST_DEBT_S:
             account.charge(1.0, now, now, self.standing, self._trusted_from)
         self.active.add(account)
-        part = account.part if now < account.part_until else 0.0
+        # A shard that has leased no part of the router asks it too seldom to count against others.
+        part = account.part if now < account.part_until else 1.0
         reserve_s = 1 / (account.pace.reserve * max(part, 1 / self.shards))
         for pool in pools:
             pool.surprised(account, 1 / account.pace.reserve if pool.local else reserve_s)
