@@ -260,3 +260,33 @@ def test_agents_can_import_it_without_heavy_libraries():
     script = "import sys, hopfleet.net; print(*sys.modules)"
     loaded = set(subprocess.check_output([sys.executable, "-c", script], text=True).split())
     assert not loaded & {"numpy", "aiohttp", "cryptography", "pyarrow"}
+
+
+def test_a_stream_carries_replies_unasked_until_a_refusal(keys):
+    ways, heard = [], []
+
+    def take(number, _, reply):
+        if number < 0:
+            raise Refused("negative")
+        ways.append(reply)
+        reply(number)
+
+    async def run():
+        network, method = TlsNetwork(coordinator_file(keys)), Method("count", int, int)
+        server = Server(network)
+        server.handle_stream(method, take)
+        client = Client(network, await server.listen())
+        send, ended = client.stream(method, heard.append)
+        send(1)
+        while not ways:
+            await asyncio.sleep(0.01)
+        ways[0](2)
+        send(3)
+        send(-1)
+        with pytest.raises(Refused, match="negative"):
+            await ended
+        client.close()
+        server.close()
+
+    asyncio.run(asyncio.wait_for(run(), PATIENCE_S))
+    assert heard == [1, 2, 3]

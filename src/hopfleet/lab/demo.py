@@ -1,5 +1,6 @@
 """Rounds of `hopfleet map` on an emulated network, in real time, audited against its truth."""
 
+import os
 import subprocess
 import sys
 import threading
@@ -30,6 +31,7 @@ from hopfleet.net import free_addresses
 SAMPLE_S = 0.1
 PROGRESS_S = 1.0
 AGENTS_PER_HOST = 60  # an emulator process for each
+NICENESS = 10  # of the fleet: real routers do not wait for its CPU, so emulated ones must not
 
 Progress = Callable[[str, FleetStatus], None]  # given the web page's address
 
@@ -102,7 +104,7 @@ class _Run:
         with ExitStack() as stack:
             fleet = stack.enter_context(
                 subprocess.Popen(
-                    self._command(), stdout=subprocess.DEVNULL, preexec_fn=die_with_parent
+                    self._command(), stdout=subprocess.DEVNULL, preexec_fn=_take_second_place
                 )
             )
             stack.callback(fleet.terminate)
@@ -145,6 +147,11 @@ class _Run:
     def _report(self, progress: Progress) -> None:
         with suppress(HopfleetError):
             progress(f"http://{self._api}", Client(self._api, timeout_s=2 * PROGRESS_S).status())
+
+
+def _take_second_place() -> None:
+    die_with_parent()
+    os.nice(NICENESS)
 
 
 @contextmanager
