@@ -42,6 +42,14 @@ class Ending(IntEnum):
     INCONCLUSIVE = 9
 
 
+class Stage(IntEnum):
+    """Work on a tree that follows its spanning or grafting."""
+
+    EXPLORED = 0
+    LOOPED = 1
+    REVIEWED = 2
+
+
 def _schema(**columns: pa.DataType) -> pa.Schema:
     return pa.schema(columns.items())
 
@@ -76,7 +84,7 @@ SCHEMAS: dict[str, pa.Schema] = {
     "onward": _schema(tree=_U32, near=ADDRESS, far=ADDRESS, gap=_U8),
     # The last row of a (tree, vantage) stands.
     "crossings": _schema(tree=_U32, vantage=_U16, hop=_U8, address=ADDRESS),
-    # Finished trees. `base` is null or a tree without a base.
+    # Trees that have a path for every vantage. `base` is null or a tree without a base.
     "trees": _schema(tree=_U32, base=_U32),
     # The last row of a prefix stands.
     "members": _schema(prefix=_U32, tree=_U32),
@@ -87,6 +95,14 @@ SCHEMAS: dict[str, pa.Schema] = {
     "checks": _schema(vantage=_U16, prefix=_U32, tree=_U32, right=pa.bool_()),
     # Where a tree gives `address`, this vantage is answered from `face`, by the same router.
     "faces": _schema(vantage=_U16, address=ADDRESS, face=ADDRESS),
+    # The next four spare a successor work. This one has what was done for a tree.
+    "stages": _schema(tree=_U32, stage=_U8),
+    # A row for each flow that was sent to look for branches, and took this stretch of path.
+    "stretches": _schema(near=ADDRESS, far=ADDRESS, after=ADDRESS, beyond=ADDRESS),
+    # Where a flow first crossed a link: `far` answered at `hop`.
+    "passages": _schema(near=ADDRESS, far=ADDRESS, vantage=_U16, prefix=_U32, hop=_U8),
+    # Links that need no search of their own any more, whether or not they exist.
+    "searches": _schema(near=ADDRESS, far=ADDRESS),
     # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.
     "identities": _schema(address=ADDRESS, identity=ADDRESS),
     # What alias probes showed. `alias` is a confirmed alias, or null.

@@ -32,7 +32,8 @@ def report_link(tracer: Tracer, sighting: Sighting) -> None:
     graph.seen_by[link] |= 1 << flow.vantage
     if not gap and (near, far) not in graph.passages:
         far_hop = sighting.near_hop + 1
-        graph.passages[near, far] = Passage(flow.vantage, flow.prefix, flow.priority, far_hop)
+        graph.passages[near, far] = Passage(flow.vantage, flow.prefix, far_hop)
+        tracer.notebook.note("passages", near, far, *graph.passages[near, far])
     if link in graph.checking or (link in graph.links and not graph.is_suspect(link)):
         return
     if graph.unstable.isdisjoint((near, far)) and graph.joins(near, far, gap):

@@ -22,7 +22,6 @@ VANTAGES_PER_INTERFACE = 12
 # others, each of which is a further chance to find them.
 FLOWS_BY_DEPTH = (8, 10, 7, 7, 6, 5)
 HALVING = 200  # optional replies from a router, after which its stretches get half the flows
-STRETCH_HOPS = 2  # after the interface, that tell stretches apart
 
 
 class Stretch(NamedTuple):
@@ -31,6 +30,11 @@ class Stretch(NamedTuple):
     near: Address | None
     far: Address
     after: tuple[Address, ...]
+
+    @property
+    def routers(self) -> tuple[Address | None, ...]:
+        """An address of each of the four that tell stretches apart."""
+        return (self.near, self.far, *self.after, None, None)[:4]
 
     @classmethod
     def along(cls, near: Address | None, far: Address, rest: list[Hop]) -> "Stretch":
@@ -45,6 +49,8 @@ class Coverage:
         self.askers: Counter[Address] = Counter()  # and for each that was sent to its router
         self.top_ups: Counter[Address] = Counter()  # flows sent only to look for its siblings
         self.under_way: Counter[Address] = Counter()  # those of them not yet answered
+        self.followed: Counter[Address] = Counter()  # flows that were followed back from it
+        self.followers: Counter[Address] = Counter()  # a bit for each vantage of those
         self.foreign: set[Address] = set()  # another shard found it, and explores around it
         self.flows: Counter[int] = Counter()  # along each stretch, by its `key`
         self.doubts: Counter[tuple[Address, Address]] = Counter()  # tests of a link not seen
@@ -55,8 +61,8 @@ class Coverage:
 
     def key(self, stretch: Stretch) -> int:
         """The same for all stretches through the same routers."""
-        identity, (near, far, after) = self._ledger.identity, stretch
-        return hash((near and identity(near), identity(far), *map(identity, after[:STRETCH_HOPS])))
+        identity = self._ledger.identity
+        return hash(tuple([address and identity(address) for address in stretch.routers]))
 
     def due_at(self, far: Address) -> int:
         """Flows that must still reach an interface."""

@@ -1,9 +1,11 @@
 """Growing trees: each is grafted onto a spanned one if it can be, and spanned if not."""
 
 from collections import defaultdict
+from collections.abc import Container
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Stage
 from hopfleet.core.tasks import Group
 from hopfleet.planner.blocks import Block
 from hopfleet.planner.detours import review
@@ -31,9 +33,9 @@ class Forest:
         self._tracer = tracer
         self._group = group
         self._spanner = Spanner(tracer, group)
-        self._pairs = Pairs(tracer, group)
-        tracer.graph.on_shared = self._pairs.notice
-        tracer.on_answer = LooseEnds(tracer, group, self._pairs).notice
+        self.pairs = Pairs(tracer, group)
+        tracer.graph.on_shared = self.pairs.notice
+        tracer.on_answer = LooseEnds(tracer, group, self.pairs).notice
         self.trees: dict[int, Tree] = {}
         self.grown = 0
         self.spanned: list[Tree] = []
@@ -50,20 +52,23 @@ class Forest:
         self.join(tree.prefix, tree)
         self._group.start(self._grow(block, tree, trace, end, end.hop if end else start))
 
-    def keep(self, block: Block, tree: Tree) -> None:
-        """Take over a tree that an earlier owner finished."""
+    def keep(self, block: Block, tree: Tree, stages: Container[int]) -> None:
+        """Take over a tree that has its paths, and go on from the `stages` that it has passed."""
         self.trees[tree.prefix] = tree
-        self._tracer.tasks.resolve(tree.ready, None)
-        self._tracer.tasks.resolve(tree.explored, None)
-        self._group.start(review(self._tracer, tree))
-        self.grown += 1
         if tree.base is None:
             self._enrol(block, tree)
+        if Stage.LOOPED in stages:
+            self._looped.add(tree.prefix)
+        self._group.start(self._refine(tree, stages))
 
     def join(self, prefix: int, tree: Tree) -> None:
         self._tracer.notebook.note("members", prefix, tree.prefix)
-        self._pairs.join(prefix, tree)
         self._tracer.on_member(prefix, tree)
+        self.count(prefix, tree)
+
+    def count(self, prefix: int, tree: Tree) -> None:
+        """Take account of a member, new or saved."""
+        self.pairs.join(prefix, tree)
         tree.add_member()
         if prefix in self.looping and tree.prefix not in self._looped:
             self._looped.add(tree.prefix)
@@ -80,6 +85,7 @@ class Forest:
     async def _explore_loop(self, prefix: int, tree: Tree) -> None:
         await tree.explored
         await find_ways_back(self._tracer, tree, prefix)
+        self._tracer.notebook.note("stages", tree.prefix, Stage.LOOPED)
 
     async def _grow(
         self, block: Block, tree: Tree, trace: Trace | None, end: End | None, start: int
@@ -93,14 +99,26 @@ class Forest:
         if tree.base is None:
             self._enrol(block, tree)
             await self._spanner.span(tree)
-        tracer.tasks.resolve(tree.ready, None)
-        await Branches(tracer, tree).enumerate()
-        tracer.tasks.resolve(tree.explored, None)
-        self._group.start(review(tracer, tree))
-        await find_faces(tracer, tree)
-        tree.contexts.clear()
         tracer.notebook.note("trees", tree.prefix, tree.base.prefix if tree.base else None)
+        await self._refine(tree, ())
+
+    async def _refine(self, tree: Tree, stages: Container[int]) -> None:
+        tracer, is_explored = self._tracer, Stage.EXPLORED in stages
+        tracer.tasks.resolve(tree.ready, None)
+        if not is_explored:
+            await Branches(tracer, tree).enumerate()
+        tracer.tasks.resolve(tree.explored, None)
+        if Stage.REVIEWED not in stages:
+            self._group.start(self._review(tree))
+        if not is_explored:
+            await find_faces(tracer, tree)
+            tracer.notebook.note("stages", tree.prefix, Stage.EXPLORED)
+        tree.contexts.clear()
         self.grown += 1
+
+    async def _review(self, tree: Tree) -> None:
+        await review(self._tracer, tree)
+        self._tracer.notebook.note("stages", tree.prefix, Stage.REVIEWED)
 
     def _enrol(self, block: Block, tree: Tree) -> None:
         """Offer a tree that is, or is about to be, spanned as a base for others."""

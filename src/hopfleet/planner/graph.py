@@ -25,7 +25,6 @@ class Passage(NamedTuple):
 
     vantage: int
     prefix: int
-    priority: int
     hop: int
 
 
@@ -209,6 +208,11 @@ class Graph:
             self._siblings.add(key)
             self.balanced.update((a, b))
             self._notebook.note("siblings", *key)
+
+    def restore_siblings(self, siblings: Iterable[Row]) -> None:
+        for a, b, terminal in siblings:
+            self._siblings.add((a, b, terminal))
+            self.balanced.update((a, b))
 
     def follow(self, links: Iterable[Row]) -> None:
         """Take in `links` findings that others saved."""

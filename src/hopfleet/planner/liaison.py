@@ -24,7 +24,6 @@ class Liaison:
         self._reported_at = now
         self._use: dict[Account, float] = {}  # recent parts of hot routers' budgets
         self._held: dict[Address, float] = {}
-        self.knows_identities = False
         self.has_heard_all = False  # every shard is done, and its news has arrived
 
     def announce(self, saved: Mapping[str, list[Row]]) -> None:
@@ -72,7 +71,7 @@ class Liaison:
         self._keeper_epoch = advice.epoch
         self._cursor, self._identity_cursor = advice.cursor, advice.identity_cursor
         ledger.identify(advice.identities)
-        self.knows_identities = True
+        tracer.tasks.resolve(tracer.identified, None)
         if self._index == 0:
             tracer.notebook.rows["identities"] += advice.identities.items()
         returned = dict.fromkeys(self._held, 0.0)

@@ -5,7 +5,6 @@ from the way out have several routers before one address, and only the hop befor
 flow that got there is already paid for, so one more probe is the cheapest way to find out.
 """
 
-from collections import Counter
 from copy import copy
 
 from hopfleet.core.addresses import Address, is_identity
@@ -25,8 +24,7 @@ class LooseEnds:
         self._tracer = tracer
         self._group = group
         self._pairs = pairs
-        self._flows: Counter[Address] = Counter()  # that were followed back from each address
-        self._vantages: Counter[Address] = Counter()  # a bit for each whose flow was
+        self._coverage = tracer.graph.coverage
 
     def notice(self, trace: Trace, hop: int) -> None:
         """Call when a router has answered a trace."""
@@ -34,21 +32,23 @@ class LooseEnds:
         if trace.flow.purpose is not Purpose.MAP or hop == 1 or not is_identity(address):
             return
         if hop - 1 in trace.results or self._is_open(address, vantage):
-            self._flows[address] += 1
-            self._vantages[address] |= 1 << vantage
+            self._coverage.followed[address] += 1
+            self._coverage.followers[address] |= 1 << vantage
             if hop - 1 not in trace.results:
                 self._group.start(self._follow_back(trace, hop))
 
     def _is_open(self, address: Address, vantage: int) -> bool:
-        graph, vantages = self._tracer.graph, self._vantages[address]
+        graph, vantages = self._tracer.graph, self._coverage.followers[address]
         is_stranger = not vantages >> vantage & 1
         if graph.may_pair(address):
-            return is_stranger or self._flows[address] < FLOWS_PER_WAY_IN * graph.ways_in(address)
+            return is_stranger or self._coverage.followed[
+                address
+            ] < FLOWS_PER_WAY_IN * graph.ways_in(address)
         if not is_stranger or vantages.bit_count() >= VANTAGES_PER_ADDRESS:
             return False
         nears = graph.nears.get(address)
         return not nears or not (
-            address in graph.coverage.foreign or self._tracer.is_hot(nears[0][0])
+            address in self._coverage.foreign or self._tracer.is_hot(nears[0][0])
         )
 
     async def _follow_back(self, first: Trace, hop: int) -> None:

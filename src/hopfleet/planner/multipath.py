@@ -85,21 +85,19 @@ class Branches:
             wave += islice(own, flows - len(wave))
             wave += self._strangers(stretch, is_first * coverage.strangers_due(far), by_link=False)
             if not wave:
-                return
+                break
             # Counted at once, so that other trees do not send the same flows meanwhile.
             key = coverage.key(stretch)
             coverage.top_ups[far] += len(wave)
             coverage.under_way[far] += len(wave)
             coverage.flows[key] += flows
             answers = await tracer.tasks.gather(
-                self._try_flow(stretch, *place, i < alone) for i, place in enumerate(wave)
+                self._try_flow(stretch, *place, i < alone, key if i < flows else None)
+                for i, place in enumerate(wave)
             )
             coverage.under_way[far] -= len(wave)
-            coverage.flows[key] -= flows
-            for answer in filter(None, answers[:flows]):
-                self._count(stretch, answer)
             if not any(answers):
-                return
+                break
 
     def _strangers(self, stretch: Stretch, most: int, *, by_link: bool) -> list[Place]:
         """Vantages that have not been asked at the interface's router, but are inferred to pass
@@ -117,32 +115,38 @@ class Branches:
             coverage.askers[router] |= 1 << vantage
         return places
 
-    def _count(self, stretch: Stretch, answer: Address) -> None:
+    def _count(self, stretch: Stretch, key: int, answer: Address | None) -> None:
         """A flow is evidence about the stretch that it took, whichever it was sent to."""
-        identity = self._tracer.ledger.identity
+        coverage, identity = self._coverage, self._tracer.ledger.identity
+        coverage.flows[key] -= 1
+        if answer is None:
+            return
         same = identity(answer) == identity(stretch.far)
         if taken := stretch if same else self._stretch_at.get(answer):
-            self._coverage.flows[self._coverage.key(taken)] += 1
+            coverage.flows[coverage.key(taken)] += 1
+            self._tracer.notebook.note("stretches", *taken.routers)
 
     async def _try_flow(
-        self, stretch: Stretch, vantage: int, hop: int, is_needed: bool
+        self, stretch: Stretch, vantage: int, hop: int, is_needed: bool, key: int | None
     ) -> Address | None:
-        """Who answers a new flow where the stretch's interface did."""
+        """Who answers a new flow where the stretch's interface did. `key` is what the flow was
+        counted under."""
         tracer, tree, (near, far, _) = self._tracer, self._tree, stretch
         identity = tracer.ledger.identity
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
         trace.flow.optional = not is_needed
-        try:
-            result = await trace.probe(hop, "branch", self._fans[near and identity(near)], far, 0.8)
-            other = trace.routers.get(hop)
-            if result.responder is None:
+        with suppress(Abandoned):
+            await trace.probe(hop, "branch", self._fans[near and identity(near)], far, 0.8)
+        other = trace.routers.get(hop)
+        if key is not None:
+            self._count(stretch, key, other)
+        with suppress(Abandoned):
+            if hop in trace.misses:
                 await self._past_silence(trace, hop, far)
             elif other and self._leads_elsewhere(stretch, other):
                 await stitch(trace, tree, hop, back_to=hop, stop_set=self)
             if near and other and other != far and self._may_follow(near, other):
                 await trace.backward(hop, lambda at, _: at < hop)
-        except Abandoned:
-            return None
         is_parallel = (
             other
             and identity(other) == identity(far)

@@ -10,6 +10,8 @@ from hopfleet.core.findings import SCHEMAS, Findings
 
 Row = tuple[Any, ...]
 
+ANSWERS = ["vantage", "prefix", "hop_limit", "outcome", "responder"]
+
 
 class Notebook:
     def __init__(self) -> None:
@@ -39,11 +41,11 @@ def to_rows(table: pa.Table) -> list[Row]:
 
 
 def gather(batches: Iterable[Findings]) -> Findings:
-    """One table of each name. Of `hops`, only the routers that answered are kept."""
+    """One table of each name. Of `hops`, only who answered where is kept."""
     parts: defaultdict[str, list[pa.Table]] = defaultdict(list)
     for batch in batches:
         for name, table in batch.items():
-            parts[name].append(table.select(["outcome", "responder"]) if name == "hops" else table)
+            parts[name].append(table.select(ANSWERS) if name == "hops" else table)
     return {
         name: pa.concat_tables(parts[name]) if parts[name] else schema.empty_table()
         for name, schema in SCHEMAS.items()

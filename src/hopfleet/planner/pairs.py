@@ -14,6 +14,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Group
 from hopfleet.planner.faces import find_faces
 from hopfleet.planner.graph import Passage
+from hopfleet.planner.notebook import Row
 from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
@@ -47,6 +48,13 @@ class Pairs:
         self._trees[prefix] = tree
         for far in self._treeless.pop(prefix, ()):
             self.notice(far)
+
+    def resume(self, searches: list[Row]) -> None:
+        """Go on from an earlier owner's `searches`, once its passages are in the graph."""
+        self._searched.update((self._router(near, far), far) for near, far in searches)
+        for _, far in self._graph.passages:
+            if self._needs_search(far):
+                self.notice(far)
 
     def notice(self, far: Address) -> None:
         """Call when the links into an address may need a search."""
@@ -97,7 +105,9 @@ class Pairs:
             if len(queue) == 1:  # one search at a time, since it covers all that answer it
                 for link in queue:  # grows as it is read
                     if (router, link[1]) not in self._searched:
-                        self._searched.update((router, a) for a in await self._search(*link))
+                        for answer in await self._search(*link):
+                            self._searched.add((router, answer))
+                            self._tracer.notebook.note("searches", link[0], answer)
                 del self._queues[router]
 
     async def _search(self, near: Address, far: Address) -> set[Address]:
@@ -158,13 +168,15 @@ class Pairs:
                 self._try(near, face, passage, context) for passage in islice(turns, flows)
             )
             if self._joins(near, face):
-                return
+                break
+        self._tracer.notebook.note("searches", near, face)
 
     async def _try(
         self, near: Address, guess: Address, passage: Passage, context: Context
     ) -> Address | None:
         tracer, graph, hop = self._tracer, self._graph, passage.hop
-        trace = Trace(tracer, tracer.flow(passage.vantage, passage.prefix, passage.priority))
+        priority = self._trees[passage.prefix].priority
+        trace = Trace(tracer, tracer.flow(passage.vantage, passage.prefix, priority))
         with suppress(Abandoned):
             await trace.probe(hop, "pair", context, guess)
         far = trace.routers.get(hop)

@@ -1,64 +1,75 @@
 """Taking up a shard from what its earlier owners saved."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import Ending
+from hopfleet.core.findings import Ending, Stage
 from hopfleet.core.probes import Outcome
+from hopfleet.planner.blocks import Block
+from hopfleet.planner.coverage import Stretch
+from hopfleet.planner.graph import Passage
 from hopfleet.planner.notebook import to_rows
 from hopfleet.planner.survey import Survey
 from hopfleet.planner.tracer import Tracer
-from hopfleet.planner.tree import Onward, Tree
+from hopfleet.planner.tree import Onward, Place, Tree
 
-EXPLORED_HITS = 7  # after which an interface is not topped up again
+REPEATS = 2  # of an interface's replies, which checked a link and are no evidence about balancers
 RESUMED_POOLS = ("aim", "backward", "branch", "census", "check", "forward", "witness")
 
 Saved = Mapping[str, pa.Table]
 
 
 def resume_tracer(tracer: Tracer, saved: Saved) -> None:
-    hops, graph = saved["hops"], tracer.graph
+    hops, graph, coverage = saved["hops"], tracer.graph, tracer.graph.coverage
     tracer.prober.sent = len(hops)
-    replies = hops.filter(pc.equal(hops["outcome"], int(Outcome.TIME_EXCEEDED)))["responder"]
-    # About half of an interface's replies are repeats, which are no evidence about balancers.
-    for entry in pc.value_counts(replies).to_pylist():
-        graph.coverage.hits[entry["values"]] = graph.coverage.top_ups[entry["values"]] = (
-            entry["counts"] // 2
-        )
-        tracer.ledger.credit(entry["values"], entry["counts"])
+    seen = _grouped(_answers(saved), ["responder"], ("vantage", "count"), ("vantage", "distinct"))
+    for address, replies, vantages in to_rows(seen):
+        coverage.hits[address] = coverage.followed[address] = max(replies - REPEATS, 1)
+        coverage.viewers[address] = coverage.followers[address] = sum(1 << v for v in vantages)
+        tracer.ledger.credit(address, replies)
     for name in RESUMED_POOLS:
         pool = tracer.prober.pools[name]
         pool.trials = pool.replies = len(hops) // len(RESUMED_POOLS)
     graph.follow(to_rows(saved["links"]))
     graph.follow_faces(to_rows(saved["faces"]))
     tracer.approaches.follow(to_rows(saved["approaches"]))
-    for a, b, _ in to_rows(saved["siblings"]):
-        graph.balanced.update((a, b))
+    graph.restore_siblings(to_rows(saved["siblings"]))
+    for near, far, *passage in to_rows(saved["passages"]):
+        graph.passages[near, far] = Passage(*passage)
     for entry in pc.value_counts(saved["ends"]["last_hop"].drop_null()).to_pylist():
         tracer.last_hops[entry["values"]] = entry["counts"]
 
 
 def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
-    """Finished trees stand, unfinished ones go on from their saved paths."""
-    if not len(saved["ends"]):
-        return
+    if len(saved["ends"]):
+        block_of = {p: block for block in survey.blocks for p in block.prefixes.tolist()}
+        last_hops = _restore_ends(survey, block_of, saved)
+        survey.group.start(_resume_trees(survey, tracer, saved, block_of, last_hops))
+
+
+async def _resume_trees(
+    survey: Survey,
+    tracer: Tracer,
+    saved: Saved,
+    block_of: Mapping[int, Block],
+    last_hops: Mapping[int, Address],
+) -> None:
+    """Each goes on from the stage that it had reached."""
+    await tracer.identified  # for evidence is pooled by router
     sites, forest = survey.sites, survey.forest
-    block_of = {p: block for block in survey.blocks for p in block.prefixes.tolist()}
-    last_hops: dict[int, Address] = {}
-    for prefix, ending, _, vantage, hop, last_hop in to_rows(saved["ends"]):
-        sites.ended.add(prefix)
-        if ending == Ending.LOOP:
-            forest.looping.add(prefix)
-        if last_hop is not None and ending < Ending.NO_REPLY:
-            last_hops[prefix] = last_hop
-            block_of[prefix].lengths.setdefault(vantage, Counter())[hop] += 1
     members: dict[int, int] = dict(to_rows(saved["members"]))
     trees = {p: Tree(tracer, p, block_of[p].priority) for p in dict.fromkeys(members.values())}
-    _restore_paths(trees, saved)
+    _restore_paths(tracer, trees, saved)
+    stages: defaultdict[int, set[int]] = defaultdict(set)
+    for prefix, stage in to_rows(saved["stages"]):
+        stages[prefix].add(stage)
+    _restore_sightings(trees, {p for p in trees if Stage.EXPLORED not in stages[p]}, saved)
+    _restore_coverage(tracer, saved)
+    forest.pairs.resume(to_rows(saved["searches"]))
 
     bases: dict[int, int] = dict(to_rows(saved["trees"]))
     for prefix, tree in trees.items():
@@ -67,9 +78,8 @@ def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
         if prefix in bases:
             tree.base = trees.get(bases[prefix])
             site.trees.append(tree)
-            forest.keep(block, tree)
+            forest.keep(block, tree, stages[prefix])
         else:
-            _sight_again(tracer, tree)
             sites.plant(site, tree, None, None)
         for address, onward in tree.onward.items():
             if onward.far is None:
@@ -77,31 +87,64 @@ def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
     for prefix, last_hop in last_hops.items():
         site = sites.site(block_of[prefix], last_hop)
         if prefix in members:
-            site.placed.append(prefix)
-            trees[members[prefix]].add_member()
+            sites.keep(site, prefix, trees[members[prefix]])
         elif site.trees:
             sites.place(site, prefix)
         else:
             sites.plant(site, Tree(tracer, prefix, site.block.priority), None, None)
 
 
-def _sight_again(tracer: Tracer, tree: Tree) -> None:
-    """Give an unfinished tree places at which to top up its rarer interfaces."""
-    lengths = {v: hop + tree.onward[at].depth for v, (hop, at) in tree.crossings.items()}
-    for vantage, crossing in tree.crossings.items():
-        tree.sight(vantage, [crossing, *tree.rest(*crossing)])
-    on_paths = {stretch.far for stretch in tree.sightings}
-    for address in sorted(tree.onward.keys() - on_paths):  # balancers' other branches
-        vantage = tracer.prober.seen_by.get(address, -1)
-        if (hop := lengths.get(vantage, 0) - tree.onward[address].depth) > 0:
-            tree.sight(vantage, [(hop, address)])
-    for stretch in [s for s in tree.sightings if tracer.graph.coverage.hits[s.far] > EXPLORED_HITS]:
-        del tree.sightings[stretch]
+def _answers(saved: Saved) -> pa.Table:
+    return saved["hops"].filter(pc.equal(saved["hops"]["outcome"], int(Outcome.TIME_EXCEEDED)))
 
 
-def _restore_paths(trees: Mapping[int, Tree], saved: Saved) -> None:
+def _grouped(table: pa.Table, keys: list[str], *aggregates: tuple[str, str]) -> pa.Table:
+    groups = table.group_by(keys, use_threads=False).aggregate(list(aggregates))
+    return groups.select(keys + [f"{column}_{function}" for column, function in aggregates])
+
+
+def _restore_ends(
+    survey: Survey, block_of: Mapping[int, Block], saved: Saved
+) -> dict[int, Address]:
+    last_hops: dict[int, Address] = {}
+    for prefix, ending, _, vantage, hop, last_hop in to_rows(saved["ends"]):
+        survey.sites.ended.add(prefix)
+        if ending == Ending.LOOP:
+            survey.forest.looping.add(prefix)
+        if last_hop is not None and ending < Ending.NO_REPLY:
+            last_hops[prefix] = last_hop
+            block_of[prefix].lengths.setdefault(vantage, Counter())[hop] += 1
+    return last_hops
+
+
+def _restore_paths(tracer: Tracer, trees: Mapping[int, Tree], saved: Saved) -> None:
     for prefix, near, far, gap in to_rows(saved["onward"]):
         onward = trees[prefix].onward
         onward[near] = Onward(far, gap, onward[far].depth + gap + 1 if far else 0)
+        if far:
+            tracer.graph.transit.add(near)
     for prefix, vantage, hop, address in to_rows(saved["crossings"]):
         trees[prefix].crossings[vantage] = hop, address
+
+
+def _restore_sightings(trees: Mapping[int, Tree], unexplored: set[int], saved: Saved) -> None:
+    """Explored trees need only those of their ends, for loops."""
+    answers, onward = _answers(saved), saved["onward"]
+    ends = onward.filter(onward["far"].is_null())["near"].unique()
+    is_open = pc.is_in(answers["prefix"], pa.array(list(unexplored), pa.uint32()))
+    answers = answers.filter(pc.or_(is_open, pc.is_in(answers["responder"], ends)))
+    answers = answers.filter(pc.is_in(answers["prefix"], pa.array(list(trees), pa.uint32())))
+    first = _grouped(answers, ["prefix", "responder"], ("vantage", "first"), ("hop_limit", "first"))
+    places: defaultdict[int, dict[Address, Place]] = defaultdict(dict)
+    for prefix, address, vantage, hop in to_rows(first):
+        places[prefix][address] = vantage, hop
+    for prefix, seen in places.items():
+        trees[prefix].sight_again(seen)
+
+
+def _restore_coverage(tracer: Tracer, saved: Saved) -> None:
+    coverage = tracer.graph.coverage
+    counted = _grouped(saved["stretches"], saved["stretches"].column_names, ("far", "count"))
+    for near, far, *after, flows in to_rows(counted):
+        coverage.flows[coverage.key(Stretch(near, far, tuple(filter(None, after))))] += flows
+        coverage.top_ups[far] += flows

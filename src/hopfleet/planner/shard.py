@@ -121,7 +121,7 @@ class Shard:
         fade = FADE_S / (FADE_S + elapsed_s)
         self._lead_s = max(desk.lead_s, self._lead_s * fade)
         self._ahead_s = min(max(1.2 * elapsed_s, 1.5 * TICK_S, self._ahead_s * fade), MOST_AHEAD_S)
-        if self._liaison.knows_identities and len(self._notebook) < MOST_UNSAVED:
+        if self.tracer.identified.done and len(self._notebook) < MOST_UNSAVED:
             until = min(now + self._lead_s + self._ahead_s, authority_until - LATEST_SEND_S)
             prober.lease(now + desk.lead_s, until)
 

@@ -171,6 +171,17 @@ class Sites:
                 self._sort_again(site)
         site.sorting = False
 
+    def keep(self, site: Site, prefix: int, tree: Tree) -> None:
+        """Take over a prefix that an earlier owner placed, and the tests that went with it."""
+        self._site_of[prefix] = site
+        self._forest.count(prefix, tree)
+        if prefix != tree.prefix:
+            site.placed.append(prefix)
+            if tree in site.trees:
+                site.choices[prefix] = tree, len(site.trees)
+            site.explored = len(site.placed) // PREFIXES_PER_EXPLORATION
+            site.block.explorations = max(site.block.explorations - 1, 0)
+
     def _take(self, site: Site, count: int) -> list[int]:
         batch, site.pending = site.pending[:count], site.pending[count:]
         self.unsorted -= len(batch)

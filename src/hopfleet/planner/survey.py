@@ -42,6 +42,7 @@ class Survey:
 
     async def run(self) -> None:
         tracer, prober = self._tracer, self._tracer.prober
+        await tracer.identified
         await tracer.any_vantage()
         await prober.sleep(GATHERING_S)
         began = prober.now

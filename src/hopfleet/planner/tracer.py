@@ -40,6 +40,7 @@ class Tracer:
         self.blind: defaultdict[int, Context] = defaultdict(Context)  # by hop limit
         self.last_hops: dict[Address, int] = {}  # how many traces ended at each
         self.loops: set[Address] = set()  # interfaces that some path goes round
+        self.identified: Future[None] = Future()  # the keeper has said which addresses are one
         self.mature: Future[None] = Future()  # most trees are grown, so most links are known
         self.closing = False  # so little is left that what can wait for the next round should
         self.usual_length = float(FIRST_START_HOP)

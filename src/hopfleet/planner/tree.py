@@ -1,6 +1,7 @@
 """Doubletree's global stop set for one group of prefixes: the tree of paths that lead to it."""
 
 from collections import defaultdict
+from collections.abc import Mapping
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -81,20 +82,36 @@ class Tree:
 
     def sight(self, vantage: int, hops: list[Hop]) -> None:
         """Remember where to find measured hops again, to try other flows there."""
-        coverage, identity = self._tracer.graph.coverage, self._tracer.ledger.identity
+        coverage = self._tracer.graph.coverage
         step = self._tracer.approaches.step(vantage, *hops[0])
         near_hop, near = hops[0][0] - 1, step.near if step and not step.gap else None
         for hop, far in hops:
             stretch = self.stretch(near, far)
-            key = coverage.key(stretch)
-            if near and hop > near_hop + 1 and not coverage.flows[key]:
+            if near and hop > near_hop + 1 and not coverage.flows[coverage.key(stretch)]:
                 self.gaps.append((near, vantage, near_hop + 1))
-            coverage.flows[key] += 1
-            _keep(self.sightings.setdefault(stretch, []), (vantage, hop))
-            self.measured.add((vantage, hop, far))
-            if not stretch.after:
-                _keep(self.ends.setdefault((near and identity(near), far), []), (vantage, hop))
+            self._remember(stretch, vantage, hop)
             near_hop, near = hop, far
+
+    def sight_again(self, places: Mapping[Address, Place]) -> None:
+        """After a takeover, from one place where each of some interfaces answered."""
+        nears: dict[Address | None, list[Address | None]] = {}
+        for near, onward in self.onward.items():
+            nears.setdefault(onward.far, []).append(near)
+        for far, (vantage, hop) in places.items():
+            if far in self.onward:
+                step = self._tracer.approaches.step(vantage, hop, far)
+                for before in nears.get(far) or [step.near if step and not step.gap else None]:
+                    self._remember(self.stretch(before, far), vantage, hop)
+
+    def _remember(self, stretch: Stretch, vantage: int, hop: int) -> None:
+        near, far, after = stretch
+        coverage = self._tracer.graph.coverage
+        coverage.flows[coverage.key(stretch)] += 1
+        _keep(self.sightings.setdefault(stretch, []), (vantage, hop))
+        self.measured.add((vantage, hop, far))
+        if not after:
+            router = near and self._tracer.ledger.identity(near)
+            _keep(self.ends.setdefault((router, far), []), (vantage, hop))
 
     def cross(self, vantage: int, at: Hop) -> None:
         self.crossings[vantage] = at

@@ -1,0 +1,45 @@
+"""Links that few flows cross, or that an address alone does not tell, in virtual time."""
+
+import pytest
+
+from hopfleet.lab.emulator.tables import Fate, Source
+from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from tests.support.lab import tiny
+from tests.support.scripted import Round, Script
+
+VANTAGES = [f"v{n}" for n in range(4)]
+
+
+def test_each_way_in_is_paired_with_each_way_out_of_a_router_that_answers_from_it(tmp_path):
+    ways_in = [f"{v} a{v} b{v} hub" for v in VANTAGES]
+    ways_out = ["hub c"] * 8
+    script = Script(*ways_in, *ways_out, "c d", vantages=" ".join(VANTAGES), prefixes={"d": 10})
+    result = script.set("hub", source=Source.TO_DESTINATION).run(tmp_path).check_promises()
+    assert result.score.links.recall.whole > 4 * 8
+    assert result.score.links.recall.share == 1
+
+
+@pytest.mark.parametrize("source", [Source.INGRESS, Source.TO_DESTINATION])
+def test_a_loop_over_parallel_links_shows_every_way_back(tmp_path, source):
+    script = Script("v a b", *["b c"] * 8, vantages="v", prefixes={"c": 10}, fate=Fate.LOOP)
+    result = script.set("b", source=source).run(tmp_path).check_promises()
+    assert result.score.links.recall.share == 1
+
+
+def test_a_balancer_that_only_one_of_many_vantages_passes_is_explored(tmp_path):
+    others = [f"w{n}" for n in range(12)]
+    chains = ["v a", "a b last", "a c last", "last end", *(f"{w} x{w} b" for w in others)]
+    script = Script(*chains, vantages=" ".join(["v", *others]), prefixes={"end": 5})
+    assert {"a c", "c last"} <= script.run(tmp_path).check_promises().links()
+
+
+@pytest.mark.parametrize("crash_at", [0.3, 0.6, 0.9])
+def test_a_successor_finds_the_same_links_and_repeats_little(tmp_path, crash_at):
+    network = tiny(6, prefixes=600)
+    whole = Round(network, network.job(), tmp_path / "whole")
+    crash = Conditions(incidents=(Incident(crash_at * whole.run.round_s, Mishap.CRASH, "shard"),))
+    resumed = Round(network, network.job(), tmp_path / "resumed", conditions=crash)
+    assert resumed.check_promises().run.failovers == 1
+    assert resumed.run.counters.probes < 1.15 * whole.run.counters.probes
+    assert resumed.score.targets.last_hops.share == 1
+    assert resumed.score.links.recall.share > 0.99
