@@ -4,6 +4,7 @@ chosen by destination. So inferred hops are spot-checked, more often where they 
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -22,9 +23,10 @@ SPOT_CHECKS = 0.05  # of the other paths
 FLOWS_TO_DIFFER = (1, 3)  # more, before a different answer is blamed on routing
 
 # To call a hop silent that is not is the worse error, and asking a silent router costs little.
-TOLERATED_SILENT = 0.005
+TOLERATED_SILENT = 0.001
 
 HOT_CHANCE = 0.2  # that a hot router answers a check, from which on it is left out
+TOLERATED_BESIDE_HOT = 0.02  # of error in a silence, above which it is checked all the same
 
 REVIEWED_PER_PREFIX = 4  # vantages
 LEAST_DETOUR = 2  # routers; a route that differs in one is nearly always a balancer's branch
@@ -46,6 +48,7 @@ async def check_approach(tracer: Tracer, tree: Tree, vantage: int, crossing: Hop
         doubt
         for doubt in _silences(vantage, inferred)
         if _risk(tracer, vantage, doubt.about) > TOLERATED_SILENT
+        and not _falls_on_hot(tracer, doubt)
     ]
     if riskiest := _riskiest(tracer, vantage, inferred[:-2]):
         doubts.append(Doubt(vantage, *riskiest))
@@ -125,9 +128,10 @@ def _doubts(tracer: Tracer, tree: Tree, vantage: int) -> Iterator[Doubt]:
 
 
 def _silences(vantage: int, path: list[Hop]) -> Iterator[Doubt]:
+    """The last hop of each silent run, since another route may share its first."""
     for (near_hop, near), (far_hop, _) in pairwise(path):
         if far_hop > near_hop + 1:
-            yield Doubt(vantage, near_hop + 1, anonymous(near), is_silent=True)
+            yield Doubt(vantage, far_hop - 1, anonymous(near), is_silent=True)
 
 
 def _rivals(tracer: Tracer, vantage: int, path: list[Hop]) -> Iterator[list[Hop]]:
@@ -166,16 +170,21 @@ def _riskiest(tracer: Tracer, vantage: int, hops: list[Hop]) -> Hop | None:
     return tracer.rng.choice(risks)[1] if risks and tracer.rng.random() < SPOT_CHECKS else None
 
 
+def _falls_on_hot(tracer: Tracer, doubt: Doubt) -> bool:
+    """As where a hot router is the other branch of a balancer. A silence that has often proved
+    wrong is worth it."""
+    if doubt.is_silent and _risk(tracer, doubt.vantage, doubt.about) > TOLERATED_BESIDE_HOT:
+        return False
+    context = tracer.approaches.contexts[tracer.ledger.identity(doubt.about)]
+    likely = tracer.ledger.footprint(context)
+    return sum(p for account, p in likely if tracer.is_hot(account.identity)) > HOT_CHANCE
+
+
 async def _detour(tracer: Tracer, tree: Tree, doubt: Doubt) -> Trace | None:
     """A trace that went elsewhere at the doubted hop, if no flow goes where it was expected to."""
     identity, graph = tracer.ledger.identity, tracer.graph
     expected = None if doubt.is_silent else doubt.about
     context = tracer.approaches.contexts[identity(doubt.about)]
-
-    def falls_on_hot() -> bool:
-        """As where a hot router is the other branch of a balancer."""
-        likely = tracer.ledger.footprint(context)
-        return sum(p for account, p in likely if tracer.is_hot(account.identity)) > HOT_CHANCE
 
     def agrees(answer: Address | None) -> bool:
         if answer is None or expected is None:
@@ -185,7 +194,7 @@ async def _detour(tracer: Tracer, tree: Tree, doubt: Doubt) -> Trace | None:
     async def attempt(is_first: bool) -> Trace | None:
         trace = Trace(tracer, tracer.flow(doubt.vantage, tree.prefix, tree.priority))
         trace.flow.optional = expected is not None
-        moot = falls_on_hot if is_first else bool
+        moot = partial(_falls_on_hot, tracer, doubt) if is_first else bool
         with suppress(Abandoned):
             if not moot() and await trace.probe_unless(
                 moot, doubt.hop, "detour", context, expected, 0.8
