@@ -26,6 +26,7 @@ GATE_AHEAD_S = 0.01  # by which others may overdraw a gate, which saves most cla
 # Claims at a router or in a context are alike. If so many must wait elsewhere, so must the rest.
 MOVES_PER_TURN = 3
 RETRY_S = 0.03
+SCRAMBLED = 1 << 16
 
 MOST_DEBT_S = 2.0  # that surprises can put on an account
 SURPRISE_BURST_S = 0.5  # of reserve; beyond it, the breaker stops the pool while it refills
@@ -44,7 +45,9 @@ UNLIKELY, UNLIKELY_FIRST = 0.25, 1 << 31
 # Probes that may all go astray alike get this share of one router's slots, so that they fit
 # beside that router's booked ones.
 STREAM_SHARE = 0.5
-SEASONED_TRIALS, SEASONED_GAIN = 60, 1.3  # by then most of their responders are booked
+# They get twice that by the time most of their responders are booked, unless their guess is so new
+# that it may well be in the wrong identity.
+SEASONED_TRIALS, FAMILIAR_REPLIES = 240, 10
 
 LOSS_MEMORY = 2_000  # replies
 
@@ -237,7 +240,9 @@ class Ledger:
 
     def submit(self, claim: Claim) -> None:
         self.waiting += 1
-        self._arrivals.append((claim.priority, next(self._age), claim))
+        # Claims that come together are alike, so their order is scrambled.
+        age = next(self._age)
+        self._arrivals.append((claim.priority, age & -SCRAMBLED | age * 0x9E37 % SCRAMBLED, claim))
 
     def book(self, start: float, until: float) -> Iterator[tuple[Claim, float]]:
         """Deal out the slots between two times. Those before `start` are lost, never made up.
@@ -301,11 +306,10 @@ class Ledger:
                 if slot > ahead or (account.queue and not has_queued):
                     blocking, its_chance = account, chance
         if blocking is None:
-            for gate in (claim.context, claim.funnel):  # overdrawn, but never all at one instant
-                if gate is not None and gate.free_at > slot:
-                    slot = gate.free_at
+            # Gates may be overdrawn, but never all at one instant.
+            spaced = [gate.free_at for gate in (claim.context, claim.funnel) if gate is not None]
             self._charge(claim, footprint, slot, now)
-            return slot
+            return max([slot, *spaced])
         self.active.add(blocking)
         rank = claim.priority - UNLIKELY_FIRST * (its_chance < UNLIKELY)
         self._queue((rank, entry[1], claim), blocking)
@@ -340,8 +344,9 @@ class Ledger:
         if (context := claim.context) is not None:
             left_out_s = min(context.left_out / self._unseen_reserve, serial_s / STREAM_SHARE)
             if context.one_router:
-                seasoned = context.trials > SEASONED_TRIALS
-                left_out_s = max(left_out_s, stream_s / (SEASONED_GAIN if seasoned else 1))
+                is_familiar = self._replies.get(claim.guess or b"", 0) >= FAMILIAR_REPLIES
+                gain = 1 + is_familiar * min(context.trials / SEASONED_TRIALS, 1)
+                left_out_s = max(left_out_s, stream_s / gain)
             context.admit(now, left_out_s, CONTEXT_FIRST_RATE * usual.reserve, self._ramp_s)
         if claim.funnel is not None:
             claim.funnel.free_at = max(claim.funnel.free_at, now) + stream_s

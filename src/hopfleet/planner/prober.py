@@ -143,7 +143,9 @@ class Prober:
             context = self._instead[pool, self.ledger.identity(guess)]
         if flow.stage is None:
             flow.stage = STAGES.get(pool, 0)
-        rank = (2 * flow.stage + flow.optional) << STAGE_SHIFT | flow.priority
+        rank = (2 * flow.stage + flow.optional) << STAGE_SHIFT
+        if flow.stage < STAGES["branch"]:  # later, blocks take turns, so that none crowds a router
+            rank |= flow.priority
         request = Request(pools, context, guess, guess_chance, rank, flow.optional)
         request.flow, request.hop_limit, request.wait_s = flow, hop_limit, wait_s
         request.result = Future()
