@@ -2,7 +2,7 @@
 
 ## Problem
 
-Each shard answers 600 agents about 2,000 times a second, on the thread that also plans. Every
+Each shard exchanges about 2,000 messages a second with 600 agents, on the thread that also plans. Every
 connection must be authenticated, and each agent process must stay small.
 
 ## Choice
@@ -26,6 +26,9 @@ With 600 connections on loopback, one run each, and empty messages:
 The speeds differ by no more than the machine's noise. At the default, 600 agents and 16 shards
 would hold about 6 GB in connections. The size is a class attribute with no argument, so
 `net/network.py` sets it for the process.
+
+The small buffer is also all that one turn of the event loop reads, which
+[starved busy shards](scale.md#a-shard-that-could-not-hear-the-keeper).
 
 One message of 200 MiB went at 34 MB/s. Files should travel in chunks.
 
