@@ -9,12 +9,13 @@ from hopfleet.core.reports import RouterLoad
 
 HOTTEST = 20
 WINDOW_S = 2.0
+ACCOUNTS_PER_S = 5_000  # that are searched; a large network has a longer window
 
 
 class Meter:
     def __init__(self, ledger: Ledger, now: float) -> None:
         self._ledger = ledger
-        self._read_at = now
+        self._read_at, self._window_s = now, WINDOW_S
         self._probes: int | None = None
         self._probes_per_s = 0.0
         self._replies: dict[Account, int] = {}
@@ -23,8 +24,10 @@ class Meter:
     def read(self, now: float, probes: int) -> float:
         """Probes a second. Routers' rates are taken over the same stretch."""
         elapsed_s = now - self._read_at
-        if self._probes is None or elapsed_s >= WINDOW_S:
-            busy = heapq.nlargest(10 * HOTTEST, self._ledger.accounts(), key=self._heat)
+        if self._probes is None or elapsed_s >= self._window_s:
+            accounts = list(self._ledger.accounts())
+            self._window_s = max(WINDOW_S, len(accounts) / ACCOUNTS_PER_S)
+            busy = heapq.nlargest(10 * HOTTEST, accounts, key=self._heat)
             if self._probes is not None:
                 self._probes_per_s = (probes - self._probes) / elapsed_s
             before = self._replies
