@@ -107,13 +107,13 @@ class Spanner:
         return None
 
     def _junctions(self, tree: Tree, vantage: int) -> list[tuple[float, int, Address]]:
-        """The interfaces in both stop sets, likeliest first: those that make the shortest path,
-        and of those the farthest along, since fewer other paths share a router there."""
+        """The interfaces in both stop sets. The least is the likeliest: it makes the shortest path,
+        and lies farthest along, since fewer other paths share a router there."""
         steps, onward = self._tracer.approaches.steps[vantage], tree.onward
-        return sorted(
+        return [
             (steps[a].hop + DEPTH_WEIGHT * onward[a].depth, steps[a].hop, a)
             for a in steps.keys() & onward.keys()
-        )
+        ]
 
     def _aim(self, tree: Tree, vantage: int) -> Aim:
         """Somewhat past the likeliest junction. When that is wrong the real route is mostly longer,
@@ -123,7 +123,7 @@ class Spanner:
             known = islice(tree.crossings.values(), 8)
             lengths = [hop + tree.onward[address].depth for hop, address in known]
             return Aim(max(1, round(fmean(lengths or [tracer.usual_length])) - 1), None)
-        _, hop, address = junctions[0]
+        _, hop, address = min(junctions)
         rest = tree.rest(hop, address)
         margin = min(MARGIN, len(rest) - 1)
         for ahead, further in enumerate(rest[:MOST_PAST_HOT]):
