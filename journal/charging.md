@@ -46,7 +46,4 @@ routers and 40 agents.
 - **Charging twice.** A wrong guess is booked at the router expected and again at the one that
   answered. Accounts now calibrate, by at most 20%.
 
-## Still open
-
-- An unlisted router of 10 a second still loses about 40% of what it is asked in a short round.
-- Overruns are rare but not gone: see docs/performance.md.
+What was left of the overruns is in [bursts](bursts.md).

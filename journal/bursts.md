@@ -1,0 +1,71 @@
+# The last overruns
+
+## The problem
+
+About one `medium` round in three dropped 1 to 4 replies at one router. We suspected that shards'
+standing parts added to the leased ones. That was wrong: most of the overruns came with one shard.
+
+Overruns are too rare to tune on. So we logged every probe's footprint beside its true router, and
+counted the routers whose bucket of 10 was ever drawn down by more than 5, 6, 7 and so on. Chance alone
+makes those counts fall about fourfold at each step. Ours had a long tail, and each case in it had a cause.
+
+| cause | seen as |
+|---|---|
+| A router stays in pieces, and each piece has the full pace | 48 probes in 344 ms, all booked, on two identities |
+| Probes that share a guess are wrong in the same way | 12 surprises in 200 ms at a router that was already busy |
+| Claims that waited at one router are released at one instant | 13 probes within 50 ms, each booked at a chance of 8% |
+| Between two wide bundles no two interfaces share enough successors | a core router in 8 to 10 pieces for 15 s |
+
+## Options
+
+Virtual time, four seeds of `mid` (`medium` cut to 25,000 prefixes, 2,500 routers and 40 agents), one
+run each. These seeds were tuned on. The planner changed between rows too, so times are only a guide.
+
+| design | routers drawn down by over 5, 7, 10 | seconds |
+|---|---|---|
+| before (three seeds) | 50, 11, 1 | 67, 83, 113 |
+| an identity earns half its pace; contexts by guess, with a learned chance | 42, 4, 1 | 86, 76, 98, 76 |
+| a fixed chance for guesses; new contexts at 25 a second | 31, 1, 0 | 70, 67, 105, 76 |
+| the same, with two thirds of the reserve | 32, 3, 1 | 70, 79, 110, 76 |
+| all probes of one guess at 25 a second; identities start at 40% | 10, 0, 0 | 72, 88, 120, 96 |
+| the same, but branch probes exempt | 26, 3, 0 | 69, 78, 116, 86 |
+| no overdraft at one instant, and ramps that follow the delay of replies | 5, 0, 0 | 109, 113, 166, 114 |
+| **trees take turns at a router; seasoned guesses go at 50** | 4, 1, 0 | 76, 91, 147, 98 |
+
+The last two rows carry about 20% more probes, which a new search for links had added.
+
+A smaller reserve did nothing, because the trouble was correlation and not the mean. A learned chance
+for guesses did harm: where guesses were often wrong it let them go faster, just when the wrong answer
+was one router. The row before the last was safe and slow. Its hot routers got 28 replies a second,
+since each served one tree at a time at that tree's 25. Scrambling the order gave the rate back.
+
+With a ledger that knew every probe's true router, four `small` rounds took 30 to 69 s against 40 to
+55. So little time is left to win in the ledger. It lies in asking hot routers less.
+
+## Identities
+
+Scored by replaying the keeper's input from 14 or 16 rounds. *Strays* are replies of the 20 hottest
+routers outside their largest identity, at the end.
+
+| change | effect |
+|---|---|
+| An address with four times as many ways in as out may be an egress | strays 490 to 289; the busiest identity 1.20 to 1.14 times the hottest router |
+| A step back in a loop confers no mark | twelve routers behind one gateway's loopback had shared a budget, and set a round's time |
+| The far end of a known link counts in full | the core router above is whole at 19 s instead of 29; no more false merges |
+| Ignoring the mark of an address's own mate | half the strays, but the busiest 20 identities drew 1.31 times their due, against 1.10. Not taken |
+
+## Tight budgets
+
+With 5% of `small`'s routers listed at 10 a second, six rounds took 400 to 940 s. One such router was
+busy for 400 s and gave 73 replies: every probe toward a block where it had been met cost it a slot.
+Charging what those probes drew, and counting its replies tenfold in its heat, gave 236 to 469 s.
+
+An unlisted tight router is still overrun until the back-off finds it. Nothing in a reply tells its limit.
+
+## Many shards, many agents
+
+- With 8 shards a cold router's first probe cost a second: a standing part of 1/16, times the 40%.
+  The two no longer multiply. A round of 400,000 prefixes had ended 32,000 of them after 25 s, against 3,400.
+- With 600 agents, four trees took all 500 places for traces and waited at their own funnels, at 400
+  probes a second for 70 s. With 32 traces a tree and 8 a vantage, the same stretch ran at 5,000.
+- Accepting a junction further behind an aim, to spare the walk back, gave nothing: 444 and 448 s against 401.
