@@ -1,10 +1,18 @@
 """Leasing parts of hot routers' budgets to the shards that want them."""
 
+from collections import defaultdict
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
 
 TERM_S = 3.0
+
+
+class _Lease(NamedTuple):
+    demand: Mapping[Address, float]
+    held: Mapping[Address, float]
+    expires: float
 
 
 class Shares:
@@ -12,9 +20,9 @@ class Shares:
     free only once it has said so, or its lease has run out."""
 
     def __init__(self) -> None:
-        self._demand: dict[int, Mapping[Address, float]] = {}
-        self._held: dict[int, dict[Address, float]] = {}
-        self._expires: dict[int, float] = {}
+        self._leases: dict[int, _Lease] = {}  # by shard
+        self._wanted: defaultdict[Address, float] = defaultdict(float)  # sums over the leases
+        self._held: defaultdict[Address, float] = defaultdict(float)
 
     def grant(
         self,
@@ -25,18 +33,20 @@ class Shares:
     ) -> dict[Address, float]:
         """`held` is what the shard still uses of earlier grants. Its lease counts from before
         `now`; the margin covers the drift between the two clocks."""
-        self._demand[shard], self._expires[shard] = demand, now + TERM_S * 1.01
-        others = [
-            (self._demand[other], self._held[other])
-            for other, expires in self._expires.items()
-            if other != shard and expires > now
-        ]
-        parts = {}
-        for identity, wanted in demand.items():
-            all_wanted, free = wanted, 1.0
-            for their_demand, their_parts in others:
-                all_wanted += their_demand.get(identity, 0.0)
-                free -= their_parts.get(identity, 0.0)
-            parts[identity] = max(0.0, min(wanted / all_wanted, free))
-        self._held[shard] = dict(held) | {i: max(p, held.get(i, 0.0)) for i, p in parts.items()}
+        for other, lease in list(self._leases.items()):
+            if other == shard or lease.expires <= now:
+                self._count(self._leases.pop(other), -1)
+        others_want, others_hold = self._wanted, self._held
+        parts = {
+            i: max(0.0, min(wanted / (wanted + others_want[i]), 1 - others_hold[i], 1.0))
+            for i, wanted in demand.items()
+        }
+        kept = dict(held) | {i: max(part, held.get(i, 0.0)) for i, part in parts.items()}
+        self._leases[shard] = _Lease(demand, kept, now + TERM_S * 1.01)
+        self._count(self._leases[shard], 1)
         return parts
+
+    def _count(self, lease: _Lease, sign: int) -> None:
+        for sums, parts in (self._wanted, lease.demand), (self._held, lease.held):
+            for identity, part in parts.items():
+                sums[identity] += sign * part
