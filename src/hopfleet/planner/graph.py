@@ -234,7 +234,7 @@ class Graph:
         self.links.add(link)
         self.nears.setdefault(far, []).append((near, gap))
         self.fars.setdefault(near, []).append(far)
-        if len(self.nears[far]) > 1:
+        if len(self.nears[far]) > 1 or far in self.faces:
             self.on_shared(far)
         if share_a_link(near, far):
             self.on_shared(near)

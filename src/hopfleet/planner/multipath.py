@@ -144,6 +144,7 @@ class Branches:
             if hop in trace.misses:
                 await self._past_silence(trace, hop, far)
             elif other and self._leads_elsewhere(stretch, other):
+                trace.flow.optional &= identity(other) == identity(far)  # a branch is seen through
                 await stitch(trace, tree, hop, back_to=hop, stop_set=self)
             if near and other and other != far and self._may_follow(near, other):
                 await trace.backward(hop, lambda at, _: at < hop)
