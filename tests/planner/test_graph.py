@@ -29,3 +29,15 @@ def test_a_shortcut_is_doubted_if_only_scrambled_vantages_saw_it(scrambled, seen
         graph.scramble(0, address, 0)
     graph.note_doubts()
     assert [row[:3] for row in notes if row[3]] == doubted
+
+
+@pytest.mark.parametrize(
+    ("true", "skipping", "confirmed"), [(20, 10, {(B, C, 0)}), (11, 10, set())]
+)
+def test_of_unproven_links_into_an_address_one_that_prevails_stands(true, skipping, confirmed):
+    graph = Graph(SimpleNamespace(identity=lambda a: a), SimpleNamespace(note=lambda *_: None))
+    graph.sightings.update({(B, C, 0): true, (A, C, 0): skipping})
+    graph.doubters = {link: {0} for link in graph.sightings}
+    graph.sightings[A, B, 0] = 1
+    graph.note_doubts()
+    assert graph.links == confirmed

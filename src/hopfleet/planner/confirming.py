@@ -30,6 +30,7 @@ def report_link(tracer: Tracer, sighting: Sighting) -> None:
     graph, flow, link = tracer.graph, sighting.flow, sighting.link
     near, far, gap = link
     graph.seen_by[link] |= 1 << flow.vantage
+    graph.sightings[link] += 1
     if not gap and (near, far) not in graph.passages:
         far_hop = sighting.near_hop + 1
         graph.passages[near, far] = Passage(flow.vantage, flow.prefix, far_hop)

@@ -1,6 +1,7 @@
 """The links confirmed so far, by any shard, and who answers next to whom."""
 
 import hashlib
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
@@ -16,6 +17,7 @@ from hopfleet.planner.notebook import Notebook, Row
 Link = tuple[Address, Address, int]  # near, far, and the silent hops between them
 
 MOST_CONTEXTS = 200_000
+LEAD = 1.0  # standard deviations, by which a link must outnumber its rivals
 MOST_NEARS = 256
 OFTEN_SCRAMBLED = 20  # addresses: the vantage has a per-packet balancer on a busy path
 
@@ -45,6 +47,7 @@ class Graph:
         self.scrambled: set[tuple[int, Address]] = set()  # unstable, and from which vantage
         self.scrambled_blocks: dict[int, set[int]] = {}  # by vantage
         self.sponsors: dict[Link, int] = {}  # the vantage whose one check confirmed it
+        self.sightings: Counter[Link] = Counter()
         self.seen_by: defaultdict[Link, int] = defaultdict(int)  # a bit for each vantage
         self.doubters: dict[Link, set[int]] = {}  # vantages from which it did not hold
         self.repeats: defaultdict[int, Context] = defaultdict(partial(Context, one_router=True))
@@ -183,8 +186,32 @@ class Graph:
         """When tracing is over, mark the links that no flow could prove."""
         known = ((near, far, gap) for far in self.unstable for near, gap in self.nears.get(far, ()))
         unproven = self.doubters.keys() - self.links
-        for link in sorted({*filter(self.is_suspect, known), *unproven, *self._shortcuts()}):
-            self._notebook.note("links", *link, True)
+        doubtful = {*filter(self.is_suspect, known), *unproven, *self._shortcuts()}
+        prevailing = doubtful & self._prevailing() if doubtful else set()
+        for link in sorted(doubtful):
+            if link in prevailing:
+                self.confirm(link)
+            else:
+                self._notebook.note("links", *link, True)
+
+    def _prevailing(self) -> set[Link]:
+        """The link into each address that was seen far more often than one that skips it.
+
+        Two packets take branches of one length at least twice as often as they differ in any one
+        way, so the true router before an address is the one most seen there."""
+        seen: defaultdict[Address, list[tuple[int, Link]]] = defaultdict(list)
+        for link, times in self.sightings.items():
+            seen[link[1]].append((times, link))
+        prevailing = set()
+        for rivals in seen.values():
+            (times, link), *others = sorted(rivals, reverse=True)
+            router = self._ledger.identity(link[0])
+            elsewhere = (n for n, other in others if self._ledger.identity(other[0]) != router)
+            second = max(elsewhere, default=0)
+            is_skipped = any((other[0], link[0], 0) in self.sightings for _, other in others)
+            if is_skipped and not link[2] and times - second > LEAD * math.sqrt(times + second):
+                prevailing.add(link)
+        return prevailing
 
     def _shortcuts(self) -> Iterator[Link]:
         """Links that skip a known router, and that only scrambled vantages saw.

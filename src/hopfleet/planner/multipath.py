@@ -47,9 +47,8 @@ class Branches:
     async def enumerate(self) -> None:
         """Top up what the tree's paths come by, and what that brings to light."""
         tracer, tree = self._tracer, self._tree
-        for vantage in tracer.rng.sample(
-            range(tracer.vantages), min(tracer.vantages, PATHS_SAMPLED)
-        ):
+        sampled = min(tracer.vantages, PATHS_SAMPLED)
+        for vantage in tracer.rng.sample(range(tracer.vantages), sampled):
             path = tree.path(vantage)
             tree.infer(vantage, path)
             for hop, far in path:
@@ -148,16 +147,15 @@ class Branches:
                 await stitch(trace, tree, hop, back_to=hop, stop_set=self)
             if near and other and other != far and self._may_follow(near, other):
                 await trace.backward(hop, lambda at, _: at < hop)
-        is_parallel = (
-            other
-            and identity(other) == identity(far)
-            and near
-            and tracer.graph.joins(near, other, 0)
-        )
-        if other and (is_parallel or (vantage, hop, far) in tree.measured):
+        if other and ((vantage, hop, far) in tree.measured or self._is_parallel(stretch, other)):
             tracer.graph.add_siblings(far, other, terminal=False)
         self._begin()
         return other
+
+    def _is_parallel(self, stretch: Stretch, other: Address) -> bool:
+        identity, (near, far, _) = self._tracer.ledger.identity, stretch
+        joins = near is not None and self._tracer.graph.joins(near, other, 0)
+        return joins and identity(other) == identity(far)
 
     def _may_follow(self, near: Address, other: Address) -> bool:
         """Whether to ask if a flow came from `near`, which `other` is not known to follow."""

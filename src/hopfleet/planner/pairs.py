@@ -116,7 +116,7 @@ class Pairs:
         graph, identity, passage = self._graph, self._identity, self._graph.passages[near, far]
         context, is_egress = Context(one_router=True), graph.is_egress(far)
         known = self._fans.get(far, set())
-        answers, sent = {far} | known, 0
+        answers, sent = {far} | known | self._parallels(far), 0
         while not (is_egress and self._idle[identity(near)] > MOST_IDLE):
             paired = all(self._joins(near, a) for a in answers if graph.may_pair(a))
             if paired and len(known) > 1:
@@ -132,6 +132,15 @@ class Pairs:
                 if identity(answer) == identity(far) or (is_egress and graph.is_egress(answer)):
                     answers.add(answer)
         return answers
+
+    def _parallels(self, far: Address) -> set[Address]:
+        """Egresses that follow the same routers as this one, and lead to the same."""
+        graph, identity = self._graph, self._identity
+        if not graph.is_egress(far):
+            return set()
+        beside = {other for near, _ in graph.nears[far] for other in graph.fars[near]}
+        after = identity(graph.fars[far][0])
+        return {a for a in beside if graph.is_egress(a) and identity(graph.fars[a][0]) == after}
 
     async def _search_faces(self, tree: Tree, near: Address, far: Address) -> None:
         """Each face is shown to its own vantages, so those are the ones to send flows."""
