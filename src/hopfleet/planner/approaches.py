@@ -29,6 +29,7 @@ class Approaches:
         self._notebook = notebook
         self._seen_by = seen_by
         self._addresses: dict[Address | None, Address] = {}  # one copy of each
+        self._steps: dict[Step, Step] = {}  # likewise: most are the same from many vantages
 
     def step(self, vantage: int, hop: int, address: Address) -> Step | None:
         step = self.steps[vantage].get(address)
@@ -50,7 +51,8 @@ class Approaches:
             return False
         self._seen_by.setdefault(far, vantage)
         steps, shared = self.steps[vantage], self._addresses.setdefault
-        steps[shared(far, far)] = Step(hop, near and shared(near, near), gap, steps.get(far))
+        step = Step(hop, near and shared(near, near), gap, steps.get(far))
+        steps[shared(far, far)] = self._steps.setdefault(step, step)
         return True
 
     def path(self, vantage: int, hop: int, address: Address) -> list[Hop]:
