@@ -170,3 +170,9 @@ def test_a_path_through_a_per_packet_diamond_fits_one_flow(tmp_path):
     )
     result = script.set("a", hashed=Hashed.PACKET).run(tmp_path).check_promises()
     assert result.score.paths.accuracy.share == 1
+
+
+def test_per_packet_branches_of_unequal_length_end_no_path_early(tmp_path):
+    script = Script("v a", "a c", "a b c", "c d", vantages="v v", prefixes={"c": 30, "d": 60})
+    result = script.set("a", hashed=Hashed.PACKET).run(tmp_path)
+    assert result.score.targets.last_hops.share == 1

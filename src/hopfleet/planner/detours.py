@@ -26,7 +26,7 @@ FLOWS_TO_DIFFER = (1, 3)  # more, before a different answer is blamed on routing
 TOLERATED_SILENT = 0.001
 
 HOT_CHANCE = 0.2  # that a hot router answers a check, from which on it is left out
-TOLERATED_BESIDE_HOT = 0.02  # of error in a silence, above which it is checked all the same
+ERROR_WEIGHT = 2  # of a silence that proved wrong, against one that proved to be a branch
 
 REVIEWED_PER_PREFIX = 4  # vantages
 LEAST_DETOUR = 2  # routers; a route that differs in one is nearly always a balancer's branch
@@ -77,7 +77,8 @@ async def review(tracer: Tracer, tree: Tree) -> None:
     rerouted: set[int] = set()
 
     async def is_wrong(doubt: Doubt) -> bool:
-        trace = None if tracer.closing else await _detour(tracer, tree, doubt)
+        can_wait = tracer.closing and not doubt.is_silent
+        trace = None if can_wait else await _detour(tracer, tree, doubt)
         if trace and doubt.vantage not in rerouted:
             rerouted.add(doubt.vantage)
             await _reroute(trace, tree, doubt.hop)
@@ -171,9 +172,9 @@ def _riskiest(tracer: Tracer, vantage: int, hops: list[Hop]) -> Hop | None:
 
 
 def _falls_on_hot(tracer: Tracer, doubt: Doubt) -> bool:
-    """As where a hot router is the other branch of a balancer. A silence that has often proved
-    wrong is worth it."""
-    if doubt.is_silent and _risk(tracer, doubt.vantage, doubt.about) > TOLERATED_BESIDE_HOT:
+    """As where a hot router is the other branch of a balancer. Where it lies on another route,
+    a silence is worth checking all the same."""
+    if doubt.is_silent and tracer.approaches.branching[doubt.about] <= 0:
         return False
     context = tracer.approaches.contexts[tracer.ledger.identity(doubt.about)]
     likely = tracer.ledger.footprint(context)
@@ -207,4 +208,6 @@ async def _detour(tracer: Tracer, tree: Tree, doubt: Doubt) -> Trace | None:
     for flows in FLOWS_TO_DIFFER:
         if all(traces):
             traces += await tracer.tasks.gather(attempt(is_first=False) for _ in range(flows))
+    if doubt.is_silent and traces[0]:
+        tracer.approaches.branching[doubt.about] += -ERROR_WEIGHT if all(traces) else 1
     return traces[0] if all(traces) else None
