@@ -94,6 +94,7 @@ async def _forward(
             return stop
         context = tracer.graph.around(trace.routers[stop], -LEAP)
         hop = await trace.descend(stop + LEAP, "leap", lambda _: context)  # noqa: B023
+        hop = max(hop, stop)  # after many silences, a descent takes long steps
         may_leap = hop == stop + LEAP
     return await trace.forward(hop, stop_set)
 
