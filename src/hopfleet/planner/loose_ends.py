@@ -16,6 +16,7 @@ from hopfleet.planner.tracer import Tracer
 
 VANTAGES_PER_ADDRESS = 4  # that must agree before an address is taken to have one way in
 FLOWS_PER_WAY_IN = 8
+MOST_NEARS = 16  # looked at for a hot one
 HEAD_START_S = 0.5  # for the trace itself to go back
 
 
@@ -38,18 +39,18 @@ class LooseEnds:
                 self._group.start(self._follow_back(trace, hop))
 
     def _is_open(self, address: Address, vantage: int) -> bool:
-        graph, vantages = self._tracer.graph, self._coverage.followers[address]
-        is_stranger = not vantages >> vantage & 1
-        if graph.may_pair(address):
-            return is_stranger or self._coverage.followed[
-                address
-            ] < FLOWS_PER_WAY_IN * graph.ways_in(address)
-        if not is_stranger or vantages.bit_count() >= VANTAGES_PER_ADDRESS:
+        graph, coverage = self._tracer.graph, self._coverage
+        vantages, may_pair = coverage.followers[address], graph.may_pair(address)
+        if may_pair and coverage.followed[address] < FLOWS_PER_WAY_IN * graph.ways_in(address):
+            return True
+        if vantages >> vantage & 1:
             return False
-        nears = graph.nears.get(address)
-        return not nears or not (
-            address in self._coverage.foreign or self._tracer.is_hot(nears[0][0])
-        )
+        if not may_pair and vantages.bit_count() >= VANTAGES_PER_ADDRESS:
+            return False
+        nears = graph.nears.get(address, ())[:MOST_NEARS]
+        if any(self._tracer.is_hot(near) for near, _ in nears):
+            return False
+        return may_pair or address not in coverage.foreign
 
     async def _follow_back(self, first: Trace, hop: int) -> None:
         tracer, graph = self._tracer, self._tracer.graph

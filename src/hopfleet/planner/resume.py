@@ -148,3 +148,4 @@ def _restore_coverage(tracer: Tracer, saved: Saved) -> None:
     for near, far, *after, flows in to_rows(counted):
         coverage.flows[coverage.key(Stretch(near, far, tuple(filter(None, after))))] += flows
         coverage.top_ups[far] += flows
+        tracer.ledger.account(far).spared += flows  # or its stretches would want more again
