@@ -68,7 +68,8 @@ class Lookout:
         """`sites` are interfaces known to be last hops."""
         tracer = self._tracer
         end = End(Ending.INCONCLUSIVE, 0, 0, None)
-        for _ in range(ATTEMPTS):
+        attempts = 0
+        while attempts < ATTEMPTS:
             if tracer.address(prefix) in tracer.prober.blocklist:
                 return End(Ending.BLOCKED, 0, 0, None), None
             while self._vantage is None or not tracer.prober.desk.is_alive(self._vantage):
@@ -86,8 +87,10 @@ class Lookout:
                 )
                 if end.address and not end.loop and tracer.graph.is_fickle(end.address):
                     end, trace = await self._farthest(end, trace)
-            except Abandoned:
+            except Abandoned:  # a lost agent says nothing about the prefix
+                attempts += tracer.prober.desk.is_alive(vantage)
                 continue
+            attempts += 1
             trace.flow.prior = NO_PRIOR
             if end.address is not None:
                 if not end.loop:
