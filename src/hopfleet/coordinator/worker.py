@@ -37,7 +37,8 @@ from hopfleet.planner.memory import Memory, recall
 from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
 from hopfleet.store import Fenced
 
-SAVE_S = 0.2  # the least between the starts of two batches
+# Between the starts of two batches. Reading costs by the batch, so a long round saves less often.
+LEAST_SAVE_S, MOST_SAVE_S, SAVE_SHARE = 0.2, 0.6, 0.001  # of the worker's age
 REPORT_TIMEOUT_S = 30.0  # late advice is safe, and asking again would only add to the backlog
 BREATH_S = 0.002
 MAX_TRACES = 64  # live ones at once
@@ -232,13 +233,15 @@ class _ShardWorker(_Worker):
             await asyncio.sleep(BREATH_S if busy else TICK_S - BREATH_S)
 
     async def _save(self) -> NoReturn:
+        born = monotonic()
         while True:
             began = monotonic()
             if (findings := self.planner.take_findings()) is not None:
                 if self._log:
                     await self._log.save(findings)
                 self.planner.mark_saved()
-            await asyncio.sleep(began + SAVE_S - monotonic())
+            every_s = min(max(SAVE_SHARE * (began - born), LEAST_SAVE_S), MOST_SAVE_S)
+            await asyncio.sleep(began + every_s - monotonic())
 
     async def _report(self) -> NoReturn:
         while True:

@@ -22,7 +22,7 @@ FORMAT = 2
 # A round has a great many small batches, and Arrow's cost is mostly per table. So neighbours are
 # read as one, up to this size.
 JOINED_BYTES = 16 << 20
-THREADS, RUN_RECORDS = 6, 128  # each reads that many at a time; Arrow and zstd release the GIL
+THREADS, RUN_RECORDS = 2, 128  # each reads that many at a time; more only fight for the GIL
 
 _ZSTD = pa.Codec("zstd")
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
