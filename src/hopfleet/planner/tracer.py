@@ -23,6 +23,7 @@ FIRST_START_HOP = 10
 
 # Routers that have answered this often, and this share of the most that any has, are spared.
 LEAST_HOT, HOT_SHARE = 300, 0.25
+MOST_CHOSEN, CHOSEN_SHARE = 300, 0.1  # times for one router, and more by the hottest one's replies
 
 
 class Tracer:
@@ -73,6 +74,14 @@ class Tracer:
     def expect(self, address: Address) -> None:
         """Count a choice at once, so that choices made together do not all fall on one router."""
         self.ledger.account(address).expected += 1
+
+    def is_spent(self, address: Address) -> bool:
+        """Whether further choices of this router would set the round's time."""
+        account, ledger = self.ledger.account(address), self.ledger
+        return (
+            account.expected * ledger.dearness(account)
+            > MOST_CHOSEN + CHOSEN_SHARE * ledger.most_replies
+        )
 
     def address(self, prefix: int) -> Address:
         return self._addresses[16 * prefix : 16 * prefix + 16]

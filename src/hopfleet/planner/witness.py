@@ -221,6 +221,8 @@ class Witnesses:
                 if not all(hop in path for path in paths):
                     continue
                 addresses = [path[hop] for path in paths]
+                if any(map(tracer.is_spent, addresses)):
+                    continue
                 passing = [
                     [kind for kind, on in zip(kinds, routers, strict=True) if router in on]
                     for router in map(tracer.ledger.identity, addresses)
