@@ -75,6 +75,7 @@ class Claim:
         "prior",
         "prior_until",
         "priority",
+        "search",
         "slot",
         "trial",
     )
@@ -100,6 +101,7 @@ class Claim:
         self.prior: Footprint = []  # likewise, while its context is too young to have heard them
         self.prior_until = 0.0
         self.charged: Footprint = []
+        self.search = False  # it looks for links that no path needs
         self.slot = 0.0
         self.trial = 0  # its number in its context
 
@@ -119,6 +121,7 @@ class Ledger:
         self._delay_s = 0.0  # from a slot until its reply can change any booking
         self._ramp_s = LEAST_RAMP_S
         self.waiting = 0
+        self.searching = True
         self.counters: Counter[str] = Counter()
         self.active: set[Account] = set()  # charged or queued for since the last `take_active`
         self._accounts: dict[Address, Account] = {}  # by interface
@@ -281,6 +284,8 @@ class Ledger:
     def _admit(self, entry: tuple[int, int, Claim], now: float, turn: Gate | None) -> float | None:
         """Charge a claim and return its slot, or queue it at what holds it up."""
         claim = entry[2]
+        if claim.search and not self.searching:
+            return self._refuse()
         ahead = now if turn is None else now + SECOND_QUEUE_AHEAD_S
         has_queued = isinstance(turn, Account)
         gate_ahead = now + (SECOND_QUEUE_AHEAD_S if has_queued else GATE_AHEAD_S)
@@ -292,9 +297,7 @@ class Ledger:
         if (turn is not None and claim.moot is not None and claim.moot()) or (
             claim.optional and not all(self.can_spare(a) for a, chance in footprint if chance > 0.3)
         ):
-            self.counters["dropped"] += 1
-            self.waiting -= 1
-            return REFUSED
+            return self._refuse()
         slot, blocking = now, None
         for account, chance in footprint:
             free_at = account.free_at
@@ -314,6 +317,11 @@ class Ledger:
         rank = claim.priority - UNLIKELY_FIRST * (its_chance < UNLIKELY)
         self._queue((rank, entry[1], claim), blocking)
         return None
+
+    def _refuse(self) -> float:
+        self.counters["dropped"] += 1
+        self.waiting -= 1
+        return REFUSED
 
     def _queue(self, entry: tuple[int, int, Claim], gate: Gate) -> None:
         heapq.heappush(gate.queue, entry)

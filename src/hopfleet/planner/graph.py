@@ -41,6 +41,7 @@ class Graph:
         self._notebook = notebook
         self.coverage = Coverage(ledger)
         self.links: set[Link] = set()
+        self.found = 0  # by this shard, counting those from one router to one address once
         self.on_link: Callable[[Address, Address], None] | None = None
         self.on_shared: Callable[[Address], None] = lambda _: None  # it may have several ways in
         self.passages: dict[tuple[Address, Address], Passage] = {}
@@ -161,6 +162,7 @@ class Graph:
         return [middle for middle, gap in nears if not gap and self.joins(near, middle, 0)]
 
     def confirm(self, link: Link) -> None:
+        self.found += not self.joins(*link)
         if self._add(link):
             self._notebook.note("links", *link, False)
 

@@ -33,6 +33,7 @@ AT_ONE_HOP = frozenset({"again", "face", "twin", "witness"})  # pools that come 
 BY_GUESS = frozenset({"aim", "branch", "check", "detour", "witness"})
 # A flow's first pool gives its stage. Early stages go first, for more is still to follow them.
 STAGES = {"witness": 1, "branch": 2, "loop": 2, "pair": 2, "face": 2, "detour": 3}
+SEARCHES = frozenset({"branch", "pair"})
 STAGE_SHIFT = 26  # above any block's priority
 ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
 
@@ -153,7 +154,7 @@ class Prober:
             request.also = [(self.ledger.account(refuser), 1.0 if pool in PAST_THE_END else 0.1)]
         elif also:
             request.also = also
-        request.moot = moot
+        request.moot, request.search = moot, pool in SEARCHES
         if guess is None or pool in AT_ONE_HOP:
             request.funnel = self.funnels.get(flow.prefix)
         elif fan is not context:

@@ -1,5 +1,6 @@
 """The default plan: each prefix's last hop, then a tree for each distinct way of getting there."""
 
+import math
 from itertools import islice
 
 from hopfleet.core.tasks import Group
@@ -16,6 +17,8 @@ MOST_BACKLOG = 100
 BEGIN_EVERY_S, MOST_BEGUN_AT_ONCE = 0.05, 20
 # Once this share of the trees is grown, the rest get a little longer to refine themselves.
 NEARLY_GROWN, OVERTIME, LEAST_OVERTIME_S = 0.97, 0.02, 3.0
+# Searches then go on while as long again would add this share to the links.
+LEAST_YIELD, DRY_WINDOW, LEAST_DRY_WINDOW_S = 0.006, 0.04, 5.0
 MOSTLY_GROWN = 0.6
 MOST_UNSORTED = 2  # times as large a share of the prefixes may be left as of the trees
 GATHERING_S = 0.2  # for the other agents, once one is there
@@ -70,6 +73,16 @@ class Survey:
         await self._until_grown(NEARLY_GROWN)
         await prober.sleep(max(OVERTIME * (prober.now - began), LEAST_OVERTIME_S))
         self._tracer.closing = True
+        await self._until_dry(prober.now - began)
+        self._tracer.ledger.searching = False
+
+    async def _until_dry(self, elapsed_s: float) -> None:
+        """Until the search for links finds too few for the time that it takes."""
+        graph, window_s = self._tracer.graph, max(DRY_WINDOW * elapsed_s, LEAST_DRY_WINDOW_S)
+        before = -math.inf
+        while graph.found - before > LEAST_YIELD * len(graph.nears) * window_s / elapsed_s:
+            before = graph.found
+            await self._tracer.prober.sleep(window_s)
 
     async def _until_grown(self, share: float) -> None:
         targets = sum(len(block.prefixes) for block in self.blocks)
