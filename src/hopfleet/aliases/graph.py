@@ -111,6 +111,10 @@ class Graph:
         """Whether it is one end of a point-to-point link, and does not lead to the other."""
         return node in self._mate and self._mate[node] not in self._after[node]
 
+    def leads_to_mate(self, node: Node) -> bool:
+        """And nowhere else, as an egress or a loop does."""
+        return len(self._after[node]) == 1 and self._mate.get(node) in self._after[node]
+
     def _may_be_egress(self, node: Node) -> bool:
         return node in self.egress or (self._is_funnel(node) and not self.subnet[node].may_be_lan)
 

@@ -185,7 +185,9 @@ class Groups:
             self.work += 1 + len(ties)
             for tied, vote in ties.items():
                 if other := self.of.get(tied):
-                    votes[other] += vote
+                    # A bundle into a loop has no successor in common, nor does it show as egresses.
+                    is_bundle = self.graph.leads_to_mate(node) and self.graph.leads_to_mate(tied)
+                    votes[other] += max(vote, is_bundle)
         return votes
 
     def _objections(self, group: Group, other: Group, nodes: list[Node]) -> float:

@@ -209,6 +209,8 @@ class Identities:
             self._to_seat.add(node)
         for mark in marks:
             self._confer(node, mark)
+        if self._graph.leads_to_mate(node):
+            self._to_match.add(node)
 
     def _review_if_due(self, group: Group) -> None:
         if len(group.kins) > 1 and group.weight > group.reviewed_weight * REVIEW_GROWTH:

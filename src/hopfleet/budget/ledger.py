@@ -69,6 +69,7 @@ class Claim:
         "funnel",
         "guess",
         "guess_chance",
+        "in_bunch",
         "moot",
         "optional",
         "pools",
@@ -101,6 +102,7 @@ class Claim:
         self.prior: Footprint = []  # likewise, while its context is too young to have heard them
         self.prior_until = 0.0
         self.charged: Footprint = []
+        self.in_bunch = False  # it is no random draw, so its context's odds may not hold for it
         self.search = False  # it looks for links that no path needs
         self.slot = 0.0
         self.trial = 0  # its number in its context
@@ -351,8 +353,9 @@ class Ledger:
         stream_s = 1 / (STREAM_SHARE * usual.slots)
         if (context := claim.context) is not None:
             left_out_s = min(context.left_out / self._unseen_reserve, serial_s / STREAM_SHARE)
-            if context.one_router:
-                is_familiar = self._replies.get(claim.guess or b"", 0) >= FAMILIAR_REPLIES
+            if context.one_router or claim.in_bunch:
+                guess = claim.guess
+                is_familiar = guess is None or self._replies[guess] >= FAMILIAR_REPLIES
                 gain = 1 + is_familiar * min(context.trials / SEASONED_TRIALS, 1)
                 left_out_s = max(left_out_s, stream_s / gain)
             context.admit(now, left_out_s, CONTEXT_FIRST_RATE * usual.reserve, self._ramp_s)
