@@ -64,6 +64,7 @@ class Claim:
 
     __slots__ = (
         "also",
+        "can_wait",
         "charged",
         "context",
         "funnel",
@@ -103,6 +104,7 @@ class Claim:
         self.prior_until = 0.0
         self.charged: Footprint = []
         self.in_bunch = False  # it is no random draw, so its context's odds may not hold for it
+        self.can_wait = False  # nothing waits on it
         self.search = False  # it looks for links that no path needs
         self.slot = 0.0
         self.trial = 0  # its number in its context
@@ -316,7 +318,7 @@ class Ledger:
             self._charge(claim, footprint, slot, now)
             return max([slot, *spaced])
         self.active.add(blocking)
-        rank = claim.priority - UNLIKELY_FIRST * (its_chance < UNLIKELY)
+        rank = claim.priority - UNLIKELY_FIRST * (its_chance < UNLIKELY and not claim.can_wait)
         self._queue((rank, entry[1], claim), blocking)
         return None
 

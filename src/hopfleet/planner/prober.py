@@ -154,6 +154,7 @@ class Prober:
             request.also = [(self.ledger.account(refuser), 1.0 if pool in PAST_THE_END else 0.1)]
         elif also:
             request.also = also
+        request.can_wait = flow.stage == STAGES["detour"]
         request.in_bunch = flow.roams and pool != "blind"
         request.moot, request.search = moot, pool in SEARCHES
         if guess is None or pool in AT_ONE_HOP:
