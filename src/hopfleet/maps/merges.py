@@ -9,6 +9,8 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 
+LEAST_DOUBTED = 1 / 3  # of the links into a merge; a few are doubted at the fork after it, too
+
 
 def find_merges(links: ix.Links) -> ix.Merges:
     doubted = (links.doubt == ix.DOUBTS.index("per_packet")) & (links.gap == 0)
@@ -33,7 +35,8 @@ def find_merges(links: ix.Links) -> ix.Merges:
             # Unless all have been seen after most of the same branches, and after nothing else,
             # some are on the way to other prefixes only.
             is_mixed = all(ways[f] > max(len(nears) / 2, 1) for f in alike)
-            if is_mixed and nears and nears <= branches:
+            is_doubted = sum(len(before[f]) - LEAST_DOUBTED * ways[f] for f in alike) > 0
+            if is_mixed and is_doubted and nears <= branches:
                 rows.update((balancer, far, other) for other in alike - {far})
     starts, ends, others = np.array(sorted(rows), np.int32).reshape(-1, 3).T
     return ix.Merges(ix.pair_key(starts, ends), np.ascontiguousarray(others))
