@@ -6,7 +6,8 @@ from dataclasses import replace
 
 import pytest
 
-from hopfleet.budget.ledger import Claim, Ledger
+from hopfleet.budget.claims import Claim
+from hopfleet.budget.ledger import Ledger
 from hopfleet.budget.odds import Context, Pool
 from hopfleet.budget.pacing import TIMING_SPREAD_S, pace
 from hopfleet.core.job import Budget, Router, Settings

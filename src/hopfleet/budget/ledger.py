@@ -4,16 +4,17 @@ import heapq
 import itertools
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 from hopfleet.budget.accounts import LEAST_TRUST, Account, Gate
+from hopfleet.budget.claims import Claim
 from hopfleet.budget.odds import Context, Footprint, Pool
 from hopfleet.budget.pacing import overrun_chance, pace
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 
 # Until aliases are resolved, replies understate how much any one router gets. So the whole fleet
-# starts at a rate that is safe on any network, and speeds up with the replies that resolve them.
+# starts at a few routers' rate, and speeds up with the replies that resolve them.
 FIRST_FLEET_RATE = 3.0  # times the default budget's rate
 FLEET_RATE_PER_REPLY = 0.008
 MOST_REMEMBERED = 12  # replies from an interface
@@ -26,7 +27,7 @@ GATE_AHEAD_S = 0.01  # by which others may overdraw a gate, which saves most cla
 # Claims at a router or in a context are alike. If so many must wait elsewhere, so must the rest.
 MOVES_PER_TURN = 3
 RETRY_S = 0.03
-SCRAMBLED = 1 << 16
+SCRAMBLED = 1 << 16  # claims, among which the order of arrival does not count
 
 MOST_DEBT_S = 2.0  # that surprises can put on an account
 SURPRISE_BURST_S = 0.5  # of reserve; beyond it, the breaker stops the pool while it refills
@@ -54,60 +55,6 @@ LOSS_MEMORY = 2_000  # replies
 CONTEXT_FIRST_RATE, POOL_FIRST_RATE = 1.5, 5  # times the reserve, after a lull
 # Ramps remember for this many times as long as a reply takes to be heard.
 RAMP_DELAYS, LEAST_RAMP_S, DELAY_MEMORY = 2, 0.8, 500
-
-
-class Claim:
-    """A request for a slot. `guess` is the expected responder, and `context` knows the others.
-
-    It belongs to two pools: that of its kind, and that of its destination, where paths converge.
-    """
-
-    __slots__ = (
-        "also",
-        "can_wait",
-        "charged",
-        "context",
-        "funnel",
-        "guess",
-        "guess_chance",
-        "in_bunch",
-        "moot",
-        "optional",
-        "pools",
-        "prior",
-        "prior_until",
-        "priority",
-        "search",
-        "slot",
-        "trial",
-    )
-
-    def __init__(
-        self,
-        pools: tuple[Pool, ...],
-        context: Context | None,
-        guess: Address | None,
-        guess_chance: float,
-        priority: int,
-        optional: bool = False,
-    ) -> None:
-        self.pools = pools
-        self.context = context
-        self.guess = guess
-        self.guess_chance = guess_chance
-        self.priority = priority  # lower goes first
-        self.optional = optional
-        self.funnel: Gate | None = None  # shared by probes that may all meet one unknown router
-        self.moot: Callable[[], object] | None = None  # others may learn its answer while it waits
-        self.also: Footprint = []  # routers whose replies come too late, or too seldom, to warn
-        self.prior: Footprint = []  # likewise, while its context is too young to have heard them
-        self.prior_until = 0.0
-        self.charged: Footprint = []
-        self.in_bunch = False  # it is no random draw, so its context's odds may not hold for it
-        self.can_wait = False  # nothing waits on it
-        self.search = False  # it looks for links that no path needs
-        self.slot = 0.0
-        self.trial = 0  # its number in its context
 
 
 class Ledger:

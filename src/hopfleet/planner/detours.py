@@ -174,7 +174,7 @@ def _riskiest(tracer: Tracer, vantage: int, hops: list[Hop]) -> Hop | None:
 def _falls_on_hot(tracer: Tracer, doubt: Doubt) -> bool:
     """As where a hot router is the other branch of a balancer. Where it lies on another route,
     a silence is worth checking all the same."""
-    if doubt.is_silent and tracer.approaches.branching[doubt.about] <= 0:
+    if not doubt.is_silent or tracer.approaches.branching[doubt.about] <= 0:
         return False
     context = tracer.approaches.contexts[tracer.ledger.identity(doubt.about)]
     likely = tracer.ledger.footprint(context)
@@ -185,7 +185,7 @@ async def _detour(tracer: Tracer, tree: Tree, doubt: Doubt) -> Trace | None:
     """A trace that went elsewhere at the doubted hop, if no flow goes where it was expected to."""
     identity, graph = tracer.ledger.identity, tracer.graph
     expected = None if doubt.is_silent else doubt.about
-    context = tracer.approaches.contexts[identity(doubt.about)]
+    context = None if expected else tracer.approaches.contexts[identity(doubt.about)]
 
     def agrees(answer: Address | None) -> bool:
         if answer is None or expected is None:

@@ -113,7 +113,6 @@ class Forest:
         if not is_explored:
             await find_faces(tracer, tree)
             tracer.notebook.note("stages", tree.prefix, Stage.EXPLORED)
-        tree.contexts.clear()
         self.grown += 1
 
     async def _review(self, tree: Tree) -> None:

@@ -140,12 +140,12 @@ class Graft:
 
     async def _first_probe(self, trace: Trace, hop: int, gate: Address) -> int:
         """At the gate or, if that is hot, at the first router after it that is not."""
-        tracer, tree, context = self._tracer, self._tree, self._base.tree.contexts["check"]
+        tracer, tree = self._tracer, self._tree
         ahead = [(hop, gate), *(tree.rest(hop, gate) if gate in tree.onward else ())]
         for hop, guess in ahead:
             is_last = (hop, guess) == ahead[-1] and gate in tree.onward
             is_hot = partial(bool, False) if is_last else partial(tracer.is_hot, guess)
-            if not is_hot() and await trace.probe_unless(is_hot, hop, "check", context, guess, 0.8):
+            if not is_hot() and await trace.probe_unless(is_hot, hop, "check", None, guess, 0.8):
                 return hop
         hop += 2 if tracer.leads_to_hot(gate, tree.priority) else 1
         await trace.probe(hop, "graft", tracer.graph.after(gate, tree.priority))

@@ -22,7 +22,8 @@ from hopfleet.planner.tree import Place, Tree
 SETTLE_S = 0.6  # for identities to catch up with new links
 FLOWS_PER_ANSWER = 5
 MOST_WAYS_IN = 3  # that one vantage's flows are taken to be spread over
-# Pairs with egresses can be very many. Flows that one router's may waste, and what a find earns.
+# Pairs with egresses can be very many. Flows that all shards may waste on one router's, and what a
+# find earns.
 MOST_IDLE, REFUND = 120, 12
 
 # An identity, or else one address that is not known to share a router with any other.
@@ -117,7 +118,9 @@ class Pairs:
         context, is_egress = Context(one_router=True), graph.is_egress(far)
         known = self._fans.get(far, set())
         answers, sent = {far} | known | self._parallels(far), 0
-        while not (is_egress and self._idle[identity(near)] > MOST_IDLE):
+        while not (
+            is_egress and self._idle[identity(near)] > MOST_IDLE / self._tracer.ledger.shards
+        ):
             paired = all(self._joins(near, a) for a in answers if graph.may_pair(a))
             if paired and len(known) > 1:
                 break

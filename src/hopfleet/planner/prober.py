@@ -6,8 +6,9 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 
 from hopfleet.budget.accounts import Gate
+from hopfleet.budget.claims import Claim
 from hopfleet.budget.haunts import Haunts
-from hopfleet.budget.ledger import REFUSED, Claim, Ledger
+from hopfleet.budget.ledger import REFUSED, Ledger
 from hopfleet.budget.odds import Context, Footprint, Pool
 from hopfleet.core.addresses import Address
 from hopfleet.core.blocklist import Blocklist
@@ -29,12 +30,10 @@ FIRST_WAIT_S, LEAST_WAIT_S, MOST_WAIT_S = 1.0, 0.25, 3.0
 NO_PRIOR: tuple[Footprint, float] = [], 0.0
 PAST_THE_END = frozenset({"beyond", "census", "descend", "retry"})  # pools
 AT_ONE_HOP = frozenset({"again", "face", "twin", "witness"})  # pools that come in bunches
-# Pools in which who answers instead of a guess is best told by the guess itself.
-BY_GUESS = frozenset({"aim", "branch", "check", "detour", "witness"})
 # A flow's first pool gives its stage. Early stages go first, for more is still to follow them.
 STAGES = {"witness": 1, "branch": 2, "loop": 2, "pair": 2, "face": 2, "detour": 3}
-SEARCHES = frozenset({"branch", "pair"})
 STAGE_SHIFT = 26  # above any block's priority
+SEARCHES = frozenset({"branch", "pair"})  # pools that may be cut short
 ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
 
 
@@ -74,7 +73,7 @@ class Flow:
         self.purpose = purpose  # None keeps the results out of the findings
         self.priority = priority
         self.prior: tuple[Footprint, float] = NO_PRIOR  # see Claim
-        self.stage: int | None = None
+        self.stage: int | None = None  # by STAGES, once it has sent a probe
         self.optional = False  # better dropped than sent to a hot router
         self.roams = False  # it is a fair draw among balancers' branches, and counts as one
         self.patient = True  # no other vantage would do, so wait for an absent agent
@@ -135,12 +134,15 @@ class Prober:
         also: Footprint | None = None,
         moot: Callable[[], object] | None = None,
     ) -> Future[Result | None]:
-        """The result is None when the probe is blocked or refused, or the vantage has no agent."""
+        """The result is None when the probe is blocked or refused, or the vantage has no agent.
+
+        A doubtful guess needs no `context`: it has its own, of who answered in its place.
+        """
         pools: tuple[Pool, ...] = self.pools[pool], self._toward[flow.priority]
         if flow.prefix == NO_PREFIX:
             pools = pools[:1]
         fan = context if context and context.one_router else None
-        if guess is not None and pool in BY_GUESS:
+        if guess is not None and guess_chance < 1 and context is fan:
             context = self._instead[pool, self.ledger.identity(guess)]
         if flow.stage is None:
             flow.stage = STAGES.get(pool, 0)

@@ -91,9 +91,7 @@ class Spanner:
 
         while True:
             aim, better, stale_at = self._aim(tree, vantage), False, tracer.prober.now + 2
-            pool, context = (
-                ("aim", tree.contexts["aim"]) if aim.guess else ("blind", tracer.blind[aim.hop])
-            )
+            pool, context = ("aim", None) if aim.guess else ("blind", tracer.blind[aim.hop])
             if await trace.probe_unless(
                 can_aim_better, aim.hop, pool, context, aim.guess, AIM_CHANCE
             ):

@@ -34,7 +34,7 @@ async def stitch(
     """
     tracer, vantage = trace.tracer, trace.flow.vantage
     approaches = tracer.approaches
-    hop = await trace.descend(start, "descend", lambda _: tree.contexts["descend"])
+    hop = await trace.descend(start, "descend", lambda _: tree.descents)
     if not hop:
         return []
     stop = end or await _forward(trace, tree, hop, stop_set or tree.onward, back_to == MAX_HOPS)

@@ -1,6 +1,5 @@
 """Doubletree's global stop set for one group of prefixes: the tree of paths that lead to it."""
 
-from collections import defaultdict
 from collections.abc import Mapping
 from itertools import pairwise
 from typing import NamedTuple
@@ -49,7 +48,7 @@ class Tree:
         self.measured: set[tuple[int, int, Address]] = set()  # places, with who answered there
         self.ends: dict[tuple[Address | None, Address], list[Place]] = {}  # by their last link
         self.gaps: list[tuple[Address, int, int]] = []  # the hop before each, and its place
-        self.contexts: defaultdict[str, Context] = defaultdict(Context)
+        self.descents = Context()
 
     def add_member(self) -> None:
         self.weight += 1

@@ -10,7 +10,6 @@ from itertools import combinations, groupby
 from operator import itemgetter
 from typing import NamedTuple
 
-from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Task
 from hopfleet.planner.trace import Abandoned, Trace
@@ -42,7 +41,6 @@ class Witness(NamedTuple):
     hop: int
     expected: list[Address]  # of each tree
     kinds: list[list[Tree]]  # those that pass there, as each tree does
-    context: Context
 
 
 def _runs_apart(tracer: Tracer, ours: Path, theirs: Path) -> list[list[int]]:
@@ -78,7 +76,6 @@ class Witnesses:
         self._tracer = tracer
         self._priority = priority
         self._telling = telling  # vantages from which prefixes of this block have differed
-        self._context = Context()  # of lone trees' witnesses, each of which is used once
         self._seen: dict[tuple[int, int, int], set[Address | None]] = defaultdict(set)
         self._flows: Counter[tuple[int, int, int]] = Counter()
         self._chosen: dict[tuple[Tree, ...], Task[Witness | None]] = {}
@@ -117,7 +114,7 @@ class Witnesses:
     async def _matches(self, prefix: int, trees: list[Tree], witness: Witness) -> list[int]:
         """A different answer may be a balancer's doing, so more flows are tried, toward the
         prefix and toward the trees, until some meet."""
-        vantage, hop, expected, _, context = witness
+        vantage, hop, expected, _ = witness
         seen = [self._seen[tree.prefix, vantage, hop] for tree in trees]
         for addresses, address in zip(seen, expected, strict=True):
             addresses.add(address)
@@ -127,7 +124,7 @@ class Witnesses:
         def has_heated_up() -> bool:
             return not was_hot and self._tracer.is_hot(expected[0])
 
-        if not await trace.probe_unless(has_heated_up, hop, "witness", context, expected[0], 0.7):
+        if not await trace.probe_unless(has_heated_up, hop, "witness", None, expected[0], 0.7):
             self._uses.clear()
             raise Abandoned
         answers = {trace.results[hop].responder}
@@ -188,9 +185,7 @@ class Witnesses:
         for _ in range(CHOICES_TO_PROVE):
             if (witness := self._choose(trees, kinds)) is None:
                 break
-            witness = witness._replace(context=Context())
-            vantage, hop, expected, _, context = witness
-            context.answers, context.trials = Counter(expected), len(expected)
+            vantage, hop, expected, _ = witness
             keys = [(tree.prefix, vantage, hop) for tree in trees]
             asked = []
             for key, address in zip(keys, expected, strict=True):
@@ -233,7 +228,7 @@ class Witnesses:
                     heat *= HOT_HEAT if any(map(tracer.is_hot, addresses)) else 1
                     heat *= 1 if graph.balanced.isdisjoint(addresses) else BALANCED_HEAT
                     heat *= 1 if graph.unstable.isdisjoint(addresses) else UNSTABLE_HEAT
-                    options.append((heat, Witness(vantage, hop, addresses, passing, self._context)))
+                    options.append((heat, Witness(vantage, hop, addresses, passing)))
             if options:
                 _, best = min(options, key=itemgetter(0))
                 is_cool = not any(map(tracer.is_hot, best.expected))
@@ -265,6 +260,6 @@ class Witnesses:
     ) -> None:
         trace = Trace(self._tracer, self._tracer.flow(witness.vantage, prefix, self._priority))
         with suppress(Abandoned):
-            result = await trace.probe(witness.hop, "witness", witness.context, guess, 0.8)
+            result = await trace.probe(witness.hop, "witness", None, guess, 0.8)
             if result.responder is not None or not self._tracer.lossy:
                 into.add(result.responder)
