@@ -68,4 +68,52 @@ every tick, and a Report waits until the keeper changes.
 A `meridian` shard is CPU-bound for most of a round. It manages 5,000 to 9,000 probes a second in the census and
 about 3,000 while trees are spanned. The profile is flat: booking 20%, messages 20%, traces
 15%, and no function over 8%. Huge pages made random reads of a 1.6 GB Python heap only 7% faster, and were not used.
-More shards would help, but their slots can coincide at a router, so a burst of 10 allows eight.
+
+Sixteen shards reached 13.5M probes in 290 s, where eight took 530 s, and then waited for core routers.
+They cost memory, since each holds every vantage's approaches: 2.5 GB a shard after 17 minutes. Equal steps are now
+stored once (4.4M had 0.5M values); the saving was not measured. The keeper spent a whole core adding up all
+shards' parts for each Report, and now keeps running sums. The default stays at eight for a burst of 10,
+because shards' slots can coincide at a router.
+
+`python -m bench.shards`, with budgets lifted and 12 agents, twice on each of two 8-core machines:
+
+| shards | probes a second | a shard's CPU for each |
+|--:|--:|--:|
+| 1 | 11,700 to 14,300 | 65 to 82 µs |
+| 4 | 46,500 to 57,500 | 56 to 69 µs |
+
+Four carry 3.6 to 4.9 times the load of one; their job is also four times as large. This is the census, the cheapest
+phase. Sixteen were not run without budgets, so 200,000 a second is not shown. With budgets they peaked at 124,000.
+
+## Reading 69,000 batches
+
+Publishing 33.5M probes took 90 s on 8 cores and 6 GB: 45 s to decode, 26 s to build, 18 s to copy across 60 ms.
+Decoding had just been given six threads, on the guess that Arrow and zstd would run outside the GIL. Batches are
+too small for that. An eighth of them took 2.0 s with one thread, 1.3 s with two and 5.2 s with six. Now there are two,
+and a long round saves a third as often. The whole was not timed again.
+
+## Failover
+
+`bench/failover.py` gave a median of 13 s before and after all this; see [the figures](../docs/promises.md#figures).
+About 5 s is the tenure's term and the start of a successor. The rest is its ramps, since it knows none of its
+predecessor's contexts. At `meridian`, recovery itself took 4 to 11 s more, and 600 handshakes 2 s. These were weighed and not built:
+
+| option | gain | why not |
+|---|--:|---|
+| a term of 3 s | 1 s | too near the longest lead plus a renewal |
+| claim after 2 s of silence, and grant only once the old term is over | up to 2 s | every 2 s stall of a shard or of the control store would cost a takeover |
+| start at the predecessor's rates | up to 5 s | the ramps are what keeps surprises within routers' reserves |
+
+## Twenty rounds
+
+One fleet on etcd mapped `small` seed 71 twenty times, keeping three maps. Each round took 53 to 65 s, and none overran.
+
+| after round | 1 | 4 | 10 | 20 |
+|---|--:|--:|--:|--:|
+| three replicas, MB resident | 200 | 202 | 202 | 203 |
+| the largest agent, MB | 46 | 46 | 46 | 46 |
+| three etcd members, MB | 164 | 169 | 186 | 200 |
+| one member's database, MB | 0.07 | 0.11 | 0.11 | 0.12 |
+| one replica's store, MB | 5.6 | 15.6 | 10.5 | 10.6 |
+
+Only etcd's memory was still rising, by about 0.5 MB a member each minute. Whether that levels off was not seen.

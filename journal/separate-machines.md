@@ -129,11 +129,42 @@ checker for overload counts the same overrun. The other three promises were kept
 **Distance costs budget.** An agent may send early by as much as its round trip, and a shard paces every
 router for its furthest agent. At 200 ms that leaves 26 slots a second of 50. In the larger run that
 router gave 16 replies a second while 7,271 probes waited for it. The smaller run needed 489 s for 3,502
-requests at its hottest router, so there it was round trips, not budgets, that set the time. Pacing each probe
-by its own agent's doubt would win the rate back, and is not built.
+requests at its hottest router, so there it was round trips, not budgets, that set the time. Agents have since come to
+[aim at the middle](agent-timing.md) of their doubt, and the pace no longer depends on it.
 
 `hopfleet status` twice showed a router at 165 or 297 replies a second, which the counters rule
 out. It probably counts the replies of an identity that has just been merged as new.
+
+## `meridian`
+
+**No round finished.** Each run was stopped to fix what it had shown, and the last for want of time. The causes are in
+[their own record](scale.md). The seed was 61. Replicas on etcd had 4 or 8 cores and stood up to 60 ms apart. Four 8-core
+machines each ran 150 agents and three emulator hosts, one of them up to 200 ms from the replicas. In each run
+below a replica with two shards lost power and 30 agents were killed, all for 60 s. In the first two it was the leader.
+
+| code | 306d2de | 743581d, with 91fe718's fix | addba91 |
+|---|--:|--:|--:|
+| replicas, shards | 5, 8 | 5, 8 | 7, 16 |
+| stopped after | 548 s | 553 s | 1,030 s |
+| probes | 12.8M | 13.9M | 33.6M |
+| probes a second at most; at the end | 44,000; 17,000 | 54,000; 16,000 | 124,000; 25,000 |
+| progress, by the fleet's estimate | 0.29 | 0.29 | 0.45 |
+| requests at the hottest router | 11,829 | 18,238 | 38,577 |
+| routers overrun | **1** | 0, void | 0, void |
+| the emulator's greatest lag | 0.24 s | 0.80 s | 1.14 s |
+| receipts, all in the cancelled round's map | 12.1M | not checked | 25.1M, of 450 agents |
+| from the seal to the map | 39 s | | 90 s |
+
+The overrun was one reply, at 38 s and before the fault. A shorter run on 8537740 overran another router by five. Both came before
+743581d slowed the ramps for late replies. The later runs are void because the emulator fell behind on machines
+that it shared with the agents, so they do not show that this is cured.
+
+The last map was whole in all 197,894 readings and accounted for every target. The distant machine had not
+finished checking its receipts after six minutes. Unfinished as it was, that map had 99.69% of last hops, 89.4% of
+links, 34% of paths and no false link.
+
+In that run 99.4% of results were saved within 1 s of reaching their shard. Agents used about 2% of a core each.
+Sampled agents held at most 55 MB, but one reached 77 MB at that run's peak.
 
 ## A void run
 
@@ -144,7 +175,7 @@ request. The run was abandoned. It proves nothing about budgets either way.
 
 ## Not run
 
-- A `meridian` round. 128 cores could not be had, and it would not have ended in the time left.
+- A whole `meridian` round.
 - 600 machines.
 - Agents that stay dead, a rolling upgrade, and a replica that moves to another host name.
 - The systemd units.
