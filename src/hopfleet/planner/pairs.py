@@ -5,6 +5,7 @@ to a vantage, whichever way the probe came in. So each router before it may pair
 addresses, and needs a search of its own. So do links that were found outside any tree.
 """
 
+import math
 from collections import Counter, defaultdict
 from contextlib import suppress
 from itertools import cycle, islice
@@ -22,8 +23,7 @@ from hopfleet.planner.tree import Place, Tree
 SETTLE_S = 0.6  # for identities to catch up with new links
 FLOWS_PER_ANSWER = 5
 MOST_WAYS_IN = 3  # that one vantage's flows are taken to be spread over
-# Pairs with egresses can be very many. Flows that all shards may waste on one router's, and what a
-# find earns.
+# Pairs with egresses can be very many. Flows that one router's may waste, and what a find earns.
 MOST_IDLE, REFUND = 120, 12
 
 # An identity, or else one address that is not known to share a router with any other.
@@ -42,6 +42,7 @@ class Pairs:
         self._searched: set[tuple[Router, Address]] = set()
         self._queues: dict[Router, list[tuple[Address, Address]]] = {}  # links, by their near end
         self._fans: dict[Address, set[Address]] = {}  # all that answered a full search for each
+        self._most_idle = MOST_IDLE / math.sqrt(tracer.ledger.shards)  # their searches overlap
         self._idle: Counter[Address] = Counter()  # flows, by the identity before the egresses
         self._swept: set[tuple[int, Address]] = set()  # a tree, for the faces of an address
 
@@ -118,9 +119,7 @@ class Pairs:
         context, is_egress = Context(one_router=True), graph.is_egress(far)
         known = self._fans.get(far, set())
         answers, sent = {far} | known | self._parallels(far), 0
-        while not (
-            is_egress and self._idle[identity(near)] > MOST_IDLE / self._tracer.ledger.shards
-        ):
+        while not (is_egress and self._idle[identity(near)] > self._most_idle):
             paired = all(self._joins(near, a) for a in answers if graph.may_pair(a))
             if paired and len(known) > 1:
                 break
