@@ -42,6 +42,12 @@ since each served one tree at a time at that tree's 25. Scrambling the order gav
 With a ledger that knew every probe's true router, four `small` rounds took 30 to 69 s against 40 to
 55. So little time is left to win in the ledger. It lies in asking hot routers less.
 
+Two more came with the planner's later searches, on `mid` seeds 3 and 7. Spot checks of one silent hop
+from one vantage went at 200 a second in a seasoned context, and all met one router. Now only the census
+and blind probes, which are drawn at random, may go faster than one router's pace in a context. And 16
+parallel links into a loop stayed 16 identities, for each led only to its own mate. Such siblings now merge.
+Twelve `mid` seeds, ten of them new, then had no overrun, and one router was drawn down by more than 7.
+
 ## Identities
 
 Scored by replaying the keeper's input from 14 or 16 rounds. *Strays* are replies of the 20 hottest
@@ -69,3 +75,14 @@ An unlisted tight router is still overrun until the back-off finds it. Nothing i
 - With 600 agents, four trees took all 500 places for traces and waited at their own funnels, at 400
   probes a second for 70 s. With 32 traces a tree and 8 a vantage, the same stretch ran at 5,000.
 - Accepting a junction further behind an aim, to spare the walk back, gave nothing: 444 and 448 s against 401.
+
+## The tail
+
+On real processes `medium` seed 401 sent 99% of its probes in 160 s, and ended at 327 s. One shard was
+pairing a router's egresses with the routers before it, at 85 probes a second. A fixed deadline would
+also cut searches that still pay, which on some seeds hold half a point of recall. So searches now stop
+by their yield. The round took 193 s, with 99.49% of the links against 99.57% and 99.59%. A cap on how
+often one router sorts prefixes came at the same time; with it alone the round took 263 s. These are single runs.
+
+Dividing that search's allowance by the number of shards saved 6% of the time on `mid` seed 2 with four
+shards, and cost 0.25 points of recall. It is divided by their root, which was not measured.
