@@ -295,3 +295,21 @@ def test_hot_routers_of_an_emulated_network_are_whole_and_little_inflated(seed):
     hottest = sorted(fragments.values(), key=Counter.total, reverse=True)[:20]
     assert sum(max(parts.values()) / parts.total() for parts in hottest) / 20 > 0.95
     assert max(budgets.values()) < 1.5 * hottest[0].total()
+
+
+def test_last_hops_that_loop_back_to_one_loopback_stay_apart():
+    follower, gateway, last_hops = Follower(), links("c", 1), links("a", 3)
+    follower.steps(gateway, last_hops)
+    follower.steps(last_hops, gateway)
+    assert follower.keeps_apart([[address] for address in last_hops])
+
+
+def test_parallel_links_into_a_loop_are_one_router():
+    follower, ingress = Follower(), links("a", 16)
+    for near in ingress:
+        mate = near[:-1] + b"\x02"
+        follower.steps([*links("c", 1), mate], [near])
+        follower.steps([near], [mate])
+    for pair in pairwise(ingress):
+        follower.identities.add_siblings(*pair, terminal=False)
+    assert len(follower.of(ingress)) == 1

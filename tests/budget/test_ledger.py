@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 
 from hopfleet.budget.claims import Claim
-from hopfleet.budget.ledger import Ledger
+from hopfleet.budget.ledger import REFUSED, Ledger
 from hopfleet.budget.odds import Context, Pool
 from hopfleet.budget.pacing import TIMING_SPREAD_S, pace
 from hopfleet.core.job import Budget, Router, Settings
@@ -37,16 +37,20 @@ class Driver:
         for each in familiar:
             self.ledger.credit(each, 10_000)
 
-    def ask(self, responder, count=1, *, blind=False, context=None, pool=None, priority=0):
+    def ask(self, responder, count=1, *, blind=False, context=None, pool=None, priority=0, **marks):
         guess = None if blind or context else responder
         for _ in range(count):
             claim = Claim((pool or self.pool,), context, guess, 1.0, priority)
+            for name, value in marks.items():
+                setattr(claim, name, value)
             self._responders[claim] = responder
             self.ledger.submit(claim)
 
     def run(self, seconds):
         for _ in range(round(seconds / TICK_S)):
             for claim, slot in self.ledger.book(self.now, self.now + TICK_S):
+                if slot == REFUSED:
+                    continue
                 assert slot >= self.now - 1e-9
                 self.slots[self._responders[claim]].append(slot)
                 self._in_flight.append((slot + ROUND_TRIP_S, claim))
@@ -221,3 +225,24 @@ def test_a_leased_part_lapses_with_its_term():
     lapsed = driver.count(HOT, since_s=30)
     assert driver.count(HOT, since_s=20) - lapsed == pytest.approx(10 * 0.8 * USUAL_SLOTS, rel=0.1)
     assert 0 < lapsed <= 10 * USUAL_SLOTS / 4
+
+
+def test_a_bunch_in_a_seasoned_context_may_all_meet_one_router():
+    driver, context, rng = Driver(), Context(), random.Random(0)
+    for responder in rng.choices([HOT, None], [1, 9], k=6000):
+        driver.ask(responder, context=context, in_bunch=True)
+    driver.ask(HOT, 300, context=context, priority=1, in_bunch=True)
+    driver.run(200)
+    assert driver.ledger.waiting == 0
+    assert driver.keeps(USUAL, HOT)
+
+
+def test_searches_that_wait_are_dropped_once_searching_ends():
+    driver = Driver()
+    driver.ask(HOT, 1000, search=True)
+    driver.ask(HOT, 10, priority=1)
+    driver.run(1)
+    driver.ledger.searching = False
+    driver.run(1)
+    assert driver.ledger.waiting == 0
+    assert 10 < driver.count(HOT) < 2 * USUAL_SLOTS
