@@ -25,3 +25,16 @@ lag had set off. That was a wrong guess, since the tail is there without any lag
 
 At the tag, a test shows that the audit fails a plain tracer without leases. The tests that turn the
 planner's own leases off came after it.
+
+## Against 7a603e5
+
+A `medium` round of the baseline is too long to repeat, so the two were timed alternately, three times
+each, on a smaller network and 32 idle cores:
+
+    python bench/round.py --size=small --seed 701 --set agents=24 --set prefixes=8000 \
+        --set origins=100 --set routers=1000 --set transits=20
+
+| | seconds | probes | link recall | path accuracy | overruns |
+|---|---|---|---|---|---|
+| baseline | 262, 267, 268 | 195,000 to 199,000 | 93.4 to 94.0% | 18.5 to 18.7% | 0 |
+| 7a603e5 | 59, 64, 67 | 169,000 to 171,000 | 99.8 to 99.9% | 99.6 to 99.8% | 0 |
