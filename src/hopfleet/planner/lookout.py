@@ -68,7 +68,7 @@ class Lookout:
         """`sites` are interfaces known to be last hops."""
         tracer = self._tracer
         end = End(Ending.INCONCLUSIVE, 0, 0, None)
-        attempts = 0
+        attempts, blind = 0, set[int]()
         while attempts < ATTEMPTS:
             if tracer.address(prefix) in tracer.prober.blocklist:
                 return End(Ending.BLOCKED, 0, 0, None), None
@@ -97,11 +97,13 @@ class Lookout:
                     self._learn(trace.flow, end, end.address)
                     tracer.graph.transit.update(a for _, a in trace.hops(1, end.hop - 1))
                 return end, trace
+            blind.add(vantage)
+            other = await tracer.any_vantage(blind)
             if self.lengths:  # the prefix may lie so near that only silent routers are between
-                return await Lookout(tracer, self._priority, False, None).last_hop(
+                return await Lookout(tracer, self._priority, False, other).last_hop(
                     prefix, sites, None
                 )
-            self._move(None)  # or this vantage may be cut off from the network
+            self._move(other)  # or this vantage may be cut off from the network
         return end, None
 
     def _tries_past(self, vantage: int, last_hop: Address) -> int:

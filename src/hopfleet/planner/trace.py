@@ -132,12 +132,17 @@ class Trace:
 
     async def descend(self, hop: int, pool: str, context_at: Callable[[int], Context]) -> int:
         """The first hop, from this one down, at which a router answers. 0 if none does."""
+        skipped: list[int] = []
         while hop and hop not in self.routers:
             result = self.results.get(hop) or await self.probe(hop, pool, context_at(hop))
             if result.responder is None:
-                hop -= 1 if len(self.misses) < PATIENT_DESCENT or hop < 5 else 3
+                step = 1 if len(self.misses) < PATIENT_DESCENT or hop < 5 else 3
+                skipped += (h for h in range(hop - 1, hop - step, -1) if h not in self.results)
+                hop -= step
             elif hop not in self.routers:
                 hop = min(hop - 1, distance(result))
+            if not hop and skipped:  # the only routers that answer may be among those
+                hop = skipped.pop()
         return hop
 
     async def forward(self, hop: int, stop_set: Container[Address] = ()) -> int | End:

@@ -2,7 +2,7 @@
 
 import random
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import TYPE_CHECKING
 
 from hopfleet.budget.odds import Context
@@ -103,11 +103,13 @@ class Tracer:
         flow.optional = True
         return flow
 
-    async def any_vantage(self) -> int | None:
-        """One with a live agent, or None when the fleet has been without any for too long."""
+    async def any_vantage(self, shunned: Container[int] = ()) -> int | None:
+        """One with a live agent, or None when the fleet has been without any for too long.
+        It is `shunned` only if all are."""
         prober = self.prober
         while not prober.desk.alive:
             if prober.deserted:
                 return None
             await prober.sleep(0.1)
-        return self.rng.choice(prober.desk.alive)
+        alive = prober.desk.alive
+        return self.rng.choice([v for v in alive if v not in shunned] or alive)
