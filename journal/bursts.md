@@ -86,3 +86,20 @@ often one router sorts prefixes came at the same time; with it alone the round t
 
 Dividing that search's allowance by the number of shards saved 6% of the time on `mid` seed 2 with four
 shards, and cost 0.25 points of recall. It is divided by their root, which was not measured.
+
+## Young fragments, and several shards
+
+The independent check found `small` seed 9328, where two shards overran a core router in 4 of 9 real
+rounds and one shard in none. The simulator showed it in 13 pieces at 14 s, after about 250 replies. An
+allowance that is linear in replies reaches 100 a second by then, and each shard had its own first allowance.
+We had also just raised that, and the fleet's ramp, for 2% of the time. Both went back.
+
+| allowance: first, and for each reply | real rounds with an overrun | highest peak |
+|---|--:|--:|
+| 9 for each shard, 0.35 | 4 of 9 | 132 |
+| 7 shared, 0.35 | 1 of 9 | 122 |
+| 7 shared, 0.16 while shards contend | 1 of 12 | 102 |
+| **5 shared, 0.15** | 0 of 14 | 93 |
+
+The last costs eight simulated one-shard `small` rounds 24%, about 12 s each. So it applies only with several
+shards, whose rounds are longer. This seed was tuned on, a peak of 93 leaves little room, and `medium` was not timed again.

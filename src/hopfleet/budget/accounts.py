@@ -10,7 +10,9 @@ from hopfleet.core.addresses import Address
 # An identity may be a fragment of a router whose other interfaces are not yet tied to it. Its
 # allowance therefore grows with its replies, which are also what ties fragments together. Being
 # linear, the allowances of all the fragments add up to about that of the whole.
-FIRST_ALLOWANCE, ALLOWANCE_PER_REPLY = 0.18, 0.007  # of the slots
+# At first and for each reply, in parts of the slots. Several shards reach a router's fragments
+# faster, while its identity comes no sooner.
+ALLOWANCE_ALONE, ALLOWANCE_SHARED = (0.14, 0.007), (0.1, 0.003)
 
 # Some routers stay in two or three pieces for good. So an inferred identity gets only this part of
 # the pace, and the rest as it nears the hottest ones, which cannot be pieces of anything.
@@ -121,7 +123,9 @@ class Account(Gate):
             # The replies that it dropped have made it look less likely than it is.
             cost_s = max(cost_s, min(10 * chance, 1.0) / self.back_off.rate_at(start))
         if self.name is None:
-            allowance = FIRST_ALLOWANCE + ALLOWANCE_PER_REPLY * (self.replies + self.remembered)
+            first, gain = ALLOWANCE_ALONE if standing == 1 else ALLOWANCE_SHARED
+            first *= min(max(part, 2 * standing), 1)
+            allowance = first + gain * (self.replies + self.remembered)
             cost_s = max(cost_s, chance / (allowance * slots))
         self.spent_s += whole_s
         # A probe that another router has put off must not take the time between from this one.

@@ -15,8 +15,8 @@ from hopfleet.core.job import Job
 
 # Until aliases are resolved, replies understate how much any one router gets. So the whole fleet
 # starts at a few routers' rate, and speeds up with the replies that resolve them.
-FIRST_FLEET_RATE = 3.0  # times the default budget's rate
-FLEET_RATE_PER_REPLY = 0.008
+FIRST_FLEET_RATE = 2.0  # times the default budget's rate
+FLEET_RATE_PER_REPLY = 0.004
 MOST_REMEMBERED = 12  # replies from an interface
 MOST_REMEMBERED_IN_ALL = 2_000
 
