@@ -102,4 +102,5 @@ We had also just raised that, and the fleet's ramp, for 2% of the time. Both wen
 | **5 shared, 0.15** | 0 of 14 | 93 |
 
 The last costs eight simulated one-shard `small` rounds 24%, about 12 s each. So it applies only with several
-shards, whose rounds are longer. This seed was tuned on, a peak of 93 leaves little room, and `medium` was not timed again.
+shards, whose rounds are longer. This seed was tuned on, and a peak of 93 leaves little room. Run once side by side
+on `medium` seed 401, the last row fell about 10 s behind the second, and ended at 237 s against 252.
