@@ -117,3 +117,10 @@ One fleet on etcd mapped `small` seed 71 twenty times, keeping three maps. Each 
 | one replica's store, MB | 5.6 | 15.6 | 10.5 | 10.6 |
 
 Only etcd's memory was still rising, by about 0.5 MB a member each minute. Whether that levels off was not seen.
+
+## Six shards for `medium`
+
+Four shards are mostly busy on `medium`, so six were timed against four (6488ea9),
+alternately, on seed 702 and another 32-core machine. Every run was void for the emulator's lag, or was stopped at 400 s.
+Four shards took 253 and 255 s. Six took 266 and 388 s, and the last of those counted 270 overruns, which a
+lagging emulator cannot judge. Why that machine lagged is not known. The default stays.
