@@ -72,6 +72,9 @@ An unlisted tight router is still overrun until the back-off finds it. Nothing i
 
 - With 8 shards a cold router's first probe cost a second: a standing part of 1/16, times the 40%.
   The two no longer multiply. A round of 400,000 prefixes had ended 32,000 of them after 25 s, against 3,400.
+- A shard's surprises at a router used to count once for every shard. Now they do so only as far as its
+  leased part says that others ask it too. Alone, that took the round above from 134,000 probes in 25 s
+  to 152,000, on a planner that had also changed. While the keeper is away, it is the less careful rule.
 - With 600 agents, four trees took all 500 places for traces and waited at their own funnels, at 400
   probes a second for 70 s. With 32 traces a tree and 8 a vantage, the same stretch ran at 5,000.
 - Accepting a junction further behind an aim, to spare the walk back, gave nothing: 444 and 448 s against 401.

@@ -1,5 +1,5 @@
 """Where tight routers have been met. They have no room for surprises, so every probe that goes
-there is booked at them, whatever else is known about it."""
+there is booked at them, unless its responder is known."""
 
 from collections import Counter
 from collections.abc import Hashable
