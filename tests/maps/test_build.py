@@ -41,7 +41,7 @@ def test_a_finished_round_is_not_partial(tmp_path):
     sketch.route(0, 0, [1, 2])
     sketch.build(tmp_path, version=7)
     manifest = json.loads((tmp_path / "manifest.json").read_text())
-    assert manifest.items() >= {"version": 7, "probes": 2, "partial": False, "format": 1}.items()
+    assert manifest.items() >= {"version": 7, "probes": 2, "partial": False, "format": 2}.items()
 
 
 @pytest.mark.parametrize("prefixes", [0, 2])

@@ -95,12 +95,21 @@ SCHEMAS: dict[str, pa.Schema] = {
     "checks": _schema(vantage=_U16, prefix=_U32, tree=_U32, right=pa.bool_()),
     # Where a tree gives `address`, this vantage is answered from `face`, by the same router.
     "faces": _schema(vantage=_U16, address=ADDRESS, face=ADDRESS),
-    # The next four spare a successor work. This one has what was done for a tree.
+    # A flow that crossed a link, for the next round to send again. `far` answered at `hop`.
+    "passages": _schema(
+        near=ADDRESS,
+        far=ADDRESS,
+        gap=_U8,
+        vantage=_U16,
+        prefix=_U32,
+        hop=_U8,
+        target=ADDRESS,
+        flow=_U16,
+    ),
+    # The next three spare a successor work. This one has what was done for a tree.
     "stages": _schema(tree=_U32, stage=_U8),
     # A row for each flow that was sent to look for branches, and took this stretch of path.
     "stretches": _schema(near=ADDRESS, far=ADDRESS, after=ADDRESS, beyond=ADDRESS),
-    # Where a flow first crossed a link: `far` answered at `hop`.
-    "passages": _schema(near=ADDRESS, far=ADDRESS, vantage=_U16, prefix=_U32, hop=_U8),
     # Links that need no search of their own any more, whether or not they exist.
     "searches": _schema(near=ADDRESS, far=ADDRESS),
     # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.

@@ -103,6 +103,7 @@ def _index(
         crossings=crossings.result(),
         replies=tally.replies,
         links=links,
+        passages=compact.passages(found["passages"], links, book),
         siblings=siblings.result(),
         faces=faces.complete(asked, tally.replies, links, siblings.result(), router),
         merges=find_merges(links),

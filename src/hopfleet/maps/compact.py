@@ -206,3 +206,14 @@ def links(table: pa.Table, book: AddressBook, router: Array) -> ix.Links:
     }
     doubt = np.select(list(doubts.values()), [ix.DOUBTS.index(name) for name in doubts], 0)
     return ix.Links(near, far, found["gap"][rows], doubt.astype(np.uint8))
+
+
+def passages(table: pa.Table, links: ix.Links, book: AddressBook) -> ix.Passages:
+    """Of several shards' flows, a link keeps a random one, so that each shard has a share."""
+    found = book.columns(table.drop_columns("target")) | {"target": to_numpy(table["target"])}
+    pair = ix.pair_key(found["near"], found["far"])
+    order = found["flow"].argsort(kind="stable")
+    rows = order[first_rows(pair[order])]
+    sure = ix.pair_key(links.near, links.far)[links.doubt == 0]
+    rows = rows[find(sure, pair[rows]) != NONE]
+    return ix.Passages(**{name: column[rows] for name, column in found.items()})

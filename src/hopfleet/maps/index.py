@@ -144,6 +144,20 @@ class Links:
 
 
 @dataclass(frozen=True)
+class Passages:
+    """For each link that is not in doubt, a flow that crossed it."""
+
+    near: Array
+    far: Array
+    gap: Array
+    vantage: Array
+    prefix: Array
+    hop: Array
+    target: Array
+    flow: Array
+
+
+@dataclass(frozen=True)
 class Siblings:
     """Each pair stands both ways round, in order of `a`."""
 
@@ -180,6 +194,7 @@ class Index:
     crossings: Crossings
     replies: Replies
     links: Links
+    passages: Passages
     siblings: Siblings
     faces: Faces
     merges: Merges

@@ -6,7 +6,7 @@ import msgspec
 
 from hopfleet.core.errors import InputError
 
-FORMAT = 1
+FORMAT = 2
 MANIFEST = "manifest.json"
 
 

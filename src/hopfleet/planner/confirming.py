@@ -31,10 +31,10 @@ def report_link(tracer: Tracer, sighting: Sighting) -> None:
     near, far, gap = link
     graph.seen_by[link] |= 1 << flow.vantage
     graph.sightings[link] += 1
-    if not gap and (near, far) not in graph.passages:
-        far_hop = sighting.near_hop + 1
-        graph.passages[near, far] = Passage(flow.vantage, flow.prefix, far_hop)
-        tracer.notebook.note("passages", near, far, *graph.passages[near, far])
+    if link not in graph.passages:
+        far_hop = sighting.near_hop + 1 + gap
+        graph.passages[link] = Passage(flow.vantage, flow.prefix, far_hop, flow.target, flow.flow)
+        tracer.notebook.note("passages", *link, *graph.passages[link])
     if link in graph.checking or (link in graph.links and not graph.is_suspect(link)):
         return
     if graph.unstable.isdisjoint((near, far)) and graph.joins(near, far, gap):

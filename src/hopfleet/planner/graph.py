@@ -28,6 +28,8 @@ class Passage(NamedTuple):
     vantage: int
     prefix: int
     hop: int
+    target: Address
+    flow: int
 
 
 def anonymous(near: Address) -> Address:
@@ -44,7 +46,7 @@ class Graph:
         self.found = 0  # by this shard, counting those from one router to one address once
         self.on_link: Callable[[Address, Address], None] | None = None
         self.on_shared: Callable[[Address], None] = lambda _: None  # it may have several ways in
-        self.passages: dict[tuple[Address, Address], Passage] = {}
+        self.passages: dict[Link, Passage] = {}
         self.scrambled: set[tuple[int, Address]] = set()  # unstable, and from which vantage
         self.scrambled_blocks: dict[int, set[int]] = {}  # by vantage
         self.sponsors: dict[Link, int] = {}  # the vantage whose one check confirmed it

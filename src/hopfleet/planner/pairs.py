@@ -54,7 +54,7 @@ class Pairs:
     def resume(self, searches: list[Row]) -> None:
         """Go on from an earlier owner's `searches`, once its passages are in the graph."""
         self._searched.update((self._router(near, far), far) for near, far in searches)
-        for _, far in self._graph.passages:
+        for _, far, _ in self._graph.passages:
             if self._needs_search(far):
                 self.notice(far)
 
@@ -84,7 +84,7 @@ class Pairs:
         self._noticed.remove(far)
         if self._needs_search(far):
             for near, _ in graph.nears.get(far, ()):
-                if (near, far) in graph.passages:
+                if (near, far, 0) in graph.passages:
                     self._group.start(self._review_link(near, far))
 
     def _needs_search(self, far: Address) -> bool:
@@ -93,7 +93,7 @@ class Pairs:
 
     async def _review_link(self, near: Address, far: Address) -> None:
         """Once the tree that the link was seen in has had its turn."""
-        prefix = self._graph.passages[near, far].prefix
+        prefix = self._graph.passages[near, far, 0].prefix
         if (tree := self._trees.get(prefix)) is None:
             self._treeless[prefix].add(far)
             return
@@ -115,7 +115,7 @@ class Pairs:
     async def _search(self, near: Address, far: Address) -> set[Address]:
         """The addresses that answer in place of `far`. While one is not known to follow `near`,
         the flows may have come by other routers, and more are sent."""
-        graph, identity, passage = self._graph, self._identity, self._graph.passages[near, far]
+        graph, identity, passage = self._graph, self._identity, self._graph.passages[near, far, 0]
         context, is_egress = Context(one_router=True), graph.is_egress(far)
         known = self._fans.get(far, set())
         answers, sent = {far} | known | self._parallels(far), 0
@@ -149,7 +149,7 @@ class Pairs:
         if (tree.prefix, far) not in self._swept:
             self._swept.add((tree.prefix, far))
             await find_faces(self._tracer, tree)
-        router, passage = self._router(near, far), self._graph.passages[near, far]
+        router, passage = self._router(near, far), self._graph.passages[near, far, 0]
         for face in sorted(self._graph.faces_with(far)):
             if (router, face) in self._searched or self._joins(near, face):
                 continue

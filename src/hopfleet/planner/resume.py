@@ -38,8 +38,8 @@ def resume_tracer(tracer: Tracer, saved: Saved) -> None:
     graph.follow_faces(to_rows(saved["faces"]))
     tracer.approaches.follow(to_rows(saved["approaches"]))
     graph.restore_siblings(to_rows(saved["siblings"]))
-    for near, far, *passage in to_rows(saved["passages"]):
-        graph.passages[near, far] = Passage(*passage)
+    for near, far, gap, *passage in to_rows(saved["passages"]):
+        graph.passages[near, far, gap] = Passage(*passage)
     for entry in pc.value_counts(saved["ends"]["last_hop"].drop_null()).to_pylist():
         tracer.last_hops[entry["values"]] = entry["counts"]
 
