@@ -1,7 +1,7 @@
 """Turn a sealed round's findings into a map directory."""
 
 from collections.abc import Iterable
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -15,10 +15,11 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, distinct, gather
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.estimate import estimate
-from hopfleet.maps.hops import Tally, write_hops
-from hopfleet.maps.labels import Labels, ending_word, is_traced, prefix_texts, tracing_vantage
+from hopfleet.maps.hops import Selection, Tally, add_up, select, write_hops
+from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
 from hopfleet.maps.merges import find_merges
+from hopfleet.maps.spelling import prefix_column
 
 # Arrow and numpy release the GIL. A thread holds about 200 MB while it writes a part of the hops.
 MAX_THREADS = 12
@@ -42,9 +43,11 @@ def build(
     with ThreadPoolExecutor(min(MAX_THREADS, pa.cpu_count())) as pool:
         # Taking rows from a chunked column would join its chunks anew each time.
         joined = pool.map(pa.ChunkedArray.combine_chunks, found["hops"].columns)
+        selection = pool.submit(select, joined, len(job.targets))
         book = AddressBook(found, job.inventory, pool)
-        found["hops"] = pa.table(list(joined), schema=found["hops"].schema)
-        index, labels, tally = _index(job, found, book, out_dir, pool)
+        del found["hops"]
+        index, labels, tally = _index(job, found, selection, book, out_dir, pool)
+        del selection
         fleet = ix.Fleet(job.vantages, job.inventory, job.settings)
         stored = pool.submit(ix.write_index, out_dir, index, fleet)
         tables = {
@@ -77,7 +80,12 @@ def build(
 
 
 def _index(
-    job: Job, found: Findings, book: AddressBook, out_dir: Path, pool: Executor
+    job: Job,
+    found: Findings,
+    selection: Future[Selection],
+    book: AddressBook,
+    out_dir: Path,
+    pool: Executor,
 ) -> tuple[ix.Index, Labels, Tally]:
     approaches = pool.submit(compact.approaches, found["approaches"], found["links"], book)
     onward = pool.submit(compact.onward, found["onward"], found["links"], book)
@@ -86,12 +94,14 @@ def _index(
     prefixes = compact.prefixes(job, found, book)
     labels = Labels(
         vantages=pa.array([vantage.name for vantage in job.vantages], pa.string()),
-        prefixes=pa.array(prefix_texts(prefixes.key), pa.string()),
+        prefixes=prefix_column(prefixes.key),
     )
+    written = write_hops(out_dir, selection.result(), book, labels, approaches, pool)
     aliases = compact.aliases(found["aliases"], book)
     router, inventory = compact.routers(job.inventory, aliases, book)
     links = compact.links(found["links"], book, router)
-    tally = write_hops(out_dir, found["hops"], book, labels, approaches.result(), pool)
+    passages, merges = compact.passages(found["passages"], links, book), find_merges(links)
+    tally = add_up(selection.result(), written, book, approaches.result())
     asked = compact.faces(found["faces"], book)
     seen = tally.seen.copy()
     seen[links.near] = seen[links.far] = True
@@ -103,10 +113,10 @@ def _index(
         crossings=crossings.result(),
         replies=tally.replies,
         links=links,
-        passages=compact.passages(found["passages"], links, book),
+        passages=passages,
         siblings=siblings.result(),
         faces=faces.complete(asked, tally.replies, links, siblings.result(), router),
-        merges=find_merges(links),
+        merges=merges,
         aliases=aliases,
     )
     return index, labels, tally

@@ -21,10 +21,10 @@ from hopfleet.maps.arrays import (
     last_rows,
     packed,
     strings,
-    texts,
     to_arrow,
     to_numpy,
 )
+from hopfleet.maps.spelling import address_column
 
 # Batches can be a few rows each, and an Arrow table costs kilobytes however small it is.
 MAX_LOOSE_BATCHES = 256
@@ -57,7 +57,7 @@ class AddressBook:
         known = pa.chunked_array([listed, *pool.map(pc.unique, columns)]).unique().drop_null()
         self.address = np.sort(to_numpy(known))
         self.values = to_arrow(self.address)
-        self.text = pa.array(texts(self.address), pa.string())
+        self.text = address_column(self.address)
         self.is_identity = np.array(list(map(is_identity, packed(self.address))), bool)
 
     def __len__(self) -> int:

@@ -1,6 +1,7 @@
 """The round's results: each one once in hops.parquet, and the routers' replies in the index."""
 
-from concurrent.futures import Executor
+from collections.abc import Iterable
+from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -9,12 +10,13 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Purpose
 from hopfleet.core.probes import Method, Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, gather, run_starts, texts, to_numpy
+from hopfleet.maps.arrays import NONE, Array, find, run_starts, to_numpy
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.labels import Labels, words
+from hopfleet.maps.spelling import address_column
 
 HOPS = "hops.parquet"
 # Parts are written in parallel, and exported one at a time. Each holds a range of prefixes.
@@ -22,6 +24,15 @@ ROWS_PER_PART = 500_000
 
 _HOP_METHODS = (Method.UDP, Method.ICMP, Method.TCP)
 _ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
+
+
+@dataclass(frozen=True)
+class Selection:
+    hops: pa.Table
+    parts: list[Array]  # the rows of each
+    probes: int
+    late: pa.ChunkedArray  # the responders of errors that came after the wait
+    sample: pa.Table
 
 
 @dataclass(frozen=True)
@@ -43,46 +54,62 @@ class _Part:
     approaches: Array  # for each reply, the row that it bears out
 
 
-def write_hops(
-    map_dir: Path,
-    hops: pa.Table,
-    book: AddressBook,
-    labels: Labels,
-    approaches: ix.Approaches,
-    pool: Executor,
-) -> Tally:
-    """Also fills in `approaches.witness`."""
+def select(columns: Iterable[pa.Array], prefix_count: int) -> Selection:
+    """Which rows of the `hops` findings count, and in which part they go."""
+    hops = pa.table(list(columns), schema=SCHEMAS["hops"])
     outcome, prefix = to_numpy(hops["outcome"]), to_numpy(hops["prefix"])
     sent = _once(hops, (outcome != Outcome.NOT_SENT) & (outcome != Outcome.LATE))
     late = hops["responder"].filter(_once(hops, outcome == Outcome.LATE)).drop_null()
-    kept = sent & np.isin(to_numpy(hops["method"]), _HOP_METHODS)
+    kept = sent & np.isin(to_numpy(hops["method"]), _HOP_METHODS, kind="sort")
+    sample = hops.take(np.flatnonzero(kept & (to_numpy(hops["purpose"]) == Purpose.SAMPLE)))
+    parts = _parts(prefix, kept, prefix_count)
+    return Selection(hops.drop_columns("id"), parts, int(np.count_nonzero(sent)), late, sample)
 
-    folder = map_dir / HOPS
+
+def write_hops(
+    map_dir: Path,
+    selection: Selection,
+    book: AddressBook,
+    labels: Labels,
+    approaches: Future[ix.Approaches],
+    pool: Executor,
+) -> list[Future[_Part]]:
+    folder, hops = map_dir / HOPS, selection.hops
     folder.mkdir(exist_ok=True)
-    jobs = [
+    return [
         pool.submit(
             _write_part, folder / f"part-{n:05}.parquet", hops, rows, book, labels, approaches
         )
-        for n, rows in enumerate(_parts(prefix, kept, len(labels.prefixes)))
+        for n, rows in enumerate(selection.parts)
     ]
-    seen, errors = np.zeros(len(book), bool), np.bincount(book.ids(late), minlength=len(book))
-    parts = [job.result() for job in jobs]
-    for part in parts:
+
+
+def add_up(
+    selection: Selection, written: list[Future[_Part]], book: AddressBook, approaches: ix.Approaches
+) -> Tally:
+    """Also fills in `approaches.witness`."""
+    seen = np.zeros(len(book), bool)
+    errors = np.bincount(book.ids(selection.late), minlength=len(book))
+    replies = []
+    while written:
+        part = written.pop(0).result()
         seen[part.routers] = True
         errors += np.bincount(part.errors, minlength=len(book))
         witnessed = part.approaches != NONE
         approaches.witness[part.approaches[witnessed]] = ix.high(part.replies.key[witnessed])
-    columns = zip(*(vars(part.replies).values() for part in parts), strict=True)
-    replies = ix.Replies(*map(np.concatenate, columns))
-    sample = hops.take(np.flatnonzero(kept & (to_numpy(hops["purpose"]) == Purpose.SAMPLE)))
-    return Tally(int(sent.sum()), seen, errors.astype(np.uint32), replies, sample)
+        replies.append(vars(part.replies).values())
+    joined = ix.Replies(*map(np.concatenate, zip(*replies, strict=True)))
+    return Tally(selection.probes, seen, errors.astype(np.uint32), joined, selection.sample)
 
 
 def _once(hops: pa.Table, chosen: Array) -> Array:
     """`chosen` without repeats of a (vantage, id). A copy that knows its prefix is preferred."""
     ids = to_numpy(hops["id"])
-    ordered = np.sort(ids[chosen])
+    ordered = ids[chosen]
+    ordered.sort()
     repeated = pa.array(ordered[1:][ordered[1:] == ordered[:-1]])
+    if not len(repeated):
+        return chosen
     rows = np.flatnonzero(chosen & to_numpy(pc.is_in(hops["id"], repeated)))
     vantage = to_numpy(hops["vantage"])
     rows = rows[np.lexsort((to_numpy(hops["prefix"])[rows], vantage[rows], ids[rows]))]
@@ -108,35 +135,44 @@ def _write_part(
     rows: Array,
     book: AddressBook,
     labels: Labels,
-    approaches: ix.Approaches,
+    approaches: Future[ix.Approaches],
 ) -> _Part:
-    prefix, vantage, hop, outcome = (
-        to_numpy(hops[name])[rows] for name in ("prefix", "vantage", "hop_limit", "outcome")
+    table, keys = hops.take(rows), ("prefix", "vantage", "hop_limit", "outcome")
+    key = ix.reply_key(*(to_numpy(table[name]) for name in keys))
+    order = key.view(np.uint64).argsort()  # unsigned, so that NO_PREFIX sorts last
+    key, table = key[order], table.take(order)
+    prefix, vantage, hop, outcome = (to_numpy(table[name]) for name in keys)
+    responders, targets = (
+        table[name].combine_chunks().dictionary_encode() for name in ("responder", "target")
     )
-    # Unsigned, so that NO_PREFIX sorts last.
-    key = ix.reply_key(prefix, vantage, hop, outcome).view(np.uint64)
-    order = key.argsort()
-    key, table = key[order].view(np.int64), hops.take(rows[order])
-    prefix, vantage, hop, outcome = prefix[order], vantage[order], hop[order], outcome[order]
-    responder, purpose = book.ids(table["responder"]), to_numpy(table["purpose"])
-    rtt_ms = to_numpy(table["rtt_ms"])
+    known = book.ids(responders.dictionary)
+    responder = to_numpy(pa.array(known).take(responders.indices).fill_null(NONE))
+    prefixes = pa.array(prefix, mask=prefix == NO_PREFIX).dictionary_encode()
+    purpose, rtt_ms = to_numpy(table["purpose"]), to_numpy(table["rtt_ms"])
     answered = responder != NONE
-    targets = table["target"].combine_chunks().dictionary_encode()
+    # Parquet stores text as dictionaries, and is spared finding them. Readers get plain strings.
+    coded = pa.DictionaryArray.from_arrays
     columns = {
-        "vantage": labels.vantages.take(vantage),
-        "target": pa.array(texts(to_numpy(targets.dictionary)), pa.string()).take(targets.indices),
+        "vantage": coded(vantage, labels.vantages),
+        "target": coded(targets.indices, address_column(to_numpy(targets.dictionary))),
         "flow": table["flow"].cast(pa.int32()),
         "hop_limit": table["hop_limit"].cast(pa.int32()),
-        "responder": gather(book.text, responder),
+        "responder": coded(responders.indices, book.text.take(known)),
         "rtt_ms": pa.array(rtt_ms.astype(np.float64).round(3), mask=~answered),
-        "prefix": labels.prefixes.take(pa.array(prefix, mask=prefix == NO_PREFIX)),
-        "purpose": words(Purpose).take(purpose),
-        "method": words(Method).take(table["method"]),
-        "outcome": words(Outcome).take(outcome),
+        "prefix": coded(prefixes.indices, labels.prefixes.take(prefixes.dictionary)),
+        "purpose": coded(purpose, words(Purpose)),
+        "method": coded(to_numpy(table["method"]), words(Method)),
+        "outcome": coded(outcome, words(Outcome)),
         "code": table["code"].cast(pa.int32()),
         "mpls_labels": table["mpls_labels"],
     }
-    pq.write_table(pa.table(columns), path, compression="zstd")
+    pq.write_table(
+        pa.table(columns),
+        path,
+        compression="zstd",
+        use_dictionary=[name for name in columns if name != "rtt_ms"],
+        store_schema=False,
+    )
 
     error = answered & np.isin(outcome, _ERRORS)
     # A target's own Unreachable comes from a host, unless the target is a router's interface.
@@ -148,5 +184,5 @@ def _write_part(
         routers=responder[routed],
         errors=responder[error],
         replies=ix.Replies(key[mapped], responder[mapped], rtt_ms[mapped]),
-        approaches=find(approaches.key, wanted).astype(np.int32),
+        approaches=find(approaches.result().key, wanted).astype(np.int32),
     )

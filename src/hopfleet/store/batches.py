@@ -1,9 +1,10 @@
 """Findings as stored: one compressed Arrow IPC stream for each table of a batch."""
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Collection, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from functools import cache
 from itertools import groupby
 from operator import attrgetter
 from typing import Any
@@ -17,21 +18,22 @@ from hopfleet.store import segments
 from hopfleet.store.files import Scratch
 from hopfleet.store.logs import Location
 
-FORMAT = 3
+FORMAT = 4
 
 # A round has a great many small batches, and Arrow's cost is mostly per table. So neighbours are
 # read as one, up to this size.
 JOINED_BYTES = 16 << 20
-THREADS, RUN_RECORDS = 2, 128  # each reads that many at a time; more only fight for the GIL
+THREADS, RUN_RECORDS = 4, 128  # each decodes that many at a time
 
 _ZSTD = pa.Codec("zstd")
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
 
 
-class _Table(msgspec.Struct, array_like=True, gc=False):
-    schema_bytes: int  # the stream's first message
+class _Frame(msgspec.Struct, array_like=True, gc=False):
+    """Compressed whole; Arrow would compress each column's buffers apart."""
+
     size: int
-    stream: memoryview  # compressed whole; Arrow would compress each column's buffers apart
+    data: bytes
 
 
 class _Batch(msgspec.Struct, array_like=True, gc=False):
@@ -40,44 +42,48 @@ class _Batch(msgspec.Struct, array_like=True, gc=False):
 
 
 _decode_batch = msgspec.msgpack.Decoder(_Batch).decode
-_decode_tables = msgspec.msgpack.Decoder(dict[str, _Table]).decode
+_decode_tables = msgspec.msgpack.Decoder(dict[str, tuple[_Frame, _Frame]]).decode  # schema, rows
 
 
 def encode(findings: Findings) -> bytes:
     tables = {}
     for name, table in findings.items():
-        schema = table.schema.serialize()
-        parts = table.combine_chunks().to_batches()
-        stream = b"".join([schema, *(part.serialize() for part in parts)])
-        tables[name] = _Table(len(schema), len(stream), memoryview(_ZSTD.compress(stream)))
+        rows = b"".join([part.serialize() for part in table.combine_chunks().to_batches()])
+        tables[name] = _schema_frame(table.schema.serialize().to_pybytes()), _frame(rows)
     return msgspec.msgpack.encode([FORMAT, tables])
+
+
+def _frame(data: bytes) -> _Frame:
+    return _Frame(len(data), _ZSTD.compress(data, asbytes=True))
+
+
+_schema_frame = cache(_frame)
 
 
 def decode(payloads: Iterable[bytes], wanted: Collection[str] | None) -> Iterator[Findings]:
     """One writer's batches, whose tables have the same schemas throughout."""
-    streams: defaultdict[str, list[memoryview]] = defaultdict(list)
+    streams: defaultdict[str, list[_Frame]] = defaultdict(list)
     size = 0
     for payload in payloads:
         batch = _decode_batch(payload)
         if batch.format != FORMAT:
             raise InputError(f"a batch has format {batch.format}; this release reads {FORMAT}")
-        for name, table in _decode_tables(batch.tables).items():
+        for name, (schema, rows) in _decode_tables(batch.tables).items():
             if wanted is None or name in wanted:
-                stream = memoryview(_ZSTD.decompress(table.stream, table.size, asbytes=True))
-                streams[name].append(stream[table.schema_bytes if streams[name] else 0 :])
-                size += table.size
+                streams[name] += [rows] if streams[name] else [schema, rows]
+                size += rows.size
         if size >= JOINED_BYTES:
-            yield _join(streams)
+            yield {name: _join(frames) for name, frames in streams.items()}
             streams, size = defaultdict(list), 0
     if streams:
-        yield _join(streams)
+        yield {name: _join(frames) for name, frames in streams.items()}
 
 
-def _join(streams: dict[str, list[memoryview]]) -> Findings:
-    return {
-        name: pa.ipc.open_stream(b"".join(parts), options=_READ_OPTIONS).read_all().combine_chunks()
-        for name, parts in streams.items()
-    }
+def _join(frames: list[_Frame]) -> pa.Table:
+    """zstd reads a row of frames in one call. Threads that made many would queue for the GIL."""
+    data, size = b"".join([each.data for each in frames]), sum([each.size for each in frames])
+    stream = pa.ipc.open_stream(_ZSTD.decompress(data, size), options=_READ_OPTIONS)
+    return stream.read_all().combine_chunks()
 
 
 @dataclass(frozen=True)
@@ -93,18 +99,20 @@ class Batches:
     _tables: Collection[str] | None = None
 
     def __iter__(self) -> Iterator[Findings]:
-        runs = []
-        for _, group in groupby(self._records, attrgetter("path")):
-            records = list(group)
-            runs += [records[at : at + RUN_RECORDS] for at in range(0, len(records), RUN_RECORDS)]
+        ahead: deque[Future[list[Findings]]] = deque()
         with ThreadPoolExecutor(THREADS) as pool:
-            for at in range(0, len(runs), THREADS):  # so that a slow reader holds only a few
-                for joined in pool.map(self._read, runs[at : at + THREADS]):
-                    yield from joined
+            for payloads in self._runs():
+                ahead.append(pool.submit(list, decode(payloads, self._tables)))
+                if len(ahead) > THREADS:  # so that a slow reader holds only a few
+                    yield from ahead.popleft().result()
+            while ahead:
+                yield from ahead.popleft().result()
 
-    def _read(self, run: list[Location]) -> list[Findings]:
-        places = ((record.sequence, record.offset) for record in run)
-        return list(decode(segments.read(run[0].path, places), self._tables))
+    def _runs(self) -> Iterator[list[bytes]]:
+        for path, group in groupby(self._records, attrgetter("path")):
+            places = [(record.sequence, record.offset) for record in group]
+            for at in range(0, len(places), RUN_RECORDS):
+                yield list(segments.read(path, places[at : at + RUN_RECORDS]))
 
     def only(self, tables: Collection[str]) -> "Batches":
         """The same batches, without the cost of decoding any other table."""

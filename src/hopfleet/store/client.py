@@ -46,7 +46,7 @@ class ShardLog:
 
     async def save(self, findings: Findings) -> None:
         """Return once a majority has fsynced the batch, or raise Fenced. One at a time."""
-        await self._writer.append(await to_thread(batches.encode, findings))
+        await self._writer.append(batches.encode(findings))
 
 
 class Store:

@@ -5,11 +5,11 @@ import itertools
 import logging
 import shutil
 from asyncio import to_thread
-from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import NoReturn
 
 from hopfleet.net import Client, Method, Network, Peer, Server, Unavailable
 from hopfleet.net.wire import Reply, Request
@@ -79,7 +79,7 @@ class StoreServer:
         """Catch up, then repair, prune and scrub until cancelled."""
         sweep, scrub = self._every(SWEEP_S, Disk.sweep), self._every(SCRUB_S, Disk.scrub)
         with closing(self._replicas):
-            await _together([self._stay_current(), sweep, scrub])
+            await transfer.together([self._stay_current(), sweep, scrub])
 
     def close(self) -> None:
         """Record a clean stop, after which a bare majority can start. Cancel `run` first."""
@@ -219,14 +219,4 @@ async def _copy_missing(peer: Client, holdings: Holdings, disk: Disk) -> None:
                 async for payloads in transfer.fetch(peer, item, missing):
                     await disk.append(item, payloads)
 
-    await _together(copy() for _ in range(COPIES_AT_ONCE))
-
-
-async def _together(work: Iterable[Coroutine[Any, Any, None]]) -> None:
-    """Like a task group, but the first failure is raised as it is."""
-    tasks = list(map(asyncio.create_task, work))
-    try:
-        await asyncio.gather(*tasks)
-    finally:
-        for task in tasks:
-            task.cancel()
+    await transfer.together(copy() for _ in range(COPIES_AT_ONCE))

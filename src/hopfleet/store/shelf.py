@@ -3,9 +3,11 @@
 import hashlib
 import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -16,6 +18,10 @@ from hopfleet.store.protocol import CHUNK_BYTES, Chunk, Index, Offer, Place
 
 _INDEX = "index.json"
 _CONTENT = "content"
+
+FILES_AT_ONCE = 8  # hashed or synced
+
+T = TypeVar("T")
 
 
 class Shelf:
@@ -114,8 +120,7 @@ class Shelf:
             files.remove_if_idle(path, self.scratch)
 
     def _shelve(self, offer: Offer, staged: Path) -> None:
-        for name in *offer.index.files, *offer.index.folders, ".":
-            files.sync(staged / _CONTENT / name)
+        _each(files.sync, staged / _CONTENT, [*offer.index.files, *offer.index.folders, "."])
         files.replace(staged / _INDEX, msgspec.json.encode(offer.index))
         states = list(_states(staged, offer.index))
         files.make_folder(self._bundles)
@@ -128,19 +133,20 @@ class Shelf:
 
 
 def _describe(content: Path) -> Index:
-    index = Index([], {})
-    for path in sorted(content.rglob("*")):
-        name = path.relative_to(content).as_posix()
-        if path.is_dir():
-            index.folders.append(name)
-        else:
-            index.files[name] = path.stat().st_size, _sha256(path)
+    names = [path.relative_to(content).as_posix() for path in sorted(content.rglob("*"))]
+    folders = [name for name in names if (content / name).is_dir()]
+    names = [name for name in names if name not in folders]
+    index = Index(folders, dict(zip(names, _each(_measure, content, names), strict=True)))
     return msgspec.convert(msgspec.to_builtins(index), Index)  # refuses names that peers would
 
 
 def _matches(folder: Path, index: Index) -> bool:
-    content = folder / _CONTENT
-    return all(_sha256(content / name) == sha256 for name, (_, sha256) in index.files.items())
+    return _each(_measure, folder / _CONTENT, index.files) == list(index.files.values())
+
+
+def _each(work: Callable[[Path], T], content: Path, names: Iterable[str]) -> list[T]:
+    with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
+        return list(pool.map(work, [content / name for name in names]))
 
 
 def _states(folder: Path, index: Index) -> Iterator[tuple[int, int, int]]:
@@ -149,9 +155,9 @@ def _states(folder: Path, index: Index) -> Iterator[tuple[int, int, int]]:
         yield status.st_ino, status.st_size, status.st_ctime_ns
 
 
-def _sha256(path: Path) -> str:
+def _measure(path: Path) -> tuple[int, str]:
     with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
+        return path.stat().st_size, hashlib.file_digest(file, "sha256").hexdigest()
 
 
 def _digest(index: Index) -> str:
