@@ -16,12 +16,13 @@ Work: TypeAlias = Coroutine[Any, Any, T]
 class Future(Generic[T]):
     """A value that tasks can await."""
 
-    __slots__ = ("done", "value", "waiters")
+    __slots__ = ("done", "value", "waiter")
     value: T
 
     def __init__(self) -> None:
         self.done = False
-        self.waiters: list[Task[Any]] = []
+        # The last to come. A shard has a great many futures, and a list would double their size.
+        self.waiter: Task[Any] | None = None
 
     def __await__(self) -> Generator["Future[T]", None, T]:
         if not self.done:
@@ -30,11 +31,12 @@ class Future(Generic[T]):
 
 
 class Task(Future[T]):
-    __slots__ = ("work",)
+    __slots__ = ("behind", "group", "work")
 
-    def __init__(self, work: Work[T]) -> None:
+    def __init__(self, work: Work[T], group: "Group | None") -> None:
         super().__init__()
-        self.work = work
+        self.work, self.group = work, group
+        self.behind: Task[Any] | None = None  # which came to wait for the same future before it
 
 
 class Tasks:
@@ -42,18 +44,22 @@ class Tasks:
 
     def __init__(self) -> None:
         self.ready: deque[Task[Any]] = deque()
-        self.live = 0
 
-    def spawn(self, work: Work[T]) -> Task[T]:
-        task = Task(work)
-        self.live += 1
+    def spawn(self, work: Work[T], group: "Group | None" = None) -> Task[T]:
+        task = Task(work, group)
         self.ready.append(task)
         return task
 
     def resolve(self, future: Future[T], value: T) -> None:
+        task, future.waiter = future.waiter, None
         future.done, future.value = True, value
-        self.ready.extend(future.waiters)
-        future.waiters.clear()
+        if task and not task.behind:
+            return self.ready.append(task)
+        woken = []
+        while task:
+            woken.append(task)
+            task.behind, task = None, task.behind
+        self.ready.extend(reversed(woken))
 
     def run(self, steps: int) -> None:
         """Resume at most `steps` tasks, so that the caller can keep its own deadlines."""
@@ -62,10 +68,14 @@ class Tasks:
             steps -= 1
             task = ready.popleft()
             try:
-                task.work.send(None).waiters.append(task)
+                future = task.work.send(None)
             except StopIteration as end:
-                self.live -= 1
+                del task.work  # its frame, which whoever holds the task would keep
+                if task.group:
+                    task.group.end_one()
                 self.resolve(task, end.value)
+            else:
+                task.behind, future.waiter = future.waiter, task
 
     async def gather(self, works: Iterable[Work[T]]) -> list[T]:
         return [await task for task in [self.spawn(work) for work in works]]
@@ -91,10 +101,9 @@ class Group:
 
     def start(self, work: Work[None]) -> None:
         self._open += 1
-        self._tasks.spawn(self._track(work))
+        self._tasks.spawn(work, self)
 
-    async def _track(self, work: Work[None]) -> None:
-        await work
+    def end_one(self) -> None:
         self._open -= 1
         if not self._open:
             self._tasks.resolve(self._closed, None)

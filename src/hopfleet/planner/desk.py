@@ -7,7 +7,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from hopfleet.core.job import Job
-from hopfleet.core.probes import MAX_DOUBT_S, SLOT_WIDTH_S, Ask, Grant, Probe, Result
+from hopfleet.core.probes import MAX_DOUBT_S, SLOT_WIDTH_S, Ask, Grant, Outcome, Probe, Result
+from hopfleet.planner.notebook import shared
 
 MAX_LEAD_S = 1.5
 DEAD_AFTER_S = 2.5  # beyond the time by which an agent should have spoken
@@ -136,6 +137,9 @@ class Desk:
             self._uncut.add(session)
             self._uncut_since = min(self._uncut_since, now)
             seat.open.difference_update([result.id for result in fresh])
+            for result in fresh:
+                if result.responder and result.outcome is Outcome.TIME_EXCEEDED:
+                    result.responder = shared(result.responder)
         if ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
             self._send(seat, now)
         return seat.vantage, fresh

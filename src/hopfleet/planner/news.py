@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 import msgspec
 
 from hopfleet.core.addresses import Address
-from hopfleet.planner.notebook import Row
+from hopfleet.planner.notebook import Row, shared
 
 MOST_ROWS = 10_000  # of each table in one item
 
@@ -26,7 +26,14 @@ class News(Evidence):
 TABLES: tuple[str, ...] = News.__struct_fields__
 
 read_evidence = msgspec.msgpack.Decoder(Evidence).decode
-read_news = msgspec.msgpack.Decoder(News).decode
+_decode_news = msgspec.msgpack.Decoder(News).decode
+
+
+def read_news(item: bytes) -> News:
+    news = _decode_news(item)
+    news.links = [(shared(near), shared(far), gap, flag) for near, far, gap, flag in news.links]
+    news.faces = [(vantage, shared(at), shared(face)) for vantage, at, face in news.faces]
+    return news
 
 
 def write_news(rows: Mapping[str, list[Row]]) -> Iterator[bytes]:
