@@ -1,6 +1,8 @@
 import csv
 import gzip
 import json
+import subprocess
+import sys
 
 import networkx as nx
 import pytest
@@ -9,7 +11,7 @@ from ripe.atlas.sagan import Result
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.probes import Outcome
-from hopfleet.maps.export import export
+from hopfleet.maps.export import export, traces
 from tests.support.maps import Sketch, ip, prefix
 
 NAME = "=<core> & \"1\", 'é'"
@@ -88,6 +90,34 @@ def test_csv_keeps_names_from_running_as_formulas(exported):
     assert read("interfaces")[1] == {"address": ip(4), "router": "'" + NAME, "replies": "1"}
     assert [row["mpls_labels"] for row in read("hops")][:2] == ["1000 17", ""]
     assert [row["gap"] for row in read("links")] == ["1", "0", "0"]
+
+
+@pytest.mark.parametrize("format", ["atlas", "scamper"])
+def test_records_do_not_depend_on_the_size_of_a_batch(exported, format, monkeypatch):
+    whole = exported(format).read_text()
+    monkeypatch.setattr(traces, "FLOWS_AT_ONCE", 1)
+    assert exported(format).read_text() == whole
+
+
+@pytest.mark.parametrize("format", ["atlas", "scamper"])
+def test_a_map_without_results_has_no_traces(format, tmp_path):
+    export(Sketch().build(tmp_path / "map"), format, tmp_path / "out")
+    assert (tmp_path / "out").read_text() == ""
+
+
+def test_a_retried_hop_ends_a_scamper_trace_by_its_answer(tmp_path):
+    sketch = Sketch()
+    sketch.hop(0, 0, 1, None)
+    sketch.hop(0, 0, 2, 2)
+    sketch.hop(0, 0, 2, None)
+    export(sketch.build(tmp_path / "map"), "scamper", tmp_path / "out")
+    trace = json.loads((tmp_path / "out").read_text())
+    assert (trace["stop_reason"], trace["probe_count"], len(trace["hops"])) == ("GSS", 3, 1)
+
+
+def test_a_dash_is_standard_output(exported, tmp_path):
+    command = [sys.executable, "-m", "hopfleet", "export", "--map=.", "--format=csv", "--out=-"]
+    assert subprocess.check_output(command, cwd=tmp_path / "map") == exported("csv").read_bytes()
 
 
 def test_an_export_never_overwrites_the_map(exported):

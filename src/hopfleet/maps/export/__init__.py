@@ -9,10 +9,14 @@ from hopfleet.core.errors import InputError
 from hopfleet.maps.export import graphs, tables, traces
 from hopfleet.maps.reader import Map
 
+STDOUT = Path("-")
+
 
 def export(map_: Map, format: str, out: Path, table: str = "links") -> None:
     """For `itdk`, which is several files, `out` is a directory. `table` is for `csv`."""
-    if out.resolve().is_relative_to(map_.directory.resolve()):
+    if out == STDOUT and format == "itdk":
+        raise InputError("itdk is several files, so it needs a directory")
+    if out != STDOUT and out.resolve().is_relative_to(map_.directory.resolve()):
         raise InputError(f"{out} is inside the map, which must not change")
     match format:
         case "atlas":
@@ -31,6 +35,6 @@ def export(map_: Map, format: str, out: Path, table: str = "links") -> None:
             raise InputError(f"{format!r} is not a format")
 
 
-def _write(path: Path, pieces: Iterable[bytes]) -> None:
-    with xopen(path, "wb", threads=0) as file:
+def _write(path: Path, pieces: Iterable[bytes | memoryview]) -> None:
+    with xopen(str(path), "wb", threads=0) as file:  # as text, "-" is standard output
         file.writelines(pieces)

@@ -7,6 +7,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.dataset
 
+from hopfleet.maps.export.pieces import spaced
 from hopfleet.maps.reader import Map
 
 _USERS_TEXT = ("vantage", "router")
@@ -25,7 +26,7 @@ def csv(map_: Map, table: str) -> Iterator[bytes]:
 
 def _cells(name: str, column: pa.Array) -> pa.Array:
     if pa.types.is_list(column.type):
-        return pc.binary_join(column.cast(pa.list_(pa.string())), " ")
+        return spaced(column)
     if name in _USERS_TEXT:
         # A spreadsheet would run a cell that starts like a formula.
         return pc.replace_substring_regex(column, r"^([=+\-@])", r"'\1")

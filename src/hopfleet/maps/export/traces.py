@@ -1,162 +1,175 @@
 """What was measured, one flow to a record, as RIPE Atlas or scamper JSON lines.
 
 Stop sets leave most hops of a flow unprobed. Such a hop must never read as one that did not answer.
+
+Each result gets its piece of the text. The first and last of a record also open and close it.
 """
 
 from collections.abc import Iterator
 from datetime import UTC, datetime
-from itertools import groupby
-from operator import attrgetter
-from typing import Any
+from functools import partial
+from itertools import pairwise
 
-import msgspec
+import numpy as np
+import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from hopfleet.core import addresses
+from hopfleet.maps.arrays import Array, run_starts, to_numpy
+from hopfleet.maps.export.pieces import (
+    contents,
+    each,
+    join,
+    members,
+    numbered,
+    opening,
+    quoted,
+    spaced,
+    where,
+)
 from hopfleet.maps.hops import HOPS
 from hopfleet.maps.reader import Map
 
-ROWS_AT_ONCE = 10_000  # held as Python objects
+FLOWS_AT_ONCE = 50_000  # about 35 MB of text
+
+_FLOW = ("vantage", "target", "method", "flow")
+_RESULT = ("hop_limit", "responder", "rtt_ms", "outcome", "code", "mpls_labels")
 
 _ATLAS_FIRMWARE = 5080  # readers choose their parser by it
 _ATLAS_ERRORS = {0: "N", 1: "A", 2: "h", 3: "H"}
+_ATLAS_LEAST_MS = 0.001  # readers take 0 for no answer
 _PORT_UNREACHABLE = 4
 _SCAMPER_METHODS = {"udp": "udp-paris", "icmp": "icmp-echo-paris", "tcp": "tcp"}
 _ICMP_TYPES = {"unreachable": 1, "packet_too_big": 2, "time_exceeded": 3, "reached": 129}
 
-_encode = msgspec.json.Encoder().encode
 
-
-class _Row(msgspec.Struct, gc=False):
-    vantage: str
-    target: str
-    method: str
-    flow: int
-    hop_limit: int
-    responder: str | None
-    rtt_ms: float
-    outcome: str
-    code: int
-    mpls_labels: list[int] | None
-
-
-_FLOW = ("vantage", "target", "method", "flow")
-
-
-def _flows(map_: Map) -> Iterator[list[_Row]]:
-    """Each flow's results, by hop limit. A prefix's results are all in one part."""
-    for part in sorted((map_.directory / HOPS).iterdir()):
-        table = pq.read_table(
-            part, columns=list(_Row.__struct_fields__), filters=pc.field("purpose") != "alias"
+def atlas(map_: Map) -> Iterator[memoryview]:
+    for rows, opens in _flows(map_):
+        hop = to_numpy(rows["hop_limit"])
+        target = quoted(rows["target"])
+        head = each(partial(_atlas_head, map_), rows["vantage"], rows["method"])
+        start = head, ',"dst_addr":', target, ',"dst_name":', target, ',"paris_id":', rows["flow"]
+        rtt_ms = pc.max_element_wise(rows["rtt_ms"], _ATLAS_LEAST_MS)
+        remarks = each(_atlas_remarks, rows["outcome"], rows["code"], rows["mpls_labels"])
+        reply = '{"from":', quoted(rows["responder"]), ',"rtt":', rtt_ms, remarks, "}"
+        yield contents(
+            where(opens, *start, ',"result":['),
+            each(_atlas_step, np.where(opens, 0, np.roll(hop, 1)), hop),
+            pc.fill_null(join(*reply), '{"x":"*"}'),
+            where(np.roll(opens, -1), "]}]}\n"),
         )
-        table = table.sort_by([(name, "ascending") for name in (*_FLOW, "hop_limit")])
-        rows = (
-            row
-            for batch in table.to_batches(ROWS_AT_ONCE)
-            for row in map(_Row, *(column.to_pylist() for column in batch.columns))
-        )
-        for _, flow in groupby(rows, attrgetter(*_FLOW)):
-            yield list(flow)
 
 
-def atlas(map_: Map) -> Iterator[bytes]:
-    manifest = map_.manifest
-    sources = [addresses.text(vantage.address) for vantage in map_.vantages]
-    # Readers go by position, so an unprobed hop keeps its place, with no results.
-    unprobed = [msgspec.Raw(_encode({"hop": hop, "result": []})) for hop in range(1, 256)]
-    for rows in _flows(map_):
-        first, source = rows[0], map_.vantage_ids[rows[0].vantage]
-        hops: list[object] = list(unprobed[: rows[-1].hop_limit])
-        for hop, tries in groupby(rows, attrgetter("hop_limit")):
-            hops[hop - 1] = {"hop": hop, "result": list(map(_atlas_reply, tries))}
-        record = {
-            "type": "traceroute",
-            "fw": _ATLAS_FIRMWARE,
-            "msm_id": manifest.version,
-            "prb_id": source + 1,
-            "vantage": first.vantage,
-            "timestamp": int(manifest.started),
-            "endtime": int(manifest.finished),
-            "af": 6,
-            "proto": first.method.upper(),
-            "src_addr": sources[source],
-            "from": sources[source],
-            "dst_addr": first.target,
-            "dst_name": first.target,
-            "paris_id": first.flow,
-            "result": hops,
-        }
-        yield _encode(record) + b"\n"
+def _atlas_head(map_: Map, vantage: str, method: str) -> str:
+    manifest, number = map_.manifest, map_.vantage_ids[vantage]
+    source = addresses.text(map_.vantages[number].address)
+    head = {
+        "type": "traceroute",
+        "fw": _ATLAS_FIRMWARE,
+        "msm_id": manifest.version,
+        "prb_id": number + 1,
+        "vantage": vantage,
+        "timestamp": int(manifest.started),
+        "endtime": int(manifest.finished),
+        "af": 6,
+        "proto": method.upper(),
+        "src_addr": source,
+        "from": source,
+    }
+    return opening(head)
 
 
-def _atlas_reply(row: _Row) -> dict[str, Any]:
-    if row.responder is None:
-        return {"x": "*"}
-    reply = {"from": row.responder, "rtt": max(row.rtt_ms, 0.001)}  # readers take 0 for no answer
-    if row.outcome == "unreachable" and row.code != _PORT_UNREACHABLE:
-        reply["err"] = _ATLAS_ERRORS.get(row.code, row.code)
-    if row.mpls_labels:
-        stack = [{"label": label} for label in row.mpls_labels]
-        reply["icmpext"] = {"version": 2, "obj": [{"class": 1, "type": 1, "mpls": stack}]}
-    return reply
+def _atlas_step(before: int, hop: int) -> str:
+    """Readers go by position, so an unprobed hop keeps its place, with no results."""
+    if hop == before:
+        return ","
+    hops = (f'{{"hop":{n},"result":[' for n in range(before + 1, hop + 1))
+    return "]}," * (before > 0) + "]},".join(hops)
 
 
-def scamper(map_: Map) -> Iterator[bytes]:
+def _atlas_remarks(outcome: str, code: int, labels: str) -> str:
+    remarks: dict[str, object] = {}
+    if outcome == "unreachable" and code != _PORT_UNREACHABLE:
+        remarks["err"] = _ATLAS_ERRORS.get(code, code)
+    if stack := [{"label": int(label)} for label in labels.split()]:
+        remarks["icmpext"] = {"version": 2, "obj": [{"class": 1, "type": 1, "mpls": stack}]}
+    return members(remarks)
+
+
+def scamper(map_: Map) -> Iterator[memoryview]:
     """Here a missing hop is a silent one, so each run of probed hops is a trace of its own."""
-    sources = {vantage.name: addresses.text(vantage.address) for vantage in map_.vantages}
+    for rows, opens_flow in _flows(map_):
+        hop, answered = to_numpy(rows["hop_limit"]), to_numpy(rows["responder"].is_valid())
+        opens = opens_flow | (hop > np.roll(hop, 1) + 1)
+        first = np.flatnonzero(opens)[opens.cumsum() - 1]  # of each row's trace
+        replies_before = answered.cumsum() - answered
+        head = each(partial(_scamper_head, map_), rows["vantage"], rows["method"])
+        start = head, ',"dst":', quoted(rows["target"]), ',"userid":', rows["flow"]
+        kind = rows["method"], rows["outcome"], rows["code"], rows["mpls_labels"]
+        reply = '{"addr":', quoted(rows["responder"]), ',"probe_ttl":', rows["hop_limit"]
+        probes = pa.array(np.arange(len(hop)) - first + 1)
+        end = '],"hop_count":', rows["hop_limit"], ',"probe_count":', probes
+        yield contents(
+            where(opens, *start, ',"firsthop":', rows["hop_limit"], ',"hops":['),
+            where(answered & (replies_before > replies_before[first]), ","),
+            where(answered, *reply, ',"rtt":', rows["rtt_ms"], each(_scamper_remarks, *kind), "}"),
+            where(np.roll(opens, -1), *end, each(_stop, rows["outcome"], rows["code"]), "}\n"),
+        )
+
+
+def _scamper_head(map_: Map, vantage: str, method: str) -> str:
     started = datetime.fromtimestamp(map_.manifest.started, UTC)
     start = {"sec": int(started.timestamp()), "usec": 0, "ftime": f"{started:%Y-%m-%d %H:%M:%S}"}
-    for flow in _flows(map_):
-        for rows in _runs(flow):
-            first = rows[0]
-            reason, data = _stop_reason(rows)
-            record = {
-                "type": "trace",
-                "version": "0.1",
-                "userid": first.flow,
-                "method": _SCAMPER_METHODS[first.method],
-                "monitor": first.vantage,
-                "src": sources[first.vantage],
-                "dst": first.target,
-                "stop_reason": reason,
-                "stop_data": data,
-                "start": start,
-                "firsthop": first.hop_limit,
-                "hop_count": rows[-1].hop_limit,
-                "probe_count": len(rows),
-                "hops": [_scamper_reply(row) for row in rows if row.responder],
-            }
-            yield _encode(record) + b"\n"
+    head = {
+        "type": "trace",
+        "version": "0.1",
+        "method": _SCAMPER_METHODS[method],
+        "monitor": vantage,
+        "src": addresses.text(map_.vantages[map_.vantage_ids[vantage]].address),
+        "start": start,
+    }
+    return opening(head)
 
 
-def _runs(rows: list[_Row]) -> Iterator[list[_Row]]:
-    start = 0
-    for n in range(1, len(rows)):
-        if rows[n].hop_limit > rows[n - 1].hop_limit + 1:
-            yield rows[start:n]
-            start = n
-    yield rows[start:]
+def _scamper_remarks(method: str, outcome: str, code: int, labels: str) -> str:
+    remarks: dict[str, object] = {}
+    if outcome in _ICMP_TYPES and (method, outcome) != ("tcp", "reached"):
+        remarks |= {"icmp_type": _ICMP_TYPES[outcome], "icmp_code": code}
+    if stack := [{"mpls_label": int(label)} for label in labels.split()]:
+        extension = {"ie_cn": 1, "ie_ct": 1, "ie_dl": 4 * len(stack), "mpls_labels": stack}
+        remarks["icmpext"] = [extension]
+    return members(remarks)
 
 
-def _stop_reason(rows: list[_Row]) -> tuple[str, int]:
-    last = max(rows, key=lambda row: (row.hop_limit, row.responder is not None))
-    if last.responder is None:
-        return "HALTED", 0
-    if last.outcome == "time_exceeded":
-        return "GSS", 0
-    if last.outcome == "packet_too_big":
-        return "ICMP", _ICMP_TYPES[last.outcome]
-    if last.outcome == "reached" or last.code == _PORT_UNREACHABLE:
-        return "COMPLETED", 0
-    return "UNREACH", last.code
+def _stop(outcome: str, code: int) -> str:
+    """Why a trace ended, from its last result."""
+    reason, data = {
+        "unanswered": ("HALTED", 0),
+        "time_exceeded": ("GSS", 0),
+        "packet_too_big": ("ICMP", _ICMP_TYPES["packet_too_big"]),
+        "reached": ("COMPLETED", 0),
+        "unreachable": ("COMPLETED", 0) if code == _PORT_UNREACHABLE else ("UNREACH", code),
+    }[outcome]
+    return members({"stop_reason": reason, "stop_data": data})
 
 
-def _scamper_reply(row: _Row) -> dict[str, Any]:
-    reply: dict[str, Any] = {"addr": row.responder, "probe_ttl": row.hop_limit, "rtt": row.rtt_ms}
-    if (row.method, row.outcome) != ("tcp", "reached"):
-        reply["icmp_type"], reply["icmp_code"] = _ICMP_TYPES[row.outcome], row.code
-    if row.mpls_labels:
-        stack = [{"mpls_label": label} for label in row.mpls_labels]
-        reply["icmpext"] = [{"ie_cn": 1, "ie_ct": 1, "ie_dl": 4 * len(stack), "mpls_labels": stack}]
-    return reply
+def _flows(map_: Map) -> Iterator[tuple[pa.RecordBatch, Array]]:
+    """Results by flow and hop limit, silence first, and which of them open a flow.
+
+    A prefix's results are all in one part.
+    """
+    for part in sorted((map_.directory / HOPS).iterdir()):
+        table = pq.read_table(
+            part, columns=[*_FLOW, *_RESULT], filters=pc.field("purpose") != "alias"
+        )
+        columns = {name: table[name].combine_chunks() for name in table.column_names}
+        columns["mpls_labels"] = spaced(columns["mpls_labels"]).fill_null("")
+        rows = pa.record_batch(columns)
+        flow = numbered(*(rows[name] for name in _FLOW))
+        answered = to_numpy(rows["responder"].is_valid())
+        order = np.lexsort((answered, to_numpy(rows["hop_limit"]), flow))
+        cuts = run_starts(flow[order])[::FLOWS_AT_ONCE].tolist()
+        for start, stop in pairwise([*cuts, len(order)]):
+            some = order[start:stop]
+            yield rows.take(some), np.diff(flow[some], prepend=-1) != 0
