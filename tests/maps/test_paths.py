@@ -117,9 +117,22 @@ def test_only_certain_branches_are_listed(sketch, tmp_path):
     sketch.hop(0, 2, 1, 41)  # toward a prefix of another tree
     sketch.hop(0, 1, 7, 5, outcome=Outcome.UNREACHABLE)
     sketch.add("siblings", 43, 3, False)
-    map_ = sketch.build(tmp_path)
-    assert path_of(map_, 0, 1) == "1 2|42! 3 4|44 5|45 * 6"
-    assert detailed_route(map_, "v0", prefix(1)).hops[2].likely == [ip(43)]
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 2|42! 3 4|44 5|45 * 6"
+
+
+def test_a_likely_branch_leaves_the_path_and_rejoins_it(sketch, tmp_path):
+    for path in [2, 43, 44, 5], [90, 53, 4], [2, 63, 91], [41, 2]:
+        sketch.link(path)
+    for pair in (43, 3), (44, 4), (53, 3), (63, 3), (41, 1):
+        sketch.add("siblings", *pair, False)
+    hops = detailed_route(sketch.build(tmp_path), "v0", prefix(1)).hops
+    assert [hop.likely for hop in hops] == [[], [], [ip(43)], [ip(44)], [], [], []]
+
+
+def test_a_round_trip_is_the_quickest_of_the_replies(sketch, tmp_path):
+    for flow, rtt_ms in enumerate([30, 7, 12]):
+        sketch.hop(0, 1, 2, 2, flow=flow, rtt_ms=rtt_ms)
+    assert detailed_route(sketch.build(tmp_path), "v0", prefix(1)).hops[1].rtt_ms == 7
 
 
 def test_a_looping_prefix_lends_no_branches(sketch, tmp_path):

@@ -1,12 +1,14 @@
 """One path in full: ASes, router names, round-trip times, and the replies that it rests on."""
 
+from itertools import pairwise
+
 import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
 from hopfleet.maps.labels import ending_word, is_traced
-from hopfleet.maps.paths import hop_lists, infer, replies_of
+from hopfleet.maps.paths import Paths, hop_lists, infer, replies_of
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import UNKNOWN
 
@@ -26,19 +28,18 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
     support = _support(index, source, prefix, cells)
     replies = index.replies
     details = []
-    for hop, cell in zip(hops, cells.tolist(), strict=True):
+    for hop, cell, likely in zip(hops, cells.tolist(), _likely(index, paths, cells), strict=True):
         rows = support[replies.address[support] == cell]
-        rows = rows[np.sort(first_rows(replies.key[rows]))]  # one for all flows of a pair and hop
         own = rows[replies.vantage(rows) == source]
-        likely = map_.texts(_siblings(index.siblings, cell)) if cell >= 0 else []
+        rows = rows[np.sort(first_rows(replies.key[rows]))]  # one for all flows of a pair and hop
         details.append(
             DetailedHop(
                 hop.hop,
                 hop.addresses,
                 hop.evidence,
                 interfaces=[interfaces[address] for address in hop.addresses],
-                rtt_ms=round(float(replies.rtt_ms[own[0]]), 3) if len(own) else None,
-                likely=[address for address in likely if address not in hop.addresses],
+                rtt_ms=round(float(replies.rtt_ms[own].min()), 3) if len(own) else None,
+                likely=map_.texts(likely[:MAX_LIKELY]),
                 because=_measurements(map_, rows[:MAX_REASONS]) if explain else [],
             )
         )
@@ -77,9 +78,30 @@ def _support(index: ix.Index, vantage: int, prefix: int, cells: Array) -> Array:
     return np.concatenate([own, others])
 
 
-def _siblings(siblings: ix.Siblings, address: int) -> Array:
-    start, stop = siblings.a.searchsorted(np.array([address, address + 1], siblings.a.dtype))
-    return distinct(siblings.b[start:stop])[:MAX_LIKELY]
+def _likely(index: ix.Index, paths: Paths, cells: Array) -> list[Array]:
+    """For each hop, the branches seen toward other prefixes that leave this path and rejoin it.
+
+    One interface can be a branch of several balancers, so most of its siblings lie on other paths.
+    """
+    siblings, links, router = index.siblings, index.links, index.addresses.router
+    columns = np.flatnonzero(cells >= 0).tolist()
+    listed = {n: np.append(paths.branches[paths.branch_cells == n], cells[n]) for n in columns}
+    likely = [cells[:0]] * len(cells)
+    for before, n in pairwise(columns):
+        reached = links.far[_rows(links.near, np.append(listed[before], likely[before]))]
+        branches = np.intersect1d(siblings.b[_rows(siblings.a, listed[n])], reached)
+        likely[n] = np.setdiff1d(branches, listed[n])
+    for n, after in reversed(list(pairwise(columns))):
+        rows = _rows(links.near, likely[n])
+        rejoins = np.isin(router[links.far[rows]], router[np.append(listed[after], likely[after])])
+        likely[n] = distinct(links.near[rows[rejoins]])
+    return likely
+
+
+def _rows(column: Array, values: Array) -> Array:
+    """Those of a sorted column that hold one of the values."""
+    values = values.astype(column.dtype)  # or numpy would convert the whole column
+    return spans(column.searchsorted(values), column.searchsorted(values, "right"))[1]
 
 
 def _measurements(map_: Map, rows: Array) -> list[Measurement]:
