@@ -43,10 +43,13 @@ class FleetBackend:
         return await gather_status(self._view)
 
     async def trace(self, vantage: str, target: addresses.Address) -> list[Result]:
+        deadline = time.monotonic() + START_S  # shards restart whenever a round begins or ends
         await self._view.refresh()
-        seat = next(filter(None, self._view.shards()), None)
-        if seat is None:
-            raise Unavailable("no shard is running just now, so nothing can lease the probes")
+        while not (seat := next(filter(None, self._view.shards()), None)):
+            if time.monotonic() > deadline:
+                raise Unavailable("no shard is running just now, so nothing can lease the probes")
+            await asyncio.sleep(RETRY_S)
+            await self._view.refresh()
         try:
             return await self._view.client(seat.address).call(
                 calls.TRACE, calls.Trace(vantage, target), calls.TRACE_TIMEOUT_S
