@@ -3,7 +3,7 @@
 import logging
 import os
 import shutil
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,7 +19,7 @@ from hopfleet.coordinator.processes import Process
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Vantage
 from hopfleet.fleet.services import agent_service, control_dir, replica_services
-from hopfleet.fleet.supervisor import Supervisor, exclusive
+from hopfleet.fleet.supervisor import Service, Supervisor, exclusive
 from hopfleet.inputs import read_vantages
 from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
 from hopfleet.net import join_address
@@ -54,7 +54,8 @@ class _Record(msgspec.Struct):
     delivered: int  # the last version that was written to --out
 
 
-def map_once(order: Order) -> Manifest:
+def map_once(order: Order, watch: Callable[[Config], object] | None = None) -> Manifest:
+    """`watch` runs meanwhile, in a process of its own."""
     vantages = read_vantages(order.job.vantages)
     _check(order, vantages)
     with ExitStack() as stack:
@@ -75,6 +76,8 @@ def map_once(order: Order) -> Manifest:
         supervisor.add(
             [agent_service(config, each, order.receipts, order.real_network) for each in vantages]
         )
+        if watch:
+            supervisor.add([Service("progress", "progress", lambda: watch(config))])
         manifest = _deliver(supervisor, order.out)
         _write_record(record_path, _Record(1, order.replicas, manifest.version))
         return manifest
