@@ -71,10 +71,16 @@ def test_the_trace_command(url, credentials):
         "v0 to 2001:db8:1::1",
         f"1 {ip(1)} 1.5 ms",
         "2 *",
-        "3 2001:db8:1::1 9.0 ms unreachable, code 4",
+        "3 2001:db8:1::1 9.0 ms reached (port unreachable)",
     ]
     refused = subprocess.run([*command, "--vantage", "v9"], capture_output=True, text=True)
     assert (refused.returncode, refused.stderr) == (2, "hopfleet: no agent v9\n")
+
+
+@pytest.mark.parametrize("target", ["ff02::1", "fe80::1", "::1", "::ffff:192.0.2.1"])
+def test_a_live_trace_needs_a_routable_target(url, credentials, target):
+    with pytest.raises(InputError, match="no path leads to it"):
+        Client(url, credentials).trace("v0", target)
 
 
 def test_the_trace_command_finds_the_api_in_a_config(url, credentials, tmp_path):

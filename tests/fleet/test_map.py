@@ -1,6 +1,7 @@
 """`hopfleet map` and `hopfleet demo`, as a user runs them."""
 
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -28,6 +29,16 @@ def probing(site, api):
         return fleet.round and fleet.round.probes and fleet
 
     return site.eventually(status)
+
+
+def test_a_terminal_is_shown_the_progress(site):
+    screen, terminal = os.openpty()
+    site.start(*MAP, *SLOW, stdout=terminal, stderr=terminal)
+    os.close(terminal)
+    shown = b""
+    with os.fdopen(screen, "rb", buffering=0) as file:
+        while f"{TINY.agents} of {TINY.agents} agents  probing".encode() not in shown:
+            shown += file.read(1000)  # fails once the command has ended
 
 
 def test_rounds_follow_one_another(site):

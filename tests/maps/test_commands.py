@@ -5,6 +5,7 @@ from typer.testing import CliRunner
 
 from hopfleet.cli import app
 from hopfleet.core.errors import InputError
+from hopfleet.core.findings import Ending
 from tests.support.maps import Sketch, ip, prefix
 
 
@@ -43,7 +44,7 @@ def test_pairs_are_answered_in_order(run, tmp_path):
 
 def test_one_path_reads_like_a_traceroute(run):
     assert run("path", "--vantage", "v0", "2001:db8:1::5").splitlines() == [
-        "v0 to 2001:db8:1::/48 (AS64500): traced, dark",
+        "v0 to 2001:db8:1::/48 (AS64500): traced, nothing answers after the last hop",
         "   1  2001:db8:aaaa::1               1.1 ms  measured",
         "   2  *                                      silent",
         "   3  2001:db8:aaaa::2  [core] 1     3.3 ms  measured",
@@ -79,12 +80,24 @@ def test_questions_answer_in_text_and_json(run, line, text, key, value):
     assert json.loads(run(*line, "--json"))[key] == value
 
 
+@pytest.mark.parametrize("ending", Ending)
+def test_every_ending_is_put_in_words(ending, tmp_path):
+    sketch = Sketch(prefixes=2)
+    sketch.route(0, 0, [1, 2], ending)
+    sketch.build(tmp_path, cancelled=True)
+    line = ["path", f"--map={tmp_path}", "--vantage=v0", prefix(0)]
+    heading = CliRunner().invoke(app, line, catch_exceptions=False).output.splitlines()[0]
+    assert " " in heading.partition(", ")[2]
+    listed = CliRunner().invoke(app, ["unfinished", f"--map={tmp_path}"]).output
+    assert "the round was cancelled before its turn" in listed
+
+
 def test_diff_and_export(run, tmp_path):
     later = Sketch()
     later.route(0, 0, [1, None, 2, 4])
     later.build(tmp_path / "later", version=2)
     result = CliRunner().invoke(app, ["diff", str(tmp_path / "map"), str(tmp_path / "later")])
-    assert f"1 links are gone\n  {ip(2)} ([core] 1)  > {ip(3)}\n" in result.output
+    assert f"1 link gone\n  {ip(2)} ([core] 1)  > {ip(3)}\n" in result.output
     assert f"was {ip(3)}, now {ip(4)}" in result.output
     run("export", "--format", "csv", "--out", tmp_path / "links.csv")
     assert (tmp_path / "links.csv").read_text().startswith("near,far,gap\n")

@@ -17,6 +17,7 @@ from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.status import FleetStatus
+from hopfleet.inputs.targets import UNROUTABLE
 from hopfleet.maps import questions, traffic
 from hopfleet.maps.answers import (
     DetailedRoute,
@@ -207,6 +208,8 @@ async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
         target = addresses.parse(body.target.strip())
     except ValueError as error:
         raise InputError(str(error)) from None
+    if target in UNROUTABLE:
+        raise InputError(f"{addresses.text(target)} is local or multicast, so no path leads to it")
     results = await call.backend.trace(body.vantage, target)
     sent = [r for r in results if r.outcome not in (Outcome.NOT_SENT, Outcome.LATE)]
     hops = [_live_hop(result) for result in sorted(sent, key=lambda result: result.hop_limit)]

@@ -12,14 +12,15 @@ app = typer.Typer()
 def credentials(
     directory: Annotated[Path, typer.Argument(help="Where to keep them.")],
     vantages: Annotated[
-        Path | None, typer.Option(help="The vantages file: each of its agents gets a file.")
+        Path | None,
+        typer.Option(metavar="FILE", help="The vantages file: each of its agents gets a file."),
     ] = None,
     host: Annotated[
         list[str] | None,
         typer.Option(help="The name or address of a replica's machine. Give all of them."),
     ] = None,
 ) -> None:
-    """Make the keys and certificates for a fleet on several machines.
+    """Make the certificates for a fleet on several machines.
 
     Run it again to add agents or replica hosts. Files that were handed out stay valid.
     """
@@ -33,5 +34,6 @@ def credentials(
         "  each replica    coordinator.pem, etcd.pem, etcd-trust.pem, api.token\n"
         f"  each agent      agents/NAME.pem ({len(list(directory.glob('agents/*.pem')))} there)\n"
         "  each operator   operator.pem, api.token\n"
+        "and make the user who runs hopfleet there their owner.\n"
         "Keep authority/ off the fleet's machines: it can issue any credential."
     )

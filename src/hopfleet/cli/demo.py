@@ -5,15 +5,16 @@ import sys
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from hopfleet.cli.options import AsJson, Control
+from hopfleet.cli.progress import ProgressLine
 from hopfleet.cli.scenario import (
     Asn,
     Changes,
     Inventory,
-    JsonRounds,
     Rough,
     Rounds,
     Size,
@@ -22,10 +23,7 @@ from hopfleet.cli.scenario import (
 )
 
 if TYPE_CHECKING:
-    from hopfleet.core.status import FleetStatus
     from hopfleet.lab.demo import Outcome
-
-LOGGED_PROGRESS_S = 10.0  # between lines, when nobody is watching a terminal
 
 app = typer.Typer()
 
@@ -39,7 +37,7 @@ def demo(
     rough: Rough = False,
     inventory: Inventory = True,
     asn: Asn = True,
-    control: Annotated[Literal["embedded", "etcd"], typer.Option()] = "embedded",
+    control: Control = "embedded",
     rounds: Rounds = 1,
     faults: Annotated[
         bool, typer.Option(help="Kill and freeze processes, wipe disks, and check the promises.")
@@ -48,10 +46,11 @@ def demo(
     keep: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Keep the inputs, logs and maps here.")
     ] = None,
-    as_json: JsonRounds = False,
+    as_json: AsJson = False,
 ) -> None:
-    """Map an emulated network with real processes, and audit the map. Exits 1 if a gate fails.
+    """Map an emulated network, and audit the map.
 
+    The fleet is real processes in real time. Exits 1 if a gate fails.
     Options after `--` go to `hopfleet map`.
     """
     from hopfleet.lab.demo import Scenario, run_demo
@@ -74,32 +73,14 @@ def demo(
         file=sys.stderr,
     )
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
-    passed = True
+    passed, line = True, ProgressLine()
     with ExitStack() as stack:
         directory = keep or Path(stack.enter_context(tempfile.TemporaryDirectory("", "hopfleet-")))
-        for outcome in run_demo(scenario, directory, _ProgressLine().show):
+        for outcome in run_demo(scenario, directory, line.show):
+            line.erase()
             _report(outcome, as_json)
             passed &= not outcome.failures
     raise typer.Exit(0 if passed else 1)
-
-
-class _ProgressLine:
-    def __init__(self) -> None:
-        self._page = ""
-        self._due = 0.0
-
-    def show(self, page: str, status: "FleetStatus") -> None:
-        if page != self._page:
-            self._page = page
-            print(f"Watch the round at {page}", file=sys.stderr)
-        terminal = sys.stderr.isatty()
-        if (round := status.round) and round.targets and (terminal or status.time >= self._due):
-            self._due = status.time + LOGGED_PROGRESS_S
-            line = (
-                f"{status.time - round.started:5.0f} s {round.progress:4.0%} "
-                f"{round.probes:11,} probes {round.probes_per_s:7,.0f} a second"
-            )
-            print(line, end="\r" if terminal else "\n", file=sys.stderr)
 
 
 def _report(outcome: "Outcome", as_json: bool) -> None:
@@ -107,8 +88,6 @@ def _report(outcome: "Outcome", as_json: bool) -> None:
 
     from hopfleet.maps import render
 
-    if sys.stderr.isatty():
-        print(file=sys.stderr)
     if as_json:
         print(msgspec.json.encode(outcome).decode(), flush=True)
         return

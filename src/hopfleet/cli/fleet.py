@@ -3,10 +3,11 @@
 import os
 import sys
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import typer
 
+from hopfleet.cli.options import ConfigFile, Control, Coordinators, Credentials, Protocol
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Settings, Vantage
@@ -16,15 +17,6 @@ app = typer.Typer()
 _DEFAULTS = Settings()
 
 
-ConfigFile = Annotated[
-    Path | None, typer.Option(metavar="FILE", envvar="HOPFLEET_CONFIG", help="The fleet's TOML.")
-]
-Coordinators = Annotated[
-    list[str] | None, typer.Option(metavar="HOST:PORT", help="A replica. Repeat it for each.")
-]
-Credentials = Annotated[
-    Path | None, typer.Option(metavar="DIR", help="As made by `hopfleet credentials`.")
-]
 RealNetwork = Annotated[
     bool,
     typer.Option(
@@ -56,16 +48,12 @@ def map_(
     share: Annotated[
         float, typer.Option(help="The part of each budget that the fleet may use.")
     ] = _DEFAULTS.share,
-    protocol: Annotated[
-        Literal["udp", "icmp", "tcp"], typer.Option(help="Of the probes.")
-    ] = _DEFAULTS.protocol,
+    protocol: Protocol = _DEFAULTS.protocol,
     replicas: Annotated[int, typer.Option(min=1, max=7, help="Coordinator replicas.")] = 3,
     shards: Annotated[
         int | None, typer.Option(help="Planner processes.", show_default="by the job and the cores")
     ] = None,
-    control: Annotated[
-        Literal["embedded", "etcd"], typer.Option(help="The control store.")
-    ] = "embedded",
+    control: Control = "embedded",
     api: Annotated[
         str | None, typer.Option(metavar="HOST:PORT", help="Serve the HTTP API and the web page.")
     ] = None,
@@ -76,12 +64,13 @@ def map_(
         bool, typer.Option("--dry-run", help="Only estimate the round, from the map in --out.")
     ] = False,
 ) -> None:
-    """Run one round with a whole fleet on this machine, and write its map.
+    """Run one round with a whole fleet on this machine.
 
     Run again on the same --state, it finishes an interrupted round, or else runs the next one.
     """
     import msgspec
 
+    from hopfleet.cli.progress import ProgressLine
     from hopfleet.coordinator import render
     from hopfleet.coordinator.config import JobFiles
     from hopfleet.coordinator.forecast import forecast
@@ -96,7 +85,8 @@ def map_(
     try:
         job = msgspec.convert({**files, **numbers, "protocol": protocol}, JobFiles)
     except msgspec.ValidationError as error:
-        raise InputError(str(error).replace("`$.", "`--")) from None
+        cause, _, option = str(error).replace("`", "").partition(" - at $.")
+        raise InputError(f"--{option}: {cause.lower()}") from None
     if dry_run:
         return print(*render.forecast(forecast(Map(out), job.load())), sep="\n")
     order = Order(
@@ -110,7 +100,10 @@ def map_(
         real_network=real_network,
         keep_maps=keep_maps,
     )
-    map = map_once(order)
+    line = ProgressLine()
+    # Not under a program that takes the output, and may show the progress itself.
+    map = map_once(order, line.follow if sys.stdout.isatty() else None)
+    line.erase()
     print(
         f"Map {map.version} is in {out}: {map.traced:,} of {map.targets:,} targets traced, "
         f"{map.links:,} links, {map.probes:,} probes."
@@ -122,7 +115,7 @@ def coordinator(
     name: Annotated[str, typer.Option(help="Which of the file's replicas this is.")],
     config: ConfigFile,
 ) -> None:
-    """Run one coordinator replica, with its control store member and its API."""
+    """Run one coordinator replica. Its control store member and its API run with it."""
     from hopfleet.coordinator.config import read_config
     from hopfleet.fleet.machine import run_coordinator
 

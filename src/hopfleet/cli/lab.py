@@ -7,12 +7,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hopfleet.cli.scenario import (
-    Changes,
-    Rough,
-    Size,
-    shape_of,
-)
+from hopfleet.cli.options import AsJson, MapDir, show
+from hopfleet.cli.scenario import Changes, Rough, Size, shape_of
 from hopfleet.core.errors import InputError
 
 if TYPE_CHECKING:
@@ -23,7 +19,6 @@ network_app = typer.Typer(no_args_is_help=True, help="Make, inspect and change e
 app.add_typer(network_app, name="network")
 
 Directory = Annotated[Path, typer.Argument(metavar="DIR", help="The network's directory.")]
-AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 
 
 @network_app.command()
@@ -62,12 +57,10 @@ def generate(
 @network_app.command()
 def describe(directory: Directory, as_json: AsJson = False) -> None:
     """Measure and print a network's properties."""
-    import json
-
     from hopfleet.lab.emulator import Network, properties
 
     figures = properties.measure(Network.load(directory))
-    print(json.dumps(figures) if as_json else properties.render(figures))
+    show([figures], as_json, lambda _: [properties.render(figures)])
 
 
 @network_app.command()
@@ -159,7 +152,7 @@ def emulate(
 @app.command()
 def audit(
     directory: Directory,
-    map_dir: Annotated[Path, typer.Option("--map", metavar="DIR", help="The map to score.")],
+    map_dir: MapDir,
     previous: Annotated[
         Path | None, typer.Option(metavar="DIR", help="The map before it, for a warm round.")
     ] = None,
@@ -169,8 +162,6 @@ def audit(
     as_json: AsJson = False,
 ) -> None:
     """Score a map against the network's truth and counters. Exits 1 if a gate fails."""
-    import msgspec
-
     from hopfleet.lab.audit import audit as score_map
     from hopfleet.lab.emulator import Network
     from hopfleet.lab.emulator.service import latest_counters
@@ -178,5 +169,5 @@ def audit(
     network, counters = Network.load(directory), latest_counters(directory)
     score = score_map(network, map_dir, counters, previous, inventory=inventory, pairs=pairs)
     report = {"score": score, "failures": score.failures()}
-    print(msgspec.json.encode(report).decode() if as_json else score.render(examples))
+    show([report], as_json, lambda _: [score.render(examples)])
     raise typer.Exit(1 if score.failures() else 0)

@@ -1,34 +1,17 @@
 """Commands that read a published map."""
 
-import sys
-from collections.abc import Callable, Iterable
-from itertools import islice
 from pathlib import Path
-from typing import Annotated, Literal, TypeVar
+from typing import Annotated, Literal
 
 import typer
 
+from hopfleet.cli.options import AsJson, MapDir, show
 from hopfleet.core.errors import InputError
 
 app = typer.Typer()
 
-ANSWERS_PER_WRITE = 200
-
-T = TypeVar("T")
-MapDir = Annotated[Path, typer.Option("--map", metavar="DIR", help="The map's directory.")]
-AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, one object on a line.")]
+Router = Annotated[str, typer.Argument(help="An inventory name, or any of its addresses.")]
 Limit = Annotated[int, typer.Option(min=0, help="The most entries to show in each list.")]
-
-
-def show(answers: Iterable[T], as_json: bool, render: Callable[[T], Iterable[str]]) -> None:
-    import msgspec
-
-    remaining = iter(answers)
-    while some := list(islice(remaining, ANSWERS_PER_WRITE)):
-        if as_json:
-            sys.stdout.buffer.write(msgspec.json.Encoder().encode_lines(some))
-        else:
-            print("\n".join(line for answer in some for line in render(answer)))
 
 
 @app.command()
@@ -37,14 +20,19 @@ def path(
     target: Annotated[
         str | None, typer.Argument(help="An address or prefix; the longest match is taken.")
     ] = None,
-    vantage: Annotated[str | None, typer.Option(help="Where the path starts.")] = None,
-    pairs: Annotated[
-        Path | None, typer.Option(help="A CSV file with the columns vantage and prefix.")
+    vantage: Annotated[
+        str | None, typer.Option(metavar="NAME", help="Where the path starts.")
     ] = None,
-    explain: Annotated[bool, typer.Option(help="Show the replies behind each hop.")] = False,
+    pairs: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="A CSV file with the columns vantage and prefix."),
+    ] = None,
+    explain: Annotated[
+        bool, typer.Option("--explain", help="Show the replies behind each hop.")
+    ] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Show the path from a vantage to an address, or one for each pair in a file."""
+    """Show the path from a vantage to an address. With --pairs, show one for each pair."""
     from hopfleet.inputs import read_pairs
     from hopfleet.maps import render
     from hopfleet.maps.explain import detailed_route
@@ -70,13 +58,15 @@ def path(
 @app.command()
 def crossing(
     map_dir: MapDir,
-    router: Annotated[str, typer.Argument(help="An inventory name, or any of its addresses.")],
+    router: Router,
     far: Annotated[
         str | None,
         typer.Argument(help="For a link: the next interface, or the next router's name."),
     ] = None,
     limit: Limit = 20,
-    exact: Annotated[bool, typer.Option(help="Never sample, however busy the router.")] = False,
+    exact: Annotated[
+        bool, typer.Option("--exact", help="Never sample, however busy the router.")
+    ] = False,
     as_json: AsJson = False,
 ) -> None:
     """Show which vantages and prefixes cross a router or a link."""
@@ -94,7 +84,7 @@ def crossing(
 @app.command()
 def router(
     map_dir: MapDir,
-    router: Annotated[str, typer.Argument(help="An inventory name, or any of its addresses.")],
+    router: Router,
     as_json: AsJson = False,
 ) -> None:
     """Show a router's interfaces and neighbours."""
@@ -111,7 +101,7 @@ def diff(
     limit: Limit = 20,
     as_json: AsJson = False,
 ) -> None:
-    """Show what changed between two maps, leaving out what balancers explain."""
+    """Show what changed between two maps. What balancers explain is left out."""
     from hopfleet.maps import render
     from hopfleet.maps.diff import diff
     from hopfleet.maps.reader import Map
@@ -148,7 +138,11 @@ def export(
     map_dir: MapDir,
     format: Annotated[Literal["atlas", "scamper", "itdk", "graphml", "csv"], typer.Option()],
     out: Annotated[
-        Path, typer.Option(help="A file, compressed by its suffix; for itdk, a directory.")
+        Path,
+        typer.Option(
+            metavar="PATH",
+            help="A file, compressed by its suffix; - for stdout; for itdk, a directory.",
+        ),
     ],
     table: Annotated[
         Literal["links", "uncertain_links", "interfaces", "destinations", "hops"] | None,

@@ -1,14 +1,12 @@
 """Commands against a running fleet."""
 
 import time
-from collections.abc import Iterable
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal, NamedTuple
 
 import typer
 
-from hopfleet.cli.fleet import ConfigFile, Coordinators, Credentials
-from hopfleet.cli.maps import AsJson
+from hopfleet.cli.options import AsJson, ConfigFile, Coordinators, Credentials, show
 from hopfleet.core.errors import InputError
 
 if TYPE_CHECKING:
@@ -21,33 +19,42 @@ State = Annotated[
 ]
 
 
+class _Fleet(NamedTuple):
+    """Where a running fleet is."""
+
+    coordinators: list[str]
+    apis: list[str]
+    credentials: Path
+
+
+def _find(config: Path | None, state: Path | None, otherwise: str) -> _Fleet:
+    from hopfleet.api.access import api_url
+    from hopfleet.coordinator.config import read_config
+    from hopfleet.fleet.one_round import CREDENTIALS, running_processes
+
+    if state:
+        running = [(each.role, each.listen) for each in running_processes(state) if each.listen]
+        if not running:
+            raise InputError(f"no `hopfleet map` is running on {state}")
+        coordinators = [listen for role, listen in running if role == "coordinator"]
+        apis = [api_url(listen) for role, listen in running if role == "api"]
+        return _Fleet(coordinators, apis, state / CREDENTIALS)
+    if config:
+        fleet = read_config(config)
+        apis = [api_url(each.api, each.address) for each in fleet.replicas if each.api]
+        return _Fleet(fleet.addresses, apis, fleet.credentials)
+    raise InputError(f"name the fleet with --config, --state, or {otherwise} and --credentials")
+
+
 def _operator(
     config: Path | None, state: Path | None, addresses: list[str] | None, credentials: Path | None
 ) -> "Operator":
     from hopfleet.coordinator.operator import Operator
 
-    if state:
-        from hopfleet.fleet.one_round import CREDENTIALS, running_processes
-
-        running = running_processes(state)
-        addresses = [each.listen for each in running if each.role == "coordinator" and each.listen]
-        if not addresses:
-            raise InputError(f"no `hopfleet map` is running on {state}")
-        return Operator(addresses, state / CREDENTIALS)
-    if addresses and credentials:
-        return Operator(addresses, credentials)
-    if config:
-        from hopfleet.coordinator.config import read_config
-
-        fleet = read_config(config)
-        return Operator(addresses or fleet.addresses, credentials or fleet.credentials)
-    raise InputError("name the fleet with --config, --state, or --coordinator and --credentials")
-
-
-def _show(answer: object, as_json: bool, lines: Iterable[str]) -> None:
-    import msgspec
-
-    print(*([msgspec.json.encode(answer).decode()] if as_json else lines), sep="\n")
+    if not (addresses and credentials):
+        fleet = _find(config, state, "--coordinator")
+        addresses, credentials = addresses or fleet.coordinators, credentials or fleet.credentials
+    return Operator(addresses, credentials)
 
 
 @app.command()
@@ -61,16 +68,15 @@ def status(
     ] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Show the round's progress, how late it is, and which routers hold it up."""
+    """Show a running fleet's round, agents, replicas and routers."""
     from hopfleet.coordinator import calls, render
 
     fleet = _operator(config, state, coordinator, credentials)
     if identities:
         loads = fleet.ask(calls.IDENTITIES, None)
-        _show(loads, as_json, render.routers(loads, time.time()))
+        show([loads], as_json, lambda _: render.routers(loads, time.time()))
     else:
-        status = fleet.ask(calls.FLEET_STATUS, None)
-        _show(status, as_json, render.status(status))
+        show([fleet.ask(calls.FLEET_STATUS, None)], as_json, render.status)
 
 
 @app.command("round")
@@ -88,7 +94,7 @@ def round_(
     ] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Start, pause, resume or cancel a round, or reload the job's files.
+    """Start, pause, resume or cancel a round, or reload its files.
 
     A cancelled round publishes what it has saved. A reload applies budgets, the blocklist and new
     vantages to the running round, and targets to the next.
@@ -100,8 +106,7 @@ def round_(
         raise InputError("--dry-run goes with `round start`")
     fleet = _operator(config, state, coordinator, credentials)
     if dry_run:
-        forecast = fleet.ask(calls.FORECAST, None)
-        return _show(forecast, as_json, render.forecast(forecast))
+        return show([fleet.ask(calls.FORECAST, None)], as_json, render.forecast)
     number = fleet.ask(calls.COMMAND, calls.Command(action))
     said = {
         "start": f"Round {number} has started.",
@@ -113,4 +118,28 @@ def round_(
     if wait:
         fleet.wait_for_map(number)
         said += f" Map {number} is published."
-    _show({"action": action, "round": number, "published": wait}, as_json, [said])
+    show([{"action": action, "round": number, "published": wait}], as_json, lambda _: [said])
+
+
+@app.command()
+def trace(
+    target: Annotated[str, typer.Argument(help="An IPv6 address.")],
+    vantage: Annotated[str, typer.Option(help="The agent that sends the probes.")],
+    config: ConfigFile = None,
+    state: State = None,
+    api: Annotated[
+        list[str] | None, typer.Option(metavar="URL", help="A replica's API. Repeat it for each.")
+    ] = None,
+    credentials: Credentials = None,
+    as_json: AsJson = False,
+) -> None:
+    """Trace a path now, under the running fleet's leases. The result enters no map."""
+    from hopfleet.api.render import live_trace
+    from hopfleet.client import Client
+
+    if not (api and credentials):
+        fleet = _find(config, state, "--api")
+        api, credentials = api or fleet.apis, credentials or fleet.credentials
+    if not api:
+        raise InputError("a live trace goes through the HTTP API, and this fleet serves none")
+    show([Client(api, credentials).trace(vantage, target)], as_json, live_trace)

@@ -19,7 +19,6 @@ Rough = Annotated[bool, typer.Option(help="Turn on loss, link failures and odd r
 Inventory = Annotated[bool, typer.Option(help="Give the fleet the operator's routers.")]
 Asn = Annotated[bool, typer.Option(help="Give the fleet each prefix's origin.")]
 Rounds = Annotated[int, typer.Option(min=1, help="The network changes between them.")]
-JsonRounds = Annotated[bool, typer.Option("--json", help="Print one object a round.")]
 
 
 def shape_of(size: str, rough: bool, changes: list[str] | None) -> "Shape":

@@ -3,15 +3,15 @@
 import sys
 import tempfile
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from hopfleet.cli.options import AsJson, Protocol
 from hopfleet.cli.scenario import (
     Asn,
     Changes,
     Inventory,
-    JsonRounds,
     Rough,
     Rounds,
     Size,
@@ -34,14 +34,14 @@ def simulate(
     rough: Rough = False,
     inventory: Inventory = True,
     asn: Asn = True,
-    protocol: Annotated[Literal["udp", "icmp", "tcp"], typer.Option()] = "udp",
+    protocol: Protocol = "udp",
     shards: Annotated[int, typer.Option(min=1, max=64)] = 1,
     rounds: Rounds = 1,
     faults: Annotated[bool, typer.Option(help="Crash, pause and cut off processes.")] = False,
     out: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Keep the maps, as DIR/1, DIR/2 and so on.")
     ] = None,
-    as_json: JsonRounds = False,
+    as_json: AsJson = False,
 ) -> None:
     """Run and audit rounds in virtual time, in one process. Exits 1 if a gate fails."""
     from hopfleet.core.job import Budget, Settings

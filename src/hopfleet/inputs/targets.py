@@ -19,7 +19,7 @@ from hopfleet.inputs.source import opened
 MAX_FREE_BITS = 16
 
 # The default route, loopback, IPv4-mapped, link-local and multicast: no path leads there.
-_UNROUTABLE = Blocklist(map(parse_prefix, ("::/64", "fe80::/10", "ff00::/8")))
+UNROUTABLE = Blocklist(map(parse_prefix, ("::/64", "fe80::/10", "ff00::/8")))
 
 _Value = TypeVar("_Value", np.uint8, np.uint32)
 
@@ -37,7 +37,7 @@ def read_targets(path: Path, blocklist: Sequence[Prefix] = ()) -> Targets:
     """Blocked targets stay, so that the map can list them as unfinished."""
     with opened(path) as source:
         listing = read_listing(source)
-        routable = np.flatnonzero(~_UNROUTABLE.covers(listing.network))
+        routable = np.flatnonzero(~UNROUTABLE.covers(listing.network))
         distinct = _distinct(listing, routable)
         if unroutable := len(listing.length) - len(routable):
             source.notes["default, multicast or local prefixes skipped"] = unroutable
@@ -91,7 +91,8 @@ def _aim(targets: Listing, blocklist: Sequence[Prefix]) -> Targets:
         np.concatenate((blocked.network, targets.network)),
         np.concatenate((blocked.length, targets.length)),
     )
-    crowded = np.flatnonzero(taken.crowded()[len(blocklist) :] & ~named)
+    is_crowded = taken.crowded()[len(blocklist) :]
+    crowded = np.flatnonzero(is_crowded & ~named)
     starts, sizes = bytearray(), bytearray()
     for key in _keys(block[crowded], targets.length[crowded]):
         start, bits = taken.free_block(key)
@@ -105,7 +106,7 @@ def _aim(targets: Listing, blocklist: Sequence[Prefix]) -> Targets:
 
     block[:, 15] |= free_bits > 0  # address 0 is the routers' anycast address
     np.copyto(block, targets.address, where=named[:, None])
-    free_bits[named & taken.crowded()[len(blocklist) :]] = 0
+    free_bits[named & is_crowded] = 0
     return Targets(targets.network, targets.length, block, free_bits, targets.asn)
 
 

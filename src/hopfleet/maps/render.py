@@ -5,6 +5,20 @@ from collections.abc import Iterable, Iterator, Sequence, Sized
 from hopfleet.maps import answers
 
 _NO_ADDRESS = {"silent": "*", "unknown": "?"}
+_ENDINGS = {
+    "reached": "the target answered",
+    "dark": "nothing answers after the last hop",
+    "unreachable": "a router called the target unreachable",
+    "packet_too_big": "a router called the probe too big",
+    "loop": "the path loops",
+    "no_reply": "no router answered",
+    "hop_limit": "the path was still going on at the last hop limit tried",
+    "blocked": "it is on the blocklist",
+    "no_vantage": "no agent was alive",
+    "inconclusive": "its answers disagreed, or its agents were lost",
+    "cancelled": "the round was cancelled before its turn",
+    "no_result": "the round ended before its turn",
+}
 
 
 def table(rows: Iterable[Sequence[object]], indent: str = "  ") -> Iterator[str]:
@@ -20,6 +34,14 @@ def _as(number: int | None) -> str | None:
     return f"AS{number}" if number else None
 
 
+def milliseconds(rtt_ms: float | None) -> str | None:
+    return None if rtt_ms is None else f"{rtt_ms:6.1f} ms"
+
+
+def _count(number: int, one: str, many: str = "") -> str:
+    return f"{number:,} {one if number == 1 else many or one + 's'}"
+
+
 def route(answer: answers.Route) -> Iterator[str]:
     yield f"{answer.vantage} to {answer.prefix}"
     yield from table(
@@ -30,7 +52,7 @@ def route(answer: answers.Route) -> Iterator[str]:
 
 def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str]:
     origin = f" ({_as(answer.asn)})" if answer.asn else ""
-    yield f"{answer.vantage} to {answer.prefix}{origin}: {answer.status}, {answer.ending}"
+    yield f"{answer.vantage} to {answer.prefix}{origin}: {answer.status}, {_ENDINGS[answer.ending]}"
     if explain and answer.like:
         yield f"routed like {answer.like}"
     blocks = [list(_hop_rows(hop)) for hop in answer.hops]
@@ -46,7 +68,7 @@ def _hop_rows(hop: answers.DetailedHop) -> Iterator[Sequence[object]]:
         yield f"{hop.hop:2}", _NO_ADDRESS[hop.evidence], None, None, None, hop.evidence
         return
     first, *others = hop.interfaces
-    rtt = None if hop.rtt_ms is None else f"{hop.rtt_ms:6.1f} ms"
+    rtt = milliseconds(hop.rtt_ms)
     yield f"{hop.hop:2}", first.address, first.name, _as(first.asn), rtt, hop.evidence
     for branch in others:
         yield "or", branch.address, branch.name, _as(branch.asn), None, None
@@ -80,31 +102,32 @@ def _more(count: int, shown: Sized) -> Iterator[str]:
 
 def traffic(answer: answers.Traffic) -> Iterator[str]:
     about, at_least = ("", "") if answer.exact else ("about ", "at least ")
-    yield f"{answer.subject}: {about}{answer.pairs:,} paths, {answer.share:.2%} of all"
+    yield f"{answer.subject}: {about}{_count(answer.pairs, 'path')}, {answer.share:.2%} of all"
     for what, count, shares in (
-        ("vantages", answer.vantage_count, answer.vantages),
-        ("prefixes", answer.prefix_count, answer.prefixes),
+        (("vantage",), answer.vantage_count, answer.vantages),
+        (("prefix", "prefixes"), answer.prefix_count, answer.prefixes),
     ):
-        yield f"{at_least}{count:,} {what}"
-        yield from table((share.name, f"{share.pairs:,} paths") for share in shares)
+        yield at_least + _count(count, *what)
+        yield from table((share.name, _count(share.pairs, "path")) for share in shares)
         yield from _more(count, shares)
     if not answer.exact:
         yield "Estimated from a sample of the paths; --exact counts them all."
 
 
 def neighbourhood(answer: answers.Neighbourhood) -> Iterator[str]:
-    yield f"{answer.router}: {answer.replies:,} replies"
-    yield f"last hop of {answer.last_hop_of:,} prefixes"
-    yield f"{len(answer.interfaces):,} interfaces seen"
+    yield f"{answer.router}: {_count(answer.replies, 'reply', 'replies')}"
+    yield f"last hop of {_count(answer.last_hop_of, 'prefix', 'prefixes')}"
+    yield f"{_count(len(answer.interfaces), 'interface')} seen"
     yield from table((each.address, _as(each.asn)) for each in answer.interfaces)
     for direction, links in (("in", answer.incoming), ("out", answer.outgoing)):
-        yield f"{len(links):,} links {direction}"
+        yield f"{_count(len(links), 'link')} {direction}"
         yield from _links(links)
 
 
 def unfinished(answer: answers.Unfinished) -> Iterator[str]:
-    reasons = ", ".join(f"{count:,} {reason}" for reason, count in answer.reasons.items())
-    yield f"unfinished targets: {reasons or 'none'}"
+    yield _count(sum(answer.reasons.values()), "unfinished target")
+    yield from table((f"{n:,}", reason, _ENDINGS[reason]) for reason, n in answer.reasons.items())
+    yield from [""] if answer.targets else []
     yield from table(
         (
             target.prefix,
@@ -119,7 +142,10 @@ def unfinished(answer: answers.Unfinished) -> Iterator[str]:
 
 def unseen(routers: list[answers.UnseenRouter], inventory: int) -> Iterator[str]:
     yield f"{len(routers):,} of {inventory:,} inventory routers were not seen"
-    yield from table((router.name, " ".join(router.addresses)) for router in routers)
+    yield from table(
+        (name, first, f"and {len(others):,} more" if others else None)
+        for name, (first, *others) in ((router.name, router.addresses) for router in routers)
+    )
 
 
 def diff(answer: answers.Diff) -> Iterator[str]:
@@ -130,14 +156,14 @@ def diff(answer: answers.Diff) -> Iterator[str]:
     )
     for what, changes in (
         ("appeared", answer.appeared),
-        ("are gone", answer.gone),
-        ("were not looked at this time", answer.not_looked_at),
-        ("are seen for the first time, where the old map did not look", answer.first_seen),
+        ("gone", answer.gone),
+        ("not looked at this time", answer.not_looked_at),
+        ("seen for the first time, where the old map did not look", answer.first_seen),
     ):
-        yield f"{changes.count:,} links {what}"
+        yield f"{_count(changes.count, 'link')} {what}"
         yield from _links(changes.links)
         yield from _more(changes.count, changes.links)
-    yield f"{answer.moved_count:,} prefixes have another last router"
+    yield f"{_count(answer.moved_count, 'prefix', 'prefixes')} with another last router"
     yield from table((m.prefix, _named(m.before), f"now {_named(m.after)}") for m in answer.moved)
     yield from _more(answer.moved_count, answer.moved)
     yield f"{answer.pairs_rerouted:,} of {answer.pairs_compared:,} paths compared were rerouted"

@@ -1,0 +1,38 @@
+"""Options that several families of commands take, and the printing behind `--json`."""
+
+import sys
+from collections.abc import Callable, Iterable
+from itertools import islice
+from pathlib import Path
+from typing import Annotated, Literal, TypeVar
+
+import msgspec
+import typer
+
+ANSWERS_PER_WRITE = 200
+
+T = TypeVar("T")
+
+AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, one answer on a line.")]
+MapDir = Annotated[Path, typer.Option("--map", metavar="DIR", help="The map's directory.")]
+Protocol = Annotated[Literal["udp", "icmp", "tcp"], typer.Option(help="Of the probes.")]
+Control = Annotated[Literal["embedded", "etcd"], typer.Option(help="The control store.")]
+ConfigFile = Annotated[
+    Path | None, typer.Option(metavar="FILE", envvar="HOPFLEET_CONFIG", help="The fleet's TOML.")
+]
+Coordinators = Annotated[
+    list[str] | None, typer.Option(metavar="HOST:PORT", help="A replica. Repeat it for each.")
+]
+Credentials = Annotated[
+    Path | None, typer.Option(metavar="DIR", help="As made by `hopfleet credentials`.")
+]
+
+
+def show(answers: Iterable[T], as_json: bool, render: Callable[[T], Iterable[str]]) -> None:
+    remaining = iter(answers)
+    while some := list(islice(remaining, ANSWERS_PER_WRITE)):
+        if as_json:
+            sys.stdout.buffer.write(msgspec.json.Encoder().encode_lines(some))
+        else:
+            print("\n".join(line for answer in some for line in render(answer)))
+        sys.stdout.flush()
