@@ -39,6 +39,18 @@ def test_a_missing_column_is_named(saved):
         read_vantages(saved("name,gateway\na,localhost:1\n"))
 
 
+@pytest.mark.parametrize(
+    ("content", "warning"),
+    [
+        ("router,address,Errors/s\ncore,2001:db8::a,5\n", "not read as rate or burst (errors/s)"),
+        ("router,address\n", "IPv6 interfaces listed: 0"),
+    ],
+)
+def test_an_inventory_that_sets_no_limit_says_so(saved, caplog, content, warning):
+    read_inventory(saved(content))
+    assert warning in caplog.text
+
+
 def test_inventory_rows_gather_by_router(saved, caplog):
     content = """router;address;rate;burst
         core #1;2001:db8::a/127;;

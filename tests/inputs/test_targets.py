@@ -59,6 +59,8 @@ SPELLINGS = {
     "duplicates": "2001:DB8:1:0::/48\n" + CLEAN[11:] + "2001:db8:1::/48,1\n",
     "unroutable": CLEAN + "::/0\nff02::1\nfe80::/64\n192.0.2.0/24\n",
     "pfx2as": "192.0.2.0\t24\t1\n2001:db8:1::\t48\t64500_1,2\n2001:db8:2::\t48\t64501\n",
+    "pfx2as from a data frame": "2001:db8:1::\t48.0\t64500\n2001:db8:2::\t48.0\t64501\n",
+    "a space before the length": "2001:db8:1:: /48 64500\n2001:db8:2:: /48 64501\n",
     "bgpdump": DUMP.format("::/0", "64496")
     + DUMP.format("2001:db8:1::/48", "")
     + DUMP.format("2001:db8:1::/48", "64496 {1,2}")
@@ -66,6 +68,23 @@ SPELLINGS = {
     + DUMP.format("2001:db8:2::/48", "7|64496 64501").replace("DUMP2", "DUMP2_AP|12")
     + "BGP4MP|1700000000|W|2001:db8::1|64496|2001:db8:3::/48\n",
 }
+
+
+@pytest.mark.parametrize(
+    ("line", "cause"),
+    [
+        ("2001:db8::1 - 2001:db8::ff", "range"),
+        ("2001:db8:1::/48 and 2001:db8:2::/48", "several prefixes"),
+    ],
+)
+def test_no_part_of_a_blocklist_is_dropped_as_a_remark(saved, line, cause):
+    with pytest.raises(InputError, match=f"line 2: .*{cause}"):
+        read_blocklist(saved(f"2001:db8:3::/48 - asked by phone\n{line}\n"))
+
+
+def test_a_network_that_lost_its_length_is_reported(saved, caplog):
+    read_blocklist(saved("network,bits\n2001:db8:1::,48\n2001:db8:2::1,\n"))
+    assert "taken as single addresses: 1" in caplog.text
 
 
 @pytest.mark.parametrize("block", [1, 40, source.BLOCK])

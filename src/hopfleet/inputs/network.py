@@ -26,7 +26,12 @@ MAX_BUDGET = 1e9
 
 _ADDRESS = ("ip", "ipv6", "addr", "ip address", "ipv6 address")
 _VANTAGES = {"name": ("vantage", "agent"), "address": _ADDRESS, "gateway": ()}
-_INVENTORY = {"router": ("name", "hostname"), "address": _ADDRESS, "rate": (), "burst": ()}
+_INVENTORY = {
+    "router": ("name", "hostname"),
+    "address": _ADDRESS,
+    "rate": ("rate limit", "pps"),
+    "burst": ("burst size",),
+}
 _PAIRS = {"vantage": ("name", "agent"), "prefix": ("address", "target", "destination")}
 _GATEWAY = re.compile(r"(\[[0-9a-f:.]+\]|[\w.-]+):(\d{1,5})", re.ASCII | re.IGNORECASE)
 
@@ -69,7 +74,8 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
     owners: dict[Address, str] = {}
     limits: dict[tuple[str, str], float] = {}
     with opened(path) as source:
-        for cell, text, rate, burst in Table(source, _INVENTORY, ("router", "address")).rows():
+        table = Table(source, _INVENTORY, ("router", "address"))
+        for cell, text, rate, burst in table.rows():
             name = parse_name(cell, "router")
             for column, value in ("rate", _limit(rate, "rate")), ("burst", _burst(burst)):
                 if value and (earlier := limits.setdefault((name, column), value)) != value:
@@ -85,6 +91,11 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
                 raise ValueError(f"router {owner!r} already has {text.strip()}")
             if len(owners) > MAX_INTERFACES:
                 raise ValueError(f"more than {MAX_INTERFACES:,} interfaces")
+        if not owners:
+            source.notes["IPv6 interfaces listed"] = 0
+        # A limit under another heading would be replaced by the default, and then overrun.
+        if -1 in table.places and (ignored := table.ignored):
+            source.notes[f"columns not read as rate or burst ({', '.join(ignored)})"] = len(ignored)
     interfaces: dict[str, list[Address]] = {}
     for address, name in owners.items():
         interfaces.setdefault(name, []).append(address)

@@ -30,6 +30,9 @@ _COLUMNS = {
 }
 _BGPDUMP = ("TABLE_DUMP", "BGP4MP")
 _WORD = re.compile(r'[^\s,;|"]+')
+_LENGTH = re.compile(r"/?(\d+)(\.0*)?")  # a data frame saves 48 as 48.0
+_PREFIX = re.compile(r"[0-9a-f]*:[0-9a-f:]+/\d+", re.IGNORECASE)
+_RANGE_MARKS = ("-", "\N{EN DASH}", "to")
 _NO_ADDRESS = bytes(16)
 _NOT_PUNCTUATION = bytes(set(range(256)) - set(b'\n,;\t| "#/'))
 
@@ -137,6 +140,8 @@ def read_listing(source: Source) -> Listing:
         raise ValueError("the address lies outside its prefix")
     if sloppy := int(nonzero(written ^ listing.network).sum()):
         source.notes["prefixes whose host bits were cleared"] = sloppy
+    if bare := int(((lengths == 128) & (written.view(np.uint64)[:, 1] == 0)).sum()):
+        source.notes["networks without a length, taken as single addresses"] = bare
     return listing
 
 
@@ -169,11 +174,15 @@ def _list_line(line: str) -> tuple[str, str, str, str]:
     prefix, *rest = _WORD.findall(line.partition("#")[0]) or [line]
     if not rest:
         return prefix, "", "", ""
-    if "/" not in prefix and rest[0].isdecimal() and int(rest[0]) <= 128:
+    if len(rest) > 1 and rest[0] in _RANGE_MARKS and "::" in rest[1]:
+        raise ValueError("this is a range; write it as prefixes")
+    if "/" not in prefix and (length := _LENGTH.fullmatch(rest[0])) and int(length[1]) <= 128:
         # A comma within the first origin makes it an AS set, which names no single origin.
         is_set = len(rest) > 2 and "_" not in rest[1]
-        return prefix, rest[0], "", rest[1] if len(rest) > 1 and not is_set else ""
+        return prefix, length[1], "", rest[1] if len(rest) > 1 and not is_set else ""
     address = rest.pop(0) if rest[0].count(":") > 1 else ""
+    if any(map(_PREFIX.fullmatch, rest)):
+        raise ValueError("there are several prefixes; give each a line, or put # before a remark")
     is_asn = rest and rest[0].upper().removeprefix("AS").isdecimal()
     return prefix, "", address, rest[0] if is_asn else ""
 

@@ -53,6 +53,12 @@ class Table:
         """Where each of `columns` stands in a row, or -1."""
         return [self._index(name) for name in self._columns]
 
+    @property
+    def ignored(self) -> list[str]:
+        """The header's other columns."""
+        places = self.places
+        return [name for place, name in enumerate(self._header) if name and place not in places]
+
     def rows(self) -> Iterator[Sequence[str]]:
         """Cells in the order of `columns`, not yet stripped; an absent one is empty."""
         if not self.found:
