@@ -27,9 +27,9 @@ class Flight(msgspec.Struct, gc=False):
     session: Session
     deadline: float  # the packet must not leave after this
     tag: int = 0
+    key: bytes = b""
     sent_at: float = 0.0
     reported: bool = False
-    answered: bool = False
 
 
 class Prober:
@@ -44,8 +44,8 @@ class Prober:
         self._order = itertools.count()
         self._waiting: list[tuple[float, int, Flight]] = []
         self._timeouts: list[tuple[float, int, Flight]] = []
-        self._remembered: deque[tuple[float, int, Flight]] = deque()
-        self._flights: dict[tuple[Address, int], Flight] = {}
+        self._remembered: deque[tuple[float, bytes]] = deque()
+        self._flights: dict[bytes, Flight | None] = {}  # by `_key`; None once it is answered
         self._deaf_at = -math.inf
 
     @property
@@ -63,7 +63,7 @@ class Prober:
         """When the next unanswered probe's wait ends."""
         timeouts = self._timeouts
         while timeouts and timeouts[0][2].reported:
-            self._remembered.append(heappop(timeouts))
+            self._remember()
         return timeouts[0][0] if timeouts else math.inf
 
     def schedule(self, session: Session, probes: list[Probe]) -> None:
@@ -84,14 +84,15 @@ class Prober:
         while waiting and waiting[0][0] <= now:
             flight = heappop(waiting)[2]
             flight.tag = self._tag = self._tag % MAX_TAG + 1
-            if now <= flight.deadline and (flight.probe.target, flight.tag) not in self._flights:
+            flight.key = _key(flight.probe.target, flight.tag)
+            if now <= flight.deadline and flight.key not in self._flights:
                 return flight
             self.missed(flight)
         return None
 
     def sent(self, flight: Flight, at: float) -> None:
         flight.sent_at = at
-        self._flights[flight.probe.target, flight.tag] = flight
+        self._flights[flight.key] = flight
         heappush(self._timeouts, (at + flight.probe.wait_s, next(self._order), flight))
 
     def missed(self, flight: Flight) -> None:
@@ -100,14 +101,13 @@ class Prober:
         _report_silence(flight, Outcome.NOT_SENT)
 
     def receive(self, reply: Reply, at: float) -> None:
-        flight = self._flights.get((reply.target, reply.tag))
+        flight = self._flights.get(key := _key(reply.target, reply.tag))
         if flight is None or reply.port != flow_port(flight.probe.flow):
-            self.counters["foreign"] += 1
+            self.counters[
+                "duplicate" if flight is None and key in self._flights else "foreign"
+            ] += 1
             return
-        if flight.answered:
-            self.counters["duplicate"] += 1
-            return
-        flight.answered = True
+        self._flights[key] = None
         outcome = reply.outcome
         if flight.reported:
             self.counters["late"] += 1
@@ -145,16 +145,23 @@ class Prober:
         """End the waits that have run out. First `receive` everything that arrived by `now`."""
         timeouts, remembered = self._timeouts, self._remembered
         while timeouts and timeouts[0][0] <= now:
-            entry = heappop(timeouts)
-            remembered.append(entry)
-            flight = entry[2]
+            flight = self._remember()
             if not flight.reported:
                 heard = flight.sent_at > self._deaf_at
                 _report_silence(flight, Outcome.UNANSWERED if heard else Outcome.NOT_SENT)
         forgotten = now - REMEMBER_S
         while remembered and remembered[0][0] < forgotten:
-            flight = remembered.popleft()[2]
-            del self._flights[flight.probe.target, flight.tag]
+            del self._flights[remembered.popleft()[1]]
+
+    def _remember(self) -> Flight:
+        """End the first wait. Of an answered probe only the key stays, so bursts cost little."""
+        ends_at, _, flight = heappop(self._timeouts)
+        self._remembered.append((ends_at, flight.key))
+        return flight
+
+
+def _key(target: Address, tag: int) -> bytes:
+    return target + tag.to_bytes(2)
 
 
 def _report_silence(flight: Flight, outcome: Outcome) -> None:
