@@ -28,6 +28,7 @@ from hopfleet.maps.spelling import address_column
 
 # Batches can be a few rows each, and an Arrow table costs kilobytes however small it is.
 MAX_LOOSE_BATCHES = 256
+LARGE_ROWS = 1 << 18  # in that many, which are then not worth copying
 
 
 def collect(batches: Iterable[Findings]) -> Findings:
@@ -38,7 +39,8 @@ def collect(batches: Iterable[Findings]) -> Findings:
         for name, table in batch.items():
             loose[name].append(table)
             if len(loose[name]) == MAX_LOOSE_BATCHES:
-                joined[name].append(pa.concat_tables(loose[name]).combine_chunks())
+                whole = pa.concat_tables(loose[name])
+                joined[name].append(whole.combine_chunks() if len(whole) < LARGE_ROWS else whole)
                 loose[name].clear()
     return {name: pa.concat_tables(joined[name] + loose[name]) for name in SCHEMAS}
 
