@@ -102,7 +102,7 @@ def test_an_operators_day(site):
     fleet.round("reload")
     assert json.loads(fleet.round("start", "--dry-run", "--json"))["hottest"]
     target = addresses.text(site.network.target(0))
-    assert site.eventually(lambda: fleet.client.trace("v002", target)).hops
+    assert fleet.client.trace("v002", target).hops
 
 
 @needs_etcd

@@ -43,13 +43,18 @@ class FleetBackend:
         return await gather_status(self._view)
 
     async def trace(self, vantage: str, target: addresses.Address) -> list[Result]:
-        deadline = time.monotonic() + START_S  # shards restart whenever a round begins or ends
-        await self._view.refresh()
-        while not (seat := next(filter(None, self._view.shards()), None)):
-            if time.monotonic() > deadline:
-                raise Unavailable("no shard is running just now, so nothing can lease the probes")
+        deadline = time.monotonic() + START_S
+        while time.monotonic() < deadline:
+            with suppress(Unavailable):  # shards restart whenever a round begins or ends
+                return await self._trace(vantage, target)
             await asyncio.sleep(RETRY_S)
-            await self._view.refresh()
+        return await self._trace(vantage, target)
+
+    async def _trace(self, vantage: str, target: addresses.Address) -> list[Result]:
+        await self._view.refresh()
+        seat = next(filter(None, self._view.shards()), None)
+        if seat is None:
+            raise Unavailable("no shard is running just now, so nothing can lease the probes")
         try:
             return await self._view.client(seat.address).call(
                 calls.TRACE, calls.Trace(vantage, target), calls.TRACE_TIMEOUT_S
