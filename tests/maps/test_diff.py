@@ -75,6 +75,13 @@ def test_what_a_round_did_not_trace_is_not_gone(compare):
     assert (answer.newly_unfinished, answer.newly_traced, answer.targets_removed) == (1, 1, 1)
 
 
+def test_a_cancelled_round_shows_no_link_to_be_missing(tmp_path):
+    old = traced([1, 2, 3, 9]).build(tmp_path / "1")
+    answer = diff(old, traced([1, 2, 4, 9]).build(tmp_path / "2", version=2, cancelled=True))
+    assert (answer.gone.count, links(answer.appeared)) == (0, [(2, 4)])
+    assert links(answer.not_looked_at) == [(2, 3), (3, 9)]
+
+
 def test_an_alias_from_either_round_hides_another_ingress(compare):
     old, new = Sketch(), Sketch()
     old.route(0, 0, [1, 2, 9])

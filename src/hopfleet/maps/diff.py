@@ -69,6 +69,8 @@ def _missing_links(both: Alignment, here: Side, there: Side) -> tuple[Array, Arr
     near, far = ix.high(here.links[rows]), ix.low(here.links[rows])
     absent = ~np.array(list(map(there.joins, near.tolist(), far.tolist())), bool)
     rows, near, far = rows[absent], near[absent], far[absent]
+    if there.map.manifest.cancelled:  # perhaps before it had looked for balancers' branches
+        return rows[:0], rows
 
     owners, vantages, prefixes = _witnesses(here, rows)
     other_vantages, other_prefixes = (
