@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import random
 import sqlite3
 
@@ -50,10 +51,11 @@ class World:
     def store(self, host):
         return embedded.EmbeddedStore(self.switch.network(host), ADDRESS)
 
-    async def hold(self, host, **options):
+    async def hold(self, host, early=False, **options):
         store, held = self.store(host), None
         while held is None:
-            held = await claim(store, await wait_for_vacancy(store, "role"), host, **options)
+            vacancy = await wait_for_vacancy(store, "role", early=early)
+            held = await claim(store, vacancy, host, **options)
         self.tasks.append(asyncio.create_task(held.keep()))
         return held
 
@@ -91,6 +93,53 @@ async def test_a_cut_off_holder_is_replaced_just_after_its_authority_ends(world)
     await asyncio.sleep(5)
     assert first.lost and first.authority_until < 0
     assert second.epoch == first.epoch + 1 and not second.lost
+
+
+@scenario
+async def test_an_early_successor_holds_the_role_at_once_but_has_authority_only_later(world):
+    first = await world.hold("a")
+    rival = asyncio.create_task(world.hold("b", early=True))
+    await asyncio.sleep(20)
+    world.switch.isolate("a")
+    second = await rival
+    assert now() < first.authority_until - 1.5 and second.held_until > now()
+    while second.authority_until < now():
+        await asyncio.sleep(0.01)
+    assert first.authority_until + TERM_S * MAX_DRIFT < now() < first.authority_until + 0.3
+
+
+@scenario
+async def test_nobody_claims_early_from_a_new_holder_or_across_an_outage(world):
+    first = await world.hold("a")
+    rival = asyncio.create_task(world.hold("b", early=True))
+    world.switch.isolate("a")
+    await asyncio.sleep(3)
+    world.switch.heal()
+    await asyncio.sleep(30)
+    world.tasks[0].cancel()
+    world.switch.isolate("b")
+    await asyncio.sleep(1)
+    world.switch.heal()
+    await asyncio.sleep(2.2)
+    assert not rival.done() and first.authority_until > now()
+
+
+@scenario
+async def test_an_early_claim_that_the_store_forgets_gives_no_authority(world):
+    first = await world.hold("a")
+    old = await world.restart()
+    rival = asyncio.create_task(world.hold("b", early=True))
+    await asyncio.sleep(20)
+    world.switch.isolate("a")
+    second = await rival
+    world.switch.isolate("b")
+    await world.restart(old)
+    world.switch.heal()
+    world.switch.isolate("b")
+    for _ in range(80):
+        await asyncio.sleep(0.1)
+        assert second.authority_until < now()
+    assert first.authority_until > now()
 
 
 @scenario
@@ -200,7 +249,7 @@ async def test_a_second_server_or_a_foreign_file_is_refused(world):
         await serve(newer)
 
 
-async def storm(directory, seed):
+async def storm(directory, seed, early=False):
     """Three rivals under random faults. Return each tenure's epoch and span of authority."""
     rng = random.Random(seed)
     world = World(directory, delay_s=rng.choice([0.001, 0.05]))
@@ -209,12 +258,14 @@ async def storm(directory, seed):
     async def rival(host):
         store = world.store(host)
         while True:
-            vacancy = await wait_for_vacancy(store, "role")
+            vacancy = await wait_for_vacancy(store, "role", early=early)
             floor = max((span[0] for span in spans), default=0)
             if held := await claim(store, vacancy, floor=floor):
                 keeping = asyncio.create_task(held.keep())
-                spans.append(span := [held.epoch, now(), now()])
+                spans.append(span := [held.epoch, math.inf, now()])
                 while not held.lost:
+                    if held.authority_until > now():
+                        span[1] = min(span[1], now())
                     span[2] = max(span[2], held.authority_until + TERM_S * MAX_DRIFT)  # slow clock
                     if rng.random() < 0.005:
                         span[2] = min(span[2], now() + rng.choice([0, 1.5]))
@@ -245,12 +296,13 @@ async def storm(directory, seed):
 
 
 def overlaps(spans):
-    return [(one, two) for one, two in itertools.pairwise(spans) if two[1] < one[2]]
+    return [(one, two) for one, two in itertools.combinations(spans, 2) if two[1] < one[2]]
 
 
+@pytest.mark.parametrize("early", [False, True])
 @pytest.mark.parametrize("seed", range(15))
-def test_authority_never_overlaps_and_epochs_rise(tmp_path, seed):
-    spans = simulate(storm(tmp_path, seed))
+def test_authority_never_overlaps_and_epochs_rise(tmp_path, seed, early):
+    spans = simulate(storm(tmp_path, seed, early))
     assert len(spans) > 3
     assert not overlaps(spans)
     assert all(one[0] < two[0] for one, two in itertools.pairwise(spans))

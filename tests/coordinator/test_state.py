@@ -7,7 +7,7 @@ import msgspec
 from hopfleet.control import embedded
 from hopfleet.control.membership import sole_change
 from hopfleet.control.tenure import claim, wait_for_vacancy
-from hopfleet.coordinator.state import KEEPER, Seat, read_seats
+from hopfleet.coordinator.state import KEEPER, Duty, Seat, read_seats, succession
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
 
@@ -28,3 +28,12 @@ def test_seats_can_be_read_while_an_etcd_member_rejoins(tmp_path):
         server.cancel()
 
     simulate(scenario())
+
+
+def test_a_failed_replicas_workers_are_dealt_out_among_the_others():
+    duty, replicas = Duty(1, 4), ["a", "b", "c"]
+    assert [succession(duty, role, {}, replicas)[0] for role in duty.roles] == list("abcab")
+    seats = {role: Seat(host, "", 1) for role, host in zip(duty.roles, "aaabc", strict=True)}
+    orders = [succession(duty, role, seats, replicas) for role in duty.roles[:3]]
+    assert sorted(orders[1][0] + orders[2][0]) == ["b", "c"]
+    assert [order[-1] for order in orders] == ["a"] * 3

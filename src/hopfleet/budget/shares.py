@@ -1,7 +1,7 @@
 """Leasing parts of hot routers' budgets to the shards that want them."""
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Hashable, Mapping
 from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
@@ -20,13 +20,13 @@ class Shares:
     free only once it has said so, or its lease has run out."""
 
     def __init__(self) -> None:
-        self._leases: dict[int, _Lease] = {}  # by shard
+        self._leases: dict[Hashable, _Lease] = {}  # by a shard's owner
         self._wanted: defaultdict[Address, float] = defaultdict(float)  # sums over the leases
         self._held: defaultdict[Address, float] = defaultdict(float)
 
     def grant(
         self,
-        shard: int,
+        owner: Hashable,
         demand: Mapping[Address, float],
         held: Mapping[Address, float],
         now: float,
@@ -34,7 +34,7 @@ class Shares:
         """`held` is what the shard still uses of earlier grants. Its lease counts from before
         `now`; the margin covers the drift between the two clocks."""
         for other, lease in list(self._leases.items()):
-            if other == shard or lease.expires <= now:
+            if other == owner or lease.expires <= now:
                 self._count(self._leases.pop(other), -1)
         others_want, others_hold = self._wanted, self._held
         parts = {
@@ -42,8 +42,8 @@ class Shares:
             for i, wanted in demand.items()
         }
         kept = dict(held) | {i: max(part, held.get(i, 0.0)) for i, part in parts.items()}
-        self._leases[shard] = _Lease(demand, kept, now + TERM_S * 1.01)
-        self._count(self._leases[shard], 1)
+        self._leases[owner] = _Lease(demand, kept, now + TERM_S * 1.01)
+        self._count(self._leases[owner], 1)
         return parts
 
     def _count(self, lease: _Lease, sign: int) -> None:

@@ -6,6 +6,9 @@ drift, from when it *saw* that renewal, and takes over only if the record is sti
 This breaks if one clock runs more than MAX_DRIFT faster than another, or stops while its process
 can later go on, as on a suspended machine.
 
+A successor that is slow to start may claim `early`, while that term still runs. Its authority then
+begins with the first renewal that it asks for after the term.
+
     vacancy = await wait_for_vacancy(store, "shard/3")
     if tenure := await claim(store, vacancy, address):
         await tenure.keep()  # beside the work, which reads `tenure.authority_until`
@@ -30,6 +33,9 @@ MAX_DRIFT = 0.01  # between two clocks; quartz and NTP's slewing stay under 0.00
 # No more of the time between two reads counts as the holder's silence, so that the holder gets
 # a chance to renew after the store's own outage.
 MAX_BLIND_S = 0.5
+# Each renewal says how much silence allows an early claim: this many of the holder's longest recent
+# gaps, so that one which is starting up or overloaded gets its whole term.
+LEAST_PATIENCE_S, PATIENT_GAPS, GAP_FADE = 2.0, 3, 0.95
 
 _PREFIX = "tenure/"
 ERA_KEY = _PREFIX + "era"  # changes whenever the store may have forgotten writes
@@ -51,25 +57,32 @@ class Holder(msgspec.Struct, frozen=True):
 
 
 class Vacancy(msgspec.Struct, frozen=True):
-    """Proof that a role was free, which any process may use. It is void once the role changes."""
+    """Proof that a role was free, for any process on this machine. Void once the role changes."""
 
     role: str
     epoch: int  # the highest seen
     seen: dict[str, bytes | None]
+    free_at: float  # on the event loop's clock: when earlier holders' authority is surely over
 
 
 class Tenure:
-    """A held role. Any thread may read `epoch`, `authority_until` and `lost`."""
+    """A held role. Any thread may read its public attributes."""
 
-    def __init__(self, store: ControlStore, role: str, holder: Holder, era: bytes | None) -> None:
-        self.role = role
+    def __init__(self, store: ControlStore, vacancy: Vacancy, holder: Holder) -> None:
+        self.role = role = vacancy.role
         self.epoch = holder.epoch
         self.authority_until = -math.inf  # on the event loop's clock; grant nothing past it
+        self.held_until = -math.inf  # the same, but also while an earlier term runs out
         self.lost = False
         self._store = store
         self._holder = holder
-        self._fence = {_holder_key(role): msgspec.json.encode(holder), ERA_KEY: era}
+        self._fence = {
+            _holder_key(role): msgspec.json.encode(holder),
+            ERA_KEY: vacancy.seen[ERA_KEY],
+        }
+        self._free_at = vacancy.free_at
         self._beats = 0
+        self._asked_at, self._gap_s = math.inf, holder.term_s / 2
 
     async def keep(self) -> None:
         """Renew until the tenure is lost. Authority that lapsed returns if nobody took over."""
@@ -80,7 +93,9 @@ class Tenure:
                 except Unavailable:
                     await asyncio.sleep(RETRY_S)
                 else:
-                    await asyncio.sleep(RENEW_S)
+                    left_s = self._free_at - asyncio.get_running_loop().time()
+                    is_waiting = self.authority_until < self.held_until
+                    await asyncio.sleep(min(left_s, RENEW_S) if is_waiting else RENEW_S)
 
     async def swap(self, expect: Values, write: Values) -> bool:
         """The store's `swap`, but it raises TenureLost and writes nothing after a takeover."""
@@ -98,7 +113,7 @@ class Tenure:
 
         If the store cannot be reached, the successor waits out the term instead.
         """
-        left_s = max(0.0, live_until - asyncio.get_running_loop().time())
+        left_s = max(0.0, max(live_until, self._free_at) - asyncio.get_running_loop().time())
         self._lose()
         released = msgspec.structs.replace(
             self._holder, term_s=left_s, released=True, era=self._fence[ERA_KEY]
@@ -110,9 +125,16 @@ class Tenure:
     async def _renew(self) -> None:
         asked = asyncio.get_running_loop().time()
         self._beats += 1
-        await self.swap({}, {_beat_key(self.role): f"{self.epoch}.{self._beats}".encode()})
+        gap_s = min(max(asked - self._asked_at, GAP_FADE * self._gap_s), self._holder.term_s / 2)
+        beat = f"{self.epoch}.{self._beats} {max(PATIENT_GAPS * gap_s, LEAST_PATIENCE_S):.1f}"
+        await self.swap({}, {_beat_key(self.role): beat.encode()})
+        self._asked_at, self._gap_s = asked, gap_s
         if not self.lost:
-            self.authority_until = asked + self._holder.term_s
+            self.held_until = asked + self._holder.term_s
+            # An earlier renewal would not do: the store may since have forgotten the claim, and
+            # let the last holder go on.
+            if asked >= self._free_at:
+                self.authority_until = self.held_until
 
     async def _check_fence(self) -> None:
         now = await self._store.get_all(_PREFIX)
@@ -128,7 +150,7 @@ class Tenure:
 
     def _lose(self) -> None:
         self.lost = True
-        self.authority_until = -math.inf
+        self.authority_until = self.held_until = -math.inf
 
 
 async def holders(store: ControlStore) -> dict[str, Holder]:
@@ -139,29 +161,35 @@ async def holders(store: ControlStore) -> dict[str, Holder]:
     return {role: holder for role, holder in found.items() if not holder.released}
 
 
-async def wait_for_vacancy(store: ControlStore, role: str, term_s: float = TERM_S) -> Vacancy:
+async def wait_for_vacancy(
+    store: ControlStore, role: str, term_s: float = TERM_S, *, early: bool = False
+) -> Vacancy:
     """Return once no earlier holder has authority or live grants. Outlasts outages.
 
-    `term_s` is the term assumed of a holder whom the store may have forgotten.
+    `term_s` is the term assumed of a holder whom the store may have forgotten. With `early`,
+    return as soon as a holder seems to have failed.
     """
     loop = asyncio.get_running_loop()
     keys = _holder_key(role), _beat_key(role), ERA_KEY
     seen: dict[str, bytes | None] = {}
-    epoch, silent_s, last_read = 0, 0.0, 0.0
+    epoch, silent_s, last_read, was_blind = 0, 0.0, 0.0, False
     while True:
         with suppress(Unavailable):
             records = await store.get_all(_PREFIX)
             now = loop.time()
             before, seen = seen, {key: records.get(key) for key in keys}
             silent_s = silent_s + min(now - last_read, MAX_BLIND_S) if seen == before else 0.0
+            was_blind = seen == before and (was_blind or now - last_read > MAX_BLIND_S)
             last_read = now
             record = seen[_holder_key(role)]
             holder = _decode(record) if record else Holder(0, "", 0.0, "", released=True)
             epoch = max(epoch, holder.epoch)
             trusted = not holder.released or holder.era == seen[ERA_KEY]
             wait_s = holder.term_s if trusted else max(holder.term_s, term_s)
-            if silent_s >= wait_s * (1 + MAX_DRIFT):
-                return Vacancy(role, epoch, seen)
+            left_s = wait_s * (1 + MAX_DRIFT) - silent_s
+            may_hurry = early and not (holder.released or was_blind)
+            if left_s <= 0 or (may_hurry and silent_s >= _patience_s(seen[_beat_key(role)])):
+                return Vacancy(role, epoch, seen, now + left_s)
         await asyncio.sleep(WATCH_S)
 
 
@@ -179,7 +207,7 @@ async def claim(
     and epochs keep rising even if the store has lost its file.
     """
     holder = Holder(max(vacancy.epoch, floor) + 1, payload, term_s, secrets.token_hex(8))
-    tenure = Tenure(store, vacancy.role, holder, vacancy.seen[ERA_KEY])
+    tenure = Tenure(store, vacancy, holder)
     while True:
         try:
             await store.swap(vacancy.seen, {_holder_key(vacancy.role): msgspec.json.encode(holder)})
@@ -199,6 +227,10 @@ def _holder_key(role: str) -> str:
 
 def _beat_key(role: str) -> str:
     return f"{_PREFIX}beat/{role}"
+
+
+def _patience_s(beat: bytes | None) -> float:
+    return float((beat or b"").partition(b" ")[2] or math.inf)
 
 
 def _decode(record: bytes) -> Holder:

@@ -16,7 +16,7 @@ from hopfleet.coordinator import calls, chores
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import Died, ForkServer, Process
-from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat
+from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
 from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.coordinator.worker import run_worker
@@ -156,7 +156,7 @@ class _Replica:
         async with asyncio.TaskGroup() as group:
             worker: asyncio.Task[None] | None = None
             while True:
-                vacancy = await wait_for_vacancy(self._view.mirror, role)
+                vacancy = await wait_for_vacancy(self._view.mirror, role, early=True)
                 await asyncio.sleep(self._turn(duty, role) * STAGGER_S)
                 await self._defer_if_full()
                 if not await self._still_vacant(vacancy):
@@ -169,11 +169,8 @@ class _Replica:
                 await asyncio.sleep(TERM_S)  # its time to claim the role
 
     def _turn(self, duty: Duty, role: str) -> int:
-        """Replicas with fewer workers go first, so that one failure does not take most shards."""
         names = [replica.name for replica in self._config.replicas]
-        first = duty.roles.index(role) % len(names)
-        seats = [seat.replica for seat in self._view.seats.values() if seat.round == duty.round]
-        return sorted(names[first:] + names[:first], key=seats.count).index(self._name)
+        return succession(duty, role, self._view.seats, names).index(self._name)
 
     async def _defer_if_full(self) -> None:
         """A handicap and not a ban, so that a fleet with only full disks ends with their error."""

@@ -5,6 +5,7 @@
 Every round publishes a map, so a round's number is its map's version.
 """
 
+from collections.abc import Mapping
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -107,6 +108,25 @@ class Seat(msgspec.Struct, frozen=True):
 
 def shard_role(index: int) -> str:
     return f"shard-{index}"
+
+
+def succession(duty: Duty, role: str, seats: Mapping[str, Seat], replicas: list[str]) -> list[str]:
+    """The order in which replicas try for a vacant role.
+
+    Its last host may have failed with all its workers. Those are dealt out to the replicas with
+    the fewest, so that the next failure does not take most shards.
+    """
+    hosts = {r: seat.replica for r, seat in seats.items() if seat.round == duty.round}
+    failed = hosts.get(role)
+    weights = dict.fromkeys(duty.roles[1:], 2) | {KEEPER: 1}
+    load = {host: sum(w for r, w in weights.items() if hosts.get(r) == host) for host in replicas}
+    orders = {}
+    for orphan in (r for r in weights if hosts.get(r) == failed):
+        first = duty.roles.index(orphan) % len(replicas)
+        turns = replicas[first:] + replicas[:first]
+        orders[orphan] = sorted(turns, key=lambda host: (host == failed, load[host]))
+        load[orders[orphan][0]] += weights[orphan]
+    return orders[role]
 
 
 async def read_record(control: ControlStore) -> tuple[bytes | None, bytes | None]:

@@ -159,7 +159,10 @@ class _KeeperWorker(_Worker):
 
     def _advise(self, post: calls.RoundReport, _: Peer) -> Advice:
         self.check_round(post.round)
-        return self.planner.exchange(post.report, monotonic(), self.mandate.tenure.authority_until)
+        now, until = monotonic(), self.mandate.tenure.authority_until
+        if now >= until:  # another keeper's leases may live, but identities and news are safe
+            post.report.demand, until = {}, now
+        return self.planner.exchange(post.report, now, until)
 
     async def _resolve(self) -> NoReturn:
         while True:
@@ -187,7 +190,7 @@ class _ShardWorker(_Worker):
         if ask.vantage != peer.name:
             raise Denied(f"these credentials are for {peer.name}, not {ask.vantage}")
         # Silence sends the agents to look for a successor.
-        if (now := monotonic()) < self.mandate.tenure.authority_until:
+        if (now := monotonic()) < self.mandate.tenure.held_until:
             self.planner.receive(ask, send, now)
 
     def _done(self, round: int, _: Peer) -> bool:
@@ -224,7 +227,7 @@ class _ShardWorker(_Worker):
     async def _plan(self) -> NoReturn:
         while True:
             self.planner.tick(monotonic(), self.mandate.authority_until)
-            if (now := monotonic()) < self.mandate.tenure.authority_until:
+            if (now := monotonic()) < self.mandate.tenure.held_until:
                 self.planner.dispatch(now)
             # A turn of the loop reads only 32 KiB from a connection, so even a busy shard must
             # leave it many: one breath goes on the agents, and the next on large messages.

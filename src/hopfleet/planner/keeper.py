@@ -78,7 +78,7 @@ class Keeper:
             news=news,
             identity_cursor=len(self._changes),
             identities=dict(self._changes[identity_cursor:]),
-            shares=self._shares.grant(report.shard, report.demand, report.held, now),
+            shares=self._shares.grant(source, report.demand, report.held, now),
             term_s=min(TERM_S, 0.99 * (authority_until - now)),
             current=cursor == history + len(self._news),
             all_traced=len(self._traced) == self._job.settings.shards,
