@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from hopfleet.aliases import resolver
+from hopfleet.aliases import resolver, speedtrap
 from hopfleet.aliases.signals import Signals
 from hopfleet.core.addresses import parse
 from hopfleet.core.probes import Method, Outcome
@@ -139,6 +139,26 @@ def test_the_hottest_go_first_and_each_only_once(monkeypatch):
     world.resolver.add(c, 100)
     assert world.resolver.idle
     assert [address for address, *_ in world.rows] == [a, b, c]
+
+
+@pytest.mark.parametrize("outage_s", [5, 3600])
+def test_a_successor_reads_recalled_counters_again_only_if_they_are_stale(outage_s):
+    world = World(population(300, 4, max_speed=200))
+    early = [a for router in set(world.router.values()) for a in router.addresses[:1]]
+    world.add(sorted(early), over_s=10)
+    world.run()
+    records = world.resolver.records()
+    world.now += outage_s
+    world.restart()
+    world.resolver.recall(records, outage_s - 5)  # it cannot tell how long the outage was
+    world.sent.clear()
+    world.run()
+    reread = {address for *_, address in world.sent}
+    assert len(records) > 100
+    assert len(reread) == (speedtrap.SPOT_CHECKS if outage_s == 5 else len(records))
+    world.add(list(world.router), over_s=10)
+    world.run()
+    assert world.score() == (1, 1)
 
 
 def test_a_successor_repeats_little_and_joins_new_addresses_to_old_counters():

@@ -133,7 +133,7 @@ def test_findings_come_back_for_a_warm_round(tmp_path):
     sketch.add("faces", 2, 1, 7)
     sketch.add("aliases", 1, 3, None)
     map_ = sketch.build(tmp_path)
-    for_successors = {"identities", "stages", "stretches", "passages", "searches"}
+    for_successors = {"identities", "stages", "tallies", "passages", "searches"}
     for name in SCHEMAS.keys() - {"hops", "checks"} - for_successors:
         saved = pa.concat_tables(batch[name] for batch in sketch.batches() if name in batch)
         assert map_.findings(name) == saved, name

@@ -102,6 +102,23 @@ class Counter:
         return a.last.follows(b.last, speed) or b.last.follows(a.last, speed)
 
 
+class Record(NamedTuple):
+    """What a successor needs of a root."""
+
+    vantage: int
+    first: Reading
+    last: Reading
+    readings: int
+    ids: frozenset[int]
+
+    def counter(self, address: Address, shift_s: float) -> Counter:
+        """On a clock that is `shift_s` ahead."""
+        first, last = (
+            Reading(r.id, r.asked + shift_s, r.answered + shift_s) for r in (self.first, self.last)
+        )
+        return Counter(0, address, self.vantage, first, last, self.readings, set(self.ids))
+
+
 class Counters:
     """One row for each root. A search is one pass over the columns."""
 
@@ -112,9 +129,19 @@ class Counters:
         self._motion = np.zeros((5, 0))  # of the last reading: `at`, `answered`; then `Speed`
 
     def add(self, address: Address, vantage: int, first: Reading, last: Reading) -> Counter:
-        counter = Counter(len(self._rows), address, vantage, first, last)
+        counter = Counter(0, address, vantage, first, last)
         counter.count(first)
         counter.count(last)
+        return self.enter(counter)
+
+    def records(self) -> dict[Address, Record]:
+        return {
+            c.address: Record(c.vantage, c.first, c.last, c.readings, frozenset(c.ids))
+            for c in self._rows
+        }
+
+    def enter(self, counter: Counter) -> Counter:
+        counter.row = len(self._rows)
         if counter.row == len(self._ids):
             more = (0, counter.row + 64)
             self._ids, self._networks = np.pad(self._ids, more), np.pad(self._networks, more)

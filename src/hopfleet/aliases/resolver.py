@@ -1,14 +1,15 @@
 """Confirmed aliases, found by probing each address once, the hottest first."""
 
 import heapq
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from typing import TypeAlias
 
+from hopfleet.aliases.counters import Counter, Record
 from hopfleet.aliases.probing import Prober, Retries, error_source
 from hopfleet.aliases.signals import Signals
 from hopfleet.aliases.speedtrap import Speedtrap
 from hopfleet.core.addresses import Address, is_identity
-from hopfleet.core.tasks import Tasks
+from hopfleet.core.tasks import Task, Tasks
 
 __all__ = ["Prober", "Resolver"]
 
@@ -33,6 +34,7 @@ class Resolver:
         self._begun: set[Address] = set()
         self._done: set[Address] = set()
         self._unread: dict[Address, None] = {}  # restored: an address of each counter
+        self._adoption: Task[None] | None = None
         self._hints: dict[Address, list[Address]] = {}
         self._hinted: dict[Address, None] = {}  # done, but a hint may have led somewhere new
 
@@ -47,7 +49,7 @@ class Resolver:
             self._hire()
 
     def restore(self, address: Address, signals: int, alias: Address | None) -> None:
-        """A row that a predecessor saved in this round. Its counters' values are read again."""
+        """A row that a predecessor saved in this round. Counters not `recall`ed are read again."""
         if signals & Signals.COUNTER and address not in self._begun:
             self._unread[address] = None
             self._hire()
@@ -56,6 +58,19 @@ class Resolver:
         self._waiting.pop(address, None)
         self._begun.add(address)
         self._done.add(address)
+
+    def records(self) -> dict[Address, Record]:
+        return self._speedtrap.records()
+
+    def recall(self, records: Mapping[Address, Record], shift_s: float) -> None:
+        """A predecessor's `records`, after its rows. Our clock is taken to be `shift_s` ahead."""
+        if counters := [r.counter(a, shift_s) for a, r in records.items() if a in self._unread]:
+            self._adoption = self._tasks.spawn(self._adopt(counters))
+
+    async def _adopt(self, counters: list[Counter]) -> None:
+        if await self._speedtrap.adopt(counters):
+            for counter in counters:
+                del self._unread[counter.address]
 
     def hint(self, a: Address, b: Address) -> None:
         """Two addresses may be aliases. This helps where many counters stand at similar values."""
@@ -88,6 +103,8 @@ class Resolver:
             self._tasks.spawn(self._work())
 
     async def _work(self) -> None:
+        if self._adoption:
+            await self._adoption
         while self._unread or self._queue or self._hinted:
             if self._unread:
                 address, _ = self._unread.popitem()

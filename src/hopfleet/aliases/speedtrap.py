@@ -5,9 +5,10 @@ with the counters found before it: their last values pick candidates, and interl
 confirm one.
 """
 
+import heapq
 from collections.abc import Iterable
 
-from hopfleet.aliases.counters import Counter, Counters, Reading
+from hopfleet.aliases.counters import SLACK, Counter, Counters, Reading
 from hopfleet.aliases.probing import Prober, Retries, induce_id, read_id
 from hopfleet.aliases.signals import Signals
 from hopfleet.core.addresses import Address
@@ -22,6 +23,7 @@ TURN_DOUBT = 0.005
 MOST_TURN_DOUBT = 0.1
 PUSHES, MOST_PUSHES = 3, 6  # ids drawn at once in a turn
 SLOW_GAP = 32  # a counter that moves more between two readings cannot be pushed noticeably
+SPOT_CHECKS, LEAST_PASSED = 16, 0.75  # of a predecessor's counters
 
 
 class Speedtrap:
@@ -30,6 +32,25 @@ class Speedtrap:
         self._table = Counters()
         self._counters: dict[Address, Counter] = {}
         self._retries = Retries()
+        self.records = self._table.records
+
+    async def adopt(self, counters: list[Counter]) -> bool:
+        """Take over a predecessor's counters, unless they are older than they seem. Those that
+        would first show it are read again."""
+
+        def urgency(counter: Counter) -> float:
+            likely, _, most = counter.speed
+            return likely / (SLACK + most * (self._prober.now - counter.last.at))
+
+        async def is_fresh(counter: Counter) -> bool:
+            _, reading = await self._reread(counter.address, counter.vantage)
+            return reading is not None and reading.follows(counter.last, counter.speed.most)
+
+        sample = heapq.nlargest(SPOT_CHECKS, counters, urgency)
+        if sum(await self._tasks.gather(map(is_fresh, sample))) < LEAST_PASSED * len(sample):
+            return False
+        self._counters |= {counter.address: self._table.enter(counter) for counter in counters}
+        return True
 
     async def classify(self, address: Address) -> Signals:
         vantage, first = await induce_id(self._prober, address)

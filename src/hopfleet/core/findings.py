@@ -108,8 +108,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     ),
     # The next three spare a successor work. This one has what was done for a tree.
     "stages": _schema(tree=_U32, stage=_U8),
-    # A row for each flow that was sent to look for branches, and took this stretch of path.
-    "stretches": _schema(near=ADDRESS, far=ADDRESS, after=ADDRESS, beyond=ADDRESS),
+    # The entries of a planner's running count that have changed; see `planner/tallies.py`.
+    "tallies": _schema(name=pa.string(), changes=pa.large_binary()),
     # Links that need no search of their own any more, whether or not they exist.
     "searches": _schema(near=ADDRESS, far=ADDRESS),
     # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.

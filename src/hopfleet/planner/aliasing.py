@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Mapping
 from itertools import islice
 
+from hopfleet.aliases.counters import Record
 from hopfleet.aliases.resolver import Resolver
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Purpose
@@ -13,6 +14,7 @@ from hopfleet.planner.prober import Flow
 from hopfleet.planner.tracer import Tracer
 
 PRIORITY = 0
+USUAL_OUTAGE_S = 6.0  # from a predecessor's last tallies until its successor starts
 SPREAD_S = 1.0  # the interfaces of a bundle of links come to light together, and share a budget
 
 
@@ -42,6 +44,10 @@ class Aliasing:
     def restore(self, rows: Iterable[Row]) -> None:
         for row in rows:
             self._resolver.restore(*row)
+        tallies = self._tracer.notebook.tallies
+        records = tallies.watch("counters", Address, Record, self._resolver.records)
+        if clock := tallies.watch("clock", str, float, lambda: {"now": self.now}):
+            self._resolver.recall(records, self.now - USUAL_OUTAGE_S - clock["now"])
 
     def hint(self, identities: Mapping[Address, Address]) -> None:
         for address, identity in identities.items():

@@ -93,7 +93,7 @@ class Census:
         loops = Loops(tracer, lookout.last_hops)
         for end, trace in looping:
             self._group.start(self._end_loop(lookout, loops, end, trace))
-        self._group.start(self._look_again(lookout, found))
+        self._group.start(self.look_again(lookout, found))
 
     async def _end_loop(self, lookout: Lookout, loops: Loops, end: End, trace: Trace) -> None:
         tracer, flow = self._tracer, trace.flow
@@ -103,7 +103,7 @@ class Census:
         if flow.vantage in tracer.graph.scrambled_blocks and end.address not in lookout.last_hops:
             self._sites.end(self._block, flow.prefix, busiest(tracer, end, trace.routers), trace)
 
-    async def _look_again(self, lookout: Lookout, found: list[tuple[End, Flow]]) -> None:
+    async def look_again(self, lookout: Lookout, found: list[tuple[End, Flow]]) -> None:
         """Only the grown trees show which routers have successors, and where replies are lost or
         scrambled."""
         tracer = self._tracer
@@ -111,6 +111,7 @@ class Census:
         async def one(item: tuple[End, Flow]) -> None:
             if later := await lookout.look_further(*item):
                 self._sites.end(self._block, item[1].prefix, *later)
+            self._sites.confirmed.add(item[1].prefix)
 
         await tracer.mature
         await tracer.tasks.each(found, one, min(len(found), AGAIN_AT_ONCE))

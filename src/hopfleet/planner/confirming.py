@@ -102,7 +102,8 @@ async def _check_both_ends(tracer: Tracer, sighting: Sighting) -> None:
         if not any(map(all, same)):
             break
     if any(map(all, same)) and all(map(any, same)):
-        graph.sponsors.pop(link, None)
+        if link in graph.sponsors:
+            del graph.sponsors[link]
         graph.confirm(link)
     else:
         graph.doubters.setdefault(link, set()).add(flow.vantage)

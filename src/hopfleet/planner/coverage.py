@@ -7,6 +7,7 @@ they were going. Put that way it needs no per-hop state, and busy interfaces mee
 A router may balance toward some destinations only, so each *stretch* of routers needs flows too.
 """
 
+import hashlib
 from collections import Counter
 from typing import NamedTuple
 
@@ -53,6 +54,7 @@ class Coverage:
         self.followers: Counter[Address] = Counter()  # a bit for each vantage of those
         self.foreign: set[Address] = set()  # another shard found it, and explores around it
         self.flows: Counter[int] = Counter()  # along each stretch, by its `key`
+        self.promised: Counter[int] = Counter()  # and those sent there, but not yet answered
         self.doubts: Counter[tuple[Address, Address]] = Counter()  # tests of a link not seen
 
     def hit(self, flow: Flow, address: Address) -> None:
@@ -60,9 +62,14 @@ class Coverage:
         self.viewers[address] |= 1 << flow.vantage
 
     def key(self, stretch: Stretch) -> int:
-        """The same for all stretches through the same routers."""
+        """The same for all stretches through the same routers, and in any process."""
         identity = self._ledger.identity
-        return hash(tuple([address and identity(address) for address in stretch.routers]))
+        routers = b"".join([identity(address) if address else b"-" for address in stretch.routers])
+        return int.from_bytes(hashlib.blake2s(routers, digest_size=7).digest())
+
+    def flows_along(self, stretch: Stretch) -> int:
+        key = self.key(stretch)
+        return self.flows[key] + self.promised[key]
 
     def due_at(self, far: Address) -> int:
         """Flows that must still reach an interface."""
@@ -89,4 +96,4 @@ class Coverage:
             return 0
         load = max(account.spared, 0) * ledger.shards / HALVING
         wanted = FLOWS_BY_DEPTH[len(stretch.after)] / (1 + load)
-        return max(round(wanted) - self.flows[self.key(stretch)], 0)
+        return max(round(wanted) - self.flows_along(stretch), 0)

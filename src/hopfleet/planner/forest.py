@@ -52,14 +52,14 @@ class Forest:
         self.join(tree.prefix, tree)
         self._group.start(self._grow(block, tree, trace, end, end.hop if end else start))
 
-    def keep(self, block: Block, tree: Tree, stages: Container[int]) -> None:
+    def keep(self, block: Block, tree: Tree, stages: Container[int], delay_s: float) -> None:
         """Take over a tree that has its paths, and go on from the `stages` that it has passed."""
         self.trees[tree.prefix] = tree
         if tree.base is None:
             self._enrol(block, tree)
         if Stage.LOOPED in stages:
             self._looped.add(tree.prefix)
-        self._group.start(self._refine(tree, stages))
+        self._group.start(self._refine(tree, stages, delay_s))
 
     def join(self, prefix: int, tree: Tree) -> None:
         self._tracer.notebook.note("members", prefix, tree.prefix)
@@ -102,10 +102,12 @@ class Forest:
         tracer.notebook.note("trees", tree.prefix, tree.base.prefix if tree.base else None)
         await self._refine(tree, ())
 
-    async def _refine(self, tree: Tree, stages: Container[int]) -> None:
+    async def _refine(self, tree: Tree, stages: Container[int], delay_s: float = 0) -> None:
         tracer, is_explored = self._tracer, Stage.EXPLORED in stages
         tracer.tasks.resolve(tree.ready, None)
         if not is_explored:
+            if delay_s:
+                await tracer.prober.sleep(delay_s)
             await Branches(tracer, tree).enumerate()
         tracer.tasks.resolve(tree.explored, None)
         if Stage.REVIEWED not in stages:

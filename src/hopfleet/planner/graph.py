@@ -51,7 +51,7 @@ class Graph:
         self.scrambled_blocks: dict[int, set[int]] = {}  # by vantage
         self.sponsors: dict[Link, int] = {}  # the vantage whose one check confirmed it
         self.sightings: Counter[Link] = Counter()
-        self.seen_by: defaultdict[Link, int] = defaultdict(int)  # a bit for each vantage
+        self.seen_by: Counter[Link] = Counter()  # a bit for each vantage
         self.doubters: dict[Link, set[int]] = {}  # vantages from which it did not hold
         self.repeats: defaultdict[int, Context] = defaultdict(partial(Context, one_router=True))
         self.checking: set[Link] = set()

@@ -78,9 +78,7 @@ class Lookout:
                 if self._vantage is None or not tracer.prober.desk.is_alive(self._vantage):
                     self._move(vantage)
             vantage = self._vantage
-            trace = Trace(tracer, tracer.flow(vantage, prefix, self._priority, roam=False))
-            trace.flow.patient = False
-            trace.flow.flow = zlib.crc32(trace.flow.target) & MAX_FLOW  # the same every round
+            trace = Trace(tracer, self.flow(vantage, prefix))
             try:
                 end = await self._find(
                     trace, sites, hint if hint and hint.vantage == vantage else None
@@ -105,6 +103,12 @@ class Lookout:
                 )
             self._move(other)  # or this vantage may be cut off from the network
         return end, None
+
+    def flow(self, vantage: int, prefix: int) -> Flow:
+        flow = self._tracer.flow(vantage, prefix, self._priority, roam=False)
+        flow.patient = False
+        flow.flow = zlib.crc32(flow.target) & MAX_FLOW  # the same every round
+        return flow
 
     def _tries_past(self, vantage: int, last_hop: Address) -> int:
         """How many probes past this router should go unanswered, to believe that a path ends."""

@@ -89,7 +89,7 @@ class Branches:
             key = coverage.key(stretch)
             coverage.top_ups[far] += len(wave)
             coverage.under_way[far] += len(wave)
-            coverage.flows[key] += flows
+            coverage.promised[key] += flows
             answers = await tracer.tasks.gather(
                 self._try_flow(stretch, *place, i < alone, key if i < flows else None)
                 for i, place in enumerate(wave)
@@ -117,13 +117,14 @@ class Branches:
     def _count(self, stretch: Stretch, key: int, answer: Address | None) -> None:
         """A flow is evidence about the stretch that it took, whichever it was sent to."""
         coverage, identity = self._coverage, self._tracer.ledger.identity
-        coverage.flows[key] -= 1
+        coverage.promised[key] -= 1
+        if not coverage.promised[key]:
+            del coverage.promised[key]
         if answer is None:
             return
         same = identity(answer) == identity(stretch.far)
         if taken := stretch if same else self._stretch_at.get(answer):
             coverage.flows[coverage.key(taken)] += 1
-            self._tracer.notebook.note("stretches", *taken.routers)
 
     async def _try_flow(
         self, stretch: Stretch, vantage: int, hop: int, is_needed: bool, key: int | None

@@ -8,10 +8,11 @@ import pyarrow as pa
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import SCHEMAS, Findings
+from hopfleet.planner.tallies import Tallies
 
 Row = tuple[Any, ...]
 
-ANSWERS = ["vantage", "prefix", "hop_limit", "outcome", "responder"]
+ANSWERS = ["vantage", "prefix", "purpose", "target", "flow", "hop_limit", "outcome", "responder"]
 
 MOST_SHARED = 1 << 20  # addresses; a round of 80,000 routers has half as many
 _shared: dict[Address, Address] = {}
@@ -27,6 +28,7 @@ def shared(address: Address) -> Address:
 class Notebook:
     def __init__(self) -> None:
         self.rows: dict[str, list[Row]] = {name: [] for name in SCHEMAS}
+        self.tallies = Tallies()
 
     def __len__(self) -> int:
         return sum(map(len, self.rows.values()))
@@ -35,6 +37,7 @@ class Notebook:
         self.rows[table].append(row)
 
     def take(self) -> dict[str, list[Row]]:
+        self.rows["tallies"] += self.tallies.take()
         rows, self.rows = self.rows, {name: [] for name in SCHEMAS}
         return rows
 

@@ -6,7 +6,7 @@ addresses, and needs a search of its own. So do links that were found outside an
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from contextlib import suppress
 from itertools import cycle, islice
 
@@ -43,7 +43,8 @@ class Pairs:
         self._queues: dict[Router, list[tuple[Address, Address]]] = {}  # links, by their near end
         self._fans: dict[Address, set[Address]] = {}  # all that answered a full search for each
         self._most_idle = MOST_IDLE / math.sqrt(tracer.ledger.shards)  # their searches overlap
-        self._idle: Counter[Address] = Counter()  # flows, by the identity before the egresses
+        # Flows, by the identity before the egresses.
+        self._idle = tracer.notebook.tallies.counter("idle", Address)
         self._swept: set[tuple[int, Address]] = set()  # a tree, for the faces of an address
 
     def join(self, prefix: int, tree: Tree) -> None:
@@ -52,8 +53,10 @@ class Pairs:
             self.notice(far)
 
     def resume(self, searches: list[Row]) -> None:
-        """Go on from an earlier owner's `searches`, once its passages are in the graph."""
+        """Count an earlier owner's `searches`."""
         self._searched.update((self._router(near, far), far) for near, far in searches)
+
+    def notice_all(self) -> None:
         for _, far, _ in self._graph.passages:
             if self._needs_search(far):
                 self.notice(far)

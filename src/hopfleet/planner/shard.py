@@ -89,6 +89,7 @@ class Shard:
         self._lead_s = self._ahead_s = 0.0
 
         tables = gather(saved)
+        self._notebook.tallies.load(to_rows(tables["tallies"]))
         self._aliasing = Aliasing(tracer) if index == job.settings.shards - 1 else None
         if self._aliasing:
             self._aliasing.restore(to_rows(tables["aliases"]))

@@ -64,6 +64,7 @@ class Sites:
         self._kin: defaultdict[Block | Tree, Kin] = defaultdict(Kin)
         self._site_of: dict[int, Site] = {}  # of each prefix, by its latest end
         self.ended: set[int] = set()
+        self.confirmed = tracer.notebook.tallies.set("confirmed", int)  # ends, by a second look
         self.unsorted = 0  # prefixes
 
     def __contains__(self, address: object) -> bool:
@@ -149,9 +150,11 @@ class Sites:
             batch = self._take(site, len(site.pending) if is_trusted else FIRST_BATCH * len(trees))
             explored = 0 if is_trusted else self._explorations(site, len(batch))
             matches = await tracer.tasks.gather(
-                witnesses.match(
+                self._match(
+                    site,
+                    trees,
+                    witnesses,
                     prefix,
-                    site.candidates(prefix, trees),
                     [] if is_trusted else kinds,
                     n < explored,
                 )
@@ -161,15 +164,28 @@ class Sites:
             strangers = [(p, match) for p, match in found.items() if isinstance(match, int)]
             may_branch = len(strangers) > NOISE * len(batch) and self._may_branch(site)
             for prefix, match in found.items():
-                if isinstance(match, Tree):
-                    self._join(site, prefix, match, trees)
-                elif not may_branch:
+                if not (isinstance(match, Tree) or may_branch):
                     self._join(site, prefix, site.candidates(prefix, trees)[0], trees)
             if may_branch:
                 self._branch_out(site, strangers, len(kinds))
             elif len(self._related_kinds(site)) > len(kinds):
                 self._sort_again(site)
         site.sorting = False
+
+    async def _match(
+        self,
+        site: Site,
+        trees: list[Tree],
+        witnesses: Witnesses,
+        prefix: int,
+        kinds: list[Tree],
+        explore: bool,
+    ) -> Tree | int:
+        """A match counts at once, or a crash would undo all the tests of a long batch."""
+        match = await witnesses.match(prefix, site.candidates(prefix, trees), kinds, explore)
+        if isinstance(match, Tree):
+            self._join(site, prefix, match, trees)
+        return match
 
     def keep(self, site: Site, prefix: int, tree: Tree) -> None:
         """Take over a prefix that an earlier owner placed, and the tests that went with it."""
@@ -180,7 +196,16 @@ class Sites:
             if tree in site.trees:
                 site.choices[prefix] = tree, len(site.trees)
             site.explored = len(site.placed) // PREFIXES_PER_EXPLORATION
-            site.block.explorations = max(site.block.explorations - 1, 0)
+
+    def relate(self) -> None:
+        """Take over what an earlier owner knew of related sites, which it has sorted already."""
+        for site in dict.fromkeys(self._sites.values()):
+            if site.placed:
+                site.kinds = distinct(self._tracer, site.trees)
+                for kin in self._kin_of(site):
+                    kin.sites[site] = None
+                    if len(site.kinds) > max(len(kin.kinds), 1):
+                        kin.kinds = site.kinds
 
     def _take(self, site: Site, count: int) -> list[int]:
         batch, site.pending = site.pending[:count], site.pending[count:]
@@ -206,11 +231,7 @@ class Sites:
     def _related_kinds(self, site: Site) -> list[Tree]:
         """The trees of a related site, if it has more kinds. Sites that prove to have fewer
         were sorted without knowing what to look for."""
-        trees = site.kinds
-        keys: list[Block | Tree] = [site.block]
-        if not site.block.has_origin:
-            keys += [tree.base or tree for tree in trees]
-        related = [self._kin[key] for key in keys]
+        trees, related = site.kinds, self._kin_of(site)
         for kin in related:
             kin.sites[site] = None
             if len(trees) > max(len(kin.kinds), 1):
@@ -220,6 +241,12 @@ class Sites:
                         self._sort_again(other)
         kinds = max((kin.kinds for kin in related), key=len)
         return kinds if len(kinds) > len(trees) else []
+
+    def _kin_of(self, site: Site) -> list[Kin]:
+        keys: list[Block | Tree] = [site.block]
+        if not site.block.has_origin:
+            keys += [tree.base or tree for tree in site.kinds]
+        return [self._kin[key] for key in keys]
 
     def _sort_again(self, site: Site) -> None:
         if not self._tracer.closing:

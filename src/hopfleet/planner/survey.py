@@ -34,6 +34,7 @@ class Survey:
         self.forest = Forest(tracer, self.group)
         self.sites = Sites(tracer, self.group, self.forest)
         self.ended = self.sites.ended
+        self.began = tracer.prober.now  # a successor counts its predecessors' time too
 
     @property
     def trees_begun(self) -> int:
@@ -48,7 +49,6 @@ class Survey:
         await tracer.identified
         await tracer.any_vantage()
         await prober.sleep(GATHERING_S)
-        began = prober.now
         waiting = [b for b in self.blocks if not self.ended.issuperset(b.prefixes.tolist())]
         blocks, begun = iter(waiting), 0
         while begun < len(waiting):
@@ -60,20 +60,20 @@ class Survey:
                     self.group.start(census.take())
                     begun += 1
             await prober.sleep(BEGIN_EVERY_S)
-        tracer.tasks.spawn(self._close(began))
+        tracer.tasks.spawn(self._close())
         await self.group.finish()
         await self.forest.include_latecomers()
         await self.group.finish()
 
-    async def _close(self, began: float) -> None:
+    async def _close(self) -> None:
         """Refinements come in chains, so the last few would keep a whole fleet waiting."""
         prober = self._tracer.prober
         await self._until_grown(MOSTLY_GROWN)
         self._tracer.tasks.resolve(self._tracer.mature, None)
         await self._until_grown(NEARLY_GROWN)
-        await prober.sleep(max(OVERTIME * (prober.now - began), LEAST_OVERTIME_S))
+        await prober.sleep(max(OVERTIME * (prober.now - self.began), LEAST_OVERTIME_S))
         self._tracer.closing = True
-        await self._until_dry(prober.now - began)
+        await self._until_dry(prober.now - self.began)
         self._tracer.ledger.searching = False
 
     async def _until_dry(self, elapsed_s: float) -> None:

@@ -86,8 +86,9 @@ class Tree:
         near_hop, near = hops[0][0] - 1, step.near if step and not step.gap else None
         for hop, far in hops:
             stretch = self.stretch(near, far)
-            if near and hop > near_hop + 1 and not coverage.flows[coverage.key(stretch)]:
+            if near and hop > near_hop + 1 and not coverage.flows_along(stretch):
                 self.gaps.append((near, vantage, near_hop + 1))
+            coverage.flows[coverage.key(stretch)] += 1
             self._remember(stretch, vantage, hop)
             near_hop, near = hop, far
 
@@ -104,8 +105,6 @@ class Tree:
 
     def _remember(self, stretch: Stretch, vantage: int, hop: int) -> None:
         near, far, after = stretch
-        coverage = self._tracer.graph.coverage
-        coverage.flows[coverage.key(stretch)] += 1
         _keep(self.sightings.setdefault(stretch, []), (vantage, hop))
         self.measured.add((vantage, hop, far))
         if not after:

@@ -18,7 +18,7 @@ from hopfleet.store import segments
 from hopfleet.store.files import Scratch
 from hopfleet.store.logs import Location
 
-FORMAT = 4
+FORMAT = 5
 
 # A round has a great many small batches, and Arrow's cost is mostly per table. So neighbours are
 # read as one, up to this size.

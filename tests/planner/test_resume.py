@@ -1,0 +1,49 @@
+"""What a shard's successor still knows, in virtual time."""
+
+import pytest
+
+from hopfleet.core.job import Settings
+from hopfleet.core.reports import Report
+from hopfleet.lab.emulator.tables import Hashed
+from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.planner.keeper import Keeper
+from tests.support.lab import tiny
+from tests.support.scripted import Round, Script
+
+
+def with_and_without_crash(script, directory, left_s):
+    network = script.network
+    whole = Round(network, network.job(), directory / "whole")
+    crash = Conditions(incidents=(Incident(whole.run.round_s - left_s, Mishap.CRASH, "shard"),))
+    resumed = Round(network, network.job(), directory / "resumed", conditions=crash)
+    assert resumed.run.failovers == 1
+    return whole, resumed
+
+
+def test_doubts_about_a_per_packet_balancer_outlive_their_owner(tmp_path):
+    branches = [f"a b{n} c{n} d" for n in range(8)]
+    script = Script("v a", *branches, "d e", vantages="v v", prefixes={"e": 40})
+    whole, resumed = with_and_without_crash(script.set("a", hashed=Hashed.PACKET), tmp_path, 1)
+    assert len(resumed.rows("uncertain_links")) > 0.9 * len(whole.rows("uncertain_links")) > 50
+    assert resumed.score.links.false_per_packet == 0
+
+
+@pytest.mark.parametrize("left_s", [4, 8, 12])
+def test_ends_that_a_predecessor_found_get_their_second_look(tmp_path, left_s):
+    script = Script("v a", "a c", "a b c", "c d", vantages="v v", prefixes={"c": 30, "d": 60})
+    _, resumed = with_and_without_crash(script.set("a", hashed=Hashed.PACKET), tmp_path, left_s)
+    assert len(resumed.run.shards[0].plan.sites.confirmed) == 90
+    assert resumed.score.targets.last_hops.share == 1
+
+
+def test_a_successor_that_reports_early_frees_nothing_that_its_predecessor_holds():
+    keeper, hot = Keeper(tiny(1).job(settings=Settings(shards=2)), 1, 0.0), bytes(16)
+
+    def part(shard, epoch, now, demand):
+        report = Report(shard, epoch, 1, 0, 0, [], demand, {}, False)
+        return keeper.exchange(report, now, now + 4).shares.get(hot)
+
+    assert part(0, 1, 0.0, {hot: 1.0}) == 1
+    part(0, 2, 0.1, {})
+    assert part(1, 1, 0.2, {hot: 1.0}) == 0
+    assert part(1, 1, 3.1, {hot: 1.0}) == 1
