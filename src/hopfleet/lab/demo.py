@@ -104,7 +104,7 @@ class _Run:
         with ExitStack() as stack:
             fleet = stack.enter_context(
                 subprocess.Popen(
-                    self._command(), stdout=subprocess.DEVNULL, preexec_fn=_take_second_place
+                    self._command(), stdout=subprocess.DEVNULL, preexec_fn=take_second_place
                 )
             )
             stack.callback(fleet.terminate)
@@ -149,7 +149,7 @@ class _Run:
             progress(f"http://{self._api}", Client(self._api, timeout_s=2 * PROGRESS_S).status())
 
 
-def _take_second_place() -> None:
+def take_second_place() -> None:
     die_with_parent()
     os.nice(NICENESS)
 
