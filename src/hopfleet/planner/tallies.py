@@ -25,7 +25,7 @@ class _Counter(Counter[K]):
         self._changed: set[K] = set()
 
     def __setitem__(self, key: K, value: int) -> None:
-        if value <= self._most and value != self.get(key, 0):
+        if value <= self._most and value != self.get(key):
             self._changed.add(key)
         dict.__setitem__(self, key, value)
 
