@@ -20,6 +20,10 @@ LEAST_TRUST = 0.4
 
 CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.8
 
+# The chances of probes that come in bunches may all be wrong at once. Counted in full, such probes
+# get this many times the slots, which is still within the budget.
+POSSIBLE_GAIN, LEAST_POSSIBLE, POSSIBLE_SLACK_S = 1.7, 0.1, 0.02
+
 RAMP_GAIN = 1.45  # over the recent rate
 
 
@@ -32,6 +36,16 @@ class Gate:
         self.free_at = 0.0
         self.queue: list[tuple[int, int, Any]] = []  # a heap of (priority, age, claim)
         self.turn_at: float | None = None  # when the ledger will come back to its queue
+
+
+class Funnel(Gate):
+    """Spaces probes that may all meet one unknown router, `width` times a stream's rate."""
+
+    __slots__ = ("width",)
+
+    def __init__(self, width: float = 1.0) -> None:
+        super().__init__()
+        self.width = width
 
 
 class Ramp(Gate):
@@ -70,6 +84,7 @@ class Account(Gate):
         "pace",
         "part",
         "part_until",
+        "possible_at",
         "remembered",
         "replies",
         "spared",
@@ -94,10 +109,17 @@ class Account(Gate):
         self.charged = self.heard = 0.0  # recent replies: as booked, and as they came
         self.alarm_at = 0.0  # runs ahead of the clock when surprises outrun the reserve
         self.heard_at = 0.0  # runs ahead of the clock when replies outrun the slots
+        self.possible_at = 0.0  # when it would be free if every probe that may reach it did
         self.back_off: BackOff | None = None
 
     def charge(
-        self, chance: float, now: float, start: float, standing: float, trusted_from: float
+        self,
+        chance: float,
+        now: float,
+        start: float,
+        standing: float,
+        trusted_from: float,
+        in_bunch: bool = False,
     ) -> None:
         """Book a probe that reaches this router with the given chance.
 
@@ -108,7 +130,7 @@ class Account(Gate):
         budget, slots, random, _, most = self.pace
         even = chance * max(part, 1 - 1 / (part * budget.burst))  # others' slots may coincide
         whole_s = min(chance / (random + (slots - random) * even), max(chance / slots, 1 / most))
-        self.charged += chance
+        self.charged, plain_s = self.charged + chance, whole_s
         if self.charged > CALIBRATED_AFTER:
             # A wrong guess is booked twice: at the router expected, and at the one that answered.
             if self.back_off is None and random > slots / 2:
@@ -130,6 +152,10 @@ class Account(Gate):
         self.spent_s += whole_s
         # A probe that another router has put off must not take the time between from this one.
         self.free_at = max(self.free_at, start if chance > 0.4 else now) + cost_s
+        if in_bunch and chance > LEAST_POSSIBLE:
+            possible_s = cost_s / plain_s / (POSSIBLE_GAIN * slots)
+            self.possible_at = max(self.possible_at, now - POSSIBLE_SLACK_S) + possible_s
+            self.free_at = max(self.free_at, self.possible_at)
 
     def is_backed_off(self, now: float) -> bool:
         return self.back_off is not None and now < self.back_off.until

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from hopfleet.budget.accounts import Gate
+from hopfleet.budget.accounts import Funnel
 from hopfleet.budget.odds import Context, Footprint, Pool
 from hopfleet.core.addresses import Address
 
@@ -18,7 +18,7 @@ class Claim:
         "can_wait",
         "charged",
         "context",
-        "funnel",
+        "funnels",
         "guess",
         "guess_chance",
         "in_bunch",
@@ -48,7 +48,7 @@ class Claim:
         self.guess_chance = guess_chance
         self.priority = priority  # lower goes first
         self.optional = optional
-        self.funnel: Gate | None = None  # shared by probes that may all meet one unknown router
+        self.funnels: tuple[Funnel | Context, ...] = ()
         self.moot: Callable[[], object] | None = None  # others may learn its answer while it waits
         self.also: Footprint = []  # routers whose replies come too late, or too seldom, to warn
         self.prior: Footprint = []  # likewise, while its context is too young to have heard them

@@ -31,10 +31,10 @@ SCRAMBLED = 1 << 16  # claims, among which the order of arrival does not count
 
 MOST_DEBT_S = 2.0  # that surprises can put on an account
 SURPRISE_BURST_S = 0.5  # of reserve; beyond it, the breaker stops the pool while it refills
-REPLY_BURST_S = 0.5  # of slots; replies beyond it show that footprints were too hopeful
+REPLY_BURST_S = 0.25  # of slots; replies beyond it show that footprints were too hopeful
 # Optional probes only add certainty. At any router they stay a small part of the hottest one's
 # load, so that they hardly lengthen the round.
-LEAST_SPARE, SPARE_SHARE = 600, 0.1
+LEAST_SPARE, SPARE_SHARE = 400, 0.1
 REFUSED = -math.inf
 
 # An identity gets the full pace once it has this many replies, and this share of the most.
@@ -240,7 +240,7 @@ class Ledger:
         ahead = now if turn is None else now + SECOND_QUEUE_AHEAD_S
         has_queued = isinstance(turn, Account)
         gate_ahead = now + (SECOND_QUEUE_AHEAD_S if has_queued else GATE_AHEAD_S)
-        for gate in (claim.context, claim.funnel, *claim.pools, self._fleet):
+        for gate in (claim.context, *claim.funnels, *claim.pools, self._fleet):
             if gate is not None and gate.free_at > gate_ahead:
                 self._queue(entry, gate)
                 return None
@@ -261,7 +261,7 @@ class Ledger:
                     blocking, its_chance = account, chance
         if blocking is None:
             # Gates may be overdrawn, but never all at one instant.
-            spaced = [gate.free_at for gate in (claim.context, claim.funnel) if gate is not None]
+            spaced = [gate.free_at for gate in (claim.context, *claim.funnels) if gate is not None]
             self._charge(claim, footprint, slot, now)
             return max([slot, *spaced])
         self.active.add(blocking)
@@ -281,21 +281,15 @@ class Ledger:
 
     def _footprint_of(self, claim: Claim) -> Footprint:
         footprint = self.footprint(claim.context) if claim.context else []
-        also = claim.also + claim.prior if self.cursor < claim.prior_until else claim.also
-        if claim.guess is None and not also:
-            return footprint
-        chances = dict(footprint)
         if claim.guess is not None:
-            guessed = self.account(claim.guess)
-            chances[guessed] = min(1.0, chances.get(guessed, 0.0) + claim.guess_chance)
-        for account, chance in also:
-            if account.addresses and chance > chances.get(account, 0.0):
-                chances[account] = chance
-        return list(chances.items())
+            footprint = [(self.account(claim.guess), claim.guess_chance), *footprint]
+        if self.cursor < claim.prior_until:
+            footprint = footprint + claim.prior
+        return footprint + claim.also if claim.also else footprint
 
     def _charge(self, claim: Claim, footprint: Footprint, slot: float, now: float) -> None:
         for account, chance in footprint:
-            account.charge(chance, now, slot, self.standing, self._trusted_from)
+            account.charge(chance, now, slot, self.standing, self._trusted_from, claim.in_bunch)
             account.spared += chance * claim.optional
             self.active.add(account)
         usual, serial_s = self._usual, self._one_at_a_time_s
@@ -308,8 +302,8 @@ class Ledger:
                 gain = 1 + is_familiar * min(context.trials / SEASONED_TRIALS, 1)
                 left_out_s = max(left_out_s, stream_s / gain)
             context.admit(now, left_out_s, CONTEXT_FIRST_RATE * usual.reserve, self._ramp_s)
-        if claim.funnel is not None:
-            claim.funnel.free_at = max(claim.funnel.free_at, now) + stream_s
+        for funnel in claim.funnels:
+            funnel.free_at = max(funnel.free_at, now) + stream_s / funnel.width
         for pool in claim.pools:
             sharers = 1 if pool.local else self.shards
             pool_s = min(pool.cost_s(self._unseen_reserve / sharers), serial_s * sharers)

@@ -28,6 +28,7 @@ class Context(Ramp):
     A new context borrows the footprint of its `wider` one, which learns from it in turn.
     """
 
+    width = 1.0
     __slots__ = (
         "_footprint",
         "_late",

@@ -5,7 +5,7 @@ import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 
-from hopfleet.budget.accounts import Gate
+from hopfleet.budget.accounts import Funnel
 from hopfleet.budget.claims import Claim
 from hopfleet.budget.haunts import Haunts
 from hopfleet.budget.ledger import REFUSED, Ledger
@@ -27,11 +27,15 @@ LATE_MEMORY_S = 20.0
 # The wait for a reply follows the slowest recent ones.
 FIRST_WAIT_S, LEAST_WAIT_S, MOST_WAIT_S = 1.0, 0.25, 3.0
 
+# Doubtful probes from one vantage at one hop tend to meet one router, wherever they are going.
+LANE_WIDTH = 2.0
+
 NO_PRIOR: tuple[Footprint, float] = [], 0.0
 PAST_THE_END = frozenset({"beyond", "census", "descend", "retry"})  # pools
 AT_ONE_HOP = frozenset({"again", "face", "twin", "witness"})  # pools that come in bunches
 # A flow's first pool gives its stage. Early stages go first, for more is still to follow them.
-STAGES = {"witness": 1, "branch": 2, "loop": 2, "pair": 2, "face": 2, "detour": 3}
+REPLAY = -1
+STAGES = {"replay": REPLAY, "witness": 1, "branch": 2, "loop": 2, "pair": 2, "face": 2, "detour": 3}
 STAGE_SHIFT = 26  # above any block's priority
 SEARCHES = frozenset({"branch", "pair"})  # pools that may be cut short
 ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
@@ -99,10 +103,11 @@ class Prober:
         self.blocklist = Blocklist(job.blocklist)
         self.pools: defaultdict[str, Pool] = defaultdict(Pool)
         self.sent = 0
-        self.funnels: dict[int, Gate] = {}  # of prefixes that many vantages probe at once
+        self.funnels: dict[int, Funnel] = {}  # of prefixes that many vantages probe at once
         self.refusers: dict[int, Address] = {}  # who answers probes past the end of each prefix
         self.seen_by: dict[Address, int] = {}  # a vantage for each router interface
         self._toward: defaultdict[int, Pool] = defaultdict(lambda: Pool(local=True))  # by priority
+        self._lanes: defaultdict[tuple[int, int], Funnel] = defaultdict(lambda: Funnel(LANE_WIDTH))
         self._haunts = Haunts(ledger)  # by block and hop limit
         self._instead: defaultdict[tuple[str, Address], Context] = defaultdict(
             lambda: Context(one_router=True)  # they may all be wrong in the same way
@@ -159,10 +164,14 @@ class Prober:
         request.can_wait = flow.stage == STAGES["detour"]
         request.in_bunch = flow.roams and pool != "blind"
         request.moot, request.search = moot, pool in SEARCHES
+        funnel: Funnel | Context | None
         if guess is None or pool in AT_ONE_HOP:
-            request.funnel = self.funnels.get(flow.prefix)
-        elif fan is not context:
-            request.funnel = fan
+            funnel = self.funnels.get(flow.prefix)
+        else:
+            funnel = None if fan is context else fan
+        request.funnels = (funnel,) if funnel else ()
+        if flow.roams and (guess is None or guess_chance < 1):
+            request.funnels += (self._lanes[flow.vantage, hop_limit],)
         request.prior, request.prior_until = flow.prior
         if self._haunts and (guess is None or guess_chance < 1):
             request.also = request.also + self._haunts.footprint((flow.priority // 2, hop_limit))

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 from itertools import pairwise
 from typing import NamedTuple
 
-from hopfleet.budget.accounts import Gate
+from hopfleet.budget.accounts import Funnel
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Future
@@ -34,21 +34,31 @@ class Tree:
 
     def __init__(self, tracer: Tracer, prefix: int, priority: int) -> None:
         self._tracer = tracer
-        tracer.prober.funnels[prefix] = Gate()
+        tracer.prober.funnels[prefix] = Funnel()
         self.prefix = prefix
         self.priority = priority
         self.onward: dict[Address, Onward] = {}
         self.crossings: dict[int, Hop] = {}
         self.tried: set[int] = set()  # vantages from which no router answers
+        self.block_size = 1  # prefixes
+        self.forebear: int | None = None  # the tree of the last round that its prefix was in
+        self.lineage: int | None = None  # that one's base, or itself
         self.weight = 0  # prefixes whose paths depend on it
         self.base: Tree | None = None
         self.ready: Future[None] = Future()  # it has a path for every vantage
         self.explored: Future[None] = Future()  # and its balancers' branches are known
         self.sightings: dict[Stretch, list[Place]] = {}  # that its traces came by
+        self.unexplored: list[Stretch] = []  # of those
         self.measured: set[tuple[int, int, Address]] = set()  # places, with who answered there
         self.ends: dict[tuple[Address | None, Address], list[Place]] = {}  # by their last link
         self.gaps: list[tuple[Address, int, int]] = []  # the hop before each, and its place
         self.descents = Context()
+
+    def is_kin_to(self, other: "Tree") -> bool:
+        return self.lineage is not None and self.lineage == other.lineage
+
+    def is_stranger_to(self, other: "Tree") -> bool:
+        return None not in (self.lineage, other.lineage) and self.lineage != other.lineage
 
     def add_member(self) -> None:
         self.weight += 1
@@ -72,12 +82,14 @@ class Tree:
         return Stretch.along(near, far, self.rest(0, far))
 
     def infer(self, vantage: int, path: list[Hop]) -> None:
-        """Note the stretches by which a path joins the tree. No flow need ever have taken them."""
+        """Note the stretches by which a path joins the tree, or all of an inherited one's in it.
+        No flow of this round need have taken them."""
         first = next((i for i, (_, address) in enumerate(path) if address in self.onward), 0)
-        for i in range(max(1, first - INFERRED_HOPS), min(first + 1, len(path))):
+        stop = min(first + 1, len(path)) if self.forebear is None else len(path)
+        for i in range(max(1, first - INFERRED_HOPS), stop):
             hop, far = path[i]
             stretch = Stretch.along(path[i - 1][1], far, path[i + 1 :])
-            _keep(self.sightings.setdefault(stretch, []), (vantage, hop))
+            self._place(stretch, vantage, hop)
 
     def sight(self, vantage: int, hops: list[Hop]) -> None:
         """Remember where to find measured hops again, to try other flows there."""
@@ -105,11 +117,17 @@ class Tree:
 
     def _remember(self, stretch: Stretch, vantage: int, hop: int) -> None:
         near, far, after = stretch
-        _keep(self.sightings.setdefault(stretch, []), (vantage, hop))
+        self._place(stretch, vantage, hop)
         self.measured.add((vantage, hop, far))
         if not after:
             router = near and self._tracer.ledger.identity(near)
             _keep(self.ends.setdefault((router, far), []), (vantage, hop))
+
+    def _place(self, stretch: Stretch, vantage: int, hop: int) -> None:
+        if (places := self.sightings.get(stretch)) is None:
+            places = self.sightings[stretch] = []
+            self.unexplored.append(stretch)
+        _keep(places, (vantage, hop))
 
     def cross(self, vantage: int, at: Hop) -> None:
         self.crossings[vantage] = at
