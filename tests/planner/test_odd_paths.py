@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from hopfleet.core.addresses import parse
+from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Source
 from tests.support.scripted import Script
 
@@ -172,7 +173,9 @@ def test_a_path_through_a_per_packet_diamond_fits_one_flow(tmp_path):
     assert result.score.paths.accuracy.share == 1
 
 
-def test_per_packet_branches_of_unequal_length_end_no_path_early(tmp_path):
+@pytest.mark.parametrize("seed", [0, 1, 15])
+def test_per_packet_branches_of_unequal_length_end_no_path_early(tmp_path, seed):
     script = Script("v a", "a c", "a b c", "c d", vantages="v v", prefixes={"c": 30, "d": 60})
-    result = script.set("a", hashed=Hashed.PACKET).run(tmp_path)
+    job = {"settings": Settings(seed=seed)}
+    result = script.set("a", hashed=Hashed.PACKET).run(tmp_path, job=job)
     assert result.score.targets.last_hops.share == 1
