@@ -33,7 +33,7 @@ from hopfleet.net import (
     split_address,
 )
 from hopfleet.planner.keeper import FOLLOWED, Keeper
-from hopfleet.planner.memory import Memory, recall
+from hopfleet.planner.memory import Memory
 from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
 from hopfleet.store import Fenced
 
@@ -114,7 +114,7 @@ class _Worker:
             return None
         async with self.store.open_map(version) as directory:
             try:
-                return await asyncio.to_thread(recall, directory, self.job)
+                return await asyncio.to_thread(Memory, directory, self.job)
             except InputError as error:  # such as a format from before an upgrade
                 log.warning("this round is cold: %s", error)
                 return None

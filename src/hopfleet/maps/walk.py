@@ -19,6 +19,14 @@ PAIRS_PER_CHUNK = 5_000  # the most to walk at once: more would leave the CPU's 
 
 def walk(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
     """One flow's path for each pair. A path whose end is not known ends with UNKNOWN."""
+    cells = walk_steps(index, vantages, prefixes)
+    if len(index.faces.key):
+        _turn_faces(index.faces, cells, vantages)
+    return cells
+
+
+def walk_steps(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
+    """The same, with whichever face of a router the steps hold."""
     trees = index.prefixes.tree[prefixes]
     loops = index.prefixes.ending[prefixes] == Ending.LOOP
     cells = np.full((len(trees), WIDTH), END, np.int32)
@@ -37,8 +45,6 @@ def walk(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
     _go_on(index.onward, cells, paths, hop, index.crossings.step[crossing], loops)
     if len(grafted):
         _graft(index.onward, cells, grafted, trees[grafted], loops)
-    if len(index.faces.key):
-        _turn_faces(index.faces, cells, vantages)
     return cells
 
 

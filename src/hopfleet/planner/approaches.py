@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable
+from itertools import pairwise
 from typing import NamedTuple, Optional
 
 from hopfleet.budget.odds import Context
@@ -41,6 +42,16 @@ class Approaches:
     def add(self, vantage: int, hop: int, far: Address, near: Address | None, gap: int) -> None:
         if self._add(vantage, hop, far, near, gap):
             self._notebook.note("approaches", vantage, hop, far, near, gap)
+
+    def add_path(self, vantage: int, hops: list[Hop]) -> None:
+        """All the answering hops from the vantage on."""
+        known = len(hops)
+        while known and not self.step(vantage, *hops[known - 1]):
+            known -= 1
+        if not known:
+            self.add(vantage, *hops[0], None, hops[0][0] - 1)
+        for (near_hop, near), (hop, far) in pairwise(hops[max(known - 1, 0) :]):
+            self.add(vantage, hop, far, near, hop - near_hop - 1)
 
     def follow(self, rows: Iterable[Row]) -> None:
         """Take in `approaches` findings that others saved."""

@@ -77,7 +77,13 @@ class Census:
                 looping.append((end, trace))
                 return
             same = hint and (hint.hop, hint.last_hop) == (end.hop, end.address)
-            self._sites.end(self._block, prefix, end, trace, hint.tree if hint and same else None)
+            self._sites.end(
+                self._block,
+                prefix,
+                end,
+                trace,
+                hint.tree if hint and same and hint.tree >= 0 else None,
+            )
             if end.address and trace:
                 found.append((end, trace.flow))
                 if tracer.last_hops[end.address] in TWINS_AT:

@@ -22,6 +22,7 @@ VANTAGES_PER_INTERFACE = 12
 # For a stretch, by the hops that are left. Far from their ends paths share their links with many
 # others, each of which is a further chance to find them.
 FLOWS_BY_DEPTH = (8, 10, 7, 7, 6, 5)
+RECALLED_SHARE = 0.4  # where only a new branch can be missing
 HALVING = 200  # optional replies from a router, after which its stretches get half the flows
 
 
@@ -53,6 +54,7 @@ class Coverage:
         self.followed: Counter[Address] = Counter()  # flows that were followed back from it
         self.followers: Counter[Address] = Counter()  # a bit for each vantage of those
         self.foreign: set[Address] = set()  # another shard found it, and explores around it
+        self.recalled: set[Address] = set()  # a flow of the last round has reached it again
         self.flows: Counter[int] = Counter()  # along each stretch, by its `key`
         self.promised: Counter[int] = Counter()  # and those sent there, but not yet answered
         self.doubts: Counter[tuple[Address, Address]] = Counter()  # tests of a link not seen
@@ -71,21 +73,29 @@ class Coverage:
         key = self.key(stretch)
         return self.flows[key] + self.promised[key]
 
+    def is_settled(self, far: Address) -> bool:
+        """Whether others have looked for the interface's siblings, or will."""
+        return far in self.foreign or far in self.recalled
+
+    def wants(self, stretch: Stretch) -> bool:
+        far = stretch.far
+        return bool(self.due_at(far) or self.strangers_due(far) or self.due_along(stretch))
+
     def due_at(self, far: Address) -> int:
         """Flows that must still reach an interface."""
-        if far in self.foreign:
+        if self.is_settled(far):
             return 0
         # Flows spread unevenly over a wide fan, but it is their total that counts.
         hits, tried = self.hits[far] + self.under_way[far], self.top_ups[far] >= ENOUGH_HITS
         return 0 if tried and hits >= ENOUGH_HITS else max(FLOWS_PER_INTERFACE - hits, 0)
 
     def is_rare(self, far: Address) -> bool:
-        return self.hits[far] <= ENOUGH_HITS and far not in self.foreign
+        return self.hits[far] <= ENOUGH_HITS and not self.is_settled(far)
 
     def strangers_due(self, far: Address) -> int:
         """Vantages that should still be asked, since its router may show them another address."""
         asked = (self.viewers[far] | self.askers[self._ledger.identity(far)]).bit_count()
-        return 0 if far in self.foreign else max(VANTAGES_PER_INTERFACE - asked, 0)
+        return 0 if self.is_settled(far) else max(VANTAGES_PER_INTERFACE - asked, 0)
 
     def due_along(self, stretch: Stretch) -> int:
         """Flows that must still take a stretch. Its first ones find the most, so a busy router's
@@ -96,4 +106,5 @@ class Coverage:
             return 0
         load = max(account.spared, 0) * ledger.shards / HALVING
         wanted = FLOWS_BY_DEPTH[len(stretch.after)] / (1 + load)
+        wanted *= RECALLED_SHARE if stretch.far in self.recalled else 1
         return max(round(wanted) - self.flows_along(stretch), 0)

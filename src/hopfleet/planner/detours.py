@@ -20,6 +20,8 @@ CHECKED_HOPS = range(2, 10)  # routes part in the first few networks, if at all
 PRIOR_ERRORS, PRIOR_CHECKS = 0.3, 2.0
 TOLERATED = 0.05  # the chance of error at which an interface is no longer checked every time
 SPOT_CHECKS = 0.05  # of the other paths
+# A block pays for checking as many paths of a tree as it has prefixes. The others tolerate more.
+LOOSELY_TOLERATED, LOOSELY_TOLERATED_SILENT = 0.25, 0.05
 FLOWS_TO_DIFFER = (1, 3)  # more, before a different answer is blamed on routing
 
 # To call a hop silent that is not is the worse error, and asking a silent router costs little.
@@ -44,13 +46,14 @@ async def check_approach(tracer: Tracer, tree: Tree, vantage: int, crossing: Hop
     """Probe the inferred hops most likely to be wrong. If one is, trace the real route."""
     approaches = tracer.approaches
     inferred = approaches.path(vantage, *crossing)
+    is_paid = tracer.rng.randrange(tracer.vantages) < tree.block_size
+    tolerated = TOLERATED_SILENT if is_paid else LOOSELY_TOLERATED_SILENT
     doubts = [
         doubt
         for doubt in _silences(vantage, inferred)
-        if _risk(tracer, vantage, doubt.about) > TOLERATED_SILENT
-        and not _falls_on_hot(tracer, doubt)
+        if _risk(tracer, vantage, doubt.about) > tolerated and not _falls_on_hot(tracer, doubt)
     ]
-    if riskiest := _riskiest(tracer, vantage, inferred[:-2]):
+    if riskiest := _riskiest(tracer, vantage, inferred[:-2], is_paid):
         doubts.append(Doubt(vantage, *riskiest))
     approaches.checks.update((vantage, doubt.about) for doubt in doubts)
     traces = await tracer.tasks.gather(_detour(tracer, tree, doubt) for doubt in doubts)
@@ -160,15 +163,16 @@ def _risk(tracer: Tracer, vantage: int, address: Address) -> float:
     return (errors[vantage, address] + PRIOR_ERRORS) / (checks[vantage, address] + PRIOR_CHECKS)
 
 
-def _riskiest(tracer: Tracer, vantage: int, hops: list[Hop]) -> Hop | None:
+def _riskiest(tracer: Tracer, vantage: int, hops: list[Hop], is_paid: bool) -> Hop | None:
     risks = [
         (_risk(tracer, vantage, address), (hop, address))
         for hop, address in hops
         if hop in CHECKED_HOPS and not tracer.is_hot(address)
     ]
-    if risks and max(risks)[0] >= TOLERATED:
+    if risks and max(risks)[0] >= (TOLERATED if is_paid else LOOSELY_TOLERATED):
         return max(risks)[1]
-    return tracer.rng.choice(risks)[1] if risks and tracer.rng.random() < SPOT_CHECKS else None
+    is_drawn = is_paid and tracer.rng.random() < SPOT_CHECKS
+    return tracer.rng.choice(risks)[1] if risks and is_drawn else None
 
 
 def _falls_on_hot(tracer: Tracer, doubt: Doubt) -> bool:

@@ -12,6 +12,7 @@ from hopfleet.planner.tree import Tree
 # To rule out that a balancer chooses between the two addresses:
 FLOWS_TO_RULE_OUT, ANSWERS_TO_RULE_OUT = (2, 4, 8), 6
 ATTEMPTS = 3
+MOST_SWEPT = 100  # vantages for one tree; the map lends a face to those that were never asked
 IDLE_SWEEPS = 3  # that find no new vantage, after which grafts no longer look
 
 
@@ -52,7 +53,7 @@ async def _test(
 
 
 async def find_faces(tracer: Tracer, tree: Tree) -> None:
-    """For every vantage whose path in this tree meets a two-faced router."""
+    """For the vantages whose paths in this tree meet a two-faced router."""
     graph, identity = tracer.graph, tracer.ledger.identity
     if graph.faces.keys().isdisjoint(tree.onward.keys()):
         return
@@ -60,7 +61,7 @@ async def find_faces(tracer: Tracer, tree: Tree) -> None:
     if tree.base and all(far and graph.idle_sweeps[n, far] >= IDLE_SWEEPS for n, far in links):
         return
     wanted, new_links = [], set()
-    for vantage in range(tracer.vantages):
+    for vantage in tracer.rng.sample(range(tracer.vantages), min(tracer.vantages, MOST_SWEPT)):
         for (near_hop, near), (hop, address) in pairwise(tree.path(vantage)):
             if (faces := graph.faces.get(address)) is None:
                 continue

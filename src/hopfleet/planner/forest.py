@@ -11,6 +11,7 @@ from hopfleet.planner.blocks import Block
 from hopfleet.planner.detours import review
 from hopfleet.planner.faces import find_faces
 from hopfleet.planner.grafting import Base, Graft
+from hopfleet.planner.heritage import Heritage
 from hopfleet.planner.loose_ends import LooseEnds
 from hopfleet.planner.multipath import Branches
 from hopfleet.planner.pairs import Pairs
@@ -25,19 +26,21 @@ FEW_VANTAGES = 16  # with no more than these, spanning costs what grafting does
 BASES_TRIED = 3
 MOST_WAITS = 3  # for a base that is still being spanned
 INDEXED_DEPTH = 3  # without origins, a base is tried for trees that meet it this near its end
+PATIENCE_S = 6.0  # for the search for branches, whose last flows may wait long at a hot router
 LATECOMERS_AT_ONCE = 1_000  # trees
 
 
 class Forest:
-    def __init__(self, tracer: Tracer, group: Group) -> None:
+    def __init__(self, tracer: Tracer, group: Group, heritage: Heritage | None) -> None:
         self._tracer = tracer
+        self._heritage = heritage
         self._group = group
-        self._spanner = Spanner(tracer, group)
+        self._spanner = Spanner(tracer, group, heritage)
         self.pairs = Pairs(tracer, group)
         tracer.graph.on_shared = self.pairs.notice
         tracer.on_answer = LooseEnds(tracer, group, self.pairs).notice
         self.trees: dict[int, Tree] = {}
-        self.grown = 0
+        self.explored = self.grown = 0
         self.spanned: list[Tree] = []
         self.looping: set[int] = set()
         self._looped: set[int] = set()  # trees whose loops have been explored
@@ -49,12 +52,14 @@ class Forest:
     ) -> None:
         """Its first `trace` goes on from its `end` if that is known, and else from `start`."""
         self.trees[tree.prefix] = tree
+        tree.block_size = len(block.prefixes)
         self.join(tree.prefix, tree)
         self._group.start(self._grow(block, tree, trace, end, end.hop if end else start))
 
     def keep(self, block: Block, tree: Tree, stages: Container[int], delay_s: float) -> None:
         """Take over a tree that has its paths, and go on from the `stages` that it has passed."""
         self.trees[tree.prefix] = tree
+        tree.block_size = len(block.prefixes)
         if tree.base is None:
             self._enrol(block, tree)
         if Stage.LOOPED in stages:
@@ -91,10 +96,14 @@ class Forest:
         self, block: Block, tree: Tree, trace: Trace | None, end: End | None, start: int
     ) -> None:
         tracer = self._tracer
+        if self._heritage:
+            await self._heritage.ready
         if trace is not None:
             trace.flow.priority, trace.flow.patient = tree.priority, True
             with suppress(Abandoned):
                 await stitch(trace, tree, start, end=end if start in trace.routers else None)
+        if self._heritage:
+            self._heritage.endow(tree)
         tree.base = await self._find_base(block, tree)
         if tree.base is None:
             self._enrol(block, tree)
@@ -105,19 +114,30 @@ class Forest:
     async def _refine(self, tree: Tree, stages: Container[int], delay_s: float = 0) -> None:
         tracer, is_explored = self._tracer, Stage.EXPLORED in stages
         tracer.tasks.resolve(tree.ready, None)
-        if not is_explored:
-            if delay_s:
-                await tracer.prober.sleep(delay_s)
-            await Branches(tracer, tree).enumerate()
-        tracer.tasks.resolve(tree.explored, None)
+        if delay_s and not is_explored:
+            await tracer.prober.sleep(delay_s)
         if Stage.REVIEWED not in stages:
             self._group.start(self._review(tree))
+        if not is_explored:
+            tracer.tasks.spawn(self._go_on_after(tree, PATIENCE_S))
+            await Branches(tracer, tree).enumerate()
+        self._go_on(tree)
         if not is_explored:
             await find_faces(tracer, tree)
             tracer.notebook.note("stages", tree.prefix, Stage.EXPLORED)
         self.grown += 1
 
+    async def _go_on_after(self, tree: Tree, seconds: float) -> None:
+        await self._tracer.prober.sleep(seconds)
+        self._go_on(tree)
+
+    def _go_on(self, tree: Tree) -> None:
+        if not tree.explored.done:
+            self._tracer.tasks.resolve(tree.explored, None)
+            self.explored += 1
+
     async def _review(self, tree: Tree) -> None:
+        await tree.explored
         await review(self._tracer, tree)
         self._tracer.notebook.note("stages", tree.prefix, Stage.REVIEWED)
 
@@ -138,6 +158,7 @@ class Forest:
         while tracer.vantages > FEW_VANTAGES and len(tried) < BASES_TRIED:
             near = [base for address in tree.onward for base in self._bases_at.get(address, ())]
             bases = [base for base in dict.fromkeys(near + self._bases[block]) if base not in tried]
+            bases = [base for base in bases if not tree.is_stranger_to(base.tree)]
             ready = [base for base in bases if base.tree.ready.done]
             ranked = [(base.disagreements(tree), -base.grafts, i) for i, base in enumerate(ready)]
             if ranked and min(ranked)[0] <= 1:

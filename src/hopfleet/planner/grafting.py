@@ -19,8 +19,10 @@ from hopfleet.planner.tree import Tree
 
 FIRST_GATE_DEPTH = 2  # hops before the base's end
 EARLIEST_GATE = 0.4  # of a path's length; trees that part before are routed differently
-LEAST_CHECKS = 6
-MOST_MISSED = 3  # hops by which one check may move a gate back
+CHECK_CHANCE, BASE_CHANCE = 0.8, 0.6  # that the expected router answers
+LEAST_CHECKS, LEAST_CHECKS_OF_KIN = 6, 3
+FEW_DISSENTERS, PASSES_PER_DISSENTER = 2, 6  # wrong paths of the base make some
+MOST_MISSED = 6  # hops by which one check may move a gate back
 FLOWS_AT_GATE = 3  # more, before a different answer is blamed on routing and not on a balancer
 
 Way = tuple[Address, ...]  # the last interfaces up to and including a gate
@@ -75,6 +77,8 @@ class Graft:
         self._inner = base.inner
         self._checked = set(tree.crossings)
         self._passes = 0
+        is_kin = tree.is_kin_to(base.tree)
+        self._least = LEAST_CHECKS_OF_KIN if is_kin else LEAST_CHECKS
         self.dissenters: list[int] = []  # vantages from which the two trees differ
 
     async def takes(self, telling: Iterable[int]) -> bool:
@@ -82,7 +86,7 @@ class Graft:
         tracer, base = self._tracer, self._base
         wave = [v for v in telling if v in base.tree.crossings and v not in self._checked]
         most_gates = min(max(12, tracer.vantages // 3), 48)
-        while len(self.dissenters) <= 1 + self._passes // 12:
+        while len(self.dissenters) <= FEW_DISSENTERS + self._passes // PASSES_PER_DISSENTER:
             self._inner |= base.inner
             ways = base.ways(self._inner)
             gates = Counter(tracer.ledger.identity(way[-1]) for way in ways)
@@ -113,7 +117,7 @@ class Graft:
                 gates[way[-1]] = vantage
             else:
                 spare.append(vantage)
-        short = max(LEAST_CHECKS * (1 + len(self.dissenters)) - self._passes - len(gates), 0)
+        short = max(self._least * (1 + len(self.dissenters)) - self._passes - len(gates), 0)
         return [*gates.values(), *rng.sample(spare, min(short, len(spare)))]
 
     async def _check(self, vantage: int) -> None:
@@ -130,7 +134,7 @@ class Graft:
             missed = base.parting(path, shared)
             if missed != [] and await self._is_balanced(trace, *shared[-1]):
                 missed = []
-            if missed is None or len(missed) > MOST_MISSED or any(map(tracer.is_hot, missed)):
+            if missed is None or len(missed) > MOST_MISSED:
                 self.dissenters.append(vantage)
                 return
             self._passes += 1
@@ -139,17 +143,20 @@ class Graft:
             tree.extend(path[max((i for i, h in enumerate(path) if h in common), default=-1) :])
 
     async def _first_probe(self, trace: Trace, hop: int, gate: Address) -> int:
-        """At the gate or, if that is hot, at the first router after it that is not."""
+        """At the gate or, if that is hot, at the first router after it that is not. Where the tree
+        does not say which come after it, the base's are the best guess."""
         tracer, tree = self._tracer, self._tree
-        ahead = [(hop, gate), *(tree.rest(hop, gate) if gate in tree.onward else ())]
-        for hop, guess in ahead:
-            is_last = (hop, guess) == ahead[-1] and gate in tree.onward
-            is_hot = partial(bool, False) if is_last else partial(tracer.is_hot, guess)
-            if not is_hot() and await trace.probe_unless(is_hot, hop, "check", None, guess, 0.8):
-                return hop
-        hop += 2 if tracer.leads_to_hot(gate, tree.priority) else 1
-        await trace.probe(hop, "graft", tracer.graph.after(gate, tree.priority))
-        return hop
+        if gate in tree.onward:
+            rest = tree.rest(hop, gate)
+        else:
+            rest = [each for each in self._base.tree.path(trace.flow.vantage) if each[0] > hop]
+        ahead = [(hop, gate), *rest]
+        for at, guess in ahead:
+            is_hot = bool if at == ahead[-1][0] else partial(tracer.is_hot, guess)
+            chance = CHECK_CHANCE if at == hop or gate in tree.onward else BASE_CHANCE
+            if not is_hot() and await trace.probe_unless(is_hot, at, "check", None, guess, chance):
+                break
+        return at
 
     async def _is_balanced(self, trace: Trace, hop: int, gate: Address) -> bool:
         """Whether a trace missed the gate only because its flow took another branch."""
@@ -166,7 +173,7 @@ class Graft:
                 tracer, tracer.optional_flow(trace.flow.vantage, tree.prefix, tree.priority)
             )
             with suppress(Abandoned):
-                await other.probe(hop, "check", None, trace.routers.get(hop, gate), 0.8)
+                await other.probe(hop, "check", None, trace.routers.get(hop, gate), CHECK_CHANCE)
             return other.routers.get(hop)
 
         if is_gate(trace.routers.get(hop)):

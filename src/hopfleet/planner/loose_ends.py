@@ -11,6 +11,7 @@ from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Purpose
 from hopfleet.core.tasks import Group
 from hopfleet.planner.pairs import Pairs
+from hopfleet.planner.prober import REPLAY
 from hopfleet.planner.trace import Trace
 from hopfleet.planner.tracer import Tracer
 
@@ -30,6 +31,8 @@ class LooseEnds:
     def notice(self, trace: Trace, hop: int) -> None:
         """Call when a router has answered a trace."""
         address, vantage = trace.routers[hop], trace.flow.vantage
+        if trace.flow.stage == REPLAY:
+            return
         if trace.flow.purpose is not Purpose.MAP or hop == 1 or not is_identity(address):
             return
         if hop - 1 in trace.results or self._is_open(address, vantage):
@@ -40,6 +43,8 @@ class LooseEnds:
 
     def _is_open(self, address: Address, vantage: int) -> bool:
         graph, coverage = self._tracer.graph, self._coverage
+        if address in coverage.recalled and not graph.may_pair(address):
+            return False
         vantages, may_pair = coverage.followers[address], graph.may_pair(address)
         if may_pair and coverage.followed[address] < FLOWS_PER_WAY_IN * graph.ways_in(address):
             return True

@@ -18,6 +18,7 @@ FLOWS_PER_GAP = 6
 MOST_WAVES = 3  # for an interface that few flows reach
 STEPS_BACK = 2  # to tell a new link from a flow that came by another router
 PATHS_SAMPLED = 40
+COOLER = 1.5  # times, for a router to be asked in place of the hot one before it
 
 
 class Branches:
@@ -32,7 +33,6 @@ class Branches:
         self._fans: defaultdict[Address | None, Context] = defaultdict(
             lambda: Context(one_router=True)
         )
-        self._begun = 0  # of the tree's sightings
         self._stretch_at: dict[Address, Stretch] = {}
         self._passers: dict[Address, list[Place]] = {}  # by router
         self._topping: set[Address] = set()  # interfaces whose own flows some stretch sends
@@ -57,16 +57,17 @@ class Branches:
         await self._group.finish()
         await unmask(tracer, tree)
         tree.sightings.clear()
+        tree.unexplored.clear()
         tree.measured.clear()
 
     def _begin(self) -> None:
         """Start on whatever has been sighted since the last call."""
         tree = self._tree
-        for stretch in list(islice(tree.sightings, self._begun, None)):
+        stretches, tree.unexplored = tree.unexplored, []
+        for stretch in stretches:
             self._stretch_at.setdefault(stretch.far, stretch)
-            if is_identity(stretch.far):
+            if is_identity(stretch.far) and self._coverage.wants(stretch):
                 self._group.start(self._top_up(stretch))
-        self._begun = len(tree.sightings)
         while tree.gaps:
             gap = tree.gaps.pop()
             for _ in range(FLOWS_PER_GAP):
@@ -136,6 +137,9 @@ class Branches:
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
         trace.flow.optional = not is_needed
         with suppress(Abandoned):
+            if key is not None and not is_needed and await self._passes(trace, stretch, hop):
+                self._count(stretch, key, far)
+                return far
             await trace.probe(hop, "branch", self._fans[near and identity(near)], far, 0.8)
         other = trace.routers.get(hop)
         if key is not None:
@@ -152,6 +156,20 @@ class Branches:
             tracer.graph.add_siblings(far, other, terminal=False)
         self._begin()
         return other
+
+    async def _passes(self, trace: Trace, stretch: Stretch, hop: int) -> bool:
+        """Whether the cooler router after the stretch's shows that a flow has come through it."""
+        tracer, graph, (_, far, after) = self._tracer, self._tracer.graph, stretch
+        if not (after and tracer.is_hot(far)) or COOLER * tracer.heat(after[0]) > tracer.heat(far):
+            return False
+        if graph.may_pair(after[0]) or graph.may_pair(far) or not graph.joins(far, after[0], 0):
+            return False
+        await trace.probe(hop + 1, "branch", self._fans[tracer.ledger.identity(far)], after[0], 0.8)
+        answer = trace.routers.get(hop + 1)
+        if answer is None or not graph.joins(far, answer, 0):
+            return False
+        tracer.ledger.account(far).spared += 1  # so that its stretches stay within their cap
+        return True
 
     def _is_parallel(self, stretch: Stretch, other: Address) -> bool:
         identity, (near, far, _) = self._tracer.ledger.identity, stretch

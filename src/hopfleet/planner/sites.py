@@ -14,17 +14,17 @@ from hopfleet.planner.witness import Witnesses, distinct
 
 # Prefixes that must match before the rest of a last hop are taken to have no further route.
 SITE_TRUST = 24
-FIRST_BATCH = 12
+FIRST_BATCH = 24
 
 # Most tests that look for an unheard-of route are shared out over a block, since an origin's routes
 # cut across its last hops. In case they do not, one in so many prefixes gets its own.
-PREFIXES_PER_EXPLORATION = 6
+PREFIXES_PER_EXPLORATION = 12
 
 MOST_TREES, MOST_ALIKE = 12, 1
 NOISE = 0.04  # fewer strangers than this share are put down to balancers
 
 # In a warm round, prefixes that end as they did stay together, but for this share.
-RESORTED_SHARE = 0.2
+RESORTED_SHARE = 0.125
 
 
 class Site:
@@ -92,7 +92,7 @@ class Sites:
         elif not site.trees or (old_tree is not None and not heir and self._has_room(site)):
             tree = self.plant(site, Tree(self._tracer, prefix, block.priority), trace, end)
             if old_tree is not None:
-                site.heirs[old_tree] = tree
+                site.heirs[old_tree], tree.forebear = tree, old_tree
         else:
             self.place(site, prefix)
 

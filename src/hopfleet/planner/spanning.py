@@ -10,6 +10,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Group, Task, Turnstile
 from hopfleet.planner.approaches import Hop
 from hopfleet.planner.detours import check_approach
+from hopfleet.planner.heritage import Heritage, OldPath
 from hopfleet.planner.stitch import stitch
 from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
@@ -25,7 +26,8 @@ LEAST_AT_ONCE = 500
 DEPTH_WEIGHT = 1.3  # in choosing a junction, a hop of the tree against one of the approach
 MARGIN = 2  # hops
 MOST_PAST_HOT = 4
-AIM_CHANCE = 0.6
+AIM_CHANCE, INHERIT_CHANCE = 0.6, 0.9
+FLOWS_TO_INHERIT = 2  # the first may take a balancer's other branch
 
 
 class Aim(NamedTuple):
@@ -34,8 +36,9 @@ class Aim(NamedTuple):
 
 
 class Spanner:
-    def __init__(self, tracer: Tracer, group: Group) -> None:
+    def __init__(self, tracer: Tracer, group: Group, heritage: Heritage | None) -> None:
         self._tracer = tracer
+        self._heritage = heritage
         self._group = group  # of spot checks, which may wait long at hot routers
         self._turnstile = Turnstile(
             tracer.tasks,
@@ -50,9 +53,12 @@ class Spanner:
         waiting = deque(vantages)
         workers: list[Task[None]] = []
 
+        old_paths = self._heritage.paths(tree) if self._heritage else {}
+
         async def work() -> None:
             while waiting:
-                await self._reach(tree, waiting.popleft())
+                vantage = waiting.popleft()
+                await self._reach(tree, vantage, old_paths.pop(vantage, None))
                 if len(workers) < MOST_PER_TREE and len(waiting) > 1:
                     workers.extend(tracer.tasks.spawn(work()) for _ in range(2))
 
@@ -60,7 +66,7 @@ class Spanner:
         for worker in workers:  # grows as it is read
             await worker
 
-    async def _reach(self, tree: Tree, vantage: int) -> None:
+    async def _reach(self, tree: Tree, vantage: int, old: OldPath | None) -> None:
         tracer, turnstile = self._tracer, self._turnstile
         # A trace that waits for an absent agent would keep others out.
         is_inside = tracer.prober.desk.is_alive(vantage)
@@ -69,13 +75,37 @@ class Spanner:
         crossing = None
         for _ in range(ATTEMPTS):
             with suppress(Abandoned):
-                crossing = await self._cross(tree, vantage)
+                if not (old and await self._inherit(tree, vantage, old)):
+                    crossing = await self._cross(tree, vantage)
                 break
         if is_inside:
             turnstile.width = min(turnstile.width + MORE_PER_TRACE, MOST_AT_ONCE)
             turnstile.leave()
         if crossing:
             self._group.start(check_approach(tracer, tree, vantage, crossing))
+
+    async def _inherit(self, tree: Tree, vantage: int, old: OldPath) -> bool:
+        """Keep the last round's path if a probe still finds it where it entered the tree."""
+        tracer, (hops, crossing) = self._tracer, old
+        if not (self._heritage and self._heritage.holds(hops)):
+            return False
+        places = range(crossing, min(crossing + MOST_PAST_HOT, len(hops) - 1) + 1)
+        place = next((i for i in places if not tracer.is_hot(hops[i][1])), places[-1])
+        hop, expected = hops[place]
+        for _ in range(FLOWS_TO_INHERIT):
+            trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
+            await trace.probe(hop, "aim", None, expected, INHERIT_CHANCE)
+            if (answer := trace.routers.get(hop)) and (
+                tracer.ledger.identity(answer) == tracer.ledger.identity(expected)
+                or (place and tracer.graph.joins(hops[place - 1][1], answer, 0))
+            ):
+                break
+        else:
+            return False
+        tracer.approaches.add_path(vantage, hops[: crossing + 1])
+        tree.extend(hops[crossing:])
+        tree.cross(vantage, hops[crossing])
+        return True
 
     async def _cross(self, tree: Tree, vantage: int) -> Hop | None:
         tracer = self._tracer
@@ -142,7 +172,7 @@ class Spanner:
             if 0 < hop - at == tree.onward[address].depth - depth
             and (hop, answer) in tree.rest(at, address)
         ]
-        if not fitting or hop - max(fitting)[0] > MARGIN or self._tracer.is_hot(max(fitting)[1]):
+        if not fitting:
             return None
         on_route = self._tracer.approaches.path(vantage, *max(fitting))
         return max(fitting) if set(fitting) <= set(on_route) else None

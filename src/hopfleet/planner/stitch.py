@@ -53,11 +53,13 @@ async def stitch(
             return False
         if near := _hot_router_before(trace, hop, address, known.get(hop - 1)):
             spared.append((hop - 1, near))
+        else:
+            spared.extend(_hot_egress_before(trace, hop, address))
         return bool(spared)
 
     first = await trace.backward(last, stops)
     measured = trace.hops(first, last)
-    hops = [hop for hop in spared if hop[0] == first - 1] + measured
+    hops = spared + measured if spared and spared[-1][0] == first - 1 else measured
     if isinstance(stop, End):
         _note_end(tracer, tree, hops[-1][1])
     tree.extend(hops)
@@ -118,6 +120,22 @@ def _hot_router_before(
     if linked or not met or any(share_a_link(near, address) for near, _ in nears):
         return next(iter(linked), None)
     return None if graph.is_shared(met[0]) or graph.is_shared(nears[0][0]) else met[0]
+
+
+def _hot_egress_before(trace: Trace, hop: int, address: Address) -> list[Hop]:
+    """The two hops before, where a hot router answers from the way out. The link names that
+    address, and the vantage's way in is the one by which it met the router's others."""
+    tracer, vantage = trace.tracer, trace.flow.vantage
+    graph, approaches = tracer.graph, tracer.approaches
+    nears = graph.nears.get(address, ())
+    if len(nears) != 1 or not tracer.is_hot(egress := nears[0][0]) or not graph.is_egress(egress):
+        return []
+    met = approaches.steps[vantage].keys() & tracer.ledger.account(egress).addresses
+    steps = [step for other in sorted(met) if (step := approaches.step(vantage, hop - 1, other))]
+    ways_in = {tracer.ledger.identity(s.near): s.near for s in steps if s.near and not s.gap}
+    if len(ways_in) != 1 or not graph.joins(near := ways_in.popitem()[1], egress, 0):
+        return []
+    return [(hop - 2, near), (hop - 1, egress)]
 
 
 def _note_end(tracer: Tracer, tree: Tree, address: Address) -> None:

@@ -1,12 +1,14 @@
 """The default plan: each prefix's last hop, then a tree for each distinct way of getting there."""
 
 import math
+from collections.abc import Callable
 from itertools import islice
 
 from hopfleet.core.tasks import Group
 from hopfleet.planner.blocks import Block, Prefixes
 from hopfleet.planner.census import Census
 from hopfleet.planner.forest import Forest
+from hopfleet.planner.heritage import Heritage
 from hopfleet.planner.memory import Memory
 from hopfleet.planner.sites import Sites
 from hopfleet.planner.tracer import Tracer
@@ -20,7 +22,8 @@ NEARLY_GROWN, OVERTIME, LEAST_OVERTIME_S = 0.97, 0.02, 3.0
 # Searches then go on while as long again would add this share to the links.
 LEAST_YIELD, DRY_WINDOW, LEAST_DRY_WINDOW_S = 0.006, 0.04, 5.0
 MOSTLY_GROWN = 0.6
-MOST_UNSORTED = 2  # times as large a share of the prefixes may be left as of the trees
+# Times as large a share of the prefixes may be left as of the trees.
+MOST_UNSORTED, MOST_UNENDED = 2, 0.02
 GATHERING_S = 0.2  # for the other agents, once one is there
 
 
@@ -31,7 +34,8 @@ class Survey:
         self.group = Group(tracer.tasks)
         asn = tracer.job.targets.asn
         self.blocks = [Block(b, 2 * rank, bool(asn[b[0]])) for rank, b in enumerate(blocks)]
-        self.forest = Forest(tracer, self.group)
+        self._heritage = Heritage(tracer, self.group, memory) if memory else None
+        self.forest = Forest(tracer, self.group, self._heritage)
         self.sites = Sites(tracer, self.group, self.forest)
         self.ended = self.sites.ended
         self.began = tracer.prober.now  # a successor counts its predecessors' time too
@@ -49,6 +53,8 @@ class Survey:
         await tracer.identified
         await tracer.any_vantage()
         await prober.sleep(GATHERING_S)
+        if self._heritage:
+            self.group.start(self._heritage.take_up(self.forest.pairs, self.blocks))
         waiting = [b for b in self.blocks if not self.ended.issuperset(b.prefixes.tolist())]
         blocks, begun = iter(waiting), 0
         while begun < len(waiting):
@@ -68,9 +74,9 @@ class Survey:
     async def _close(self) -> None:
         """Refinements come in chains, so the last few would keep a whole fleet waiting."""
         prober = self._tracer.prober
-        await self._until_grown(MOSTLY_GROWN)
+        await self._until_grown(MOSTLY_GROWN, lambda: self.forest.explored)
         self._tracer.tasks.resolve(self._tracer.mature, None)
-        await self._until_grown(NEARLY_GROWN)
+        await self._until_grown(NEARLY_GROWN, lambda: self.forest.grown)
         await prober.sleep(max(OVERTIME * (prober.now - self.began), LEAST_OVERTIME_S))
         self._tracer.closing = True
         await self._until_dry(prober.now - self.began)
@@ -84,11 +90,11 @@ class Survey:
             before = graph.found
             await self._tracer.prober.sleep(window_s)
 
-    async def _until_grown(self, share: float) -> None:
+    async def _until_grown(self, share: float, trees: Callable[[], int]) -> None:
         targets = sum(len(block.prefixes) for block in self.blocks)
         while (
-            len(self.ended) < targets
-            or self.trees_done < share * self.trees_begun
+            targets - len(self.ended) > MOST_UNENDED * (1 - share) * targets
+            or trees() < share * self.trees_begun
             or self.sites.unsorted > MOST_UNSORTED * (1 - share) * targets
         ):
             await self._tracer.prober.sleep(4 * BEGIN_EVERY_S)

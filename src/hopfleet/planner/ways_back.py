@@ -9,7 +9,7 @@ from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 
-FLOWS_PER_WAY = 6
+FLOWS_PER_WAY, FLOWS_PER_OLD_WAY = 6, 2
 RETRIES = (8, 16, 32)  # flows from where a way in was seen, while it has no way back
 MOST_FLOWS = 300
 OTHER_VANTAGES = 12  # which may be shown other addresses
@@ -37,11 +37,10 @@ async def find_ways_back(tracer: Tracer, tree: Tree, prefix: int) -> None:
     vantages = tracer.rng.sample(range(tracer.vantages), min(tracer.vantages, OTHER_VANTAGES))
     others = [(vantage, path[-1][0]) for vantage in vantages if (path := tree.path(vantage))]
     places = [place for row in zip_longest(*tree.ends.values(), others) for place in row if place]
-    while places and sent < (
-        wanted := min(FLOWS_PER_WAY * max(len(found), len(tree.ends)), MOST_FLOWS)
-    ):
+    per_way = FLOWS_PER_WAY if tree.forebear is None else FLOWS_PER_OLD_WAY
+    while places and sent < (wanted := min(per_way * max(len(found), len(tree.ends)), MOST_FLOWS)):
         await send(places, wanted - sent)
-    for flows in RETRIES:
+    for flows in RETRIES if tree.forebear is None else ():
         # Where routers answer from the ingress, a way back is the other end of a way in.
         matched = {end for end in ends if any(share_a_link(end, back) for back in found)}
         lacking = [seen for (_, end), seen in tree.ends.items() if matched and end not in matched]

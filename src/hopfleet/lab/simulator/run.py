@@ -23,7 +23,7 @@ from hopfleet.lab.simulator.world import Process, World
 from hopfleet.maps.build import build
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.planner.keeper import Keeper
-from hopfleet.planner.memory import recall
+from hopfleet.planner.memory import Memory
 from hopfleet.planner.shard import Shard
 
 ROUND_LIMIT_S = 6 * 3600.0
@@ -84,7 +84,7 @@ def simulate(
     """
     began, cpu_before = time.time(), time.process_time()
     round = read_manifest(previous_map).version + 1 if previous_map else 1
-    previous = recall(previous_map, job) if previous_map else None
+    previous = Memory(previous_map, job) if previous_map else None
     world, routers = World(seed, conditions), Routers(network, seed)
     receipts = array("q")
     with _rare_collections():

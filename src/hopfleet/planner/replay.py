@@ -1,0 +1,104 @@
+"""A warm round sees the last map's links again by sending the flows that crossed them."""
+
+from collections import defaultdict
+from contextlib import suppress
+
+from hopfleet.core.addresses import Address
+from hopfleet.planner.graph import Link, Passage
+from hopfleet.planner.memory import OldLink
+from hopfleet.planner.pairs import Pairs
+from hopfleet.planner.trace import Abandoned, Trace
+from hopfleet.planner.tracer import Tracer
+
+AT_ONCE = 4_000  # flows
+SAME_CHANCE, OTHER_CHANCE = 0.9, 0.5  # that the router of the last round answers
+OTHER_FLOWS = (2, 6)  # wave by wave, where a balancer now sends the old one another way
+SHIFT = 2  # hops, by which a change further up may have moved a link
+MORE_PASSES = 2
+
+
+class Replay:
+    def __init__(self, tracer: Tracer, pairs: Pairs, links: list[OldLink]) -> None:
+        self._tracer = tracer
+        self._pairs = pairs
+        self._untried = links
+
+    async def run(self) -> None:
+        """A router's link needs only one of its interfaces. The others are kept for `make_up`."""
+        tracer, untried = self._tracer, self._untried
+        taken, self._untried = set[Link](), []
+        flows: defaultdict[Passage, list[OldLink]] = defaultdict(list)
+        for old in untried:
+            near, far, gap = old.link
+            # Leading to one address may be all that an identity rests on.
+            key = tracer.ledger.identity(near) if old.forks else near, far, gap
+            if key in taken:
+                self._untried.append(old)
+            else:
+                taken.add(key)
+                flows[old.passage._replace(hop=0)].append(old)
+        order = tracer.rng.sample(list(flows.values()), len(flows))
+        await tracer.tasks.each(order, self._send, min(len(order), AT_ONCE))
+
+    async def make_up(self) -> None:
+        """Try the other flows of the links that are still missing."""
+        for _ in range(MORE_PASSES):
+            joins = self._tracer.graph.joins
+            self._untried = [old for old in self._untried if not joins(*old.link)]
+            await self.run()
+        self._untried = []
+
+    async def _send(self, links: list[OldLink]) -> None:
+        tracer, passage = self._tracer, links[0].passage
+        flow = tracer.flow(passage.vantage, passage.prefix, links[0].priority)
+        flow.target, flow.flow, flow.patient = passage.target, passage.flow, False
+        trace, expected = Trace(tracer, flow), dict[int, Address]()
+        links = [old for old in links if not (old.forks and tracer.graph.joins(*old.link))]
+        for (near, far, gap), passage, *_ in links:
+            expected |= {passage.hop - 1 - gap: near, passage.hop: far}
+        await tracer.tasks.gather(self._ask(trace, *item, SAME_CHANCE) for item in expected.items())
+        await tracer.tasks.gather(self._cross(trace, old.link, old.passage.hop) for old in links)
+
+    async def _ask(self, trace: Trace, hop: int, expected: Address, chance: float) -> None:
+        with suppress(Abandoned):
+            await trace.probe(hop, "replay", None, expected, chance)
+
+    async def _cross(self, trace: Trace, link: Link, hop: int) -> None:
+        tracer, (near, far, gap) = self._tracer, link
+        identity = tracer.ledger.identity
+        answers = trace.routers.get(hop - 1 - gap), trace.routers.get(hop)
+        if answers[1]:
+            await self._pairs.follow(trace, hop)
+        if answers == (near, far):
+            tracer.graph.coverage.recalled.add(far)
+        elif any(
+            a and identity(a) == identity(b) for a, b in zip(answers, (near, far), strict=True)
+        ):
+            await self._try_other_flows(trace, link, hop)
+        else:
+            await self._look_around(trace, link, hop)
+
+    async def _try_other_flows(self, old: Trace, link: Link, hop: int) -> None:
+        """The route is still there, and only a balancer has changed."""
+        tracer, flow, (near, far, gap) = self._tracer, old.flow, link
+
+        async def another() -> None:
+            trace = Trace(tracer, tracer.flow(flow.vantage, flow.prefix, flow.priority))
+            await self._ask(trace, hop, far, OTHER_CHANCE)
+            if hop in trace.routers and not tracer.graph.joins(near, trace.routers[hop], gap):
+                await self._pairs.follow(trace, hop)
+
+        for flows in OTHER_FLOWS:
+            if not tracer.graph.joins(*link):
+                await tracer.tasks.gather(another() for _ in range(flows))
+
+    async def _look_around(self, trace: Trace, link: Link, hop: int) -> None:
+        """The route has changed, perhaps only in its length before the link."""
+        tracer, first = self._tracer, hop - 1 - link[2] - SHIFT
+        for ahead in range(hop + 1, hop + 1 + SHIFT):
+            if ahead not in trace.results and not tracer.graph.joins(*link):
+                await self._ask(trace, ahead, link[1], OTHER_CHANCE)
+        last = max((at for at in trace.routers if at <= hop + SHIFT), default=0)
+        if last > max(first, 0) and not tracer.graph.joins(*link):
+            with suppress(Abandoned):
+                await trace.backward(last, lambda at, _: at <= first)
