@@ -89,8 +89,52 @@ phase. Sixteen were not run without budgets, so 200,000 a second is not shown. W
 
 Publishing 33.5M probes took 90 s on 8 cores and 6 GB: 45 s to decode, 26 s to build, 18 s to copy across 60 ms.
 Decoding had just been given six threads, on the guess that Arrow and zstd would run outside the GIL. Batches are
-too small for that. An eighth of them took 2.0 s with one thread, 1.3 s with two and 5.2 s with six. Now there are two,
-and a long round saves a third as often. The whole was not timed again.
+too small for that. An eighth of them took 2.0 s with one thread, 1.3 s with two and 5.2 s with six. That led to two,
+and a long round saves a third as often.
+
+## Publishing, again
+
+`bench/publishing.py` on 4 busy cores, alternately, against c27b3b9:
+
+| results | before, s | after, s |
+|--:|--:|--:|
+| 36,000 | 0.25, 0.18, 0.25 | 0.24, 0.21, 0.24 |
+| 1.2M | 2.0, 2.7, 2.2 | 1.6, 1.4, 1.2 |
+| 50.7M in 72,425 batches | 95, 83, 76 | 52, 41, 43 |
+
+At the largest size building went from 56 to 76 s to 32 to 39 s, and copying from 18 s to 9 to 11 s. The builder's peak
+rose from 8.3 to 9.1 GB. On 17M results, the index's files and the rows of the Parquet files that were compared were the same.
+
+| serial stretch | remedy |
+|---|---|
+| a call to zstd for each table of each batch, and a wait for the GIL after each | the schema has its own frame, so 128 batches' frames are one call |
+| joining those runs again on the main thread | only small ones are joined |
+| `inet_ntop` for each target, under the GIL | `maps/spelling.py` spells whole columns in numpy |
+| making strings that Parquet then hashed back into dictionaries | it is given the dictionaries |
+| choosing the results only after the other tables were done | both at once |
+| hashing, syncing and sending one file at a time | eight, eight and four |
+
+## Where a shard's time and memory go
+
+py-spy gave a shard's socket writes 17% of its samples, with 200 agents on its four cores. That was
+time spent preempted by the agents that it woke: `perf` gave sending 3.5% and the whole kernel 7%. Reading and
+decoding Asks is about 8%, and saving 4%. In the simulator py-spy gave one line of `Context.footprint` 15%.
+Counting showed half an iteration a probe there, so it was probably one run of the collector.
+
+| tried | result |
+|---|---|
+| futures without lists, groups without wrappers | a task's step takes 0.64, 0.65, 0.66 µs, from 1.37, 0.87, 0.88; kept, but under 1% of a probe |
+| collapsing the heap into huge pages | 198 CPU seconds against 201 for the same simulated stretch, one run; dropped |
+| Debian's build of CPython 3.11, against pyenv's without PGO | 239, 235, 226 µs a simulated probe against 259, 262, 190; inconclusive |
+| longer holds in a busy shard | not built: it could save under a tenth, and books further ahead of surprises |
+
+A walk over one of four simulated shards' objects (600 agents, 100,000 prefixes) found no large needless thing.
+After 346,000 probes it held 392 MB: waiting traces, checks and their closures, then trees' sightings (43 MB) and
+approaches (36 MB). The lighter tasks, and one copy of each responder's address, took it from 250 to 226 MB
+at the same virtual time, with 151,000 and 147,000 probes sent. That is one run each.
+
+An agent remembered each probe whole for 20 s. Now only an answered one's key stays: at 2,000 probes a second,
+53 MB in place of 71, three times each. Its CPU did not change, and is still set by wake-ups.
 
 ## Failover
 
