@@ -17,6 +17,7 @@ ALLOWANCE_ALONE, ALLOWANCE_SHARED = (0.14, 0.007), (0.1, 0.003)
 # Some routers stay in two or three pieces for good. So an inferred identity gets only this part of
 # the pace, and the rest as it nears the hottest ones, which cannot be pieces of anything.
 LEAST_TRUST = 0.4
+LEAST_TRUSTED = 500  # replies to the fleet, of which a shard has about its part
 
 CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.8
 
@@ -139,6 +140,7 @@ class Account(Gate):
                 self.charged, self.heard = self.charged / 2, self.heard / 2
         standing_s = whole_s / standing if standing < LEAST_TRUST else math.inf
         if self.name is None:
+            trusted_from = max(trusted_from, LEAST_TRUSTED * part)
             whole_s /= min(LEAST_TRUST + (1 - LEAST_TRUST) * self.replies / trusted_from, 1.0)
         cost_s = min(whole_s / part, standing_s)
         if self.back_off is not None and start < self.back_off.until:

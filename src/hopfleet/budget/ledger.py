@@ -37,8 +37,7 @@ REPLY_BURST_S = 0.25  # of slots; replies beyond it show that footprints were to
 LEAST_SPARE, SPARE_SHARE = 400, 0.1
 REFUSED = -math.inf
 
-# An identity gets the full pace once it has this many replies, and this share of the most.
-LEAST_TRUSTED, TRUSTED_SHARE = 500.0, 0.33
+TRUSTED_SHARE = 0.33  # of the hottest identity's replies, from which on one gets the full pace
 
 # Claims that will hardly reach a router go ahead there, since they cost it little.
 UNLIKELY, UNLIKELY_FIRST = 0.25, 1 << 31
@@ -66,7 +65,7 @@ class Ledger:
         self.cursor = now  # slots before it have been dealt out
         self.replies = 0
         self.most_replies = 0  # from one router
-        self._trusted_from = LEAST_TRUSTED / shards  # replies
+        self._trusted_from = 0.0  # replies
         self.losses = self._remembered = 0
         self._recent_loss = 0.0
         self._delay_s = 0.0  # from a slot until its reply can change any booking
@@ -204,7 +203,7 @@ class Ledger:
         A claim that is optional, or moot, may come back with REFUSED for a slot.
         """
         now = self.cursor = max(self.cursor, start)
-        self._trusted_from = max(TRUSTED_SHARE * self.most_replies, LEAST_TRUSTED / self.shards)
+        self._trusted_from = TRUSTED_SHARE * self.most_replies
         self._ramp_s = max(RAMP_DELAYS * self._delay_s, LEAST_RAMP_S)
         if now > until:
             return

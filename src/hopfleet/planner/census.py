@@ -18,7 +18,7 @@ PREFIXES_PER_LOOKOUT, MOST_LOOKOUTS = 15_000, 3
 PATIENT_PREFIXES = 20_000  # in a block, from which on it pays to wait for late errors
 PREFIXES_PER_SCOUT, MOST_SCOUTS = 40, 6  # that go ahead to find how long paths are
 
-TWINS_AT = (6, 24, 96)  # prefixes behind one interface
+TWINS_AT = (6, 24, 96, 300)  # prefixes behind one interface
 TWIN_FLOWS = 3
 
 
@@ -77,13 +77,7 @@ class Census:
                 looping.append((end, trace))
                 return
             same = hint and (hint.hop, hint.last_hop) == (end.hop, end.address)
-            self._sites.end(
-                self._block,
-                prefix,
-                end,
-                trace,
-                hint.tree if hint and same and hint.tree >= 0 else None,
-            )
+            self._sites.end(self._block, prefix, end, trace, hint.tree if hint and same else None)
             if end.address and trace:
                 found.append((end, trace.flow))
                 if tracer.last_hops[end.address] in TWINS_AT:

@@ -25,7 +25,7 @@ class Hint(NamedTuple):
     hop: int
     ending: int
     last_hop: Address
-    tree: int  # an id of the last round, shared by the prefixes that were routed alike
+    tree: int | None  # an id of the last round, shared by the prefixes that were routed alike
 
 
 class OldLink(NamedTuple):
@@ -66,7 +66,7 @@ class Memory:
         vantage, hop, ending, last_hop, tree = self._hints[prefix].tolist()
         if vantage == NONE:
             return None
-        return Hint(vantage, hop, ending, self._addresses[last_hop], tree)
+        return Hint(vantage, hop, ending, self._addresses[last_hop], None if tree == NONE else tree)
 
     def links(self, blocks: list[Block]) -> list[OldLink]:
         """Those that flows toward these blocks crossed."""
