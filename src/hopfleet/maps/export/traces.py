@@ -5,10 +5,12 @@ Stop sets leave most hops of a flow unprobed. Such a hop must never read as one 
 Each result gets its piece of the text. The first and last of a record also open and close it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from functools import partial
-from itertools import pairwise
+from itertools import chain, pairwise
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -31,6 +33,7 @@ from hopfleet.maps.export.pieces import (
 from hopfleet.maps.hops import HOPS
 from hopfleet.maps.reader import Map
 
+PARTS_AT_ONCE = 4  # each in a thread, and with a few hundred MB
 FLOWS_AT_ONCE = 50_000  # about 35 MB of text
 
 _FLOW = ("vantage", "target", "method", "flow")
@@ -45,20 +48,23 @@ _ICMP_TYPES = {"unreachable": 1, "packet_too_big": 2, "time_exceeded": 3, "reach
 
 
 def atlas(map_: Map) -> Iterator[memoryview]:
-    for rows, opens in _flows(map_):
-        hop = to_numpy(rows["hop_limit"])
-        target = quoted(rows["target"])
-        head = each(partial(_atlas_head, map_), rows["vantage"], rows["method"])
-        start = head, ',"dst_addr":', target, ',"dst_name":', target, ',"paris_id":', rows["flow"]
-        rtt_ms = pc.max_element_wise(rows["rtt_ms"], _ATLAS_LEAST_MS)
-        remarks = each(_atlas_remarks, rows["outcome"], rows["code"], rows["mpls_labels"])
-        reply = '{"from":', quoted(rows["responder"]), ',"rtt":', rtt_ms, remarks, "}"
-        yield contents(
-            where(opens, *start, ',"result":['),
-            each(_atlas_step, np.where(opens, 0, np.roll(hop, 1)), hop),
-            pc.fill_null(join(*reply), '{"x":"*"}'),
-            where(np.roll(opens, -1), "]}]}\n"),
-        )
+    return _in_parts(map_, _atlas_records)
+
+
+def _atlas_records(map_: Map, rows: pa.RecordBatch, opens: Array) -> memoryview:
+    hop = to_numpy(rows["hop_limit"])
+    target = quoted(rows["target"])
+    head = each(partial(_atlas_head, map_), rows["vantage"], rows["method"])
+    start = head, ',"dst_addr":', target, ',"dst_name":', target, ',"paris_id":', rows["flow"]
+    rtt_ms = pc.max_element_wise(rows["rtt_ms"], _ATLAS_LEAST_MS)
+    remarks = each(_atlas_remarks, rows["outcome"], rows["code"], rows["mpls_labels"])
+    reply = '{"from":', quoted(rows["responder"]), ',"rtt":', rtt_ms, remarks, "}"
+    return contents(
+        where(opens, *start, ',"result":['),
+        each(_atlas_step, np.where(opens, 0, np.roll(hop, 1)), hop),
+        pc.fill_null(join(*reply), '{"x":"*"}'),
+        where(np.roll(opens, -1), "]}]}\n"),
+    )
 
 
 def _atlas_head(map_: Map, vantage: str, method: str) -> str:
@@ -99,23 +105,26 @@ def _atlas_remarks(outcome: str, code: int, labels: str) -> str:
 
 def scamper(map_: Map) -> Iterator[memoryview]:
     """Here a missing hop is a silent one, so each run of probed hops is a trace of its own."""
-    for rows, opens_flow in _flows(map_):
-        hop, answered = to_numpy(rows["hop_limit"]), to_numpy(rows["responder"].is_valid())
-        opens = opens_flow | (hop > np.roll(hop, 1) + 1)
-        first = np.flatnonzero(opens)[opens.cumsum() - 1]  # of each row's trace
-        replies_before = answered.cumsum() - answered
-        head = each(partial(_scamper_head, map_), rows["vantage"], rows["method"])
-        start = head, ',"dst":', quoted(rows["target"]), ',"userid":', rows["flow"]
-        kind = rows["method"], rows["outcome"], rows["code"], rows["mpls_labels"]
-        reply = '{"addr":', quoted(rows["responder"]), ',"probe_ttl":', rows["hop_limit"]
-        probes = pa.array(np.arange(len(hop)) - first + 1)
-        end = '],"hop_count":', rows["hop_limit"], ',"probe_count":', probes
-        yield contents(
-            where(opens, *start, ',"firsthop":', rows["hop_limit"], ',"hops":['),
-            where(answered & (replies_before > replies_before[first]), ","),
-            where(answered, *reply, ',"rtt":', rows["rtt_ms"], each(_scamper_remarks, *kind), "}"),
-            where(np.roll(opens, -1), *end, each(_stop, rows["outcome"], rows["code"]), "}\n"),
-        )
+    return _in_parts(map_, _scamper_records)
+
+
+def _scamper_records(map_: Map, rows: pa.RecordBatch, opens_flow: Array) -> memoryview:
+    hop, answered = to_numpy(rows["hop_limit"]), to_numpy(rows["responder"].is_valid())
+    opens = opens_flow | (hop > np.roll(hop, 1) + 1)
+    first = np.flatnonzero(opens)[opens.cumsum() - 1]  # of each row's trace
+    replies_before = answered.cumsum() - answered
+    head = each(partial(_scamper_head, map_), rows["vantage"], rows["method"])
+    start = head, ',"dst":', quoted(rows["target"]), ',"userid":', rows["flow"]
+    kind = rows["method"], rows["outcome"], rows["code"], rows["mpls_labels"]
+    reply = '{"addr":', quoted(rows["responder"]), ',"probe_ttl":', rows["hop_limit"]
+    probes = pa.array(np.arange(len(hop)) - first + 1)
+    end = '],"hop_count":', rows["hop_limit"], ',"probe_count":', probes
+    return contents(
+        where(opens, *start, ',"firsthop":', rows["hop_limit"], ',"hops":['),
+        where(answered & (replies_before > replies_before[first]), ","),
+        where(answered, *reply, ',"rtt":', rows["rtt_ms"], each(_scamper_remarks, *kind), "}"),
+        where(np.roll(opens, -1), *end, each(_stop, rows["outcome"], rows["code"]), "}\n"),
+    )
 
 
 def _scamper_head(map_: Map, vantage: str, method: str) -> str:
@@ -154,22 +163,30 @@ def _stop(outcome: str, code: int) -> str:
     return members({"stop_reason": reason, "stop_data": data})
 
 
-def _flows(map_: Map) -> Iterator[tuple[pa.RecordBatch, Array]]:
-    """Results by flow and hop limit, silence first, and which of them open a flow.
+def _in_parts(
+    map_: Map, records: Callable[[Map, pa.RecordBatch, Array], memoryview]
+) -> Iterator[memoryview]:
+    """A prefix's results are all in one part, and so are a flow's."""
 
-    A prefix's results are all in one part.
-    """
-    for part in sorted((map_.directory / HOPS).iterdir()):
-        table = pq.read_table(
-            part, columns=[*_FLOW, *_RESULT], filters=pc.field("purpose") != "alias"
-        )
-        columns = {name: table[name].combine_chunks() for name in table.column_names}
-        columns["mpls_labels"] = spaced(columns["mpls_labels"]).fill_null("")
-        rows = pa.record_batch(columns)
-        flow = numbered(*(rows[name] for name in _FLOW))
-        answered = to_numpy(rows["responder"].is_valid())
-        order = np.lexsort((answered, to_numpy(rows["hop_limit"]), flow))
-        cuts = run_starts(flow[order])[::FLOWS_AT_ONCE].tolist()
-        for start, stop in pairwise([*cuts, len(order)]):
-            some = order[start:stop]
-            yield rows.take(some), np.diff(flow[some], prepend=-1) != 0
+    def text(part: Path) -> list[memoryview]:
+        return [records(map_, rows, opens) for rows, opens in _flows(part)]
+
+    parts = sorted((map_.directory / HOPS).iterdir())
+    with ThreadPoolExecutor(PARTS_AT_ONCE) as pool:
+        for start in range(0, len(parts), PARTS_AT_ONCE):
+            yield from chain.from_iterable(pool.map(text, parts[start : start + PARTS_AT_ONCE]))
+
+
+def _flows(part: Path) -> Iterator[tuple[pa.RecordBatch, Array]]:
+    """Results by flow and hop limit, silence first, and which of them open a flow."""
+    table = pq.read_table(part, columns=[*_FLOW, *_RESULT], filters=pc.field("purpose") != "alias")
+    columns = {name: table[name].combine_chunks() for name in table.column_names}
+    columns["mpls_labels"] = spaced(columns["mpls_labels"]).fill_null("")
+    rows = pa.record_batch(columns)
+    flow = numbered(*(rows[name] for name in _FLOW))
+    answered = to_numpy(rows["responder"].is_valid())
+    order = np.lexsort((answered, to_numpy(rows["hop_limit"]), flow))
+    cuts = run_starts(flow[order])[::FLOWS_AT_ONCE].tolist()
+    for start, stop in pairwise([*cuts, len(order)]):
+        some = order[start:stop]
+        yield rows.take(some), np.diff(flow[some], prepend=-1) != 0
