@@ -84,24 +84,31 @@ def _likely(index: ix.Index, paths: Paths, cells: Array) -> list[Array]:
     One interface can be a branch of several balancers, so most of its siblings lie on other paths.
     """
     siblings, links, router = index.siblings, index.links, index.addresses.router
-    columns = np.flatnonzero(cells >= 0).tolist()
-    listed = {n: np.append(paths.branches[paths.branch_cells == n], cells[n]) for n in columns}
-    likely = [cells[:0]] * len(cells)
-    for before, n in pairwise(columns):
-        reached = links.far[_rows(links.near, np.append(listed[before], likely[before]))]
-        branches = np.intersect1d(siblings.b[_rows(siblings.a, listed[n])], reached)
-        likely[n] = np.setdiff1d(branches, listed[n])
-    for n, after in reversed(list(pairwise(columns))):
-        rows = _rows(links.near, likely[n])
-        rejoins = np.isin(router[links.far[rows]], router[np.append(listed[after], likely[after])])
-        likely[n] = distinct(links.near[rows[rejoins]])
-    return likely
+    listed = {n: {cell} for n, cell in enumerate(cells.tolist()) if cell >= 0}
+    for n, branch in zip(paths.branch_cells.tolist(), paths.branches.tolist(), strict=True):
+        listed[n].add(branch)
+    likely: list[set[int]] = [set() for _ in cells]
+    steps = list(pairwise(listed))
+    for before, n in steps:
+        if others := _beside(siblings.a, siblings.b, listed[n]) - listed[n]:
+            likely[n] = others & _beside(links.near, links.far, listed[before] | likely[before])
+    for n, after in reversed(steps):
+        ahead = {router[address] for address in listed[after] | likely[after]}
+        likely[n] = {
+            branch
+            for branch in likely[n]
+            if any(router[far] in ahead for far in _beside(links.near, links.far, {branch}))
+        }
+    return [np.array(sorted(branches), np.int64) for branches in likely]
 
 
-def _rows(column: Array, values: Array) -> Array:
-    """Those of a sorted column that hold one of the values."""
-    values = values.astype(column.dtype)  # or numpy would convert the whole column
-    return spans(column.searchsorted(values), column.searchsorted(values, "right"))[1]
+def _beside(keys: Array, values: Array, wanted: set[int]) -> set[int]:
+    """The values in the rows where a sorted column holds one of the wanted keys."""
+    found: set[int] = set()
+    for key in wanted:
+        start, stop = keys.searchsorted(np.array([key, key + 1], keys.dtype))
+        found.update(values[start:stop].tolist())
+    return found
 
 
 def _measurements(map_: Map, rows: Array) -> list[Measurement]:
