@@ -20,6 +20,10 @@ groups:
         expr: time() - max(hopfleet_map_finished_timestamp_seconds) > 7 * 3600
         annotations:
           summary: The latest map is more than seven hours old.
+      - alert: HopfleetMapIsIncomplete
+        expr: max(hopfleet_map_targets{status="unfinished"}) > 0.05 * max(hopfleet_map_targets{status="traced"})
+        annotations:
+          summary: The latest map leaves many targets unfinished. `hopfleet unfinished` says why.
       - alert: HopfleetRoundIsLate
         expr: max(hopfleet_round_late_seconds) > 0
         for: 15m

@@ -31,3 +31,13 @@ trees begin at the crossings, and many balancers lie before them.
 What remains is mostly a wrong inference in one of the maps, which had 92% to 96% of paths right. The
 last rule flagged 101 of 123 pairs that had no router in common with their old path at some hop. It
 misses a true move between two equally long ways that both stay in use.
+
+## With better maps
+
+Once 98% or more of paths were right, the same rules on seeds 11 to 14 flagged 2 to 72 of 5,000
+unchanged paths. Of those 96, 62 were two true flows of a balancer whose branches differ in length,
+and 34 a wrong inference. They flagged only 259 of 516 paths that had changed.
+
+A real round that was cancelled after 14 s called 16 links of an unchanged network gone. Their near
+routers had answered 16 times, but to the probes that begin a round, which do not look for branches.
+A cancelled round now proves no link absent.

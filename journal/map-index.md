@@ -40,3 +40,23 @@ where its base does, or where it holds the router itself, so only those pairs ar
 A hop also lists what the vantage saw there toward the tree's own prefix. On 2,000 pairs each of a
 `small` and a `medium` map, accuracy was the same with and without those (96.4% and 92.2%). `siblings`
 are shown only as likely, since two branches toward one prefix need not be branches toward another.
+
+## Which branches are likely
+
+A hop first showed every sibling of its interface. Judged by the emulator's flows on `small` (seed 7,
+simulated), most were on no flow of the pair: one interface can be a branch of several balancers.
+
+| a sibling is shown if | right | share of unlisted branches found |
+|---|---|---|
+| always | 38% | 64% |
+| a link leads to it from the hop before | 84% | 39% |
+| or from a likely branch there | 80% | 56% |
+| a link leads to it from the hop before, and on to the next hop's router | 98% | 29% |
+| both ways, through likely branches too (chosen) | 92% | 53% |
+
+On seed 8, which took no part in the choice, the first row gave 27% and 65%, and the last 87% and 54%.
+
+## Exporting traces
+
+An Atlas export of 34 million results took 139 s with an object for each result, 57 s as columns of
+text joined by Arrow, and 21 to 25 s with four parts in threads on two cores. The records are equal.
