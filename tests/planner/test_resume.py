@@ -2,6 +2,7 @@
 
 import pytest
 
+from hopfleet.core.addresses import parse
 from hopfleet.core.job import Settings
 from hopfleet.core.reports import Report
 from hopfleet.lab.emulator.tables import Hashed
@@ -47,3 +48,15 @@ def test_a_successor_that_reports_early_frees_nothing_that_its_predecessor_holds
     part(0, 2, 0.1, {})
     assert part(1, 1, 0.2, {hot: 1.0}) == 0
     assert part(1, 1, 3.1, {hot: 1.0}) == 1
+
+
+def test_a_site_whose_prefixes_follow_another_sites_trees_is_not_sorted_again(tmp_path):
+    """With no tree to test them against, that would never end."""
+    network = tiny(1)
+    shard = Round(network, network.job(), tmp_path / "map").run.shards[0]
+    sites, (tree, *_) = shard.plan.sites, shard.plan.forest.trees.values()
+    treeless = sites.site(shard.plan.blocks[0], parse("2001:db8:ffff::1"))
+    sites.keep(treeless, tree.prefix + 1, tree)
+    sites.relate()
+    assert treeless.placed
+    assert not any(treeless in kin.sites for kin in sites._kin.values())

@@ -200,7 +200,7 @@ class Sites:
     def relate(self) -> None:
         """Take over what an earlier owner knew of related sites, which it has sorted already."""
         for site in dict.fromkeys(self._sites.values()):
-            if site.placed:
+            if site.placed and site.trees:  # a prefix may follow the tree of another site
                 site.kinds = distinct(self._tracer, site.trees)
                 for kin in self._kin_of(site):
                     kin.sites[site] = None
