@@ -35,7 +35,8 @@ WINDOW_S = 1.0
 GOAL, GOAL_S = 0.9, 10.0
 FROZEN_S, WATCHED_S, GIVE_UP_S = 12.0, 14, 30.0
 PEAK = 0.75  # of the highest rate without faults
-OVER = 0.5  # below which that round is not watched any longer
+LEVEL = 0.05  # by which it may differ once a try's goal has passed
+OVER = 0.7  # of the highest rate, below which that round is not watched any longer
 SMOOTH_S = 10
 
 
@@ -87,7 +88,8 @@ def find_peak(round: Round) -> tuple[float, int, int]:
     level = [
         sent
         for at, sent in zip(round.times, round.sent, strict=True)
-        if least <= round.rate(at, BEFORE_S) <= round.rate(at + GOAL_S + 2, BEFORE_S) / 0.95
+        if (rate := round.rate(at, BEFORE_S)) >= least
+        and abs(round.rate(at + GOAL_S + 2, BEFORE_S) / rate - 1) <= LEVEL
     ]
     if not level:
         sys.exit("this round has no peak that lasts; take a larger network")
