@@ -138,7 +138,7 @@ An agent remembered each probe whole for 20 s. Now only an answered one's key st
 
 ## Failover
 
-`bench/failover.py` gave a median of 13 s before and after all this; see [the figures](../docs/promises.md#figures).
+`bench/failover.py` gave a median of 13 s before and after all this. [Later work](failover.md) revised what follows.
 About 5 s is the tenure's term and the start of a successor. The rest is its ramps, since it knows none of its
 predecessor's contexts. At `meridian`, recovery itself took 4 to 11 s more, and 600 handshakes 2 s. These were weighed and not built:
 

@@ -1,0 +1,80 @@
+# Taking over a shard quickly, and without repeating its work
+
+## Problem
+
+After a coordinator was killed or frozen, probing was back at 90% of its rate in a median of 13 s,
+against a goal of 10 s at most. A shard's crash every 30 s cost a simulated `medium` round 6.4% and
+6.5% more probes (seeds 2 and 3), against a goal of 2%.
+
+## Where the time went
+
+The guess was 5 s for the term and the start, and 8 s for the ramps. That was wrong twice.
+
+The benchmark struck wherever the rate was above half its highest, mostly on the long way down, and so
+waited for rates that would not have come without the fault either. It now runs a round without faults first.
+A first version also struck on the way up, which was too kind, and was stopped after five tries (5.3 to 7.9 s).
+
+In the simulator, where computing is free, the ramps took under 3 s. Real successors on `medium` showed the rest:
+
+| seconds after the fault | |
+|---|---|
+| 4.0 to 4.6 | the process starts |
+| 4.6 to 5.6 | it has read its log |
+| 5.9 to 7.4 | it has met the agents, has the keeper's identities, and has rebuilt its trees |
+| 7.0 to 8.4 | the first probes: tasks run in order, so every tree planned before any probed |
+| 9.3 to 11 | the ramps are over |
+
+## Options
+
+| option | outcome |
+|---|---|
+| **Claim after 2 s of silence, grant after the term** | Chosen. It hides the first three rows behind the term. |
+| **Trees set out over 1.5 s** | Chosen. The ramps climb while the rest plan. |
+| **Deal a failed replica's workers out** | Chosen. All had gone to the same replica, so the next fault took three shards of four. |
+| An understudy that reads the log without claiming | Not built. It costs no false takeover, but hides only the second row. |
+| Start at the predecessor's rates | Not built. A successor's contexts are empty, so its first probes surprise most. The ramps are unchanged; pools only keep their true counts of trials. |
+
+Four tries on seed 2 took 7.1, 9.5, 11.0 and 17.8 s just before the first two changes, and 6.1, 7.6, 6.8 and 7.6 s
+after. [The figures](../docs/promises.md#figures) are from another seed.
+
+An early claim had been turned down, because a stall of 2 s then costs a takeover. Three things answer that: takeovers
+are cheaper, a watcher that was itself cut off waits the whole term, and a holder asks for more patience while it is
+new or its renewals are slow. It has not been tried at `meridian`.
+
+Two traps. If authority began at a fixed time after the claim, an embedded store that forgot the claim would let the
+old holder renew beside it; so authority needs a renewal asked for after the term. And the keeper freed a shard's parts
+when that shard next reported, which a successor now does while its predecessor may still use them; so leases go by epoch.
+
+## What a successor repeated
+
+Extra probes by pool, in percent of the round, on four simulated networks of 25,000 prefixes with a shard's crash
+every 30 s. The first column has three of them. Rounds differ by about half a point by chance.
+
+| | before | with tallies | and counters |
+|---|--:|--:|--:|
+| searches for branches and pairs, and walks back | 3.3 | -0.1 | -0.1 |
+| sorting prefixes into trees | 0.8 | 0.7 | 0.5 |
+| reading routers' counters | 0.4 | 0.7 | 0.0 |
+| last hops | 0.3 | 0.4 | 0.4 |
+| all | 4.6 | 1.7 | 0.8 |
+
+It was mostly not the traces under way, but forgotten evidence: which stretches had their flows, which interfaces
+another shard explores, which vantages had been asked. Saved `hops` do not say why a probe was sent, so little of that
+can be rebuilt from them. **Tallies** are counters that note their changed keys, and each batch carries those. They make
+the batches of a `small` round 30% larger. Comparing snapshots was not built: it would copy millions of entries at `meridian`.
+
+- Saved readings of counters are on another clock. The successor assumes a usual outage, reads the 16 that would first
+  show a longer one, and reads all again only if those fail.
+- The repeats had been hiding losses. With them gone, link recall fell to 99.1% in two of four rounds. A successor had
+  judged its searches dry by its own age, and counted flows that never left. With both mended, `medium` had 99.56% with
+  crashes and 99.58% without.
+- Tallies dropped a first value of zero, so links that vantage 0 had confirmed were never doubted.
+- Telling a successor of related sites let one without a tree be sorted again, in an endless loop. That stopped the
+  `medium` run of seed 2 with single crashes.
+
+## What is left
+
+A crash still costs about 0.4% of a `medium` round, so losing two shards every 30 s misses both goals. On the
+smaller networks that is mostly the census and the sorting under way. The census uses the same flow every time, so
+its saved results could stand in for probes, if `hops` kept the quoted hop limit. Spot checks that were waiting are
+lost, which costs up to two points of path accuracy. The simulator still starts a successor at the end of the term, ready at once.
