@@ -40,7 +40,7 @@ from hopfleet.store import Fenced
 # Between the starts of two batches. Reading costs by the batch, so a long round saves less often.
 LEAST_SAVE_S, MOST_SAVE_S, SAVE_SHARE = 0.2, 0.6, 0.001  # of the worker's age
 REPORT_TIMEOUT_S = 30.0  # late advice is safe, and asking again would only add to the backlog
-BREATH_S = 0.002
+TURNS_PER_TICK = 8  # of the loop, which reads only 32 KiB from a connection in each
 MAX_TRACES = 64  # live ones at once
 COLLECT_S = 1.0
 
@@ -226,14 +226,14 @@ class _ShardWorker(_Worker):
 
     async def _plan(self) -> NoReturn:
         while True:
-            self.planner.tick(monotonic(), self.mandate.authority_until)
+            self.planner.tick(began := monotonic(), self.mandate.authority_until)
             if (now := monotonic()) < self.mandate.tenure.held_until:
                 self.planner.dispatch(now)
-            # A turn of the loop reads only 32 KiB from a connection, so even a busy shard must
-            # leave it many: one breath goes on the agents, and the next on large messages.
-            busy = self.planner.busy
-            await asyncio.sleep(BREATH_S)
-            await asyncio.sleep(BREATH_S if busy else TICK_S - BREATH_S)
+            is_busy = self.planner.busy
+            for _ in range(TURNS_PER_TICK):
+                await asyncio.sleep(0)
+            if not is_busy:
+                await asyncio.sleep(began + TICK_S - monotonic())
 
     async def _save(self) -> NoReturn:
         born = monotonic()

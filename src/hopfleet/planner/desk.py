@@ -17,7 +17,7 @@ NO_VANTAGE = -1
 
 # A message costs more than a probe. So leases and results leave at once while they are few, and
 # are otherwise held back just long enough for the Grants to stay within these.
-SHARD_GRANTS_PER_S, FLEET_GRANTS_PER_S = 1_000, 8_000
+SHARD_GRANTS_PER_S, FLEET_GRANTS_PER_S = 600, 8_000
 MIN_HOLD_S, MAX_HOLD_S = 0.01, 0.8
 HOLD_GROWTH = 0.2  # seconds a second; the lead would skip slots if it grew faster
 LOAD_MEMORY_S = 1.0

@@ -21,6 +21,7 @@ PRIOR_ERRORS, PRIOR_CHECKS = 0.3, 2.0
 TOLERATED = 0.05  # the chance of error at which an interface is no longer checked every time
 SPOT_CHECKS = 0.05  # of the other paths
 # A block pays for checking as many paths of a tree as it has prefixes. The others tolerate more.
+LEAST_PAID = 64
 LOOSELY_TOLERATED, LOOSELY_TOLERATED_SILENT = 0.25, 0.05
 FLOWS_TO_DIFFER = (1, 3)  # more, before a different answer is blamed on routing
 
@@ -46,7 +47,7 @@ async def check_approach(tracer: Tracer, tree: Tree, vantage: int, crossing: Hop
     """Probe the inferred hops most likely to be wrong. If one is, trace the real route."""
     approaches = tracer.approaches
     inferred = approaches.path(vantage, *crossing)
-    is_paid = tracer.rng.randrange(tracer.vantages) < tree.block_size
+    is_paid = tracer.rng.randrange(tracer.vantages) < max(tree.block_size, LEAST_PAID)
     tolerated = TOLERATED_SILENT if is_paid else LOOSELY_TOLERATED_SILENT
     doubts = [
         doubt

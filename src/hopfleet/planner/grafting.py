@@ -21,7 +21,8 @@ FIRST_GATE_DEPTH = 2  # hops before the base's end
 EARLIEST_GATE = 0.4  # of a path's length; trees that part before are routed differently
 CHECK_CHANCE, BASE_CHANCE = 0.8, 0.6  # that the expected router answers
 LEAST_CHECKS, LEAST_CHECKS_OF_KIN = 6, 3
-FEW_DISSENTERS, PASSES_PER_DISSENTER = 2, 6  # wrong paths of the base make some
+# Wrong paths of the base make some dissenters. The dearer spanning is, the more it takes.
+PASSES_PER_DISSENTER, VANTAGES_PER_DISSENTER = 10, 150
 MOST_MISSED = 6  # hops by which one check may move a gate back
 FLOWS_AT_GATE = 3  # more, before a different answer is blamed on routing and not on a balancer
 
@@ -86,7 +87,8 @@ class Graft:
         tracer, base = self._tracer, self._base
         wave = [v for v in telling if v in base.tree.crossings and v not in self._checked]
         most_gates = min(max(12, tracer.vantages // 3), 48)
-        while len(self.dissenters) <= FEW_DISSENTERS + self._passes // PASSES_PER_DISSENTER:
+        few = 1 + tracer.vantages // VANTAGES_PER_DISSENTER
+        while len(self.dissenters) <= few + self._passes // PASSES_PER_DISSENTER:
             self._inner |= base.inner
             ways = base.ways(self._inner)
             gates = Counter(tracer.ledger.identity(way[-1]) for way in ways)

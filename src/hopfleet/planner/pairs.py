@@ -25,6 +25,7 @@ FLOWS_PER_ANSWER = 5
 MOST_WAYS_IN = 3  # that one vantage's flows are taken to be spread over
 # Pairs with egresses can be very many. Flows that one router's may waste, and what a find earns.
 MOST_IDLE, REFUND = 120, 12
+SHARED_IDLE = 4  # times as many, for all the routers before another address
 
 # An identity, or else one address that is not known to share a router with any other.
 Router = tuple[Address, bool]
@@ -44,7 +45,7 @@ class Pairs:
         self._fans: dict[Address, set[Address]] = {}  # all that answered a full search for each
         self._most_idle = MOST_IDLE / math.sqrt(tracer.ledger.shards)  # their searches overlap
         # Flows, by the identity before the egresses.
-        self._idle = tracer.notebook.tallies.counter("idle", Address)
+        self._idle = tracer.notebook.tallies.counter("idle", tuple[Address, bool])
         self._swept: set[tuple[int, Address]] = set()  # a tree, for the faces of an address
 
     def join(self, prefix: int, tree: Tree) -> None:
@@ -122,7 +123,8 @@ class Pairs:
         context, is_egress = Context(one_router=True), graph.is_egress(far)
         known = self._fans.get(far, set())
         answers, sent = {far} | known | self._parallels(far), 0
-        while not (is_egress and self._idle[identity(near)] > self._most_idle):
+        payer = self._payer(near, far)
+        while self._idle[payer] <= self._most_idle * (1 if is_egress else SHARED_IDLE):
             paired = all(self._joins(near, a) for a in answers if graph.may_pair(a))
             if paired and len(known) > 1:
                 break
@@ -131,7 +133,7 @@ class Pairs:
                 self._fans.update(dict.fromkeys(answers, answers))
                 break
             sent += flows
-            self._idle[identity(near)] += flows * is_egress
+            self._idle[payer] += flows
             tries = (self._try(near, far, passage, context) for _ in range(flows))
             for answer in filter(None, await self._tracer.tasks.gather(tries)):
                 if identity(answer) == identity(far) or (is_egress and graph.is_egress(answer)):
@@ -197,9 +199,15 @@ class Pairs:
         if far and (graph.may_pair(far) or far not in graph.nears) and not self._joins(near, far):
             await self.follow(trace, hop)
             before = trace.routers.get(hop - 1)
-            if before and graph.is_egress(far) and not graph.joins(before, far, 0):
-                self._idle[self._identity(before)] -= REFUND
+            if before and not graph.joins(before, far, 0):
+                self._idle[self._payer(before, far)] -= REFUND
         return far
+
+    def _payer(self, near: Address, far: Address) -> tuple[Address, bool]:
+        """Each router before egresses has its own allowance. Those before any other address
+        share one, for they may well be the pieces of one router."""
+        is_egress = self._graph.is_egress(far)
+        return self._identity(near if is_egress else far), is_egress
 
     def _router(self, near: Address, far: Address) -> Router:
         """An identity may rest on nothing but leading to a shared address, which proves nothing."""

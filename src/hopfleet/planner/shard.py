@@ -36,7 +36,9 @@ MOST_AHEAD_S = 0.25  # booked beyond the lead, when ticks are slow in coming
 FADE_S = 3.0
 MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
 
-PREFIXES_PER_SHARD = 25_000
+PREFIXES_PER_SHARD = 12_000
+VANTAGES_TO_DOUBLE = 150  # the probes for each prefix
+CORES_PER_SHARD = 2.5  # agents need the rest
 MOST_SHARDS = 8
 
 
@@ -211,5 +213,6 @@ def shard_count(job: Job, cores: int) -> int:
     """The default for `Settings.shards`. Shards' slots at one router can coincide, so there are
     never more of them than its bucket holds."""
     burst = min(b.burst for b in [job.settings.budget, *(r.budget for r in job.inventory)])
-    wanted = math.ceil(len(job.targets) / PREFIXES_PER_SHARD)
-    return max(1, min(wanted, cores // 3, burst - 2, MOST_SHARDS))
+    work = len(job.targets) * (1 + len(job.vantages) / VANTAGES_TO_DOUBLE)
+    wanted = math.ceil(work / PREFIXES_PER_SHARD)
+    return max(1, min(wanted, int(cores / CORES_PER_SHARD), burst - 2, MOST_SHARDS))

@@ -18,7 +18,7 @@ FIRST_BATCH = 24
 
 # Most tests that look for an unheard-of route are shared out over a block, since an origin's routes
 # cut across its last hops. In case they do not, one in so many prefixes gets its own.
-PREFIXES_PER_EXPLORATION = 12
+PREFIXES_PER_EXPLORATION = 6
 
 MOST_TREES, MOST_ALIKE = 12, 1
 NOISE = 0.04  # fewer strangers than this share are put down to balancers

@@ -18,7 +18,7 @@ from hopfleet.planner.tree import Tree
 
 # A lone tree is tested this many hops before its end: nearer, paths may have met again, and
 # farther, they may not have parted yet.
-LONE_DEPTHS = range(1, 8)
+LONE_DEPTHS = range(8)
 SHALLOW_HEAT = 2  # the last two hops tell less
 MOST_WITNESSES = 5  # for one prefix
 VANTAGES_TRIED = 12  # in search of one from which the trees differ
