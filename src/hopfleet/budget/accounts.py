@@ -88,6 +88,7 @@ class Account(Gate):
         "possible_at",
         "remembered",
         "replies",
+        "sharers",
         "spared",
         "spent_s",
     )
@@ -101,6 +102,7 @@ class Account(Gate):
         self.known_since = now
         self.part = 0.0  # of the budget, leased from the keeper
         self.part_until = 0.0
+        self.sharers = 1.0  # shards that ask it, by the smallest part that this one has had
         self.spent_s = 0.0  # of the whole budget, since the last report
         self.replies = 0
         self.absorbed = 0  # of the replies, those that came with an interface, less those that left
@@ -177,6 +179,7 @@ class Account(Gate):
         self.free_at = max(self.free_at, now) + max(other.free_at - now, 0.0)
         other.cede(self, other.replies)
         self.remembered += other.remembered
+        self.sharers = max(self.sharers, other.sharers)
         self.back_off = self.back_off or other.back_off
         self.known_since = min(self.known_since, other.known_since)
         other.remembered = 0

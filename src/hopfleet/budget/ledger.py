@@ -160,6 +160,8 @@ class Ledger:
                 continue
             before = account.part if self.cursor < account.part_until else self.standing
             account.part, account.part_until = max(part, self.standing), until if part else 0.0
+            if part:
+                account.sharers = max(account.sharers, min(1 / part, self.shards))
             if LEAST_TRUST * account.part > before and account.free_at > self.cursor:
                 # What was booked at the smaller part is paid off at the new one.
                 owed_s = (account.free_at - self.cursor) * before / account.part
@@ -184,7 +186,7 @@ class Ledger:
         return account.pace.slots < self._usual.slots or account.is_backed_off(self.cursor)
 
     def can_spare(self, account: Account) -> bool:
-        room = LEAST_SPARE / self.shards + SPARE_SHARE * self.most_replies
+        room = LEAST_SPARE / account.sharers + SPARE_SHARE * self.most_replies
         return account.spared * math.sqrt(self.dearness(account)) < room
 
     def dearness(self, account: Account) -> float:

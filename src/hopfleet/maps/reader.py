@@ -11,6 +11,7 @@ from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Prefix
 from hopfleet.inputs import parse_prefix
+from hopfleet.inputs.prefixes import MASKS
 from hopfleet.maps.answers import Interface, Link
 from hopfleet.maps.arrays import (
     NONE,
@@ -29,7 +30,6 @@ from hopfleet.maps.manifest import read_manifest
 from hopfleet.maps.restore import restore
 
 _MATCHES_PER_CHUNK = 10_000  # each is tried at every prefix length at once
-_MASKS = np.packbits(np.arange(128) < np.arange(129)[:, None], axis=1)  # by prefix length
 
 
 class Map:
@@ -96,7 +96,7 @@ class Map:
     def _longest(self, keys: Array) -> Array:
         lengths = self._lengths
         candidates = np.empty((len(keys), len(lengths), 17), np.uint8)
-        candidates[..., :16] = keys[:, None, :16] & _MASKS[lengths]
+        candidates[..., :16] = keys[:, None, :16] & MASKS[lengths]
         candidates[..., 16] = lengths
         ids = self.exact(strings(candidates.reshape(-1, 17))).reshape(len(keys), len(lengths))
         ids[lengths > keys[:, 16:]] = NONE

@@ -104,7 +104,7 @@ class Coverage:
         account = ledger.account(stretch.far)
         if not ledger.can_spare(account):
             return 0
-        load = max(account.spared, 0) * ledger.shards / HALVING
+        load = max(account.spared, 0) * account.sharers / HALVING
         wanted = FLOWS_BY_DEPTH[len(stretch.after)] / (1 + load)
         wanted *= RECALLED_SHARE if stretch.far in self.recalled else 1
         return max(round(wanted) - self.flows_along(stretch), 0)

@@ -26,11 +26,7 @@ async def unmask(tracer: Tracer, tree: Tree) -> None:
             continue
         other = first.setdefault((identity(near), identity(after[0]) if after else None), far)
         known = far in graph.faces and other in graph.faces
-        if not (
-            known
-            or graph.coverage.viewers[far] & graph.coverage.viewers[other]
-            or (far, other) in graph.tested
-        ):
+        if not (known or graph.seen_together(far, other) or (far, other) in graph.tested):
             graph.tested.update(((far, other), (other, far)))
             tests.append(_test(tracer, tree, *places[0], far, other))
     await tracer.tasks.gather(tests)
@@ -94,6 +90,8 @@ async def _find_face(
                 await trace.backward(hop, lambda at, _: at < hop)
             if face not in graph.longest_gap:
                 await trace.forward(hop, tree.onward)
+            if face != address and graph.seen_together(face, address):
+                return
             if face in graph.faces or identity(face) == identity(address):
                 graph.add_faces(address, face)
                 if graph.faces[address].get(vantage) == address != face:

@@ -131,6 +131,10 @@ class Graph:
         """All the known faces of a router."""
         return self._faces_with[face]
 
+    def seen_together(self, a: Address, b: Address) -> bool:
+        """By one vantage, so that they are not two faces of a router."""
+        return bool(self.coverage.viewers[a] & self.coverage.viewers[b])
+
     def add_faces(self, a: Address, b: Address) -> None:
         if b not in self._faces_with.get(a, ()):
             faces = self._faces_with.get(a, {a}) | self._faces_with.get(b, {b})

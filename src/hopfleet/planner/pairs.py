@@ -43,8 +43,7 @@ class Pairs:
         self._searched: set[tuple[Router, Address]] = set()
         self._queues: dict[Router, list[tuple[Address, Address]]] = {}  # links, by their near end
         self._fans: dict[Address, set[Address]] = {}  # all that answered a full search for each
-        self._most_idle = MOST_IDLE / math.sqrt(tracer.ledger.shards)  # their searches overlap
-        # Flows, by the identity before the egresses.
+        # Flows, by their payer.
         self._idle = tracer.notebook.tallies.counter("idle", tuple[Address, bool])
         self._swept: set[tuple[int, Address]] = set()  # a tree, for the faces of an address
 
@@ -123,8 +122,7 @@ class Pairs:
         context, is_egress = Context(one_router=True), graph.is_egress(far)
         known = self._fans.get(far, set())
         answers, sent = {far} | known | self._parallels(far), 0
-        payer = self._payer(near, far)
-        while self._idle[payer] <= self._most_idle * (1 if is_egress else SHARED_IDLE):
+        while self._can_pay(near, far):
             paired = all(self._joins(near, a) for a in answers if graph.may_pair(a))
             if paired and len(known) > 1:
                 break
@@ -133,7 +131,7 @@ class Pairs:
                 self._fans.update(dict.fromkeys(answers, answers))
                 break
             sent += flows
-            self._idle[payer] += flows
+            self._idle[self._payer(near, far)] += flows
             tries = (self._try(near, far, passage, context) for _ in range(flows))
             for answer in filter(None, await self._tracer.tasks.gather(tries)):
                 if identity(answer) == identity(far) or (is_egress and graph.is_egress(answer)):
@@ -156,7 +154,8 @@ class Pairs:
             await find_faces(self._tracer, tree)
         router, passage = self._router(near, far), self._graph.passages[near, far, 0]
         for face in sorted(self._graph.faces_with(far)):
-            if (router, face) in self._searched or self._joins(near, face):
+            is_face = face == far or not self._graph.seen_together(face, far)
+            if not is_face or (router, face) in self._searched or self._joins(near, face):
                 continue
             if places := self._places(tree, near, face):
                 self._searched.add((router, face))
@@ -208,6 +207,13 @@ class Pairs:
         share one, for they may well be the pieces of one router."""
         is_egress = self._graph.is_egress(far)
         return self._identity(near if is_egress else far), is_egress
+
+    def _can_pay(self, near: Address, far: Address) -> bool:
+        """Shards' searches at one router overlap, but not wholly."""
+        payer, sharers = self._payer(near, far), self._tracer.ledger.account(far).sharers
+        return self._idle[payer] <= MOST_IDLE * (1 if payer[1] else SHARED_IDLE) / math.sqrt(
+            sharers
+        )
 
     def _router(self, near: Address, far: Address) -> Router:
         """An identity may rest on nothing but leading to a shared address, which proves nothing."""

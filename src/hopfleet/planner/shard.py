@@ -36,7 +36,7 @@ MOST_AHEAD_S = 0.25  # booked beyond the lead, when ticks are slow in coming
 FADE_S = 3.0
 MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
 
-PREFIXES_PER_SHARD = 12_000
+PREFIXES_PER_SHARD = 22_000
 VANTAGES_TO_DOUBLE = 150  # the probes for each prefix
 CORES_PER_SHARD = 2.5  # agents need the rest
 MOST_SHARDS = 8

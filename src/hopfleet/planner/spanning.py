@@ -144,21 +144,17 @@ class Spanner:
         ]
 
     def _aim(self, tree: Tree, vantage: int) -> Aim:
-        """Somewhat past the likeliest junction. When that is wrong the real route is mostly longer,
-        and a probe at the junction's hop would fall on the core."""
+        """Somewhat past the likeliest junction, and past all hot routers. When the junction is
+        wrong the real route is mostly longer, and a probe at its hop would fall on the core."""
         tracer = self._tracer
         if not (junctions := self._junctions(tree, vantage)):
             known = islice(tree.crossings.values(), 8)
             lengths = [hop + tree.onward[address].depth for hop, address in known]
             return Aim(max(1, round(fmean(lengths or [tracer.usual_length])) - 1), None)
         _, hop, address = min(junctions)
-        rest = tree.rest(hop, address)
-        margin = min(MARGIN, len(rest) - 1)
-        for ahead, further in enumerate(rest[:MOST_PAST_HOT]):
-            if ahead >= margin and not tracer.is_hot(address):
-                break
-            hop, address = further
-        return Aim(hop, address)
+        path = [(hop, address), *tree.rest(hop, address)]
+        hot = [place for place, (_, a) in enumerate(path[:-1]) if tracer.is_hot(a)]
+        return Aim(*path[max(hot[-1] + 1 if hot else 0, min(MARGIN, len(path) - 2))])
 
     def _junction_behind(self, tree: Tree, trace: Trace, hop: int) -> Hop | None:
         """The junction that explains an answer further on in the tree, if only one route does."""

@@ -12,7 +12,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.tables import Table
 
-NOWHERE, ANONYMOUS = -1, -2  # in place of an interface
+ANONYMOUS = -2  # in place of an interface; -1 is an address that the network lacks
 _ROWS_PER_FETCH = 100_000
 
 
