@@ -246,3 +246,28 @@ def test_searches_that_wait_are_dropped_once_searching_ends():
     driver.run(1)
     assert driver.ledger.waiting == 0
     assert 10 < driver.count(HOT) < 2 * USUAL_SLOTS
+
+
+def test_bunched_probes_keep_the_budget_when_all_their_chances_are_wrong():
+    driver = Driver()
+    driver.pool.trials = 100_000
+    hot = driver.ledger.account(HOT)
+    driver.ask(HOT, 300, blind=True, in_bunch=True, also=[(hot, 0.12)])
+    driver.run(10)
+    assert driver.count(HOT) == 300
+    slots = sorted(driver.slots[HOT])
+    assert min(later - first for first, later in zip(slots, slots[20:], strict=False)) > 0.19
+
+
+def test_a_router_that_one_shard_alone_asks_is_trusted_no_sooner():
+    rates = []
+    for shards in 1, 8:
+        driver = Driver(familiar=(), shards=shards)
+        driver.pool.trials = 100_000
+        driver.ledger.credit(COLD, 600)  # the fleet's own ramp is over
+        driver.ledger.credit(HOT, 300)
+        driver.ledger.lease({HOT: 1.0}, 100.0)
+        driver.ask(HOT, 1_000)
+        driver.run(3)
+        rates.append(driver.count(HOT, since_s=1.0))
+    assert rates[1] <= rates[0] + 1

@@ -1,0 +1,83 @@
+"""Rounds that start from the last map: they lean on it, and publish only what still holds."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from hopfleet.core.job import Settings, Targets
+from hopfleet.lab.emulator import evolve
+from hopfleet.lab.simulator import simulate
+from hopfleet.maps.paths import routes
+from hopfleet.maps.reader import Map
+from tests.support.lab import tiny
+from tests.support.scripted import Round, Script
+
+GRAFTING = {"agents": 20, "prefixes": 400}  # enough vantages for trees to have bases
+
+
+def two_rounds(tmp_path, network, later, **settings):
+    job = network.job(settings=Settings(**settings))
+    cold = Round(network, job, tmp_path / "cold")
+    return cold, Round(later, job, tmp_path / "warm", previous_map=cold.run.map_dir)
+
+
+@pytest.mark.parametrize("shards", [1, 2])
+def test_an_unchanged_network_is_mapped_as_well_for_fewer_probes(tmp_path, shards):
+    network = tiny(1, **GRAFTING)
+    cold, warm = two_rounds(tmp_path, network, network, shards=shards)
+    warm.check_promises()
+    assert warm.score.load.probes < 0.8 * cold.score.load.probes
+    assert warm.score.links.recall.share > cold.score.links.recall.share - 0.01
+    assert warm.score.paths.accuracy.share > cold.score.paths.accuracy.share - 0.02
+
+
+@pytest.mark.parametrize("seed", [2, 3])
+def test_paths_follow_a_network_that_has_changed_a_great_deal(tmp_path, seed):
+    network = tiny(seed, changed_routes=1.0, changed_links=0.1, multihomed=1.0, **GRAFTING)
+    _, warm = two_rounds(tmp_path, network, evolve(network))
+    assert warm.score.load.overruns == warm.score.links.false == 0
+    assert warm.score.targets.last_hops.share == 1
+    assert warm.score.links.recall.share > 0.97
+    assert warm.score.paths.accuracy.share > 0.93
+
+
+def test_every_link_and_every_hop_of_a_path_answered_in_this_round(tmp_path):
+    network = tiny(4, changed_links=0.2, **GRAFTING)
+    _, warm = two_rounds(tmp_path, network, evolve(network))
+    answered = {row["responder"] for row in warm.rows("hops")}
+    assert {row[end] for row in warm.rows("links") for end in ("near", "far")} <= answered
+    vantages, prefixes = np.divmod(np.arange(20 * 400), 400)
+    paths = routes(Map(warm.run.map_dir), vantages, prefixes)
+    assert {a for route in paths for hop in route.hops for a in hop.addresses} <= answered
+
+
+def _with_link_down(script, near, far):
+    edges, (near, far) = script.network.edges, map(script.names.index, (near, far))
+    edges["redundant"] = True
+    return script.network.without_link(
+        edges["link"][(edges["near"] == near) & (edges["far"] == far)][0]
+    )
+
+
+@pytest.mark.parametrize("appears", [True, False])
+def test_a_branch_that_comes_or_goes_does_so_in_the_map(tmp_path, appears):
+    script = Script("v a", "a b d", "a c d", "d e", vantages="v v v", prefixes={"e": 20})
+    networks = [script.network, _with_link_down(script, "a", "c")]
+    before, after = networks[::-1] if appears else networks
+    cold = Round(before, before.job(), tmp_path / "cold", script.names)
+    warm = Round(after, after.job(), tmp_path / "warm", script.names, previous_map=cold.run.map_dir)
+    assert ({"a c", "c d"} <= warm.check_promises().links()) == appears
+    assert ({"a c", "c d"} <= cold.links()) != appears
+    assert warm.score.paths.accuracy.share == 1
+
+
+def test_targets_and_vantages_may_be_new(tmp_path):
+    network = tiny(5, **GRAFTING)
+    job = network.job()
+    half = Targets(*(column[::2] for column in vars(job.targets).values()))
+    part = replace(job, targets=half, vantages=job.vantages[:-3])
+    cold = simulate(network, part, tmp_path / "cold")
+    warm = Round(network, job, tmp_path / "warm", previous_map=cold.map_dir).check_promises()
+    assert warm.score.targets.last_hops.share == 1
+    assert warm.score.paths.accuracy.share > 0.93
