@@ -271,3 +271,13 @@ def test_a_router_that_one_shard_alone_asks_is_trusted_no_sooner():
         driver.run(3)
         rates.append(driver.count(HOT, since_s=1.0))
     assert rates[1] <= rates[0] + 1
+
+
+def test_an_unlikely_guess_that_keeps_answering_is_booked_in_full():
+    driver, context = Driver(), Context()
+    driver.pool.trials = 100_000
+    driver.ask(HOT, 1_500, context=context, guess=HOT, guess_chance=0.15)
+    driver.run(20)
+    assert driver.count(HOT) > 500
+    assert driver.count(HOT, since_s=10) <= 10 * USUAL_SLOTS * 1.05
+    assert dict(driver.ledger.footprint(context))[driver.ledger.account(HOT)] > 0.9

@@ -36,11 +36,14 @@ def test_a_last_hop_with_many_interfaces_keeps_one_budget(tmp_path):
     assert result.check_promises().ends() == {("dark", "last", 3)}
 
 
-def test_a_tight_router_in_mid_path_is_not_called_silent(tmp_path):
+@pytest.mark.parametrize("seed", range(4))
+def test_a_tight_router_in_mid_path_is_not_called_silent(tmp_path, seed):
     ways_out = [f"tight b{n} c{n}" for n in range(40)]
     prefixes = {f"c{n}": 3 for n in range(40)}
     script = Script("v a tight", *ways_out, vantages="v v", prefixes=prefixes)
-    result = script.set("tight", rate=5, burst=2).run(tmp_path)
+    result = script.set("tight", rate=5, burst=2).run(
+        tmp_path, job={"settings": Settings(seed=seed)}
+    )
     assert result.tally("tight")["drops"] > 0
     assert not [link for link in result.links() if "*" in link]
     assert result.score.false_silent_hops == 0

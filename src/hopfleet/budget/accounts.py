@@ -164,6 +164,10 @@ class Account(Gate):
     def is_backed_off(self, now: float) -> bool:
         return self.back_off is not None and now < self.back_off.until
 
+    def may_withhold(self, now: float) -> bool:
+        back_off = self.back_off
+        return back_off is not None and (now < back_off.until or back_off.is_near(self.replies))
+
     def lose_reply(self, usual_loss: float, missed_at: float, now: float) -> None:
         if self.back_off is None:
             self.back_off = BackOff()

@@ -6,6 +6,7 @@ import math
 # the rate at which it answered.
 LOSSES = 3
 MOST_USUAL_LOSS = 0.03
+NEAR_SHARE = 0.2
 LEAST_RATE = 2.0
 SETTLE_S = 2.0  # until slots booked before have passed
 
@@ -28,6 +29,10 @@ class BackOff:
 
     def rate_at(self, now: float) -> float:
         return float(self.rate * 2 ** ((now - self._since) / self._doubling_s))
+
+    def is_near(self, replies: int) -> bool:
+        """Whether so many were lost lately that a back-off may follow."""
+        return self._losses > 1 and self._losses > NEAR_SHARE * (replies - self._first[0])
 
     def give_up(self) -> None:
         self._relapses, self.until = LOSSES, 0.0

@@ -347,7 +347,7 @@ class Ledger:
         self._recent_loss *= 1 - 1 / LOSS_MEMORY
         if claim.context is not None and late:
             claim.context.answered_late(responder, claim.trial)
-        elif claim.context is not None and self._accounts.get(claim.guess or b"") is not account:
+        elif claim.context is not None and not self._was_expected(claim, account):
             claim.context.answered(responder)
         account.heard_at = max(account.heard_at, self.cursor) + 1 / account.pace.slots
         account.free_at = max(account.free_at, account.heard_at - REPLY_BURST_S)
@@ -356,6 +356,10 @@ class Ledger:
                 return
         account.spared += claim.optional
         self._surprise(claim.pools, account)
+
+    def _was_expected(self, claim: Claim, account: Account) -> bool:
+        """A guess that was thought unlikely must be learned like any other responder."""
+        return claim.guess_chance >= 0.5 and self._accounts.get(claim.guess or b"") is account
 
     def _surprise(self, pools: tuple[Pool, ...], account: Account) -> None:
         """Charge a reply after the fact, so that the router's leased probes make way for it."""

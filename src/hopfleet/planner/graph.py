@@ -107,7 +107,7 @@ class Graph:
         """Whether a router that comes next is withholding replies."""
         ledger, after = self._ledger, self._after.get(self._ledger.identity(address))
         successors = ledger.footprint(after) if after and ledger.losses else []
-        return any(account.is_backed_off(ledger.cursor) for account, _ in successors)
+        return any(account.may_withhold(ledger.cursor) for account, _ in successors)
 
     def is_fickle(self, address: Address) -> bool:
         """Whether silence after this router is a poor sign that a path ends there."""

@@ -116,8 +116,9 @@ class Lookout:
         ends, is_scrambled = tracer.last_hops.get(last_hop, 0), vantage in graph.scrambled_blocks
         nearby = any(graph.is_scrambled(other, self._priority) for other in graph.scrambled_blocks)
         if last_hop not in graph.transit:
-            # Where it shares its hop with another, those that end there by mistake add up.
-            few = USUAL_LAST_HOP if last_hop in graph.unstable else RARE_LAST_HOP
+            # Behind the balancer itself, those that end there by mistake add up.
+            is_behind = last_hop in graph.unstable or graph.is_scrambled(vantage, self._priority)
+            few = USUAL_LAST_HOP if is_behind else RARE_LAST_HOP
             return FICKLE_TRIES if is_scrambled and nearby and ends < few else 0
         if graph.is_fickle(last_hop) or (nearby and ends < USUAL_LAST_HOP):
             return FICKLE_TRIES

@@ -162,7 +162,7 @@ class Prober:
         elif also:
             request.also = also
         request.can_wait = flow.stage == STAGES["detour"]
-        request.in_bunch = flow.roams and pool != "blind"
+        request.in_bunch = pool == "retry" or (flow.roams and pool != "blind")
         request.moot, request.search = moot, pool in SEARCHES
         funnel: Funnel | Context | None
         if guess is None or pool in AT_ONE_HOP:
