@@ -110,6 +110,23 @@ def test_a_dead_vantage_does_not_hold_the_round_up(tmp_path, dies_at_s):
     assert {row["status"] for row in result.rows("destinations")} == {"traced"}
 
 
+def test_a_census_whose_vantage_dies_does_not_flood_the_next_ones_path(tmp_path):
+    chain = " ".join(f"r{n}" for n in range(12))
+    ways_out = [f"r11 last{n}" for n in range(60)]
+    script = Script(
+        f"v0 {chain}",
+        "v1 r0",
+        *ways_out,
+        vantages="v0 v1",
+        prefixes={f"last{n}": 60 for n in range(60)},
+    )
+    for victim in 0, 1:
+        death = Conditions(incidents=(Incident(14, Mishap.CRASH, "agent", victim, 1e6),))
+        result = script.run(tmp_path / str(victim), conditions=death).check_promises()
+        assert result.score.targets.last_hops.share == 1
+        assert max(result.tally(f"r{n}")["requests"] for n in range(11)) < 1_000
+
+
 def test_without_any_agent_every_target_is_unfinished_with_a_reason(tmp_path):
     script = Script("v a b", vantages="v", prefixes={"b": 5})
     death = Conditions(incidents=(Incident(0, Mishap.CRASH, "agent", 0, 1e6),))

@@ -5,7 +5,7 @@ from collections import Counter
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Group
 from hopfleet.planner.blocks import Block
-from hopfleet.planner.lookout import Lookout
+from hopfleet.planner.lookout import MOST_SCOUTS, Lookout
 from hopfleet.planner.loops import Loops, busiest
 from hopfleet.planner.memory import Hint, Memory
 from hopfleet.planner.prober import Flow
@@ -16,7 +16,7 @@ from hopfleet.planner.tracer import Tracer
 AT_ONCE, AGAIN_AT_ONCE = 4_000, 200  # prefixes
 PREFIXES_PER_LOOKOUT, MOST_LOOKOUTS = 15_000, 3
 PATIENT_PREFIXES = 20_000  # in a block, from which on it pays to wait for late errors
-PREFIXES_PER_SCOUT, MOST_SCOUTS = 40, 6  # that go ahead to find how long paths are
+PREFIXES_PER_SCOUT = 40  # which goes ahead to find how long paths are
 
 TWINS_AT = (6, 24, 96, 300)  # prefixes behind one interface
 TWIN_FLOWS = 3

@@ -13,6 +13,7 @@ from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import MAX_FLOW, Outcome
+from hopfleet.core.tasks import Turnstile
 from hopfleet.planner.memory import Hint
 from hopfleet.planner.prober import NO_PRIOR, Flow
 from hopfleet.planner.trace import (
@@ -27,6 +28,8 @@ from hopfleet.planner.trace import (
 from hopfleet.planner.tracer import Tracer
 
 START_QUANTILE = 0.9
+MOST_SCOUTS = 6  # at once
+MORE_PER_SCOUT = 0.2  # in case none finds a length, as when all paths loop
 
 # Address Unreachable waits for neighbour discovery. Coming down meanwhile would draw more errors
 # from the same router, which matters where one router has very many prefixes.
@@ -57,6 +60,7 @@ class Lookout:
     def _move(self, vantage: int | None) -> None:
         self._vantage = vantage
         self.lengths: Counter[int] = Counter()
+        self._scouts = Turnstile(self._tracer.tasks, MOST_SCOUTS)
         self._ends = Context()
         self._learning_until = 0.0
         self.last_hops: dict[Address, tuple[int, Flow]] = {}  # and where a flow met each
@@ -86,7 +90,7 @@ class Lookout:
                 if end.address and not end.loop and tracer.graph.is_fickle(end.address):
                     end, trace = await self._farthest(end, trace)
             except Abandoned:  # a lost agent says nothing about the prefix
-                attempts += tracer.prober.desk.is_alive(vantage)
+                attempts += vantage == self._vantage and tracer.prober.desk.is_alive(vantage)
                 continue
             attempts += 1
             trace.flow.prior = NO_PRIOR
@@ -151,12 +155,26 @@ class Lookout:
         except Abandoned:
             return None
 
+    async def _scout(self, trace: Trace) -> End | None:
+        """Find a path's length knowing nothing, unless others do meanwhile. Such probes all meet
+        the same routers, and a lookout that has moved has thousands of prefixes under way."""
+        tracer, scouts = self._tracer, self._scouts
+        await scouts.enter(0)
+        try:
+            if trace.flow.vantage != self._vantage:
+                raise Abandoned
+            if self.lengths:
+                return None
+            start = round(tracer.usual_length)
+            return await trace.to_end(await trace.descend(start, "blind", tracer.blind.__getitem__))
+        finally:
+            scouts.width += MORE_PER_SCOUT
+            scouts.leave()
+
     async def _find(self, trace: Trace, sites: Container[Address], hint: Hint | None) -> End:
         tracer, contexts = self._tracer, self._contexts
-        if not (hint or self.lengths):
-            start = round(tracer.usual_length)
-            hop = await trace.descend(start, "blind", tracer.blind.__getitem__)
-            return await trace.to_end(hop)
+        if not (hint or self.lengths) and (end := await self._scout(trace)):
+            return end
         if tracer.prober.now < self._learning_until:  # late errors have not shown themselves yet
             ends = tracer.ledger.footprint(self._ends)
             prior = [

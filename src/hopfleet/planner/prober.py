@@ -170,7 +170,7 @@ class Prober:
         else:
             funnel = None if fan is context else fan
         request.funnels = (funnel,) if funnel else ()
-        if flow.roams and (guess is None or guess_chance < 1):
+        if (flow.roams or pool == "blind") and (guess is None or guess_chance < 1):
             request.funnels += (self._lanes[flow.vantage, hop_limit],)
         request.prior, request.prior_until = flow.prior
         if self._haunts and (guess is None or guess_chance < 1):

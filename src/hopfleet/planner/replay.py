@@ -53,11 +53,15 @@ class Replay:
         flow = tracer.flow(passage.vantage, passage.prefix, links[0].priority)
         flow.target, flow.flow, flow.patient = passage.target, passage.flow, False
         trace, expected = Trace(tracer, flow), dict[int, Address]()
-        links = [old for old in links if not (old.forks and tracer.graph.joins(*old.link))]
+        links = [old for old in links if not self._is_seen(old)]
         for (near, far, gap), passage, *_ in links:
             expected |= {passage.hop - 1 - gap: near, passage.hop: far}
         await tracer.tasks.gather(self._ask(trace, *item, SAME_CHANCE) for item in expected.items())
         await tracer.tasks.gather(self._cross(trace, old.link, old.passage.hop) for old in links)
+
+    def _is_seen(self, old: OldLink) -> bool:
+        graph = self._tracer.graph
+        return graph.joins(*old.link) if old.forks else old.link in graph.links
 
     async def _ask(self, trace: Trace, hop: int, expected: Address, chance: float) -> None:
         with suppress(Abandoned):

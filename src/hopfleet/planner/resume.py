@@ -67,6 +67,7 @@ def _keep_evidence(tracer: Tracer) -> None:
     coverage.askers = tallies.counter("askers", Address)
     coverage.doubts = tallies.counter("doubts", tuple[Address, Address])
     coverage.foreign = tallies.set("foreign", Address)
+    coverage.recalled = tallies.set("recalled", Address)
     graph.transit = tallies.set("transit", Address)
     graph.idle_sweeps = tallies.counter("idle_sweeps", tuple[Address, Address])
     approaches.checks = tallies.counter("checks", tuple[int, Address])
