@@ -1,5 +1,6 @@
 """Rounds of `hopfleet map` on an emulated network, in real time, audited against its truth."""
 
+import math
 import os
 import subprocess
 import sys
@@ -30,7 +31,8 @@ from hopfleet.net import free_addresses
 
 SAMPLE_S = 0.1
 PROGRESS_S = 1.0
-AGENTS_PER_HOST = 60  # an emulator process for each
+AGENTS_PER_HOST, PREFIXES_PER_HOST = 60, 40_000  # an emulator process for each
+BUSIEST_PREFIXES = 160_000  # with more, a round is longer but no busier
 NICENESS = 10  # of the fleet: real routers do not wait for its CPU, so emulated ones must not
 
 Progress = Callable[[str, FleetStatus], None]  # given the web page's address
@@ -60,7 +62,8 @@ class Outcome(msgspec.Struct):
 def run_demo(scenario: Scenario, directory: Path, progress: Progress | None) -> Iterator[Outcome]:
     """Leaves the input files, `state`, and `network-N` and `map-N` for each round."""
     network, maps = generate(scenario.shape, scenario.seed), list[Path]()
-    hosts = -(-scenario.shape.agents // AGENTS_PER_HOST)
+    agents, prefixes = scenario.shape.agents, min(scenario.shape.prefixes, BUSIEST_PREFIXES)
+    hosts = math.ceil(max(agents / AGENTS_PER_HOST, prefixes / PREFIXES_PER_HOST))
     for version in range(1, scenario.rounds + 1):
         network = evolve(network) if maps else network
         network.save(network_dir := directory / f"network-{version}")

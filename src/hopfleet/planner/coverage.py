@@ -77,6 +77,10 @@ class Coverage:
         """Whether others have looked for the interface's siblings, or will."""
         return far in self.foreign or far in self.recalled
 
+    def share_due(self, far: Address) -> float:
+        """Of a search at an interface."""
+        return RECALLED_SHARE if far in self.recalled else 1.0
+
     def wants(self, stretch: Stretch) -> bool:
         far = stretch.far
         return bool(self.due_at(far) or self.strangers_due(far) or self.due_along(stretch))
@@ -105,6 +109,5 @@ class Coverage:
         if not ledger.can_spare(account):
             return 0
         load = max(account.spared, 0) * account.sharers / HALVING
-        wanted = FLOWS_BY_DEPTH[len(stretch.after)] / (1 + load)
-        wanted *= RECALLED_SHARE if stretch.far in self.recalled else 1
+        wanted = FLOWS_BY_DEPTH[len(stretch.after)] * self.share_due(stretch.far) / (1 + load)
         return max(round(wanted) - self.flows_along(stretch), 0)

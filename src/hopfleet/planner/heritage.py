@@ -17,8 +17,8 @@ from hopfleet.planner.tree import Tree
 # One vantage and one tree in so many inherit nothing, in turn, so that no error lasts.
 RENEWAL = 8
 TAIL_HOPS = 8  # of a tree, which it inherits without a check
-GAP_CHECKS_S = 3.0
-OTHER_SHARDS = 0.3  # of the time that the replay took here
+GAP_CHECKS_S = 2.0
+OTHER_SHARDS = 0.1  # of the time that the replay took here
 
 
 class OldPath(NamedTuple):

@@ -25,6 +25,7 @@ FLOWS_PER_ANSWER = 5
 MOST_WAYS_IN = 3  # that one vantage's flows are taken to be spread over
 # Pairs with egresses can be very many. Flows that one router's may waste, and what a find earns.
 MOST_IDLE, REFUND = 120, 12
+DEAR = 1_500  # replies, beyond which the routers before one are taken to be as their identities say
 SHARED_IDLE = 4  # times as many, for all the routers before another address
 
 # An identity, or else one address that is not known to share a router with any other.
@@ -211,14 +212,14 @@ class Pairs:
     def _can_pay(self, near: Address, far: Address) -> bool:
         """Shards' searches at one router overlap, but not wholly."""
         payer, sharers = self._payer(near, far), self._tracer.ledger.account(far).sharers
-        return self._idle[payer] <= MOST_IDLE * (1 if payer[1] else SHARED_IDLE) / math.sqrt(
-            sharers
-        )
+        most = MOST_IDLE * (1 if payer[1] else SHARED_IDLE) * self._graph.coverage.share_due(far)
+        return self._idle[payer] <= most / math.sqrt(sharers)
 
     def _router(self, near: Address, far: Address) -> Router:
         """An identity may rest on nothing but leading to a shared address, which proves nothing."""
         graph, identity = self._graph, self._identity
-        is_proven = self._tracer.is_hot(far) or any(
+        is_dear = self._tracer.heat(far) * self._tracer.ledger.account(far).sharers > DEAR
+        is_proven = is_dear or any(
             identity(f) != identity(far) and not graph.may_pair(f) for f in graph.fars.get(near, ())
         )
         return identity(near) if is_proven else near, is_proven
