@@ -23,7 +23,7 @@ from hopfleet.planner.tree import Tree
 from hopfleet.planner.ways_back import find_ways_back
 
 FEW_VANTAGES = 16  # with no more than these, spanning costs what grafting does
-BASES_TRIED = 3
+BASES_TRIED, MOST_COMPARED = 3, 24
 MOST_WAITS = 3  # for a base that is still being spanned
 INDEXED_DEPTH = 3  # without origins, a base is tried for trees that meet it this near its end
 PATIENCE_S = 6.0  # for the search for branches, whose last flows may wait long at a hot router
@@ -160,7 +160,8 @@ class Forest:
             bases = [base for base in dict.fromkeys(near + self._bases[block]) if base not in tried]
             bases = [base for base in bases if not tree.is_stranger_to(base.tree)]
             ready = [base for base in bases if base.tree.ready.done]
-            ranked = [(base.disagreements(tree), -base.grafts, i) for i, base in enumerate(ready)]
+            likely = ready[:MOST_COMPARED]
+            ranked = [(base.disagreements(tree), -base.grafts, i) for i, base in enumerate(likely)]
             if ranked and min(ranked)[0] <= 1:
                 base = ready[min(ranked)[2]]
                 graft = Graft(tracer, tree, base)

@@ -32,7 +32,6 @@ class OldLink(NamedTuple):
     link: Link
     passage: Passage
     priority: int  # of the passage's block
-    forks: bool  # its near end leads elsewhere too
 
 
 class Memory:
@@ -85,8 +84,7 @@ class Memory:
         links = zip(nears, fars, *values(old.gap), strict=True)
         targets = packed(old.target[rows])
         passages = map(Passage, *values(vantages, prefixes, old.hop), targets, *values(old.flow))
-        forks = np.bincount(old.near)[old.near] > 1
-        return list(map(OldLink, links, passages, *values(priorities[old.prefix], forks)))
+        return list(map(OldLink, links, passages, *values(priorities[old.prefix])))
 
     def paths(self, tree: int) -> Iterator[tuple[int, list[Hop], int]]:
         """Each vantage whose path was known, that path, and the hop of its crossing."""

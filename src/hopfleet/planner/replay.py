@@ -1,7 +1,7 @@
 """A warm round sees the last map's links again by sending the flows that crossed them."""
 
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from contextlib import suppress
 from functools import partial
 
@@ -28,6 +28,10 @@ class Replay:
         self._tracer = tracer
         self._pairs = pairs
         self._untried = links
+        # Leading to one router may be all that an identity rests on, so only others are trusted.
+        identity = tracer.ledger.identity
+        onward = {(old.link[0], identity(old.link[1])) for old in links}
+        self._forks = {near for near, n in Counter(near for near, _ in onward).items() if n > 1}
         self._fans: defaultdict[Address, Context] = defaultdict(partial(Context, one_router=True))
 
     async def run(self) -> None:
@@ -37,8 +41,7 @@ class Replay:
         flows: defaultdict[Passage, list[OldLink]] = defaultdict(list)
         for old in untried:
             near, far, gap = old.link
-            # Leading to one address may be all that an identity rests on.
-            key = tracer.ledger.identity(near) if old.forks else near, far, gap
+            key = tracer.ledger.identity(near) if near in self._forks else near, far, gap
             if key in taken:
                 self._untried.append(old)
             else:
@@ -51,8 +54,7 @@ class Replay:
     async def make_up(self) -> None:
         """Try the other flows of the links that are still missing."""
         for _ in range(MORE_PASSES):
-            joins = self._tracer.graph.joins
-            self._untried = [old for old in self._untried if not joins(*old.link)]
+            self._untried = [old for old in self._untried if not self._is_seen(old)]
             await self.run()
         self._untried = []
 
@@ -79,7 +81,7 @@ class Replay:
 
     def _is_seen(self, old: OldLink) -> bool:
         graph = self._tracer.graph
-        return graph.joins(*old.link) if old.forks else old.link in graph.links
+        return graph.joins(*old.link) if old.link[0] in self._forks else old.link in graph.links
 
     async def _ask(
         self, trace: Trace, hop: int, expected: Address, chance: float, near: Address | None

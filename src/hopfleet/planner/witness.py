@@ -3,11 +3,11 @@
 Prefixes behind one router need not share a path: some may be announced through one provider only.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from itertools import combinations, groupby
-from operator import itemgetter
 from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
@@ -79,6 +79,8 @@ class Witnesses:
         self._seen: dict[tuple[int, int, int], set[Address | None]] = defaultdict(set)
         self._flows: Counter[tuple[int, int, int]] = Counter()
         self._chosen: dict[tuple[Tree, ...], Task[Witness | None]] = {}
+        self._places: defaultdict[object, dict[int, list[tuple[float, Witness]]]]
+        self._places = defaultdict(dict)  # by the trees and kinds, and then by vantage
         self._uses: Counter[tuple[Tree, ...]] = Counter()
 
     async def match(
@@ -200,43 +202,56 @@ class Witnesses:
     def _choose(self, trees: list[Tree], kinds: list[Tree]) -> Witness | None:
         """Where the trees differ most surely, at the coldest router."""
         tracer = self._tracer
-        alive, rng, graph = tracer.prober.desk.alive, tracer.rng, tracer.graph
+        alive, rng = tracer.prober.desk.alive, tracer.rng
         is_lone = len(trees) == 1 and not kinds
-        options: list[tuple[float, Witness]] = []
-        best = None
+        places = self._places[tuple(trees), tuple(kinds)]
+        best, least = None, math.inf
         for attempt in range(VANTAGES_TRIED if alive else 0):
             known = self._telling and attempt % 4 == 0 and rng.random() < 0.6
             vantage = rng.choice(self._telling if known else alive)
-            paths = [dict(tree.path(vantage)) for tree in trees]
-            if not all(paths) or not tracer.prober.desk.is_alive(vantage):
+            if not tracer.prober.desk.is_alive(vantage):
                 continue
-            others = [dict(kind.path(vantage)) for kind in kinds]
-            routers = [set(map(tracer.ledger.identity, path.values())) for path in others]
-            for hop, doubt in self._lone(paths[0]) if is_lone else self._partings(paths, others):
-                if not all(hop in path for path in paths):
-                    continue
-                addresses = [path[hop] for path in paths]
-                if any(map(tracer.is_spent, addresses)):
-                    continue
-                passing = [
-                    [kind for kind, on in zip(kinds, routers, strict=True) if router in on]
-                    for router in map(tracer.ledger.identity, addresses)
-                ]
-                # Where no kind passes, the path has come to what is this last hop's own.
-                if is_lone or len(trees) > 1 or passing[0]:
-                    heat = doubt * (max(map(tracer.heat, addresses)) + 50)
-                    heat *= HOT_HEAT if any(map(tracer.is_hot, addresses)) else 1
-                    heat *= 1 if graph.balanced.isdisjoint(addresses) else BALANCED_HEAT
-                    heat *= 1 if graph.unstable.isdisjoint(addresses) else UNSTABLE_HEAT
-                    options.append((heat, Witness(vantage, hop, addresses, passing)))
-            if options:
-                _, best = min(options, key=itemgetter(0))
-                is_cool = not any(map(tracer.is_hot, best.expected))
-                if is_cool and (is_lone or attempt + 1 >= VANTAGES_COMPARED):
-                    break
+            if vantage not in places:
+                places[vantage] = list(self._find_places(trees, kinds, vantage))
+            for doubt, witness in places[vantage]:
+                if (cost := doubt * self._cost(witness.expected)) < least:
+                    best, least = witness, cost
+            is_cool = best and not any(map(tracer.is_hot, best.expected))
+            if is_cool and (is_lone or attempt + 1 >= VANTAGES_COMPARED):
+                break
         if best:
             tracer.expect(best.expected[0])
         return best
+
+    def _find_places(
+        self, trees: list[Tree], kinds: list[Tree], vantage: int
+    ) -> Iterator[tuple[float, Witness]]:
+        """One vantage's witnesses, each after a weight that is low if it tells surely."""
+        identity, is_lone = self._tracer.ledger.identity, len(trees) == 1 and not kinds
+        paths = [dict(tree.path(vantage)) for tree in trees]
+        if not all(paths):
+            return
+        others = [dict(kind.path(vantage)) for kind in kinds]
+        routers = [set(map(identity, path.values())) for path in others]
+        for hop, doubt in self._lone(paths[0]) if is_lone else self._partings(paths, others):
+            if all(hop in path for path in paths):
+                addresses = [path[hop] for path in paths]
+                passing = [
+                    [kind for kind, on in zip(kinds, routers, strict=True) if router in on]
+                    for router in map(identity, addresses)
+                ]
+                # Where no kind passes, the path has come to what is this last hop's own.
+                if is_lone or len(trees) > 1 or passing[0]:
+                    yield doubt, Witness(vantage, hop, addresses, passing)
+
+    def _cost(self, addresses: list[Address]) -> float:
+        tracer, graph = self._tracer, self._tracer.graph
+        if any(map(tracer.is_spent, addresses)):
+            return math.inf
+        heat = max(map(tracer.heat, addresses)) + 50
+        heat *= HOT_HEAT if any(map(tracer.is_hot, addresses)) else 1
+        heat *= 1 if graph.balanced.isdisjoint(addresses) else BALANCED_HEAT
+        return heat * (1 if graph.unstable.isdisjoint(addresses) else UNSTABLE_HEAT)
 
     @staticmethod
     def _lone(path: Path) -> list[tuple[int, float]]:
