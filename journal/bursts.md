@@ -107,3 +107,23 @@ We had also just raised that, and the fleet's ramp, for 2% of the time. Both wen
 The last costs eight simulated one-shard `small` rounds 24%, about 12 s each. So it applies only with several
 shards, whose rounds are longer. This seed was tuned on, and a peak of 93 leaves little room. Run once side by side
 on `medium` seed 401, the last row fell about 10 s behind the second, and ended at 237 s against 252.
+
+## Bunches that no footprint foresaw
+
+Four more causes came from the same logs, once rounds had loss, failing links, dying agents and a last map.
+All are from the simulator.
+
+| cause | seen as | cure |
+|---|---|---|
+| Many trees follow one new route at once, each in a context of its own | 43 probes in 0.4 s from one vantage at one hop | the [worst case](charging.md), and 50 doubtful probes a second for each vantage and hop |
+| A route grows longer, and retries "past the end" all reach the last hop. A context did not learn its own guess | 10 routers overrun in one warm round with a link failure | it learns unlikely guesses. Then none in 32 such rounds |
+| A census's agent dies, and thousands of prefixes start blind from the next | 2 of 3 rounds with faults | six scouts at a time. Then none in 28 |
+| A replay begins at full speed on identities that the last round left in pieces | 2 of 40 warm `small` rounds | a pass takes 10 s. Then none in 80 |
+
+The first `meridian` round overran two routers of 4 or 5 interfaces during the census. The likely cause, found by
+reading and not by replaying: an identity was trusted after 500 replies divided by the number of shards, but a last
+hop is asked by one shard alone.
+
+**Not cured:** `small` seed 432 without an inventory. Three hubs are joined by bundles of 16, and one answers from its
+egress, so each stays in pieces because its neighbours do. It overran in 2 of 11 rounds, and the others peaked at 86 to 95. Two
+rules that gave siblings more votes before such a router changed nothing.

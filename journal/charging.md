@@ -12,9 +12,25 @@ formula, the effective bandwidth of a queue: with a bucket of 1 any chance costs
 with a bucket of 10 a small chance costs chance / 38 s. `Account.charge` interpolates between them,
 so tight routers get candidate sets and usual ones get chances.
 
-Candidate sets were **not** run for usual routers. The argument against them is on paper only: the
-census asks thousands of prefixes in one context, whose candidates are all of an origin's last hops,
-so the whole origin would go at one router's rate. A measured comparison is still owed.
+The deepest bursts then turned out to hold no surprise at all: 43 probes in 0.4 s, each booked at 20%,
+and all arriving. So there is a third policy, **worst case**. It charges chances, and also keeps a second
+clock at each router that counts in full every bunched probe with a chance above 10%, at 85 a second.
+
+`python -m bench.charging --seeds 8 --first 901` (`small`, virtual time, one run each):
+
+| policy | overruns | highest peak | seconds: median, range |
+|---|--:|--:|--:|
+| candidate sets | 0 | 62% | 74, 62 to 83 |
+| chances | 0 | 95% | 51, 40 to 61 |
+| **worst case** | 0 | 71% | 45, 39 to 52 |
+
+Eight rounds cannot rank them by overruns, so the peak stands in. Chances alone had overrun a router in 2 of 10
+`mid` rounds before. Candidate sets leave the most room, for 60% more time, and do nothing about surprises or
+split identities, which are what is left. That the worst case was the quickest is probably chance.
+
+With the second clock at 75 a second and from a chance of 5%, hot routers got 25 replies a second and `mid` took
+104 to 120 s. Counting unlikely replies against their pool's reserve, as surprises are, slows all cold work for one
+router's sake. Two rounds of 600 agents took 301 and 318 s against 276 and 337, with no shallower bursts.
 
 **One ledger, or ledgers by router, or one in each shard.** A footprint spans several routers, so
 ledgers by router need a transaction for each probe. One ledger is a master on the probing path. We

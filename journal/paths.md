@@ -106,3 +106,8 @@ rarer, but not gone, so the audit still gives two figures. Even the narrow one, 
 hops, is 1 to 4 in about a third of `mid` rounds, and was 1 on `medium` seed 301. Showing such hops
 as `unknown` wherever the evidence is weak was not built: a third of all paths have a silent hop,
 and many of the wrong ones belong to prefixes that passed every test.
+
+Later, 19 such hops were traced back, in 480,000 paths. Sixteen lay in a vantage's own approach, and in about half the
+neighbouring hops were right only by coincidence, through branches of unequal length. A point-to-point address names the silent
+router before it, so all come before a loopback, a LAN or an egress. Checking every such silence from every vantage left the
+count where it was, and probably added 150 s to a round of 600 agents. Showing them as `unknown` would cost an estimated 4 points of accuracy.

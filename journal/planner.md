@@ -74,3 +74,29 @@ better, because a scrambled vantage's losses were no longer blamed on anyone. No
 Over eight simulated pairs on two such seeds, the slowest round went from 790 s to 243 s. One of
 the eight new rounds overran a router (3 drops), and none of the old ones. That is too few to tell
 chance from cause.
+
+## Asking hot routers less, and many vantages
+
+Simulated, one run each, on seeds that were tuned on. A ledger that knew each probe's router was used to count probes faster.
+
+| change | effect |
+|---|---|
+| Look for branches one hop past a hot router, whose link names it | the hottest router of `mid` went from 3,193, 2,600 and 2,989 replies to 2,444, 2,350 and 2,382; recall was the same |
+| Let grafts part at hot gates, and 6 hops at a time | trees spanned, with 150 vantages and about 280 routes: 494 to 337 |
+| Check as many paths of a tree as its block has prefixes | about half the spot checks with 150 vantages. With 40, wrong silences rose, so every tree gets 64 |
+| Accept a junction however far behind the aim, also at a hot router | 2.4 probes a crossing became 2.3 |
+| Cap the search for pairs at one address, and refute faces that one vantage saw both of | with 4 shards, 5,947 replies at one router became 3,439 |
+
+Together they took two rounds of 600 agents and 20 core routers from 1.30M and 1.37M probes to 0.89M and 0.98M, and from
+332 and 358 s to 276 and 337 s.
+
+Refusing hot gates had been a mistake at scale. A large origin's gateways grow hot, so its grafts failed, each failure was spanned
+from every vantage through those gateways, and they grew hotter.
+
+What did not help:
+
+- **Stopping loops, faces, spot checks and sorting with the searches.** No round ended sooner, and recall fell to 98.7% on one seed.
+- **Half as many tests for unheard-of routes, and more tolerant grafts.** They saved a few seconds, and put four times as many prefixes in
+  the wrong tree on one seed. I did not separate the two.
+- **Sorting prefixes against a block's bases, before their own trees are grown,** was not built. With no sorting at all, `mid` still
+  took 70 to 81 s against 90 to 120, so it could not gain much.

@@ -132,27 +132,17 @@ class Account(Gate):
         part = self.part if start < self.part_until else standing
         budget, slots, random, _, most = self.pace
         even = chance * max(part, 1 - 1 / (part * budget.burst))  # others' slots may coincide
-        whole_s = min(chance / (random + (slots - random) * even), max(chance / slots, 1 / most))
-        self.charged, plain_s = self.charged + chance, whole_s
-        if self.charged > CALIBRATED_AFTER:
-            # A wrong guess is booked twice: at the router expected, and at the one that answered.
-            if self.back_off is None and random > slots / 2:
-                whole_s *= min(max(self.heard / self.charged, LEAST_CALIBRATION), 1.0)
-            if self.charged > 4 * CALIBRATED_AFTER:
-                self.charged, self.heard = self.charged / 2, self.heard / 2
+        plain_s = min(chance / (random + (slots - random) * even), max(chance / slots, 1 / most))
+        whole_s = plain_s * self._calibrate(chance)
         standing_s = whole_s / standing if standing < LEAST_TRUST else math.inf
-        if self.name is None:
-            trusted_from = max(trusted_from, LEAST_TRUSTED * part)
-            whole_s /= min(LEAST_TRUST + (1 - LEAST_TRUST) * self.replies / trusted_from, 1.0)
-        cost_s = min(whole_s / part, standing_s)
+        least_s = 0.0
+        if self.name is None:  # it may be one piece of a router
+            whole_s /= self._trust(max(trusted_from, LEAST_TRUSTED * part))
+            least_s = chance / (self._allowance(part, standing) * slots)
         if self.back_off is not None and start < self.back_off.until:
             # The replies that it dropped have made it look less likely than it is.
-            cost_s = max(cost_s, min(10 * chance, 1.0) / self.back_off.rate_at(start))
-        if self.name is None:
-            first, gain = ALLOWANCE_ALONE if standing == 1 else ALLOWANCE_SHARED
-            first *= min(max(part, 2 * standing), 1)
-            allowance = first + gain * (self.replies + self.remembered)
-            cost_s = max(cost_s, chance / (allowance * slots))
+            least_s = max(least_s, min(10 * chance, 1.0) / self.back_off.rate_at(start))
+        cost_s = max(min(whole_s / part, standing_s), least_s)
         self.spent_s += whole_s
         # A probe that another router has put off must not take the time between from this one.
         self.free_at = max(self.free_at, start if chance > 0.4 else now) + cost_s
@@ -160,6 +150,24 @@ class Account(Gate):
             possible_s = cost_s / plain_s / (POSSIBLE_GAIN * slots)
             self.possible_at = max(self.possible_at, now - POSSIBLE_SLACK_S) + possible_s
             self.free_at = max(self.free_at, self.possible_at)
+
+    def _calibrate(self, chance: float) -> float:
+        """Count a charge, and return how much of such charges has come true. A wrong guess is
+        booked twice: at the router expected, and at the one that answered."""
+        self.charged += chance
+        if self.charged > 4 * CALIBRATED_AFTER:
+            self.charged, self.heard = self.charged / 2, self.heard / 2
+        has_slack = self.back_off is None and self.pace.random > self.pace.slots / 2
+        if self.charged <= CALIBRATED_AFTER or not has_slack:
+            return 1.0
+        return min(max(self.heard / self.charged, LEAST_CALIBRATION), 1.0)
+
+    def _trust(self, trusted_from: float) -> float:
+        return min(LEAST_TRUST + (1 - LEAST_TRUST) * self.replies / trusted_from, 1.0)
+
+    def _allowance(self, part: float, standing: float) -> float:
+        first, gain = ALLOWANCE_ALONE if standing == 1 else ALLOWANCE_SHARED
+        return first * min(max(part, 2 * standing), 1) + gain * (self.replies + self.remembered)
 
     def is_backed_off(self, now: float) -> bool:
         return self.back_off is not None and now < self.back_off.until

@@ -28,7 +28,7 @@ class Context(Ramp):
     A new context borrows the footprint of its `wider` one, which learns from it in turn.
     """
 
-    width = 1.0
+    width = 1.0  # when it serves as a funnel
     __slots__ = (
         "_footprint",
         "_late",

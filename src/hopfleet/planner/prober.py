@@ -107,6 +107,7 @@ class Prober:
         self.refusers: dict[int, Address] = {}  # who answers probes past the end of each prefix
         self.seen_by: dict[Address, int] = {}  # a vantage for each router interface
         self._toward: defaultdict[int, Pool] = defaultdict(lambda: Pool(local=True))  # by priority
+        # By vantage and hop limit.
         self._lanes: defaultdict[tuple[int, int], Funnel] = defaultdict(lambda: Funnel(LANE_WIDTH))
         self._haunts = Haunts(ledger)  # by block and hop limit
         self._instead: defaultdict[tuple[str, Address], Context] = defaultdict(

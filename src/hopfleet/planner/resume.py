@@ -1,9 +1,9 @@
 """Taking up a shard from what its earlier owners saved."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
-from typing import Any, TypeVar
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -13,25 +13,20 @@ from hopfleet.core.findings import ADDRESS, NO_PREFIX, Ending, Purpose, Stage
 from hopfleet.core.probes import Outcome
 from hopfleet.planner.blocks import Block
 from hopfleet.planner.census import Census
-from hopfleet.planner.coverage import FLOWS_BY_DEPTH, FLOWS_PER_INTERFACE
-from hopfleet.planner.graph import Link, Passage
+from hopfleet.planner.graph import Passage
+from hopfleet.planner.handover import keep_counts, keep_progress
 from hopfleet.planner.lookout import Lookout
 from hopfleet.planner.notebook import Row, to_rows
 from hopfleet.planner.stitch import stitch
 from hopfleet.planner.survey import Survey
-from hopfleet.planner.tallies import Tallies
 from hopfleet.planner.trace import Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Onward, Place, Tree
 
-MOST_FOLLOWED = 64  # flows, beyond which no interface is worth following back from
 SPREAD_S = 1.5  # trees set out over this long, or no probe would leave until all had planned
 NEWS_S = 2.0  # for other shards' links to arrive
-SPARED_STEP = 10  # replies; fewer are not worth saving
 
 Saved = Mapping[str, pa.Table]
-K = TypeVar("K")
-LINK: type[Link] = tuple[Address, Address, int]
 
 
 def resume_tracer(tracer: Tracer, saved: Saved) -> None:
@@ -41,9 +36,7 @@ def resume_tracer(tracer: Tracer, saved: Saved) -> None:
     for address, replies, vantages in to_rows(seen):
         coverage.viewers[address] = sum(1 << v for v in vantages)
         tracer.ledger.credit(address, replies)
-    _keep_evidence(tracer)
-    _keep_doubts(tracer)
-    _keep_spending(tracer)
+    keep_counts(tracer)
     graph.follow(to_rows(saved["links"]))
     graph.follow_faces(to_rows(saved["faces"]))
     tracer.approaches.follow(to_rows(saved["approaches"]))
@@ -54,88 +47,8 @@ def resume_tracer(tracer: Tracer, saved: Saved) -> None:
         tracer.last_hops[entry["values"]] = entry["counts"]
 
 
-def _keep_evidence(tracer: Tracer) -> None:
-    """What has been searched and checked enough."""
-    tallies, graph, approaches = tracer.notebook.tallies, tracer.graph, tracer.approaches
-    coverage = graph.coverage
-    coverage.hits = tallies.counter("hits", Address, FLOWS_PER_INTERFACE)
-    coverage.followed = tallies.counter("followed", Address, MOST_FOLLOWED)
-    coverage.followers = tallies.counter("followers", Address)
-    coverage.flows = tallies.counter("flows", int, max(FLOWS_BY_DEPTH))
-    coverage.top_ups = tallies.counter("top_ups", Address)
-    coverage.under_way = tallies.counter("under_way", Address)
-    coverage.askers = tallies.counter("askers", Address)
-    coverage.doubts = tallies.counter("doubts", tuple[Address, Address])
-    coverage.foreign = tallies.set("foreign", Address)
-    coverage.recalled = tallies.set("recalled", Address)
-    graph.transit = tallies.set("transit", Address)
-    graph.idle_sweeps = tallies.counter("idle_sweeps", tuple[Address, Address])
-    approaches.checks = tallies.counter("checks", tuple[int, Address])
-    approaches.errors = tallies.counter("errors", tuple[int, Address])
-    approaches.branching = tallies.counter("branching", Address)
-
-
-def _keep_doubts(tracer: Tracer) -> None:
-    """What per-packet balancers may have made up. It is weighed only when tracing is over."""
-    tallies, graph = tracer.notebook.tallies, tracer.graph
-    graph.unstable = tallies.set("unstable", Address)
-    graph.scrambled = tallies.set("scrambled", tuple[int, Address])
-    graph.sponsors = tallies.counter("sponsors", LINK)
-    graph.sightings = tallies.counter("sightings", LINK)
-    graph.seen_by = tallies.counter("seen_by", LINK)
-    graph.doubters = _keep_sets(tallies, "doubters", LINK, lambda: graph.doubters)
-    graph.scrambled_blocks = _keep_sets(tallies, "blocks", int, lambda: graph.scrambled_blocks)
-
-
-def _keep_sets(
-    tallies: Tallies, name: str, key: type[K], read: Callable[[], dict[K, set[int]]]
-) -> dict[K, set[int]]:
-    saved = tallies.watch(
-        name,
-        key,
-        frozenset[int],
-        lambda: {k: frozenset(v) for k, v in read().items()},
-        closely=True,
-    )
-    return {k: set(v) for k, v in saved.items()}
-
-
-def _keep_spending(tracer: Tracer) -> None:
-    """The pools' records, and what routers have spared for optional probes."""
-    tallies, ledger, pools = tracer.notebook.tallies, tracer.ledger, tracer.prober.pools
-
-    def records() -> dict[str, tuple[int, int]]:
-        return {name: (pool.trials, pool.replies) for name, pool in pools.items()}
-
-    def spared() -> dict[Address, int]:
-        busy = (account for account in ledger.accounts() if abs(account.spared) >= SPARED_STEP)
-        return {account.identity: round(account.spared) for account in busy}
-
-    for name, record in tallies.watch("pools", str, tuple[int, int], records).items():
-        pools[name].trials, pools[name].replies = record
-    for identity, replies in tallies.watch("spared", Address, int, spared).items():
-        ledger.account(identity).spared = replies
-
-
-def _keep_progress(survey: Survey, tracer: Tracer) -> None:
-    tallies, ledger, blocks = tracer.notebook.tallies, tracer.ledger, survey.blocks
-
-    def lessons() -> dict[int, tuple[int, list[int]]]:
-        return {rank: (block.explorations, block.telling[:]) for rank, block in enumerate(blocks)}
-
-    def ending() -> dict[str, bool]:
-        return {"closing": tracer.closing, "searching": ledger.searching}
-
-    for rank, lesson in tallies.watch("lessons", int, tuple[int, list[int]], lessons).items():
-        blocks[rank].explorations, blocks[rank].telling[:] = lesson
-    age = tallies.watch("age", str, float, lambda: {"survey": tracer.prober.now - survey.began})
-    survey.began -= age.get("survey", 0.0)
-    if saved := tallies.watch("ending", str, bool, ending):
-        tracer.closing, ledger.searching = saved["closing"], saved["searching"]
-
-
 def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
-    _keep_progress(survey, tracer)
+    keep_progress(survey, tracer)
     if len(saved["ends"]):
         block_of = {p: block for block in survey.blocks for p in block.prefixes.tolist()}
         last_hops = _restore_ends(survey, tracer, block_of, saved)

@@ -25,9 +25,7 @@ LEAST_AT_ONCE = 500
 
 DEPTH_WEIGHT = 1.3  # in choosing a junction, a hop of the tree against one of the approach
 MARGIN = 2  # hops
-MOST_PAST_HOT = 4
-AIM_CHANCE, INHERIT_CHANCE = 0.6, 0.9
-FLOWS_TO_INHERIT = 2  # the first may take a balancer's other branch
+AIM_CHANCE = 0.6
 
 
 class Aim(NamedTuple):
@@ -52,7 +50,6 @@ class Spanner:
         tracer.rng.shuffle(vantages)
         waiting = deque(vantages)
         workers: list[Task[None]] = []
-
         old_paths = self._heritage.paths(tree) if self._heritage else {}
 
         async def work() -> None:
@@ -75,7 +72,7 @@ class Spanner:
         crossing = None
         for _ in range(ATTEMPTS):
             with suppress(Abandoned):
-                if not (old and await self._inherit(tree, vantage, old)):
+                if not (old and self._heritage and await self._heritage.keep(tree, vantage, old)):
                     crossing = await self._cross(tree, vantage)
                 break
         if is_inside:
@@ -83,29 +80,6 @@ class Spanner:
             turnstile.leave()
         if crossing:
             self._group.start(check_approach(tracer, tree, vantage, crossing))
-
-    async def _inherit(self, tree: Tree, vantage: int, old: OldPath) -> bool:
-        """Keep the last round's path if a probe still finds it where it entered the tree."""
-        tracer, (hops, crossing) = self._tracer, old
-        if not (self._heritage and self._heritage.holds(hops)):
-            return False
-        places = range(crossing, min(crossing + MOST_PAST_HOT, len(hops) - 1) + 1)
-        place = next((i for i in places if not tracer.is_hot(hops[i][1])), places[-1])
-        hop, expected = hops[place]
-        for _ in range(FLOWS_TO_INHERIT):
-            trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
-            await trace.probe(hop, "aim", None, expected, INHERIT_CHANCE)
-            if (answer := trace.routers.get(hop)) and (
-                tracer.ledger.identity(answer) == tracer.ledger.identity(expected)
-                or (place and tracer.graph.joins(hops[place - 1][1], answer, 0))
-            ):
-                break
-        else:
-            return False
-        tracer.approaches.add_path(vantage, hops[: crossing + 1])
-        tree.extend(hops[crossing:])
-        tree.cross(vantage, hops[crossing])
-        return True
 
     async def _cross(self, tree: Tree, vantage: int) -> Hop | None:
         tracer = self._tracer
