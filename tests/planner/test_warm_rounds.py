@@ -7,6 +7,7 @@ import pytest
 
 from hopfleet.core.job import Settings, Targets
 from hopfleet.lab.emulator import evolve
+from hopfleet.lab.emulator.tables import Source
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
@@ -70,6 +71,17 @@ def test_a_branch_that_comes_or_goes_does_so_in_the_map(tmp_path, appears):
     assert ({"a c", "c d"} <= warm.check_promises().links()) == appears
     assert ({"a c", "c d"} <= cold.links()) != appears
     assert warm.score.paths.accuracy.share == 1
+
+
+def test_no_path_keeps_a_vanished_link_into_a_loopback(tmp_path):
+    branches = [f"a b{n} d" for n in range(3)]
+    script = Script("v a", *branches, "d e", vantages="v " * 12, prefixes={"e": 20})
+    before = script.set("d", source=Source.LOOPBACK).network
+    cold = Round(before, before.job(), tmp_path / "cold", script.names)
+    for gone in "b0", "b1", "b2":
+        after, last = _with_link_down(script, gone, "d"), cold.run.map_dir
+        warm = Round(after, after.job(), tmp_path / gone, script.names, previous_map=last)
+        assert warm.score.paths.accuracy.share == 1
 
 
 def test_targets_and_vantages_may_be_new(tmp_path):

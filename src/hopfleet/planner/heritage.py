@@ -1,9 +1,9 @@
 """The last map's paths, as far as this round has seen every link of them again."""
 
+from collections.abc import Callable
 from itertools import pairwise
 from typing import NamedTuple
 
-from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Future, Group
 from hopfleet.planner.approaches import Hop
 from hopfleet.planner.blocks import Block
@@ -36,13 +36,14 @@ class Heritage:
         self._tracer = tracer
         self._group = group
         self._memory = memory
-        self._seen: set[Link] = set()
+        self._has_seen: Callable[[Link], bool] = lambda _: False
         self.ready: Future[None] = Future()
 
     async def take_up(self, pairs: Pairs, blocks: list[Block]) -> None:
         """See the last map's links again. Trees wait until that is `ready`."""
         prober = self._tracer.prober
-        replay = Replay(self._tracer, pairs, self._memory.links(blocks))
+        replay = Replay(self._tracer, pairs, self._memory, blocks)
+        self._has_seen = replay.has_seen
         began = prober.now
         await replay.run()
         self._group.start(replay.make_up())
@@ -95,14 +96,9 @@ class Heritage:
 
     def _holds(self, hops: list[Hop]) -> bool:
         return all(
-            self._has_seen(near, far, far_hop - near_hop - 1)
+            self._has_seen((near, far, far_hop - near_hop - 1))
             for (near_hop, near), (far_hop, far) in pairwise(hops)
         )
-
-    def _has_seen(self, near: Address, far: Address, gap: int) -> bool:
-        if (near, far, gap) not in self._seen and self._tracer.graph.joins(near, far, gap):
-            self._seen.add((near, far, gap))
-        return (near, far, gap) in self._seen
 
     def _is_renewed(self, number: int) -> bool:
         return (number + self._memory.version) % RENEWAL == 0

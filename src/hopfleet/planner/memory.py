@@ -1,6 +1,6 @@
 """The last map, in the terms of this round's job."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -10,7 +10,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, packed, strings
+from hopfleet.maps.arrays import NONE, Array, distinct, find, packed, strings
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import is_complete, lengths, walk_steps
 from hopfleet.planner.approaches import Hop
@@ -85,6 +85,16 @@ class Memory:
         targets = packed(old.target[rows])
         passages = map(Passage, *values(vantages, prefixes, old.hop), targets, *values(old.flow))
         return list(map(OldLink, links, passages, *values(priorities[old.prefix])))
+
+    def routers(self, identity: Callable[[Address], Address]) -> dict[Address, Address]:
+        """The identities of the interfaces that led to two routers or more. Any other's may rest
+        on nothing but its one successor."""
+        links, identities = self._index.links, list(map(identity, self._addresses))
+        numbers = {router: number for number, router in enumerate(identities)}
+        router = np.array([numbers[each] for each in identities], np.int64)
+        nears = ix.high(distinct(ix.pair_key(links.near, router[links.far])))
+        forks = np.flatnonzero(np.bincount(nears) > 1).tolist()
+        return {self._addresses[near]: identities[near] for near in forks}
 
     def paths(self, tree: int) -> Iterator[tuple[int, list[Hop], int]]:
         """Each vantage whose path was known, that path, and the hop of its crossing."""

@@ -1,14 +1,15 @@
 """A warm round sees the last map's links again by sending the flows that crossed them."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from contextlib import suppress
 from functools import partial
 
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
+from hopfleet.planner.blocks import Block
 from hopfleet.planner.graph import Link, Passage
-from hopfleet.planner.memory import OldLink
+from hopfleet.planner.memory import Memory, OldLink
 from hopfleet.planner.pairs import Pairs
 from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
@@ -24,14 +25,11 @@ MORE_PASSES = 2
 
 
 class Replay:
-    def __init__(self, tracer: Tracer, pairs: Pairs, links: list[OldLink]) -> None:
+    def __init__(self, tracer: Tracer, pairs: Pairs, memory: Memory, blocks: list[Block]) -> None:
         self._tracer = tracer
         self._pairs = pairs
-        self._untried = links
-        # Leading to one router may be all that an identity rests on, so only others are trusted.
-        identity = tracer.ledger.identity
-        onward = {(old.link[0], identity(old.link[1])) for old in links}
-        self._forks = {near for near, n in Counter(near for near, _ in onward).items() if n > 1}
+        self._untried = memory.links(blocks)
+        self._routers = memory.routers(tracer.ledger.identity)  # as they were before any change
         self._fans: defaultdict[Address, Context] = defaultdict(partial(Context, one_router=True))
 
     async def run(self) -> None:
@@ -41,7 +39,7 @@ class Replay:
         flows: defaultdict[Passage, list[OldLink]] = defaultdict(list)
         for old in untried:
             near, far, gap = old.link
-            key = tracer.ledger.identity(near) if near in self._forks else near, far, gap
+            key = self._routers.get(near, near), far, gap
             if key in taken:
                 self._untried.append(old)
             else:
@@ -54,9 +52,16 @@ class Replay:
     async def make_up(self) -> None:
         """Try the other flows of the links that are still missing."""
         for _ in range(MORE_PASSES):
-            self._untried = [old for old in self._untried if not self._is_seen(old)]
+            self._untried = [old for old in self._untried if not self.has_seen(old.link)]
             await self.run()
         self._untried = []
+
+    def has_seen(self, link: Link) -> bool:
+        """In this round, from this interface or another of its router."""
+        graph, (near, far, gap) = self._tracer.graph, link
+        if (router := self._routers.get(near)) is None or link in graph.links:
+            return link in graph.links
+        return any(g == gap and self._routers.get(n) == router for n, g in graph.nears.get(far, ()))
 
     async def _take_turn(self, links: list[OldLink]) -> None:
         """A second each, on average."""
@@ -70,7 +75,7 @@ class Replay:
         flow = tracer.flow(passage.vantage, passage.prefix, links[0].priority)
         flow.target, flow.flow, flow.patient = passage.target, passage.flow, False
         trace = Trace(tracer, flow)
-        links = [old for old in links if not self._is_seen(old)]
+        links = [old for old in links if not self.has_seen(old.link)]
         nears = {old.passage.hop - 1 - old.link[2]: (old.link[0], None) for old in links}
         fars = {old.passage.hop: (old.link[1], old.link[0]) for old in links}
         await tracer.tasks.gather(
@@ -78,10 +83,6 @@ class Replay:
             for hop, (expected, near) in (nears | fars).items()
         )
         await tracer.tasks.gather(self._cross(trace, old.link, old.passage.hop) for old in links)
-
-    def _is_seen(self, old: OldLink) -> bool:
-        graph = self._tracer.graph
-        return graph.joins(*old.link) if old.link[0] in self._forks else old.link in graph.links
 
     async def _ask(
         self, trace: Trace, hop: int, expected: Address, chance: float, near: Address | None
