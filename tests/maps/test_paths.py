@@ -36,6 +36,26 @@ def test_a_silence_that_no_link_bears_out_is_unknown(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path), 2, 0) == "? ? 3 4 5 * 6"
 
 
+@pytest.mark.parametrize("toward", [0, 1], ids=["its tree's prefix", "the prefix"])
+@pytest.mark.parametrize("hop", [5, 6, 7])
+def test_a_silence_beside_a_stray_answer_stands_only_if_it_was_met(sketch, tmp_path, toward, hop):
+    sketch.hop(0, toward, hop, 40)
+    assert path_of(sketch.build(tmp_path / "unmet"), 0, 1).split()[5] == "?"
+    sketch.hop(1, toward, 6, None)
+    assert path_of(sketch.build(tmp_path / "by another"), 0, 1).split()[5] == "?"
+    sketch.hop(0, toward, 6, None, flow=1)
+    assert path_of(sketch.build(tmp_path / "met"), 0, 1).split()[5] == "*"
+
+
+def test_answers_that_fit_a_path_leave_its_silences_alone(sketch, tmp_path):
+    sketch.hop(0, 1, 4, 44)  # not beside it
+    sketch.hop(0, 1, 5, 45)  # an alias
+    sketch.add("aliases", 45, 0, 5)
+    sketch.hop(0, 1, 7, 46)  # a branch, and the expected router too
+    sketch.hop(0, 1, 7, 6, flow=1)
+    assert path_of(sketch.build(tmp_path), 0, 1).split()[5] == "*"
+
+
 def test_a_tree_with_a_base_is_entered_at_its_first_interface_on_the_way(sketch, tmp_path):
     sketch.add("trees", 2, 0)
     sketch.add("members", 2, 2)
@@ -114,6 +134,7 @@ def test_only_certain_branches_are_listed(sketch, tmp_path):
     sketch.hop(0, 0, 2, 52)  # true, but not measured toward prefix 1
     sketch.hop(0, 0, 4, 44)
     sketch.hop(0, 1, 5, 45)
+    sketch.hop(0, 1, 6, None)
     sketch.hop(0, 2, 1, 41)  # toward a prefix of another tree
     sketch.hop(0, 1, 7, 5, outcome=Outcome.UNREACHABLE)
     sketch.add("siblings", 43, 3, False)
@@ -136,6 +157,7 @@ def test_a_round_trip_is_the_quickest_of_the_replies(sketch, tmp_path):
 
 
 def test_a_looping_prefix_lends_no_branches(sketch, tmp_path):
+    sketch.hop(0, 0, 6, None)
     sketch.hop(0, 0, 7, 60)
     sketch.add("ends", 0, Ending.LOOP, 0, 0, 7, 6)
     map_ = sketch.build(tmp_path)

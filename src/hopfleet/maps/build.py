@@ -112,6 +112,7 @@ def _index(
         onward=onward.result(),
         crossings=crossings.result(),
         replies=tally.replies,
+        misses=tally.misses,
         links=links,
         passages=passages,
         siblings=siblings.result(),

@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Purpose
 from hopfleet.core.probes import Method, Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, run_starts, to_numpy
+from hopfleet.maps.arrays import NONE, Array, distinct, find, run_starts, to_numpy
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.spelling import address_column
@@ -43,6 +43,7 @@ class Tally:
     seen: Array  # by address: it answered as a router
     errors: Array  # by address
     replies: ix.Replies
+    misses: ix.Misses
     sample: pa.Table  # the results of purpose SAMPLE
 
 
@@ -51,6 +52,7 @@ class _Part:
     routers: Array
     errors: Array
     replies: ix.Replies
+    misses: Array
     approaches: Array  # for each reply, the row that it bears out
 
 
@@ -90,7 +92,7 @@ def add_up(
     """Also fills in `approaches.witness`."""
     seen = np.zeros(len(book), bool)
     errors = np.bincount(book.ids(selection.late), minlength=len(book))
-    replies = []
+    replies, misses = [], []
     while written:
         part = written.pop(0).result()
         seen[part.routers] = True
@@ -98,8 +100,10 @@ def add_up(
         witnessed = part.approaches != NONE
         approaches.witness[part.approaches[witnessed]] = ix.high(part.replies.key[witnessed])
         replies.append(vars(part.replies).values())
+        misses.append(part.misses)
     joined = ix.Replies(*map(np.concatenate, zip(*replies, strict=True)))
-    return Tally(selection.probes, seen, errors.astype(np.uint32), joined, selection.sample)
+    missed = ix.Misses(np.concatenate(misses))
+    return Tally(selection.probes, seen, errors.astype(np.uint32), joined, missed, selection.sample)
 
 
 def _once(hops: pa.Table, chosen: Array) -> Array:
@@ -178,11 +182,13 @@ def _write_part(
     # A target's own Unreachable comes from a host, unless the target is a router's interface.
     elsewhere = to_numpy(pc.not_equal(table["responder"], table["target"]).fill_null(False))
     routed = error & (elsewhere | (outcome == Outcome.TIME_EXCEEDED) | (purpose == Purpose.ALIAS))
-    mapped = routed & (purpose == Purpose.MAP) & (prefix != NO_PREFIX)
+    mapping = (purpose == Purpose.MAP) & (prefix != NO_PREFIX)
+    mapped = routed & mapping
     wanted = ix.approach_key(vantage[mapped], hop[mapped], responder[mapped])
     return _Part(
         routers=responder[routed],
         errors=responder[error],
         replies=ix.Replies(key[mapped], responder[mapped], rtt_ms[mapped]),
+        misses=distinct(key[mapping & ~answered]),
         approaches=find(approaches.result().key, wanted).astype(np.int32),
     )

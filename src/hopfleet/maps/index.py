@@ -134,6 +134,13 @@ class Replies:
 
 
 @dataclass(frozen=True)
+class Misses:
+    """Probes of purpose MAP that drew nothing, in order."""
+
+    key: Array  # reply_key
+
+
+@dataclass(frozen=True)
 class Links:
     """In order of near, far and gap."""
 
@@ -193,6 +200,7 @@ class Index:
     onward: Onward
     crossings: Crossings
     replies: Replies
+    misses: Misses
     links: Links
     passages: Passages
     siblings: Siblings

@@ -10,7 +10,7 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
-from hopfleet.maps.arrays import NONE, Array, first_rows, run_starts, search, spans
+from hopfleet.maps.arrays import NONE, Array, find, first_rows, run_starts, search, spans
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import END, SILENT, UNKNOWN, WIDTH, chunks, lengths, walk
 
@@ -43,6 +43,11 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     trees = index.prefixes.tree[prefixes]
     lenders = np.where((trees == prefixes) | _loops(index, trees), NONE, trees)
     lent, lent_address, lent_hop = _sightings(index, vantages, lenders)
+    sighted = np.concatenate([own[own_hop], lent[lent_hop]])
+    responders = np.concatenate([own_address[own_hop], lent_address[lent_hop]])
+    paths, columns = _doubted_silences(index.addresses.router, cells, sighted, responders)
+    unmet = _unmet(index, vantages[paths], prefixes[paths], columns + 1)
+    cells[paths[unmet], columns[unmet]] = UNKNOWN
     merging, merging_address = _merging(index.merges, flat)
     places = np.concatenate([own[own_hop], merging, lent[lent_hop]])
     addresses = np.concatenate([own_address[own_hop], merging_address, lent_address[lent_hop]])
@@ -54,6 +59,27 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     extra &= needed | ~(borrowed & measured[places])  # it would make a measured hop inferred
     measured[places[extra & borrowed]] = False
     return Paths(cells, measured.reshape(cells.shape), places[extra], addresses[extra])
+
+
+def _doubted_silences(
+    router: Array, cells: Array, places: Array, addresses: Array
+) -> tuple[Array, ...]:
+    """The silent cells at or next to a hop where the vantage found only other routers."""
+    flat, stray = cells.ravel(), np.zeros(cells.size + 2, bool)
+    stray[places + 1] = (flat[places] >= 0) | (flat[places] == SILENT)
+    stray[places[(flat[places] >= 0) & (router[flat[places]] == router[addresses])] + 1] = False
+    doubted = (flat == SILENT) & (stray[:-2] | stray[1:-1] | stray[2:])
+    return np.nonzero(doubted.reshape(cells.shape))
+
+
+def _unmet(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
+    """Whether no probe to that hop went unanswered, toward the prefix or its tree's."""
+    own, lent = (
+        find(index.misses.key, ix.reply_key(toward, vantages, hops, Outcome.UNANSWERED))
+        for toward in (prefixes, index.prefixes.tree[prefixes])
+    )
+    unmet: Array = (own == NONE) & (lent == NONE)
+    return unmet
 
 
 def _merging(merges: ix.Merges, flat: Array) -> tuple[Array, Array]:

@@ -51,7 +51,7 @@ async def check_approach(tracer: Tracer, tree: Tree, vantage: int, crossing: Hop
     tolerated = TOLERATED_SILENT if is_paid else LOOSELY_TOLERATED_SILENT
     doubts = [
         doubt
-        for doubt in _silences(vantage, inferred)
+        for doubt in silences(vantage, inferred)
         if _risk(tracer, vantage, doubt.about) > tolerated and not _falls_on_hot(tracer, doubt)
     ]
     if riskiest := _riskiest(tracer, vantage, inferred[:-2], is_paid):
@@ -66,6 +66,11 @@ async def check_approach(tracer: Tracer, tree: Tree, vantage: int, crossing: Hop
             approaches.errors.update((vantage, address) for address in missed | {about})
             approaches.checks.update((vantage, address) for address in missed - {about})
         return
+
+
+async def check(tracer: Tracer, tree: Tree, doubt: Doubt) -> None:
+    if trace := await _detour(tracer, tree, doubt):
+        await _reroute(trace, tree, doubt.hop)
 
 
 async def review(tracer: Tracer, tree: Tree) -> None:
@@ -113,11 +118,11 @@ def _doubts(tracer: Tracer, tree: Tree, vantage: int) -> Iterator[Doubt]:
     if tree.base:  # whose silent hops were checked toward another prefix
         whole = tree.path(vantage)
         borrowed = sum(address not in tree.onward for _, address in whole)
-        yield from _silences(vantage, whole[: borrowed + 1])
+        yield from silences(vantage, whole[: borrowed + 1])
     if (crossing := tree.crossings.get(vantage)) is None:
         return
     path, errors = tracer.approaches.path(vantage, *crossing), tracer.approaches.errors
-    yield from (doubt for doubt in _silences(vantage, path) if errors[vantage, doubt.about])
+    yield from (doubt for doubt in silences(vantage, path) if errors[vantage, doubt.about])
     if erred := [(at, a) for at, a in path[:-1] if errors[vantage, a] and not tracer.is_hot(a)]:
         yield Doubt(vantage, *max(erred, key=lambda hop: _risk(tracer, vantage, hop[1])))
     rivals = list(_rivals(tracer, vantage, path))
@@ -132,7 +137,7 @@ def _doubts(tracer: Tracer, tree: Tree, vantage: int) -> Iterator[Doubt]:
             yield Doubt(vantage, *min(own, key=lambda hop: tracer.heat(hop[1])))
 
 
-def _silences(vantage: int, path: list[Hop]) -> Iterator[Doubt]:
+def silences(vantage: int, path: list[Hop]) -> Iterator[Doubt]:
     """The last hop of each silent run, since another route may share its first."""
     for (near_hop, near), (far_hop, _) in pairwise(path):
         if far_hop > near_hop + 1:

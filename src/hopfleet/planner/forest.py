@@ -17,6 +17,7 @@ from hopfleet.planner.multipath import Branches
 from hopfleet.planner.pairs import Pairs
 from hopfleet.planner.spanning import Spanner
 from hopfleet.planner.stitch import stitch
+from hopfleet.planner.strays import Strays
 from hopfleet.planner.trace import Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
@@ -38,8 +39,10 @@ class Forest:
         self._spanner = Spanner(tracer, group, heritage)
         self.pairs = Pairs(tracer, group)
         tracer.graph.on_shared = self.pairs.notice
-        tracer.on_answer = LooseEnds(tracer, group, self.pairs).notice
         self.trees: dict[int, Tree] = {}
+        self._loose_ends = LooseEnds(tracer, group, self.pairs)
+        self._strays = Strays(tracer, group, self.trees)
+        tracer.on_answer = self._notice
         self.explored = self.grown = 0
         self.spanned: list[Tree] = []
         self.looping: set[int] = set()
@@ -86,6 +89,10 @@ class Forest:
         partial = [tree for tree in self.spanned if len(alive - tree.crossings.keys() - tree.tried)]
         width = min(len(partial), LATECOMERS_AT_ONCE)
         await tracer.tasks.each(partial, self._spanner.span, width)
+
+    def _notice(self, trace: Trace, hop: int) -> None:
+        self._loose_ends.notice(trace, hop)
+        self._strays.notice(trace, hop)
 
     async def _explore_loop(self, prefix: int, tree: Tree) -> None:
         await tree.explored

@@ -69,7 +69,9 @@ async def stitch(
     if approaches.step(vantage, *hops[0]):
         for (near_hop, near), (far_hop, far) in pairwise(hops):
             approaches.add(vantage, far_hop, far, near, far_hop - near_hop - 1)
-        if vantage not in tree.crossings:
+        crossing = tree.crossings.get(vantage)
+        # The earlier a measured flow takes over, the less of the path is inferred.
+        if crossing is None or (not spared and hops[0][0] <= crossing[0] and hops[0] != crossing):
             tree.cross(vantage, hops[0])
     return hops
 
