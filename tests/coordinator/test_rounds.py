@@ -59,6 +59,11 @@ def test_status_says_how_late_a_round_is_and_why():
     assert "by 0:01:40, held up by b" in "".join(render.status(FleetStatus(time=1, round=status)))
 
 
+def test_a_long_queue_puts_a_router_before_a_busier_one():
+    status = round_status(PROBING, [shard(0.2, load("a", 30), load("b", 28, 900))], 1100.0, 300)
+    assert [each.identity for each in status.hottest] == ["b", "a"]
+
+
 def test_a_round_that_has_got_nowhere_is_late_once_the_next_is_due():
     status = round_status(PROBING, [], now=1350.0, every_s=300)
     assert (status.expected_end, status.late_s) == (None, 50.0)

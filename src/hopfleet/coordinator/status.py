@@ -95,7 +95,7 @@ def round_status(
 
 
 def summed(loads: Iterable[RouterLoad]) -> list[RouterLoad]:
-    """One entry for each identity. Those nearest to their budgets come first."""
+    """One entry for each identity. Those most in demand come first."""
     totals: dict[str, RouterLoad] = {}
     for load in loads:
         if other := totals.get(load.identity):
@@ -108,6 +108,4 @@ def summed(loads: Iterable[RouterLoad]) -> list[RouterLoad]:
                 known_s=max(load.known_s, other.known_s),
             )
         totals[load.identity] = load
-    return sorted(
-        totals.values(), key=lambda load: (-load.replies_per_s / load.rate, -load.replies)
-    )
+    return sorted(totals.values(), key=lambda load: (-load.pressure, -load.replies))

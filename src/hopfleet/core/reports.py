@@ -46,6 +46,11 @@ class RouterLoad(msgspec.Struct):
     backed_off: bool  # it seems tighter than configured
     known_s: float  # how long it has been known
 
+    @property
+    def pressure(self) -> float:
+        """The part of its budget that is asked for, were its queue to clear in ten seconds."""
+        return (self.replies_per_s + self.waiting / 10) / self.rate
+
 
 class ShardStatus(msgspec.Struct):
     shard: int

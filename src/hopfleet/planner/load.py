@@ -44,7 +44,7 @@ class Meter:
 
     def hottest(self) -> list[RouterLoad]:
         loads = (self.load(account) for account in self._replies if account.addresses)
-        return heapq.nlargest(HOTTEST, loads, key=lambda load: (load.replies_per_s, load.waiting))
+        return heapq.nlargest(HOTTEST, loads, key=lambda load: load.pressure)
 
     def load(self, account: Account) -> RouterLoad:
         return RouterLoad(
