@@ -39,7 +39,8 @@ MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
 PREFIXES_PER_SHARD = 22_000
 VANTAGES_TO_DOUBLE = 150  # the probes for each prefix
 CORES_PER_SHARD = 2.5  # agents need the rest
-MOST_SHARDS = 8
+MOST_SHARDS = 12
+ROOMY_BURST = 10
 
 
 class Plan(Protocol):
@@ -210,9 +211,10 @@ class Shard:
 
 
 def shard_count(job: Job, cores: int) -> int:
-    """The default for `Settings.shards`. Shards' slots at one router can coincide, so there are
-    never more of them than its bucket holds."""
+    """The default for `Settings.shards`. Shards' slots at one router can coincide. Nearly all
+    would have to for a roomy bucket to run empty; a small one must hold them all."""
     burst = min(b.burst for b in [job.settings.budget, *(r.budget for r in job.inventory)])
     work = len(job.targets) * (1 + len(job.vantages) / VANTAGES_TO_DOUBLE)
     wanted = math.ceil(work / PREFIXES_PER_SHARD)
-    return max(1, min(wanted, int(cores / CORES_PER_SHARD), burst - 2, MOST_SHARDS))
+    most = MOST_SHARDS if burst >= ROOMY_BURST else burst - 2
+    return max(1, min(wanted, int(cores / CORES_PER_SHARD), most))
