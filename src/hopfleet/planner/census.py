@@ -3,6 +3,7 @@
 from collections import Counter
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Group
 from hopfleet.planner.blocks import Block
 from hopfleet.planner.lookout import MOST_SCOUTS, Lookout
@@ -20,6 +21,7 @@ PREFIXES_PER_SCOUT = 40  # which goes ahead to find how long paths are
 
 TWINS_AT = (6, 24, 96, 300)  # prefixes behind one interface
 TWIN_FLOWS = 3
+SECOND_OPINIONS = 3
 
 
 class Census:
@@ -32,6 +34,7 @@ class Census:
         self._block = block
         self._memory = memory
         self._lookouts: list[Lookout] = []
+        self._seconds: dict[int, Lookout] = {}  # for second opinions
 
     async def take(self) -> None:
         tracer, block = self._tracer, self._block
@@ -109,12 +112,36 @@ class Census:
         tracer = self._tracer
 
         async def one(item: tuple[End, Flow]) -> None:
-            if later := await lookout.look_further(*item):
-                self._sites.end(self._block, item[1].prefix, *later)
-            self._sites.confirmed.add(item[1].prefix)
+            end, flow = item
+            later = await lookout.look_further(end, flow)
+            if later := await self._second_opinion(later[0] if later else end, flow) or later:
+                self._sites.end(self._block, flow.prefix, *later)
+            self._sites.confirmed.add(flow.prefix)
 
         await tracer.mature
         await tracer.tasks.each(found, one, min(len(found), AGAIN_AT_ONCE))
+
+    async def _second_opinion(self, end: End, flow: Flow) -> tuple[End, Trace] | None:
+        """Behind a per-packet balancer, a rare long branch draws an end back to a router on the
+        way. Another vantage may get there without passing the balancer."""
+        tracer, graph, priority = self._tracer, self._tracer.graph, self._block.priority + 1
+        if end.address not in graph.transit or flow.vantage not in graph.scrambled_blocks:
+            return None
+        scrambled = {v for v in graph.scrambled_blocks if graph.is_scrambled(v, priority)}
+        if not (scrambled or end.address in graph.unstable):
+            return None
+        for turn in range(SECOND_OPINIONS):
+            if (vantage := await tracer.any_vantage(scrambled)) in scrambled:
+                break
+            lookout = self._seconds.setdefault(turn, Lookout(tracer, priority, False, vantage))
+            other, trace = await lookout.last_hop(flow.prefix, self._sites, None)
+            if trace and other.address and other.ending < Ending.LOOP:
+                if tracer.ledger.identity(other.address) == tracer.ledger.identity(end.address):
+                    break
+                is_earlier = graph.joins(other.address, end.address, 0)
+                if not (is_earlier or other.address in graph.transit):
+                    return other, trace
+        return None
 
     async def _find_twins(self, prefix: int, address: Address) -> None:
         """Tie a busy last hop's interfaces together early, since they share one budget."""
