@@ -35,6 +35,9 @@ REPLY_BURST_S = 0.25  # of slots; replies beyond it show that footprints were to
 # Optional probes only add certainty. At any router they stay a small part of the hottest one's
 # load, so that they hardly lengthen the round.
 LEAST_SPARE, SPARE_SHARE = 400, 0.1
+CAPPED_CHANCE = 0.3  # that one reaches a router, from which on that router's cap applies
+# Spot checks go last and are very many. They get more room, but are capped at a smaller chance.
+CHECKS_ROOM, CHECKS_CAPPED_CHANCE = 1.4, 0.1
 REFUSED = -math.inf
 
 TRUSTED_SHARE = 0.33  # of the hottest identity's replies, from which on one gets the full pace
@@ -65,6 +68,7 @@ class Ledger:
         self.cursor = now  # slots before it have been dealt out
         self.replies = 0
         self.most_replies = 0  # from one router
+        self.most_load = 0.0  # the same to all shards, by this one's estimate
         self._trusted_from = 0.0  # replies
         self.losses = self._remembered = 0
         self._recent_loss = 0.0
@@ -144,8 +148,14 @@ class Ledger:
         account = self.account(address)
         account.replies += replies
         self._replies[address] += replies
-        self.most_replies = max(self.most_replies, account.replies)
         self.replies += replies
+        self._rank(account)
+
+    def _rank(self, account: Account) -> None:
+        if account.replies > self.most_replies:
+            self.most_replies = account.replies
+        if (load := account.replies * account.sharers) > self.most_load:
+            self.most_load = load
 
     def remember(self, replies: Mapping[Address, int]) -> None:
         """Take a head start from the last round. It is small, because routes and aliases change."""
@@ -185,9 +195,13 @@ class Ledger:
     def is_tight(self, account: Account) -> bool:
         return account.pace.slots < self._usual.slots or account.is_backed_off(self.cursor)
 
-    def can_spare(self, account: Account) -> bool:
-        room = LEAST_SPARE / account.sharers + SPARE_SHARE * self.most_replies
-        return account.spared * math.sqrt(self.dearness(account)) < room
+    def can_spare(self, account: Account, room: float = 1.0) -> bool:
+        spared = account.spared * account.sharers * math.sqrt(self.dearness(account))
+        return spared < room * (LEAST_SPARE + SPARE_SHARE * self.most_load)
+
+    def _has_room(self, claim: Claim, footprint: Footprint) -> bool:
+        room, least = (CHECKS_ROOM, CHECKS_CAPPED_CHANCE) if claim.can_wait else (1, CAPPED_CHANCE)
+        return all(self.can_spare(account, room) for account, p in footprint if p > least)
 
     def dearness(self, account: Account) -> float:
         """How many times longer than usual a reply from this router takes to earn."""
@@ -247,7 +261,7 @@ class Ledger:
                 return None
         footprint = self._footprint_of(claim)
         if (turn is not None and claim.moot is not None and claim.moot()) or (
-            claim.optional and not all(self.can_spare(a) for a, chance in footprint if chance > 0.3)
+            claim.optional and not self._has_room(claim, footprint)
         ):
             return self._refuse()
         slot, blocking = now, None
@@ -341,8 +355,7 @@ class Ledger:
         self._replies[responder] += 1
         account.heard += 1
         claim.pools[0].replies += 1
-        if account.replies > self.most_replies:
-            self.most_replies = account.replies
+        self._rank(account)
         self.replies += 1
         self._recent_loss *= 1 - 1 / LOSS_MEMORY
         if claim.context is not None and late:

@@ -204,7 +204,7 @@ async def _detour(tracer: Tracer, tree: Tree, doubt: Doubt) -> Trace | None:
 
     async def attempt(is_first: bool) -> Trace | None:
         trace = Trace(tracer, tracer.flow(doubt.vantage, tree.prefix, tree.priority))
-        trace.flow.optional = expected is not None
+        trace.flow.optional = is_first or expected is not None
         moot = partial(_falls_on_hot, tracer, doubt) if is_first else bool
         with suppress(Abandoned):
             if not moot() and await trace.probe_unless(

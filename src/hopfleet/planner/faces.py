@@ -7,7 +7,7 @@ from itertools import pairwise
 from hopfleet.core.addresses import Address
 from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
-from hopfleet.planner.tree import Tree
+from hopfleet.planner.tree import Place, Tree
 
 # To rule out that a balancer chooses between the two addresses:
 FLOWS_TO_RULE_OUT, ANSWERS_TO_RULE_OUT = (2, 4, 8), 6
@@ -28,8 +28,26 @@ async def unmask(tracer: Tracer, tree: Tree) -> None:
         known = far in graph.faces and other in graph.faces
         if not (known or graph.seen_together(far, other) or (far, other) in graph.tested):
             graph.tested.update(((far, other), (other, far)))
-            tests.append(_test(tracer, tree, *places[0], far, other))
+            tests.append(_test_in_turn(tracer, tree, places[0], far, other))
     await tracer.tasks.gather(tests)
+
+
+async def _test_in_turn(
+    tracer: Tracer, tree: Tree, place: Place, own: Address, other: Address
+) -> None:
+    """A router's first test goes alone. Once it has two faces, its other addresses need none."""
+    graph, account = tracer.graph, tracer.ledger.account(own)
+    if other in account.addresses:
+        if (first := graph.first_tests.get(account.identity)) is None:
+            first = tracer.tasks.spawn(_test(tracer, tree, *place, own, other))
+            graph.first_tests[account.identity] = first
+            return await first
+        await first
+        if graph.seen_together(own, other):
+            return None
+        if not graph.faces.keys().isdisjoint(tracer.ledger.account(own).addresses):
+            return graph.add_faces(own, other)
+    return await _test(tracer, tree, *place, own, other)
 
 
 async def _test(

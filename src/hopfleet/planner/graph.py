@@ -11,6 +11,7 @@ from typing import NamedTuple
 from hopfleet.budget.ledger import Ledger
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.core.tasks import Future
 from hopfleet.planner.coverage import Coverage
 from hopfleet.planner.notebook import Notebook, Row
 
@@ -63,6 +64,7 @@ class Graph:
         self.balanced: set[Address] = set()  # it has siblings
         self.faces: dict[Address, dict[int, Address]] = {}  # of two-faced routers, by vantage
         self.tested: set[tuple[Address, Address]] = set()  # for being faces of one router
+        self.first_tests: dict[Address, Future[None]] = {}  # of those, by router
         self.idle_sweeps: Counter[tuple[Address, Address]] = Counter()
         self._siblings: set[tuple[Address, Address, bool]] = set()
         self._faces_with: dict[Address, set[Address]] = {}

@@ -218,7 +218,7 @@ class Pairs:
     def _router(self, near: Address, far: Address) -> Router:
         """An identity may rest on nothing but leading to a shared address, which proves nothing."""
         graph, identity = self._graph, self._identity
-        is_dear = self._tracer.heat(far) * self._tracer.ledger.account(far).sharers > DEAR
+        is_dear = self._tracer.heat(far) > DEAR
         is_proven = is_dear or any(
             identity(f) != identity(far) and not graph.may_pair(f) for f in graph.fars.get(near, ())
         )

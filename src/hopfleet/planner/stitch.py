@@ -15,6 +15,7 @@ from hopfleet.planner.tree import Tree
 
 NO_HOPS: Mapping[int, Address] = MappingProxyType({})
 LEAP = 3  # hops
+MOST_NEARS = 256  # of the routers before a silent one, that are looked at
 
 
 async def stitch(
@@ -50,8 +51,9 @@ async def stitch(
         if known.get(hop) == address or approaches.step(vantage, hop, address):
             return True
         if hop - 1 in trace.results:
-            return False
-        if near := _hot_router_before(trace, hop, address, known.get(hop - 1)):
+            if hop - 2 not in trace.results:
+                spared.extend(_hot_router_past_silence(trace, hop, address, known.get(hop - 2)))
+        elif near := _hot_router_before(trace, hop, address, known.get(hop - 1)):
             spared.append((hop - 1, near))
         else:
             spared.extend(_hot_egress_before(trace, hop, address))
@@ -59,7 +61,7 @@ async def stitch(
 
     first = await trace.backward(last, stops)
     measured = trace.hops(first, last)
-    hops = spared + measured if spared and spared[-1][0] == first - 1 else measured
+    hops = spared + measured if spared and 0 < first - spared[-1][0] <= 2 else measured
     if isinstance(stop, End):
         _note_end(tracer, tree, hops[-1][1])
     tree.extend(hops)
@@ -122,6 +124,23 @@ def _hot_router_before(
     if linked or not met or any(share_a_link(near, address) for near, _ in nears):
         return next(iter(linked), None)
     return None if graph.is_shared(met[0]) or graph.is_shared(nears[0][0]) else met[0]
+
+
+def _hot_router_past_silence(
+    trace: Trace, hop: int, address: Address, expected: Address | None
+) -> list[Hop]:
+    """The same across a silent router, which is in no stop set. Many routers may lead to it, so
+    the vantage must have met only one of them at that hop."""
+    tracer, vantage = trace.tracer, trace.flow.vantage
+    nears = tracer.graph.nears.get(address, ())[:MOST_NEARS]
+    if trace.results[hop - 1].responder or any(gap != 1 for _, gap in nears):
+        return []
+    if expected and tracer.graph.joins(expected, address, 1):
+        met = [expected]
+    else:
+        met = [near for near, _ in nears if tracer.approaches.step(vantage, hop - 2, near)]
+    is_alone = len(set(map(tracer.ledger.identity, met))) == 1
+    return [(hop - 2, met[0])] if is_alone and tracer.is_hot(met[0]) else []
 
 
 def _hot_egress_before(trace: Trace, hop: int, address: Address) -> list[Hop]:

@@ -188,6 +188,8 @@ class Trace:
                 if below not in self.results:
                     far = routers[hop]
                     context = graph.before(far) if below == hop - 1 else graph.around(far, -2)
+                    if below < hop - 1 and stopped():  # the silence may have told enough
+                        return hop
                     if not await self.probe_unless(stopped, below, "backward", context):
                         return hop
                 elif self.results[below].responder is None:

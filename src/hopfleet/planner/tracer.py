@@ -56,16 +56,13 @@ class Tracer:
         return self.ledger.losses > 1 + self.ledger.replies / 20_000
 
     def heat(self, address: Address) -> float:
-        """What the round has asked of a router so far, and is about to."""
+        """What all shards have asked of a router so far, and are about to."""
         account = self.ledger.account(address)
-        return (account.replies + len(account.queue) + account.expected) * self.ledger.dearness(
-            account
-        )
+        asked = account.replies + len(account.queue) + account.expected
+        return asked * account.sharers * self.ledger.dearness(account)
 
     def is_hot(self, address: Address) -> bool:
-        return self.heat(address) > max(
-            LEAST_HOT / self.ledger.shards, HOT_SHARE * self.ledger.most_replies
-        )
+        return self.heat(address) > max(LEAST_HOT, HOT_SHARE * self.ledger.most_load)
 
     def leads_to_hot(self, address: Address, priority: int) -> bool:
         likely = self.ledger.footprint(self.graph.after(address, priority))
@@ -78,10 +75,8 @@ class Tracer:
     def is_spent(self, address: Address) -> bool:
         """Whether further choices of this router would set the round's time."""
         account, ledger = self.ledger.account(address), self.ledger
-        return (
-            account.expected * ledger.dearness(account)
-            > MOST_CHOSEN + CHOSEN_SHARE * ledger.most_replies
-        )
+        chosen = account.expected * account.sharers * ledger.dearness(account)
+        return chosen > MOST_CHOSEN + CHOSEN_SHARE * ledger.most_load
 
     def address(self, prefix: int) -> Address:
         return self._addresses[16 * prefix : 16 * prefix + 16]
