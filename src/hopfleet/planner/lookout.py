@@ -196,15 +196,12 @@ class Lookout:
 
     async def _farthest(self, end: End, trace: Trace) -> tuple[End, Trace]:
         """Where one flow has paths of several lengths, silence after a router may only mean that
-        the next probe took a shorter one. A router that comes later may answer past it, and on
-        a shorter path at the same hop."""
+        the next probe took a shorter one. Only a router that comes later can answer past it, and
+        on a shorter path that one answers at the same hop."""
         tracer, graph, flow = self._tracer, self._tracer.graph, trace.flow
-        terminal = None  # an end at a router that no path is known to pass
         for _ in range(MOST_STEPS_FURTHER):
             if end.address is None or end.ending >= Ending.LOOP:
                 break
-            if end.address not in graph.transit and end.address in tracer.last_hops:
-                terminal = end, trace
             tries = self._tries_past(flow.vantage, end.address)
             gap = graph.longest_gap.get(end.address, 0)
             past = sorted({1, 1 + gap}) * tries if end.ending in SILENT_ENDINGS else [1][:tries]
@@ -222,9 +219,7 @@ class Lookout:
             end, trace = max(later, key=lambda found: found[0].hop)
             if end.hop in trace.routers and end.address not in tracer.last_hops:
                 end = await trace.to_end(end.hop)
-        # A rare long branch brings an earlier router to a later hop, and is hard to follow.
-        is_on_the_way = end.address in graph.transit and end.address in graph.unstable
-        return terminal if terminal and is_on_the_way and end.ending < Ending.LOOP else (end, trace)
+        return end, trace
 
     async def _ask_past(self, end: End, trace: Trace, offset: int) -> tuple[End, Trace] | None:
         assert end.address
