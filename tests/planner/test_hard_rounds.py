@@ -156,3 +156,11 @@ def test_prefixes_announced_through_one_provider_get_their_own_paths(tmp_path, s
     network = tiny(seed, agents=8, prefixes=600, multihomed=1.0, engineered_origins=1.0)
     result = Round(network, network.job(), tmp_path).check_promises()
     assert result.score.paths.engineered.share > 0.93
+
+
+def test_interfaces_that_lead_only_to_a_silent_router_keep_one_budget(tmp_path):
+    vantages = [f"v{n}" for n in range(12)]
+    ways_in, tails = (f"{v} hub" for v in vantages), (f"quiet x{n} y{n}" for n in range(80))
+    prefixes = {f"y{n}": 1 for n in range(80)}
+    script = Script(*ways_in, "hub quiet", *tails, vantages=" ".join(vantages), prefixes=prefixes)
+    script.set("quiet", silent=True).run(tmp_path).check_promises()

@@ -5,6 +5,7 @@ evidence. In return no merge is final: an address is seated afresh when it disag
 group, and a group is rebuilt from nothing whenever its evidence has grown by a part.
 """
 
+import hashlib
 import heapq
 from collections import Counter
 from collections.abc import Iterable, Mapping
@@ -19,6 +20,10 @@ WORK_PER_CALL = 400_000  # in the units of `Groups.work`: some 60 ms
 REVIEW_GROWTH = 1.3
 FEW_MARKS = 4  # up to which an address may bring its group new marks without being doubted
 FEW_BEARERS = 4  # a mark's other bearers vote again only while it is this rare
+
+# Silent routers get stand-ins, named by what follows them. Many routers may lead to one, so they
+# all lie on one LAN, whose addresses count as one. It is RFC 6666's, which no router answers from.
+SILENT_LAN = bytes.fromhex("0100000000000000")
 
 # Votes between two addresses.
 TERMINAL = 1.5
@@ -67,8 +72,10 @@ class Identities:
             for node in rest:
                 self._join(first, node)
 
-    def add_step(self, near: Address, far: Address) -> None:
-        """Two routers answered at adjacent hops of one flow."""
+    def add_step(self, near: Address, far: Address, gap: int = 0) -> None:
+        """Two routers answered one flow, with `gap` silent hops between them."""
+        if gap and is_identity(far):
+            far = SILENT_LAN + hashlib.blake2s(far, digest_size=8).digest()
         if pair := self._pair(near, far):
             for node, mark in self._graph.add_step(*pair):
                 self._confer(node, mark)

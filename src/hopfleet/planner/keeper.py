@@ -121,8 +121,8 @@ def _as_news(findings: Findings) -> Iterator[bytes]:
 
 def _weigh(identities: Identities, evidence: Evidence) -> None:
     for near, far, gap, per_packet in evidence.links:
-        if not gap and not per_packet:
-            identities.add_step(near, far)
+        if not per_packet:
+            identities.add_step(near, far, gap)
     for siblings in evidence.siblings:
         identities.add_siblings(*siblings)
     for signals in evidence.aliases:
