@@ -136,11 +136,11 @@ class Census:
             lookout = self._seconds.setdefault(turn, Lookout(tracer, priority, False, vantage))
             other, trace = await lookout.last_hop(flow.prefix, self._sites, None)
             if trace and other.address and other.ending < Ending.LOOP:
+                is_steady = trace.flow.vantage not in graph.scrambled_blocks
+                if is_steady or other.address not in graph.transit:
+                    return other, trace
                 if tracer.ledger.identity(other.address) == tracer.ledger.identity(end.address):
                     break
-                is_earlier = graph.joins(other.address, end.address, 0)
-                if not (is_earlier or other.address in graph.transit):
-                    return other, trace
         return None
 
     async def _find_twins(self, prefix: int, address: Address) -> None:
