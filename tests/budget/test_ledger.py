@@ -281,3 +281,26 @@ def test_an_unlikely_guess_that_keeps_answering_is_booked_in_full():
     assert driver.count(HOT) > 500
     assert driver.count(HOT, since_s=10) <= 10 * USUAL_SLOTS * 1.05
     assert dict(driver.ledger.footprint(context))[driver.ledger.account(HOT)] > 0.9
+
+
+def test_spot_checks_are_capped_at_a_router_that_they_only_may_reach():
+    def sent(**marks):
+        driver, context = Driver(familiar=()), Context()
+        context.trials, context.answers = 1000, {HOT: 200}
+        driver.ledger.account(HOT).spared = 1000
+        driver.ask(COLD, 5, context=context, optional=True, **marks)
+        driver.run(5)
+        return driver.count(COLD)
+
+    assert (sent(), sent(can_wait=True)) == (5, 0)
+
+
+def test_a_routers_cap_goes_by_what_all_shards_ask():
+    ledger = Driver(familiar=(), shards=8).ledger
+    ledger.credit(COLD, 8_000)  # a last hop that only this shard asks
+    hot = ledger.account(HOT)
+    ledger.lease({HOT: 1 / 8}, until=3.0)
+    hot.spared = 140
+    assert ledger.can_spare(hot)
+    hot.spared = 160
+    assert not ledger.can_spare(hot)

@@ -110,6 +110,7 @@ def test_doubtful_links_stay_out_of_the_plain_ones(tmp_path):
     sketch.link([1, 2, 2, None, 3, 4, "fe80::1"])
     sketch.link([1, 2, 3])
     sketch.link([3, 4], per_packet=True)
+    sketch.link([1, None, 2], per_packet=True)
     sketch.link([6, 7])
     sketch.build(tmp_path)
     assert rows(tmp_path, "links", "near", "far", "gap") == [
@@ -118,6 +119,7 @@ def test_doubtful_links_stay_out_of_the_plain_ones(tmp_path):
         (ip(2), ip(3), 1),
     ]
     assert rows(tmp_path, "uncertain_links", "near", "far", "doubt") == [
+        (ip(1), ip(2), "per_packet"),
         (ip(3), ip(4), "per_packet"),
         (ip(4), "fe80::1", "shared_address"),
         (ip(6), ip(7), "same_router"),

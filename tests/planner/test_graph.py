@@ -11,24 +11,25 @@ ELSEWHERE = [bytes([n]) * 16 for n in range(10, 10 + OFTEN_SCRAMBLED)]
 @pytest.mark.parametrize(
     ("scrambled", "seen_by", "doubted"),
     [
-        ([A], 0b01, [(A, C, 0)]),
-        (ELSEWHERE, 0b01, [(A, C, 0)]),
-        (ELSEWHERE[:2], 0b01, []),
-        (ELSEWHERE, 0b11, []),
+        ([A], 0b01, True),
+        (ELSEWHERE, 0b01, True),
+        (ELSEWHERE[:2], 0b01, False),
+        (ELSEWHERE, 0b11, False),
     ],
     ids=["at one end", "often", "seldom and elsewhere", "a steady vantage saw it too"],
 )
-def test_a_shortcut_is_doubted_if_only_scrambled_vantages_saw_it(scrambled, seen_by, doubted):
+@pytest.mark.parametrize("gap", [0, 1])
+def test_a_shortcut_is_doubted_if_only_scrambled_vantages_saw_it(scrambled, seen_by, doubted, gap):
     notes = []
     ledger = SimpleNamespace(identity=lambda a: a, account=lambda _: SimpleNamespace())
     graph = Graph(ledger, SimpleNamespace(note=lambda _, *row: notes.append(row)))
-    for link in (A, B, 0), (B, C, 0), (A, C, 0):
+    for link in (A, B, 0), (B, C, 0), (A, C, gap):
         graph.confirm(link)
         graph.seen_by[link] = seen_by
     for address in scrambled:
         graph.scramble(0, address, 0)
     graph.note_doubts()
-    assert [row[:3] for row in notes if row[3]] == doubted
+    assert [row[:3] for row in notes if row[3]] == [(A, C, gap)] * doubted
 
 
 @pytest.mark.parametrize(

@@ -75,10 +75,19 @@ class AddressBook:
         }
 
 
+def _link_keys(links: dict[str, Array]) -> Array:
+    """Numbers that sort by near, far and gap."""
+    pair = ix.pair_key(links["near"], links["far"])
+    key: Array = distinct(pair).searchsorted(pair) << 8 | links["gap"]
+    return key
+
+
 def _steps(table: pa.Table, links: pa.Table, book: AddressBook) -> dict[str, Array]:
     """The steps, less those across a silence that no link bears out. Paths are unknown there."""
     found, confirmed = book.columns(table), book.columns(links)
-    gaps = distinct(ix.pair_key(confirmed["gap"], confirmed["far"]))
+    key = _link_keys(confirmed)
+    sure = ~np.isin(key, key[confirmed["per_packet"]])
+    gaps = distinct(ix.pair_key(confirmed["gap"][sure], confirmed["far"][sure]))
     keep = (found["gap"] == 0) | (found["near"] == NONE)
     keep[~keep] = find(gaps, ix.pair_key(found["gap"][~keep], found["far"][~keep])) != NONE
     return {name: column[keep] for name, column in found.items()}
@@ -196,13 +205,13 @@ def routers(
 def links(table: pa.Table, book: AddressBook, router: Array) -> ix.Links:
     found = book.columns(table)
     pair = ix.pair_key(found["near"], found["far"])
-    pairs = distinct(pair)
-    rows = first_rows(pairs.searchsorted(pair) << 8 | found["gap"])
+    key = _link_keys(found)
+    rows = first_rows(key)
     rows = rows[(pair[rows] >= 0) & (found["near"][rows] != found["far"][rows])]
     near, far = found["near"][rows], found["far"][rows]
     doubts = {
         # One sighting of a per-packet balancer outweighs any number of traces that missed it.
-        "per_packet": np.isin(pair[rows], pair[found["per_packet"]]),
+        "per_packet": np.isin(key[rows], key[found["per_packet"]]),
         "shared_address": ~(book.is_identity[near] & book.is_identity[far]),
         "same_router": router[near] == router[far],
     }

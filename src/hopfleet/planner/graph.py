@@ -224,7 +224,7 @@ class Graph:
         return prevailing
 
     def _shortcuts(self) -> Iterator[Link]:
-        """Links that skip a known router, and that only scrambled vantages saw.
+        """Links that skip a known router or call it silent, and that only scrambled vantages saw.
 
         Per-packet branches of unequal length make these all along a path, too many for a check
         to catch each."""
@@ -234,9 +234,9 @@ class Graph:
         counts = Counter(vantage for vantage, _ in self.scrambled)
         often = sum(1 << vantage for vantage, count in counts.items() if count >= OFTEN_SCRAMBLED)
         for link, vantages in self.seen_by.items():
-            near, far, gap = link
+            near, far, _ = link
             steady = vantages & ~(often | at.get(near, 0) | at.get(far, 0))
-            if not gap and not steady and self.between(near, far, MOST_NEARS):
+            if not steady and self.between(near, far, MOST_NEARS):
                 yield link
 
     def add_siblings(self, a: Address, b: Address, terminal: bool) -> None:

@@ -1,0 +1,29 @@
+from types import SimpleNamespace as Stub
+
+import pytest
+
+from hopfleet.planner.stitch import _hot_router_past_silence
+
+HOT, COLD, FAR = (bytes([n]) * 16 for n in (1, 2, 3))
+
+
+@pytest.mark.parametrize(
+    ("nears", "met", "spared"),
+    [
+        ([(HOT, 1), (COLD, 1)], {HOT}, [(4, HOT)]),
+        ([(HOT, 1), (COLD, 1)], {HOT, COLD}, []),
+        ([(HOT, 1), (COLD, 1)], {COLD}, []),
+        ([(HOT, 1), (COLD, 0)], {HOT}, []),
+        ([(HOT, 1)], set(), []),
+    ],
+    ids=["met", "two were met", "not hot", "an answering router leads there too", "never met"],
+)
+def test_a_hot_router_before_a_silent_one_is_spared_only_if_it_must_be_there(nears, met, spared):
+    tracer = Stub(
+        graph=Stub(nears={FAR: nears}),
+        approaches=Stub(step=lambda _vantage, hop, address: hop == 4 and address in met),
+        ledger=Stub(identity=lambda address: address),
+        is_hot=HOT.__eq__,
+    )
+    trace = Stub(tracer=tracer, flow=Stub(vantage=0), results={5: Stub(responder=None)})
+    assert _hot_router_past_silence(trace, 6, FAR, None) == spared
