@@ -130,8 +130,9 @@ class Account(Gate):
         two probes that happen to arrive together.
         """
         part = self.part if start < self.part_until else standing
-        _, slots, random, _, most = self.pace
-        plain_s = min(chance / (random + (slots - random) * chance), max(chance / slots, 1 / most))
+        budget, slots, random, _, most = self.pace
+        even = chance * max(part, 1 - 1 / (part * budget.burst))  # others' slots may coincide
+        plain_s = min(chance / (random + (slots - random) * even), max(chance / slots, 1 / most))
         whole_s = plain_s * self._calibrate(chance)
         standing_s = whole_s / standing if standing < LEAST_TRUST else math.inf
         least_s = 0.0
