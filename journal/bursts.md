@@ -127,3 +127,17 @@ hop is asked by one shard alone.
 **Not cured:** `small` seed 432 without an inventory. Three hubs are joined by bundles of 16, and one answers from its
 egress, so each stays in pieces because its neighbours do. It overran in 2 of 11 rounds, and the others peaked at 86 to 95. Two
 rules that gave siblings more votes before such a router changed nothing.
+
+## Before a silent router
+
+A test for something else drew twelve ways into a hub whose only successor is silent. The hub got 272 requests in a second. Identities took only
+adjacent links as evidence, so its interfaces had nothing in common. A link across a silence now leads to a stand-in. All stand-ins count as
+one LAN, or the neighbours of a silent core router would share a hundred marks and merge. Ten `mid` rounds with silent hot spots kept their recall
+(99.53% against 99.55%) and their hottest router's load.
+
+## One more, unexplained
+
+Real `medium` seed 3002 dropped 3 replies in 20 ms at a transit router, at a peak of 66 a second (commit 2ecd9e8; 1 of 40 cold and warm rounds of
+that size or of 600 agents). Seven simulated rounds on that network did not repeat it. That commit counted several shards' doubtful probes as evenly
+spaced. A bound from exact counts allows this, and is the test that lets 12 shards share a burst of 10. But it gained only one reply a second at the
+hottest router, and in 27 cold `mid` rounds 86 routers were drawn down by over 5, against 53. So it was undone. Whether it was the cause is not known.

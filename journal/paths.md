@@ -111,3 +111,50 @@ Later, 19 such hops were traced back, in 480,000 paths. Sixteen lay in a vantage
 neighbouring hops were right only by coincidence, through branches of unequal length. A point-to-point address names the silent
 router before it, so all come before a loopback, a LAN or an egress. Checking every such silence from every vantage left the
 count where it was, and probably added 150 s to a round of 600 agents. Showing them as `unknown` would cost an estimated 4 points of accuracy.
+
+### The evidence was already there
+
+I had blamed coincidence. Then the vantage's own replies were printed beside each such path. In 74 of 76 cases (1.9M paths of 64 `mid`
+maps) it had found other routers there, toward the tree's own prefix, on a flow sent to look for links. The map listed those as branches of
+the wrong route, and that is what made the neighbours "right".
+
+Rules for the reader, all on the same 88 maps and 2.6M paths:
+
+| rule | paths right | untrue silences: between right hops, all | branch recall |
+|---|--:|--:|--:|
+| none | 97.16% | 105, 3,219 | 38.5% |
+| borrow only branches that fork from the path | 97.17% | 17, 3,219 | 37.3% |
+| show an answer in place of the silence | 95.45% | 45, 2,911 | 38.6% |
+| `unknown` if both neighbours are contradicted | 97.09% | 54, 3,161 | 38.5% |
+| `unknown` if either is | 95.54% | 1, 2,767 | 38.5% |
+
+The second only hides the evidence, and moves the same errors out of the gate's sight. The last was taken, with two changes in the planner to win
+back what it costs: a contradicted silence is probed, and stands if it is met; and a measured flow that joins the tree earlier takes over the
+crossing. On 14 seeds, cold and warm:
+
+| | paths right | between right hops, of 840,000 | probes |
+|---|--:|--:|--:|
+| before | 97.5, 97.8% | 37 | 566k, 415k |
+| the reader's rule alone | 96.1, 96.3% | 0 | 564k, 415k |
+| **with both changes** | 97.0, 97.4% | 1 | 568k, 417k |
+| and with answers from before a tree was ready | 97.1, 97.5% | 1 | 571k, 417k |
+
+The last would keep every such answer in memory. Checking all stray answers, silence or not, gave 0.3 points for 3% more probes, and was dropped.
+
+So the gate now seldom fails, at the price of half a point of paths. **The count of all untrue silences hardly fell:** it is about 10 in
+10,000 paths, on wrong routes that nothing contradicts.
+
+## Last hops behind a rare long branch
+
+I had assumed that only a later router can answer past a path's end. But where one packet in eight takes a branch four hops longer, an earlier
+router does. The end was drawn back to it, and ten tries a hop then lost the way: 0.4% of last hops on one network of 20,000 prefixes.
+
+| remedy | wrong of 2,160, on a drawn network |
+|---|--:|
+| none | about 200 |
+| another vantage's end, if no path is known to pass it | no fewer, since scrambled traces pass everything |
+| that end, if confirmed links lead from the first to it | no fewer, since false links lead both ways |
+| **that end, also if its vantage was never seen scrambled** | 0 |
+
+Going back to an end that the walk had passed did harm where every vantage is behind the balancer, and was removed (2ecd9e8).
+There a second opinion is no better than the first, and made 2 of 10,800 wrong. The network above now has 99.97 to 100%.

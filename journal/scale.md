@@ -168,3 +168,31 @@ Four shards are mostly busy on `medium`, so six were timed against four (6488ea9
 alternately, on seed 702 and another 32-core machine. Every run was void for the emulator's lag, or was stopped at 400 s.
 Four shards took 253 and 255 s. Six took 266 and 388 s, and the last of those counted 270 overruns, which a
 lagging emulator cannot judge. Why that machine lagged is not known. The default stays.
+
+## What `meridian` waits for
+
+With 8 shards on 22 cores, a round was short of CPU throughout, and at 89% after 63 minutes. With 12 the shards were half idle after 20 minutes, and
+the core was the limit. Seed 503 was cancelled after 60 minutes, with 131,000 requests at one router and 270,000 probes waiting for it. What
+those routers had answered, and what stood in one shard's queues, showed four causes.
+
+| cause | remedy |
+|---|---|
+| A shard judged heat against its own busiest router. That was often a large last hop, so the core never counted as hot | heat counts all shards |
+| A third of the two hottest routers' replies were to walks back across a silent neighbour, which no stop set can hold | the link across it names the hot router |
+| Half of the queue was checks of silent hops, each with a chance of 10 to 20% at the router | they are capped, from a chance of 10% |
+| Each shard tested every pair of a two-faced router's addresses | one test a router |
+
+Simulated, on 18 networks of 120 agents and 20,000 prefixes with 6 shards:
+
+| | seconds | hottest router | link recall | paths | untrue silences in 10,000 paths |
+|---|--:|--:|--:|--:|--:|
+| before | 195 | 6,687 | 99.39% | 96.0% | 14 |
+| heat over all shards | 193 | 6,452 | 99.48% | 96.6% | 13 |
+| across a silence | 193 | 6,401 | 99.41% | 96.1% | 18 |
+| both, and checks under the cap of other optional probes | 185 | 5,820 | 99.49% | 96.3% | 19 |
+
+Checks now get 1.4 times that cap. The tests for faces took 900 of the hottest routers' replies on ten networks chosen for them, and now 500.
+Asking fewer vantages for their face gave nothing: I had guessed wrongly which of the two was the load.
+
+`status` had hidden some of this. Each shard listed its 20 busiest routers by replies a second, which is a lottery among dozens at their limit, so sums
+jumped by half from one reading to the next. Queues now count in the ranking.
