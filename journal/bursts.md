@@ -137,7 +137,7 @@ one LAN, or the neighbours of a silent core router would share a hundred marks a
 
 ## One more, unexplained
 
-Real `medium` seed 3002 dropped 3 replies in 20 ms at a transit router, at a peak of 66 a second (commit 2ecd9e8; 1 of 40 cold and warm rounds of
+Real `medium` seed 3002 dropped 3 replies in 20 ms at a transit router, at a peak of 66 a second (commit 2ecd9e8; 1 of 39 cold and warm rounds of
 that size or of 600 agents). Seven simulated rounds on that network did not repeat it. That commit counted several shards' doubtful probes as evenly
 spaced. A bound from exact counts allows this, and is the test that lets 12 shards share a burst of 10. But it gained only one reply a second at the
 hottest router, and in 27 cold `mid` rounds 86 routers were drawn down by over 5, against 53. So it was undone. Whether it was the cause is not known.
