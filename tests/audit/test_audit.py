@@ -22,7 +22,8 @@ from hopfleet.maps.answers import Hop
 from tests.support.lab import tiny
 from tests.support.maps import Sketch
 
-# So plain that two traces for each pair see everything, and addresses do not depend on the vantage.
+# So plain that 16 traces for each pair see every link and meet every silent branch, and addresses
+# do not depend on the vantage.
 NETWORK = tiny(
     meshing=0,
     parallel_links=0,
@@ -64,7 +65,7 @@ def trace_everything(network, directory, flows=1):
 
 @pytest.fixture(scope="module")
 def perfect(tmp_path_factory):
-    return trace_everything(NETWORK, tmp_path_factory.mktemp("perfect"), flows=2)
+    return trace_everything(NETWORK, tmp_path_factory.mktemp("perfect"), flows=16)
 
 
 @pytest.fixture
