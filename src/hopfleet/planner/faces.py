@@ -99,7 +99,8 @@ async def _find_face(
     graph, identity = tracer.graph, tracer.ledger.identity
     for _ in range(ATTEMPTS):  # a balancer may take a flow past the router
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
-        trace.flow.optional = graph.faces[address].get(vantage) != address
+        # Nearly every vantage meets a hot router anyway, and the map will know its face.
+        trace.flow.optional = graph.faces[address].get(vantage) != address or tracer.is_hot(address)
         with suppress(Abandoned):
             await trace.probe(hop, "face", None, address)
             if (face := trace.routers.get(hop)) is None:
