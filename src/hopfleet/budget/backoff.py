@@ -52,7 +52,8 @@ class BackOff:
         usual_loss = min(usual_loss, MOST_USUAL_LOSS)
         if self._losses < LOSSES + 50 * usual_loss or elapsed_s < 0.5:
             return
-        if self._losses > (0.05 + 5 * usual_loss) * answered:
+        # Losses below the rate of the last back-off are no sign that it has been outgrown.
+        if self._losses > (0.05 + 5 * usual_loss) * answered and answered >= self.rate * elapsed_s:
             self.rate, self._since = max(answered / elapsed_s / 2, LEAST_RATE), now
             self._doubling_s = min(2 * self._doubling_s, MOST_DOUBLING_S)
             self.until, self._relapses = now + DOUBLINGS * self._doubling_s, 0
