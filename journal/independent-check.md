@@ -1,45 +1,90 @@
 # An independent check of the promises
 
-The checkers in `lab/faults` were written with the system, and may share its blind spots. So a second
-recorder and checker was written apart from it, as a black box around `hopfleet map`. It uses only
-the emulator, its counters and its truth. A third, written afresh, checked 43ca9d0. Neither is in the
-repository.
+The checkers in `lab/faults` were written with the system, and may share its blind spots. So recorders
+and checkers were written apart from it, as black boxes around `hopfleet map`. They use only the
+emulator, its counters and its truth. 43ca9d0 and 9a5cee1 each got a new one. None is in the repository.
 
-**At 43ca9d0, promises 1, 3, 4 and 5 held under 1,903 faults. Promise 2, on budgets, was broken on two
-networks, and needs no fault to break.**
+**At 9a5cee1, all five promises held in 102 rounds under 3,204 faults, and no router was asked for more
+than 68% of its rate. Five `small` maps missed a gate, on link recall or false silent hops.**
 
-## The batch at 43ca9d0
+## The batch at 9a5cee1
 
-Leases were by now pushed, and a successor resumed more state. Every run was on loopback inside one
-8-core AMD EPYC virtual machine: three `small` runs at a time, or one `medium`. No run was void.
+47 `small` networks (seeds 9701 to 9752) and 4 `medium` (9761 to 9764), each run once: cold, then warm on
+an evolved network and the same `--state`. They ran in real time on loopback, in 8-core AMD EPYC virtual
+machines, up to three `small` at a time or one `medium`. No run was void.
 
-### Under faults
+Five more seeds (9702, 9708, 9714, 9720, 9748) never began a round: the recorder had chosen an `--api` port
+in the ephemeral range, and `map` refused it as in use. One cold round on 9700 tried out the recorder, passed,
+and is not counted.
 
-35 `small` networks (seeds 9301 to 9335), cold and then warm on an evolved network and the same
-`--state`. Both control stores, 1 to 3 shards, 3 and 5 replicas, with and without an inventory. One
-network had budgets of 25/5.
+| rounds | |
+|---|---|
+| control store | 46 embedded, 56 etcd |
+| shards | 26 with one, 32 with two, 36 with three; the 8 `medium` with four |
+| replicas | 66 with three, 36 with five |
+| inventory | 54 with, 48 without |
 
-A fault came every 1.5 to 7 s on average for the first 75 to 150 s of a round, and once more when the
-builder appeared. Each struck a minority of one role in `processes.json`, or its only process. Faults in
-different roles overlapped. There were no partitions, and no old copies of disks.
+From the first receipt, a fault came every 2 to 7 s on average for up to 100 s (`medium`: every 20 s for up
+to 240 s). One to three times a round, the builder's appearance set off another. Each struck a minority of one role in
+`processes.json`, or its only process, and faults in different roles overlapped. In a round, only a fixed
+minority of the replicas could lose their disks. Each process struck counts as one fault.
 
 | faults | |
 |---|---|
-| by kind | 1,075 SIGKILL, 736 SIGSTOP of 0.3 to 12 s, 75 removals of `data_dir` (45 of a coordinator's), 17 kills of the whole command with a rerun |
-| by role | 606 agent, 460 shard, 337 coordinator, 153 keeper, 112 control store, 106 fork server, 92 API, 20 builder |
-| by phase | 1,827 before the builder started, 76 after |
+| by kind | 1,742 SIGKILL, 1,128 SIGSTOP of 0.3 to 12 s, 289 removals of `data_dir` (180 of a coordinator's, 72 of a control store's), 45 kills of the whole command with a rerun |
+| by role | 1,138 agent, 721 coordinator, 394 shard, 326 control store, 266 keeper, 150 API, 89 fork server, 75 builder, 45 whole command |
+| by phase | 3,011 while probing, 193 after the builder had appeared |
 
-| check | evidence in 70 rounds | failures |
+| check | evidence in 102 rounds | failures |
 |---|---|--:|
-| 1. every receipt is a row of `hops.parquet`, as many times | 5,656,111 receipts | 0 |
-| 2. no router drops a reply or exceeds its rate | the routers' counters | **1 round** |
-| 3. each target has one row, with a reply toward its prefix or a reason | all were traced | 0 |
-| 4. three readers get no older version, nor a manifest other than the delivered one; a map holds no rows of the round before, and no link to an address that did not answer | 185,108 manifests, 192,523 404s before the first map, 2,536 503s | 0 |
-| 5. tight budgets only delay | 2 rounds at 25/5: 180 and 184 s, peak 80% | 0 |
-| hangs, tracebacks, processes that outlive a killed command | at most 6.1 s without a fault or a receipt | 0 |
+| 1. every receipt is a row of `hops.parquet`, as many times | 22,755,885 receipts | 0 |
+| 2. no router, known or not, drops a reply or exceeds its rate | 18,129,423 requests | 0 |
+| 3. each target has one row, with its last hop's reply toward the prefix, or a reason | 1,082,000 targets, all traced | 0 |
+| 4. three readers get no older version, nor a manifest, links or destinations other than those delivered | 277,983 manifests, 18,242 files, 235,629 404s before the first map; 4,905 503s and 24,344 failed requests | 0 |
+| 5. tight budgets only delay | 25/5: 223 and 227 s; 20/5: 307 and 303 s; peak 65%, all traced. Other `small` rounds took 51 to 169 s | 0 |
+| each link's ends answered on one flow in this round | 607,786 links | 0 |
+| a warm map has no link that vanished | 754 links of the cold maps had left every path | 0 |
+| a warm map has no answered row of the round before | 182 rows equal an earlier one, against 173 expected from round trips 1 or 2 µs apart; each has a receipt in the warm round | 0 |
+| hangs, failed exits, processes that outlive a killed command | at most 12.2 s without a fault or a receipt | 0 |
 
-`hopfleet audit` failed 12 of the 70 maps. None had a false link or a false gap, apart from 8 to 26
-links at per-packet balancers in 6 maps. One map had one wrong last hop, which the gate allows.
+After each round its record was falsified in 12 ways, or 14 if warm: a lost row, a drop, a peak, a dropped target,
+an older version, a vanished link and so on. The checker caught each. The last line of the table was not falsified.
+
+### The gates
+
+`hopfleet audit` passed 97 of the 102 maps. None had an overrun, a false link or a false gap, apart from
+4 to 37 links at per-packet balancers in 6 maps. At least 92.0% of paths were right.
+Five `small` maps had 1 or 2 wrong last hops in 3,000, which the gate allows. All were in loops (9712 warm,
+9721 cold, 9724 both, 9752 cold).
+
+| seed | round | faults | gate missed | what the audit shows |
+|---|---|--:|---|---|
+| 9704 | cold | 66 | link recall 98.42%; 3 false silent hops | 17 of 21 missed links are the way back in a loop or the reverse of a found link, most between two routers |
+| 9728 | cold | 24 | 2 false silent hops | both on one pair's path: hop 6 of 9 is `silent` where a router answers |
+| 9734 | cold | 30 | 1 false silent hop | in a path that is also wrong at hop 6 |
+| 9751 | cold, warm | 25, 19 | link recall 98.69%, 98.44% | 13 of 15 missed links, and 18 of 18, are of the same kind as on 9704 |
+
+No seed was repeated without faults, so it is not known which of these the faults caused. The gate counts a false silent
+hop only between two right hops. Others lay in wrong paths in 81 maps: up to 124 in 10,000 paths, on 9704 cold.
+
+| `medium`, cold and warm | faults | seconds | peak, % | last hops, % | link recall, % | paths, % |
+|---|--:|--:|--:|--:|--:|--:|
+| 9761: etcd | 29, 12 | 410, 385 | 64, 62 | 99.995, 99.997 | 99.33, 99.53 | 96.5, 96.2 |
+| 9762: embedded, no inventory | 53, 41 | 256, 302 | 61, 63 | 99.997, 99.998 | 99.60, 99.66 | 97.8, 97.1 |
+| 9763: etcd, no inventory | 14, 81 | 266, 281 | 67, 61 | 99.994, 100 | 99.23, 99.45 | 97.1, 97.1 |
+| 9764: embedded | 51, 59 | 336, 299 | 63, 63 | 99.997, 100 | 99.37, 99.66 | 96.7, 97.3 |
+
+### Not covered
+
+- Partitions, old copies of disks, full disks, power loss, clock drift, and a fleet on several machines.
+- Packet loss, link failures, `meridian`, and the seeds that were overrun before.
+- Readers of different replicas: `map` serves one API. It also stops soon after publishing, so only 422 of the
+  manifests were of the round's own new map.
+
+## The batch at 43ca9d0
+
+35 `small` networks (seeds 9301 to 9335), by the same method: 70 rounds, 1,903 faults, 5,656,111 receipts.
+Promises 1, 3, 4 and 5 held. **Promise 2 was broken on two networks, and needed no fault to break.**
 
 | gate | rounds | seeds |
 |---|--:|---|
@@ -54,7 +99,7 @@ first probe. Its peak was 125 a second, and it dropped 66 of 1,341 requests. It 
 and gives no alias signal. It had been answering for 13 s, so it counts as known.
 
 The keeper had just been paused for 10 s, and the first guess was that this was the cause. Repeats
-showed otherwise:
+showed otherwise, with the same router each time:
 
 | cold rounds on seed 9328 | overrun | highest peak | most drops |
 |---|--:|--:|--:|
@@ -62,9 +107,6 @@ showed otherwise:
 | 2 shards, etcd, no fault while probing | 3 of 9 | 122 | 53 |
 | `hopfleet demo --seed 9328 -- --shards 2` | 4 of 9 | 132 | 47 |
 | `hopfleet demo --seed 9328 -- --shards 1` | 0 of 9 | 81 | 0 |
-
-It is the same router each time. Its interfaces may be split among several budget identities, but that
-was not verified.
 
 ### Faults cost answers too
 
@@ -78,62 +120,19 @@ Nine seeds with a poor map were run again, cold and warm, with no fault while pr
 
 ### Fresh seeds on `medium`
 
-`hopfleet demo --json --size medium --rounds 2 --seed N`, in real time, each run once.
+`hopfleet demo --size medium --rounds 2` ran once on each of seeds 601 to 608, and only 607 had faults. The 16 rounds
+found 99.46 to 99.69% of the links, and 96.9 to 98.7% of paths were right. Four missed a gate:
 
-| seed | options |
-|---|---|
-| 601, 603 | none |
-| 602, 604 | `--no-inventory` |
-| 605 | `--set silent_hot_spots=true` |
-| 606 | `--set loss=0.01 --set link_failures=1` |
-| 607 | `--faults --fault-every 30 --control etcd`: 7 and 11 faults, and all five of its own checks passed |
-| 608 | `--set agents=200 --set core_routers=20 --set prefixes=20000` |
-
-False silent hops are given as those that the gate counts, then those in wrong paths. All were in
-sampled paths, none in `links.parquet`. Up to 152 false links a round at per-packet balancers count apart.
-
-| round | seconds | probes | hottest router | peak | overruns | last hops | link recall | false links | false silent | paths | lag, ms | gates missed |
-|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
-| 601 cold | 334 | 2,161,992 | 5,056 | 69% | 0 | 100.000% | 99.52% | 0 | 1, 4 | 98.56% | 25 | false silent hops |
-| 601 warm | 295 | 1,917,710 | 4,928 | 63% | 0 | 99.999% | 99.53% | 0 | 0, 8 | 98.28% | 143 |  |
-| 602 cold | 282 | 2,129,305 | 5,858 | 64% | 0 | 99.986% | 99.53% | 0 | 0, 10 | 97.88% | 17 |  |
-| 602 warm | 300 | 1,925,717 | 6,245 | 67% | 0 | 99.991% | 99.60% | 0 | 2, 19 | 97.31% | 29 | false silent hops |
-| 603 cold | 273 | 2,099,835 | 7,636 | 67% | 0 | 100.000% | 99.69% | 0 | 0, 10 | 98.14% | 15 |  |
-| 603 warm | 279 | 1,898,895 | 7,199 | 68% | 0 | 100.000% | 99.58% | 0 | 0, 13 | 96.91% | 12 |  |
-| 604 cold | 305 | 2,134,687 | 5,995 | 75% | 0 | 99.994% | 99.64% | 0 | 0, 6 | 98.70% | 14 |  |
-| 604 warm | 257 | 1,922,711 | 5,778 | 84% | 0 | 99.992% | 99.62% | 0 | 1, 9 | 98.66% | 155 | false silent hops |
-| 605 cold | 351 | 2,252,872 | 8,322 | 76% | 0 | 99.997% | 99.56% | 0 | 0, 6 | 98.26% | 20 |  |
-| 605 warm | 308 | 2,000,235 | 8,540 | 105% | 1 | 99.997% | 99.59% | 0 | 0, 5 | 97.89% | 37 | overruns |
-| 606 cold | 357 | 2,176,106 | 4,163 | 63% | 0 | 99.991% | 99.58% | 0 | 0, 11 | 97.86% | 26 |  |
-| 606 warm | 337 | 1,988,944 | 7,049 | 65% | 0 | 99.996% | 99.63% | 0 | 0, 17 | 97.73% | 72 |  |
-| 607 cold | 212 | 2,141,616 | 4,481 | 64% | 0 | 99.994% | 99.69% | 0 | 0, 12 | 97.30% | 15 |  |
-| 607 warm | 366 | 2,099,171 | 4,856 | 71% | 0 | 99.993% | 99.46% | 0 | 0, 15 | 97.68% | 34 |  |
-| 608 cold | 705 | 2,387,943 | 14,579 | 67% | 0 | 99.990% | 99.67% | 0 | 0, 12 | 97.53% | 12 |  |
-| 608 warm | 947 | 2,345,330 | 14,307 | 61% | 0 | 99.995% | 99.58% | 0 | 0, 4 | 96.95% | 19 |  |
-
-The overrun on 605 was a known router with 11 interfaces, asked 105 times in one second at 124 s. It
-dropped nothing.
+- 601 cold, and 602 and 604 warm without an inventory, had 1, 2 and 1 false silent hops in sampled paths.
+- 605 warm, with `silent_hot_spots=true`, asked a known router of 11 interfaces 105 times in one second, at 124 s.
+  It dropped nothing.
 
 ## Earlier batches
 
-Real processes on loopback and `small` networks (seeds from 9101), cold and then warm on an evolved
-network. Both control stores, 1 and 2 shards, 3 and 5 replicas.
-
-- **Faults:** SIGKILL, SIGSTOP (0.3 to 12 s, or for good) and removal of `data_dir`, on the pids in
-  `processes.json`, a minority at a time; SIGKILL of the whole command and a rerun on its state; and
-  faults timed to the building of the map. No partitions.
-- **Promises:** (1) every receipt is a row of `hops.parquet`; (2) no router, known or not, drops a
-  reply or exceeds its rate; (3) each target has one row, with a reply or a reason; (4) two readers
-  never get an older version, or a manifest other than the delivered one; (5) tight budgets only delay.
-- **Answers:** last hops, links, gaps, aliases and 1,500 paths a round, against the truth.
-- **Interfaces:** columns, RFC 5952 text, order and form of `path --json`, 404 before the first map,
-  `processes.json`, no process left behind. Before the last three batches also: exit codes, one
-  vantage, one target, 1 and 2 replicas, a dead gateway, and budgets of 1000/100, 20/5 and 8/2.
-
-### Results
-
-A fault is one process struck. The last three batches repeat the same seven scenarios. Two rounds
-of the last were stopped for lack of time, before their readers' records were checked.
+`small` networks (seeds from 9101), with 1 and 2 shards. Some pauses were for good. These also checked the
+interfaces: columns, RFC 5952 text, `path --json`, and in the first batch exit codes, one vantage, one target,
+1 and 2 replicas, a dead gateway, and budgets of 1000/100, 20/5 and 8/2. The last three repeat the same seven
+scenarios. Two rounds of the last were stopped for lack of time, before their readers' records were checked.
 
 | | 710e43c to 7091ff8 | 0459e5a | 13a6766 | 71af05d |
 |---|--:|--:|--:|--:|
@@ -147,26 +146,19 @@ of the last were stopped for lack of time, before their readers' records were ch
 | worst link recall | 97.8% | 97.0% | 97.1% | 97.8% |
 | worst path accuracy | 83.4% | 93.2% | 92.4% | 94.2% |
 
-### What failed
-
-- **Budgets are not always kept.** Each overrun was one unlisted router that dropped 1 to 3 replies
-  in a burst, at a peak of 42 to 67 a second. Three were in warm rounds, where the router counts as
-  known, and one of those came before any fault. At 71af05d it was seed 9152, warm, without an
-  inventory: a core router, 3 drops at 18 s. The cause is not known. Making a warm round start as
+- **Overruns.** Each was one unlisted router that dropped 1 to 3 replies in a burst, at a peak of 42 to 67
+  a second. Three were in warm rounds, and one of those came before any fault. At 71af05d it was seed 9152, warm,
+  without an inventory: a core router, 3 drops at 18 s. The cause was not found. Making a warm round start as
   slowly as a cold one did not remove overruns in virtual time.
 - **Last hops of loops.** One rule overrode last hops at which other prefixes ended (14 of 3,000 on
-  seed 9102), and was fixed. About one target in 3,000 is still wrong on most of these seeds.
-- **False links**, up to 12 a round, reach `links.parquet`. All that were audited lay at per-packet
-  balancers. The project's audit also found false silent hops in sampled paths of three rounds.
+  seed 9102), and was fixed. About one target in 3,000 stayed wrong on most of these seeds.
+- **False links**, up to 12 a round. All that were audited lay at per-packet balancers. Three rounds had
+  false silent hops in sampled paths.
 - **Faults cost links**, not only time: mostly parallel links and the way back in loops.
 - One target was `no_vantage` while agents were alive. 71af05d gives such targets another reason.
-- Listed routers of 8/2 are used at about 15% of their rate: 397 s for 300 prefixes, against 40 s.
-- With an `address` column, about two thirds of all hop results are toward nearby addresses. Last
-  hops do use the named one.
+- Listed routers of 8/2 were used at about 15% of their rate: 397 s for 300 prefixes, against 40 s.
+- With an `address` column, about two thirds of all hop results were toward nearby addresses. Last
+  hops did use the named one.
 
-### Alarms that were the checker's own
-
-- Equal rows in `hops.parquet` are repeated probes with the same round trip to the microsecond. In two
-  batches 11 pairs were equal, against 13 to 18 at each distance of 1 to 5 µs either way.
-- At 71af05d one kill of the whole command came after it had delivered map 3, so the rerun rightly
-  made map 4. The checker reported a wrong version and missing receipts; all are in maps 3 and 4.
+Two alarms were the checker's own. Equal rows in `hops.parquet` are repeated probes with the same round trip to the
+microsecond. And a kill of the whole command after it has delivered a map rightly makes the rerun start the next round.
