@@ -35,6 +35,20 @@ def test_accuracy_counts_unknown_paths_and_only_standing_checks(sketch, tmp_path
     assert estimate.link_coverage is None
 
 
+def test_a_withdrawn_silence_counts_as_unknown(tmp_path):
+    sketch = Sketch(2, vantages=1)
+    sketch.route(0, 0, [1, 2, 3])
+    sketch.approach(0, [1, None, 4])
+    sketch.link([1, None, 4])
+    sketch.onward(1, [4, 5])
+    sketch.add("crossings", 1, 0, 3, 4)
+    sketch.add("members", 1, 1)
+    sketch.hop(0, 1, 2, 6)
+    sketch.add("checks", 0, 0, 0, True)
+    estimate = sketch.build(tmp_path).manifest.estimate
+    assert estimate.path_accuracy.value == pytest.approx(0.5, abs=0.02)
+
+
 def test_coverage_is_that_of_rare_links_in_full_traces(sketch, tmp_path):
     sketch.add("checks", 0, 0, 0, True)
     sketch.link([3, 10])

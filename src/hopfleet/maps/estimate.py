@@ -14,7 +14,8 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import distinct, last_rows, to_numpy
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.manifest import Estimate, Interval
-from hopfleet.maps.walk import is_complete, walk
+from hopfleet.maps.paths import infer
+from hopfleet.maps.walk import is_complete
 
 PAIRS_WALKED = 10_000  # to find the share of paths without an unknown hop
 Z_95 = 1.96
@@ -38,7 +39,7 @@ def estimate(
     # A check of a tree that the prefix later left says nothing about the map.
     rows = np.flatnonzero(index.prefixes.tree[prefix] == tree)
     rows = rows[last_rows(ix.pair_key(prefix[rows], vantage[rows]))]
-    rows = rows[is_complete(walk(index, vantage[rows], prefix[rows]))]
+    rows = rows[is_complete(infer(index, vantage[rows], prefix[rows]).cells)]
     if not len(rows):
         return None
     # Only whole paths can be checked. How many are whole takes no probes to find out.
@@ -46,7 +47,7 @@ def estimate(
     drawn = (
         random.integers(n, size=PAIRS_WALKED) for n in (vantage_count, len(index.prefixes.key))
     )
-    whole = float(is_complete(walk(index, *drawn)).mean())
+    whole = float(is_complete(infer(index, *drawn).cells).mean())
     return Estimate(
         pairs=len(rows),
         path_accuracy=wilson(int(right[rows].sum()), len(rows), whole),
