@@ -38,3 +38,10 @@ each, on a smaller network and 32 idle cores:
 |---|---|---|---|---|---|
 | baseline | 262, 267, 268 | 195,000 to 199,000 | 93.4 to 94.0% | 18.5 to 18.7% | 0 |
 | 7a603e5 | 59, 64, 67 | 169,000 to 171,000 | 99.8 to 99.9% | 99.6 to 99.8% | 0 |
+
+The same later, on seed 702:
+
+| | seconds | probes | link recall | path accuracy | overruns |
+|---|---|---|---|---|---|
+| baseline | 198, 203, 205 | 185,000 to 187,000 | 89.4 to 90.2% | 18.1 to 19.1% | 0 |
+| 3bb4999 | 58, 59, 68 | 170,000 to 174,000 | 99.5 to 99.8% | 97.0 to 98.0% | 0 |

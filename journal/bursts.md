@@ -141,3 +141,17 @@ Real `medium` seed 3002 dropped 3 replies in 20 ms at a transit router, at a pea
 that size or of 600 agents). Seven simulated rounds on that network did not repeat it. That commit counted several shards' doubtful probes as evenly
 spaced. A bound from exact counts allows this, and is the test that lets 12 shards share a burst of 10. But it gained only one reply a second at the
 hottest router, and in 27 cold `mid` rounds 86 routers were drawn down by over 5, against 53. So it was undone. Whether it was the cause is not known.
+
+## Pieces, again
+
+Real `medium` seed 5060 without `asn` overran a hub of 63 interfaces from 34 to 49 s, at up to 118 a second. The simulator repeats it in 2 of 8 rounds with four
+shards, within 55 s. By then one identity has 30 interfaces and the full pace. Beside it stand two or three of about four interfaces, each with 40% of it.
+
+Each small piece shares 3 to 7 of its 7 to 12 marks with the large one. But none is the far end of a known point-to-point link, and other routers bear them too, so they
+give 0.3 to 0.6 votes where 0.7 to 1.0 are needed. **Not cured.** Worth trying: count the share of a piece's marks that one far larger identity bears, or charge a
+piece's probes to that identity as well, by that share.
+
+## A back-off that renewed itself
+
+A warm `medium` round (seed 5012, with per-packet balancers) spent 400 s at two probes a second, with 300 waiting at one router, and took 774 s. The queue's
+behaviour fits a back-off that each lost reply renewed, at twice the length; its state was not recorded. Now only losses above the last back-off's rate renew it.

@@ -74,6 +74,9 @@ the batches of a `small` round 30% larger. Comparing snapshots was not built: it
 
 ## What is left
 
+In simulated `medium` rounds (`python -m bench.fault_cost`, seeds 2 and 3), one shard's crash every 30 s cost 2.3% more probes and no time.
+Losing two shards and the keeper cost 6.7% and 8.6%, and took 1.34 and 1.44 times as long.
+
 A crash still costs about 0.4% of a `medium` round, so losing two shards every 30 s misses both goals. On the
 smaller networks that is mostly the census and the sorting under way. The census uses the same flow every time, so
 its saved results could stand in for probes, if `hops` kept the quoted hop limit. Spot checks that were waiting are

@@ -196,3 +196,8 @@ Asking fewer vantages for their face gave nothing: I had guessed wrongly which o
 
 `status` had hidden some of this. Each shard listed its 20 busiest routers by replies a second, which is a lottery among dozens at their limit, so sums
 jumped by half from one reading to the next. Queues now count in the ranking.
+
+Seed 504 then ran with these changes, and was no sooner: cancelled at 71 minutes. Its hottest routers were two-faced, and their queues were the probes
+that ask each vantage for its face, 60,000 at one router. With 120 agents those had been too few to show, which is why capping them "gave nothing". With 300,
+on four networks with such a hub, the cap took the hottest router from 3,696, 3,858, 5,964 and 8,393 replies to 3,865, 3,868, 4,101 and 5,846.
+What remains there is spread thinly: a quarter to a half is single probes, and a fifth or more is traces whose first probe lands in the core.
