@@ -124,6 +124,15 @@ def test_a_path_stops_at_the_hop_limit(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path), 0, 3).split()[63:] == ["64", "?"]
 
 
+@pytest.mark.parametrize("hop", [65, 67])
+def test_a_reply_from_past_the_hop_limit_is_in_no_path(sketch, tmp_path, hop):
+    sketch.hop(0, 3, hop, 9)
+    map_ = sketch.build(tmp_path)
+    first, second = paths.routes(map_, [0, 0], [3, 1])
+    assert [hop.evidence for hop in first.hops] == ["unknown"]
+    assert second == next(paths.routes(map_, [0], [1]))
+
+
 def test_measured_means_this_vantage_this_prefix_this_hop(sketch, tmp_path):
     sketch.hop(0, 1, 2, 2)
     sketch.hop(0, 0, 3, 3)

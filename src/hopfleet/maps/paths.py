@@ -7,7 +7,7 @@ from itertools import pairwise
 import numpy as np
 
 from hopfleet.core.findings import Ending
-from hopfleet.core.probes import Outcome
+from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
 from hopfleet.maps.arrays import NONE, Array, find, first_rows, run_starts, search, spans
@@ -26,9 +26,11 @@ class Paths:
 
 
 def replies_of(replies: ix.Replies, vantages: Array, prefixes: Array) -> tuple[Array, Array]:
-    """The rows that each pair got, after the number of the pair."""
+    """The rows that each pair got, after the number of the pair. Probes that follow a loop may
+    have gone further than a path can, and are left out."""
     start = ix.reply_key(prefixes, vantages, 0, 0)
-    return spans(search(replies.key, start), search(replies.key, start + (1 << 16)))
+    stop = ix.reply_key(prefixes, vantages, MAX_HOP_LIMIT + 1, 0)
+    return spans(search(replies.key, start), search(replies.key, stop))
 
 
 def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
