@@ -4,8 +4,22 @@ The checkers in `lab/faults` were written with the system, and may share its bli
 and checkers were written apart from it, as black boxes around `hopfleet map`. They use only the
 emulator, its counters and its truth. 43ca9d0 and 9a5cee1 each got a new one. None is in the repository.
 
-**At 9a5cee1, all five promises held in 102 rounds under 3,204 faults, and no router was asked for more
-than 68% of its rate. Five `small` maps missed a gate, on link recall or false silent hops.**
+**At df61c2d, promise 2 was broken in 1 of 76 rounds under 2,490 faults: a known router was asked for 111% of
+its rate. The other four promises held. Two more `small` maps missed a gate, on false silent hops.**
+At 9a5cee1, all five had held in 102 rounds under 3,204 faults, and five `small` maps missed a gate.
+
+## The batch at df61c2d
+
+The recorder and checker of 9a5cee1, with the same kinds of faults and settings, ran on 37 `small` networks and one `medium`
+(seeds 9801 to 9847; nine were not begun for lack of time). Each ran once, cold then warm. No round was void or cut off.
+
+| promise or gate | result in 76 rounds |
+|---|---|
+| 1, 3, 4 | Held: 9,379,588 receipts, 422,000 targets (all traced), 182,196 manifests and 11,969 files read. |
+| **2, and the gate on overruns** | **Broken on 9806 cold** (3 shards, embedded store, 43 faults). A router with 41 interfaces, not in the inventory but answering for 34 s, peaked at 111 a second and dropped 6 of 2,186 requests, 38 to 40 s after the first probe. The whole command had been killed and rerun about 6 s before, and a coordinator lost its disk just before. The seed was not repeated, so the cause is not known. |
+| 5 | Held on 9801 with budgets of 25/5: 242 and 265 s, peak 52%, all traced. Other `small` rounds took 49 to 159 s. |
+| false silent hops | Missed on 9813 warm (1) and 9847 warm (17). Others, which the gate does not count, lay in wrong paths in 61 maps, up to 155 on 9806 cold. |
+| the other gates | Passed: link recall at least 99.15%, paths at least 94.3%. `medium` (9802) took 236 and 217 s, with a peak of 68%. |
 
 ## The batch at 9a5cee1
 
