@@ -87,8 +87,11 @@ def _index(
     out_dir: Path,
     pool: Executor,
 ) -> tuple[ix.Index, Labels, Tally]:
-    approaches = pool.submit(compact.approaches, found["approaches"], found["links"], book)
-    onward = pool.submit(compact.onward, found["onward"], found["links"], book)
+    aliases = compact.aliases(found["aliases"], book)
+    router, inventory = compact.routers(job.inventory, aliases, book)
+    links = compact.links(found["links"], book, router)
+    approaches = pool.submit(compact.approaches, found["approaches"], links, book)
+    onward = pool.submit(compact.onward, found["onward"], links, book)
     crossings = pool.submit(compact.crossings, found["crossings"], book, approaches, onward)
     siblings = pool.submit(compact.siblings, found["siblings"], book)
     prefixes = compact.prefixes(job, found, book)
@@ -97,9 +100,6 @@ def _index(
         prefixes=prefix_column(prefixes.key),
     )
     written = write_hops(out_dir, selection.result(), book, labels, approaches, pool)
-    aliases = compact.aliases(found["aliases"], book)
-    router, inventory = compact.routers(job.inventory, aliases, book)
-    links = compact.links(found["links"], book, router)
     passages, merges = compact.passages(found["passages"], links, book), find_merges(links)
     tally = add_up(selection.result(), written, book, approaches.result())
     asked = compact.faces(found["faces"], book)

@@ -75,25 +75,16 @@ class AddressBook:
         }
 
 
-def _link_keys(links: dict[str, Array]) -> Array:
-    """Numbers that sort by near, far and gap."""
-    pair = ix.pair_key(links["near"], links["far"])
-    key: Array = distinct(pair).searchsorted(pair) << 8 | links["gap"]
-    return key
-
-
-def _steps(table: pa.Table, links: pa.Table, book: AddressBook) -> dict[str, Array]:
+def _steps(table: pa.Table, links: ix.Links, book: AddressBook) -> dict[str, Array]:
     """The steps, less those across a silence that no link bears out. Paths are unknown there."""
-    found, confirmed = book.columns(table), book.columns(links)
-    key = _link_keys(confirmed)
-    sure = ~np.isin(key, key[confirmed["per_packet"]])
-    gaps = distinct(ix.pair_key(confirmed["gap"][sure], confirmed["far"][sure]))
+    found, sure = book.columns(table), links.doubt != ix.DOUBTS.index("per_packet")
+    gaps = distinct(ix.pair_key(links.gap[sure], links.far[sure]))
     keep = (found["gap"] == 0) | (found["near"] == NONE)
     keep[~keep] = find(gaps, ix.pair_key(found["gap"][~keep], found["far"][~keep])) != NONE
     return {name: column[keep] for name, column in found.items()}
 
 
-def approaches(table: pa.Table, links: pa.Table, book: AddressBook) -> ix.Approaches:
+def approaches(table: pa.Table, links: ix.Links, book: AddressBook) -> ix.Approaches:
     found = _steps(table, links, book)
     key = ix.approach_key(found["vantage"], found["hop"], found["far"])
     rows = first_rows(key)
@@ -105,7 +96,7 @@ def approaches(table: pa.Table, links: pa.Table, book: AddressBook) -> ix.Approa
     return ix.Approaches(key, near, gap, previous.astype(np.int32), witness)
 
 
-def onward(table: pa.Table, links: pa.Table, book: AddressBook) -> ix.Onward:
+def onward(table: pa.Table, links: ix.Links, book: AddressBook) -> ix.Onward:
     found = _steps(table, links, book)
     key = ix.pair_key(found["tree"], found["near"])
     rows = first_rows(key)
@@ -205,7 +196,7 @@ def routers(
 def links(table: pa.Table, book: AddressBook, router: Array) -> ix.Links:
     found = book.columns(table)
     pair = ix.pair_key(found["near"], found["far"])
-    key = _link_keys(found)
+    key = distinct(pair).searchsorted(pair) << 8 | found["gap"]
     rows = first_rows(key)
     rows = rows[(pair[rows] >= 0) & (found["near"][rows] != found["far"][rows])]
     near, far = found["near"][rows], found["far"][rows]

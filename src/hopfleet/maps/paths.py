@@ -68,8 +68,9 @@ def _doubted_silences(
 ) -> tuple[Array, ...]:
     """The silent cells at or next to a hop where the vantage found only other routers."""
     flat, stray = cells.ravel(), np.zeros(cells.size + 2, bool)
-    stray[places + 1] = (flat[places] >= 0) | (flat[places] == SILENT)
-    stray[places[(flat[places] >= 0) & (router[flat[places]] == router[addresses])] + 1] = False
+    shown = flat[places]
+    stray[places + 1] = (shown >= 0) | (shown == SILENT)
+    stray[places[(shown >= 0) & (router[shown] == router[addresses])] + 1] = False
     doubted = (flat == SILENT) & (stray[:-2] | stray[1:-1] | stray[2:])
     return np.nonzero(doubted.reshape(cells.shape))
 

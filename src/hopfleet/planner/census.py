@@ -34,7 +34,7 @@ class Census:
         self._block = block
         self._memory = memory
         self._lookouts: list[Lookout] = []
-        self._seconds: dict[int, Lookout] = {}  # for second opinions
+        self._seconds: list[Lookout] = []  # for second opinions
 
     async def take(self) -> None:
         tracer, block = self._tracer, self._block
@@ -133,8 +133,9 @@ class Census:
         for turn in range(SECOND_OPINIONS):
             if (vantage := await tracer.any_vantage(scrambled)) in scrambled:
                 break
-            lookout = self._seconds.setdefault(turn, Lookout(tracer, priority, False, vantage))
-            other, trace = await lookout.last_hop(flow.prefix, self._sites, None)
+            if turn == len(self._seconds):
+                self._seconds.append(Lookout(tracer, priority, False, vantage))
+            other, trace = await self._seconds[turn].last_hop(flow.prefix, self._sites, None)
             if trace and other.address and other.ending < Ending.LOOP:
                 is_steady = trace.flow.vantage not in graph.scrambled_blocks
                 if is_steady or other.address not in graph.transit:

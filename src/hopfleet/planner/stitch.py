@@ -9,13 +9,13 @@ from types import MappingProxyType
 
 from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.planner.approaches import Hop
+from hopfleet.planner.graph import MOST_NEARS
 from hopfleet.planner.trace import MAX_HOPS, Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
 NO_HOPS: Mapping[int, Address] = MappingProxyType({})
 LEAP = 3  # hops
-MOST_NEARS = 256  # of the routers before a silent one, that are looked at
 
 
 async def stitch(
