@@ -69,6 +69,7 @@ class Counter:
     last: Reading
     readings: int = 0
     ids: set[int] = field(default_factory=set)
+    addresses: int = 1
     same_as: "Counter | None" = None
 
     @property
@@ -110,13 +111,15 @@ class Record(NamedTuple):
     last: Reading
     readings: int
     ids: frozenset[int]
+    addresses: int
 
     def counter(self, address: Address, shift_s: float) -> Counter:
         """On a clock that is `shift_s` ahead."""
         first, last = (
             Reading(r.id, r.asked + shift_s, r.answered + shift_s) for r in (self.first, self.last)
         )
-        return Counter(0, address, self.vantage, first, last, self.readings, set(self.ids))
+        history = first, last, self.readings, set(self.ids)
+        return Counter(0, address, self.vantage, *history, self.addresses)
 
 
 class Counters:
@@ -136,7 +139,7 @@ class Counters:
 
     def records(self) -> dict[Address, Record]:
         return {
-            c.address: Record(c.vantage, c.first, c.last, c.readings, frozenset(c.ids))
+            c.address: Record(c.vantage, c.first, c.last, c.readings, frozenset(c.ids), c.addresses)
             for c in self._rows
         }
 
@@ -166,6 +169,7 @@ class Counters:
             return
         gone.same_as = kept
         kept.readings += gone.readings
+        kept.addresses += gone.addresses
         if len(kept.ids) < MAX_IDS:
             kept.ids |= gone.ids
         gone.ids.clear()

@@ -16,7 +16,7 @@ from hopfleet.core.tasks import Tasks
 
 REREADS = 2  # of an address that has given an id before
 
-MAX_DOUBT = 2e-4  # the chance that an unrelated counter would have read the same
+MAX_PAIRS_IN_DOUBT = 4e-4  # that a match makes, times the chance that it is a coincidence
 HINTED_DOUBT = 0.1  # what is left of it when the topology agrees
 # What is left of it after a further turn, for each id that passed between the two, and at most.
 TURN_DOUBT = 0.005
@@ -90,8 +90,9 @@ class Speedtrap:
         return [other for other in roots if counter.may_be(other)]
 
     async def compare(self, address: Address, suspect: Counter) -> bool:
-        """Whether this proves that the suspect's address is an alias."""
-        counter = self._counters[address]
+        """Whether this proves that the suspect's address is an alias. The root is read, so that
+        one address on the wrong router cannot pull that router into its own."""
+        counter = self._counters[address].root
         if not counter.may_be(suspect) or (lead := await self._read(counter)) is None:
             return False
         return await self._confirm(counter, lead, suspect, await self._read(suspect), hinted=True)
@@ -111,7 +112,7 @@ class Speedtrap:
         gap = reading.since(lead)
         doubt = min(1.0, gap * self._table.density(reading)) * (HINTED_DOUBT if hinted else 1)
         while one.may_be(other):  # false too once another test has joined them
-            if doubt <= MAX_DOUBT:
+            if doubt * (1 + one.root.addresses * other.root.addresses) <= MAX_PAIRS_IN_DOUBT:
                 self._table.unite(one, other)
                 return True
             pushes = min(PUSHES + gap // 2, MOST_PUSHES) if gap < SLOW_GAP else 1
