@@ -7,7 +7,7 @@ from typing import NamedTuple
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address, is_identity, share_a_link
 from hopfleet.core.findings import Ending, Purpose
-from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome, Result
 from hopfleet.planner.approaches import Hop
 from hopfleet.planner.confirming import REFUND, Sighting, report_link
 from hopfleet.planner.graph import anonymous
@@ -314,9 +314,17 @@ class Trace:
         address, third = self.routers[first], 2 * again - first
         if address in self.tracer.loops:
             return True
-        if third not in self.results:
+        if third not in self.results and third <= MAX_HOP_LIMIT:
             await self.probe(third, "again", None, address)
-        return self.routers.get(third) == address or address not in self.tracer.graph.unstable
+        if self.routers.get(third) == address:
+            return True
+        if address in self.tracer.graph.unstable:
+            return False
+        # So can a route that has grown longer meanwhile.
+        repeat = await Trace(self.tracer, self.flow).probe(first, "again", None, address)
+        if repeat.responder not in (address, None):
+            raise Abandoned
+        return True
 
     async def _end_of_loop(self, first: int, again: int) -> End:
         """Go back to where the loop begins, and end the path at the last router new to it."""

@@ -1,0 +1,53 @@
+"""One trace, against answers written down hop by hop."""
+
+from contextlib import suppress
+
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Outcome, Result
+from hopfleet.core.tasks import Future
+from hopfleet.planner.shard import Shard
+from hopfleet.planner.trace import Abandoned, Trace
+from tests.support.lab import tiny
+
+
+def router(number):
+    return (0x20010DB8 << 96 | number << 64 | 1).to_bytes(16)
+
+
+def trace_along(route_at):
+    """`route_at` is given the hop limits sent so far, and returns the routers on the way."""
+    tracer, sent = Shard(tiny().job(), 1, 0, 1, 0.0).tracer, []
+
+    def probe(flow, hop, *_, **__):
+        route, future = route_at(sent), Future()
+        sent.append(hop)
+        responder = router(route[hop - 1]) if hop <= len(route) else None
+        outcome = Outcome.TIME_EXCEEDED if responder else Outcome.UNANSWERED
+        result = Result(len(sent), Method.UDP, flow.target, flow.flow, hop, outcome, responder)
+        tracer.tasks.resolve(future, result)
+        return future
+
+    async def run():
+        trace = Trace(tracer, tracer.flow(0, 0, 0))
+        await trace.probe(1, "blind", None)
+        with suppress(Abandoned):
+            return await trace.to_end(1)
+
+    tracer.prober.probe = probe
+    task = tracer.tasks.spawn(run())
+    tracer.tasks.run(10_000)
+    return task.value, sent
+
+
+def test_a_route_that_grows_longer_is_no_loop():
+    def route_at(sent):
+        return [1, 2, 3, 4, 5, 6] if len(sent) < 3 else [1, 7, 8, 9, 3, 4, 5, 6]
+
+    end, _ = trace_along(route_at)
+    assert end is None  # so the prefix is traced anew
+
+
+def test_a_long_loop_draws_no_probe_past_the_greatest_hop_limit():
+    end, sent = trace_along(lambda _: list(range(1, 41)) * 3)
+    assert (end.ending, end.address) == (Ending.LOOP, router(40))
+    assert max(sent) <= MAX_HOP_LIMIT
