@@ -52,6 +52,18 @@ def test_a_silence_beside_a_stray_answer_stands_only_if_it_was_met(sketch, tmp_p
     assert path_of(sketch.build(tmp_path / "met"), 0, 1).split()[5] == "*"
 
 
+@pytest.mark.parametrize(
+    ("answers", "misses", "shown"), [(1, 1, "?"), (30, 2, "?"), (6, 2, "*")], ids=str
+)
+def test_lost_replies_among_answers_bear_out_no_silence(sketch, tmp_path, answers, misses, shown):
+    for flow, responder in enumerate([40] * answers + [None] * misses):
+        sketch.hop(0, 0, 6, responder, flow=flow)
+    assert path_of(sketch.build(tmp_path / "no loss"), 0, 1).split()[5] == "*"
+    sketch.hop(1, 0, 2, None, flow=99)
+    sketch.hop(1, 0, 2, 2, flow=99)
+    assert path_of(sketch.build(tmp_path / "loss"), 0, 1).split()[5] == shown
+
+
 def test_answers_that_fit_a_path_leave_its_silences_alone(sketch, tmp_path):
     sketch.hop(0, 1, 4, 44)  # not beside it
     sketch.hop(0, 1, 5, 45)  # an alias

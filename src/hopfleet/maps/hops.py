@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Purpose
 from hopfleet.core.probes import Method, Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, run_starts, to_numpy
+from hopfleet.maps.arrays import NONE, Array, find, run_starts, spans, to_numpy
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.spelling import address_column
@@ -21,6 +21,10 @@ from hopfleet.maps.spelling import address_column
 HOPS = "hops.parquet"
 # Parts are written in parallel, and exported one at a time. Each holds a range of prefixes.
 ROWS_PER_PART = 500_000
+
+# Where replies are being lost, fewer unanswered probes among answers are no sign of a silence.
+LEAST_MISSES, LEAST_MISSED_SHARE = 2, 0.1
+LOSSY_SHARE = 2e-4  # of probes, that went unanswered where their own flow was answered
 
 _HOP_METHODS = (Method.UDP, Method.ICMP, Method.TCP)
 _ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
@@ -133,6 +137,22 @@ def _parts(prefix: Array, kept: Array, prefix_count: int) -> list[Array]:
     return np.split(rows[order], run_starts(part[order])[1:])
 
 
+def _misses(keys: Array, flows: Array, answered: Array) -> Array:
+    """Of reply keys in order, one for each hop at which a vantage met a silence."""
+    starts = run_starts(keys >> 8)
+    probes = np.diff(starts, append=len(keys))
+    missed = probes - np.add.reduceat(answered, starts, dtype=np.int64)
+    is_mixed = (missed > 0) & (missed < probes)
+    mixed, rows = spans(starts[is_mixed], starts[is_mixed] + probes[is_mixed])
+    tries = ix.pair_key(mixed, flows[rows])
+    lost = np.intersect1d(tries[answered[rows]], tries[~answered[rows]])
+    is_lossy = len(lost) > LOSSY_SHARE * len(keys)
+    are_few = missed < np.maximum(LEAST_MISSES, LEAST_MISSED_SHARE * probes)
+    is_met = (missed > 0) & ~(is_lossy & is_mixed & are_few)
+    silent: Array = keys[starts[is_met]] & ~0xFF | Outcome.UNANSWERED
+    return silent
+
+
 def _write_part(
     path: Path,
     hops: pa.Table,
@@ -189,6 +209,6 @@ def _write_part(
         routers=responder[routed],
         errors=responder[error],
         replies=ix.Replies(key[mapped], responder[mapped], rtt_ms[mapped]),
-        misses=distinct(key[mapping & ~answered]),
+        misses=_misses(key[mapping], to_numpy(table["flow"])[mapping], answered[mapping]),
         approaches=find(approaches.result().key, wanted).astype(np.int32),
     )

@@ -135,7 +135,7 @@ class Replies:
 
 @dataclass(frozen=True)
 class Misses:
-    """Probes of purpose MAP that drew nothing, in order."""
+    """Hops at which probes of purpose MAP drew nothing, too often for lost replies. In order."""
 
     key: Array  # reply_key
 

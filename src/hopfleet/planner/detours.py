@@ -211,6 +211,8 @@ async def _detour(tracer: Tracer, tree: Tree, doubt: Doubt) -> Trace | None:
                 moot, doubt.hop, "detour", context, expected, 0.8
             ):
                 trace.flow.optional = False
+                if doubt.is_silent and doubt.hop in trace.misses and tracer.lossy:
+                    await trace.probe(doubt.hop, "detour", context)
                 return None if agrees(trace.results[doubt.hop].responder) else trace
         return None
 
