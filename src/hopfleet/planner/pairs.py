@@ -133,7 +133,7 @@ class Pairs:
                 break
             sent += flows
             self._idle[self._payer(near, far)] += flows
-            tries = (self._try(near, far, passage, context) for _ in range(flows))
+            tries = (self._try(near, far, passage, "pair", context) for _ in range(flows))
             for answer in filter(None, await self._tracer.tasks.gather(tries)):
                 if identity(answer) == identity(far) or (is_egress and graph.is_egress(answer)):
                     answers.add(answer)
@@ -181,20 +181,21 @@ class Pairs:
         ways = min(self._graph.ways_in(face) + 1, MOST_WAYS_IN)
         for flows in (1, *[FLOWS_PER_ANSWER] * ways):
             await self._tracer.tasks.gather(
-                self._try(near, face, passage, context) for passage in islice(turns, flows)
+                self._try(near, face, passage, "face_pair", context)
+                for passage in islice(turns, flows)
             )
             if self._joins(near, face):
                 break
         self._tracer.notebook.note("searches", near, face)
 
     async def _try(
-        self, near: Address, guess: Address, passage: Passage, context: Context
+        self, near: Address, guess: Address, passage: Passage, pool: str, context: Context
     ) -> Address | None:
         tracer, graph, hop = self._tracer, self._graph, passage.hop
         priority = self._trees[passage.prefix].priority
         trace = Trace(tracer, tracer.flow(passage.vantage, passage.prefix, priority))
         with suppress(Abandoned):
-            await trace.probe(hop, "pair", context, guess)
+            await trace.probe(hop, pool, context, guess)
         far = trace.routers.get(hop)
         if far and (graph.may_pair(far) or far not in graph.nears) and not self._joins(near, far):
             await self.follow(trace, hop)

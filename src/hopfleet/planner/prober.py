@@ -35,9 +35,15 @@ PAST_THE_END = frozenset({"beyond", "census", "descend", "retry"})  # pools
 AT_ONE_HOP = frozenset({"again", "face", "twin", "witness"})  # pools that come in bunches
 # A flow's first pool gives its stage. Early stages go first, for more is still to follow them.
 REPLAY = -1
-STAGES = {"replay": REPLAY, "witness": 1, "branch": 2, "loop": 2, "pair": 2, "face": 2, "detour": 3}
+STAGES = {
+    "replay": REPLAY,
+    "witness": 1,
+    **dict.fromkeys(("branch", "loop", "pair", "face"), 2),
+    "face_pair": 3,  # a hub has so many that no tree could finish, and so no search be cut short
+    "detour": 4,
+}
 STAGE_SHIFT = 26  # above any block's priority
-SEARCHES = frozenset({"branch", "pair"})  # pools that may be cut short
+SEARCHES = frozenset({"branch", "pair", "face_pair"})  # pools that may be cut short
 ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
 
 
