@@ -16,8 +16,9 @@ from hopfleet.core.addresses import Address
 from hopfleet.planner.approaches import Hop
 from hopfleet.planner.prober import Flow
 
-FLOWS_PER_INTERFACE = 8
-ENOUGH_HITS = 4  # once its flows have been sent
+# Half as many hits are enough once the flows have been sent. While few interfaces are known, one
+# missed branch would be a large part of the map.
+FLOWS_PER_INTERFACE, FLOWS_WHILE_FEW, FEW_INTERFACES = 8, 14, 2_000
 VANTAGES_PER_INTERFACE = 12
 # For a stretch, by the hops that are left. Far from their ends paths share their links with many
 # others, each of which is a further chance to find them.
@@ -90,11 +91,16 @@ class Coverage:
         if self.is_settled(far):
             return 0
         # Flows spread unevenly over a wide fan, but it is their total that counts.
-        hits, tried = self.hits[far] + self.under_way[far], self.top_ups[far] >= ENOUGH_HITS
-        return 0 if tried and hits >= ENOUGH_HITS else max(FLOWS_PER_INTERFACE - hits, 0)
+        hits, wanted = self.hits[far] + self.under_way[far], self._flows_per_interface
+        return 0 if 2 * min(hits, self.top_ups[far]) >= wanted else max(wanted - hits, 0)
+
+    @property
+    def _flows_per_interface(self) -> int:
+        is_few = len(self.hits) + len(self.foreign) < FEW_INTERFACES
+        return FLOWS_WHILE_FEW if is_few else FLOWS_PER_INTERFACE
 
     def is_rare(self, far: Address) -> bool:
-        return self.hits[far] <= ENOUGH_HITS and not self.is_settled(far)
+        return 2 * self.hits[far] <= self._flows_per_interface and not self.is_settled(far)
 
     def strangers_due(self, far: Address) -> int:
         """Vantages that should still be asked, since its router may show them another address."""

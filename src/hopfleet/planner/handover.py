@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from hopfleet.core.addresses import Address
-from hopfleet.planner.coverage import FLOWS_BY_DEPTH, FLOWS_PER_INTERFACE
+from hopfleet.planner.coverage import FLOWS_BY_DEPTH, FLOWS_WHILE_FEW
 from hopfleet.planner.graph import Link
 from hopfleet.planner.survey import Survey
 from hopfleet.planner.tallies import Tallies
@@ -27,7 +27,7 @@ def _keep_evidence(tracer: Tracer) -> None:
     """What has been searched and checked enough."""
     tallies, graph, approaches = tracer.notebook.tallies, tracer.graph, tracer.approaches
     coverage = graph.coverage
-    coverage.hits = tallies.counter("hits", Address, FLOWS_PER_INTERFACE)
+    coverage.hits = tallies.counter("hits", Address, FLOWS_WHILE_FEW)
     coverage.followed = tallies.counter("followed", Address, MOST_FOLLOWED)
     coverage.followers = tallies.counter("followers", Address)
     coverage.flows = tallies.counter("flows", int, max(FLOWS_BY_DEPTH))
