@@ -113,6 +113,30 @@ def test_a_router_that_stays_in_two_pieces_keeps_its_budget_under_a_flood():
     assert driver.keeps(USUAL, HOT, COLD)
 
 
+@pytest.mark.parametrize("has_host", [True, False])
+def test_many_pieces_keep_their_routers_budget_only_through_their_host(has_host):
+    pieces = [address(n) for n in range(10, 20)]
+    driver = Driver(familiar=[HOT])
+    if has_host:
+        driver.ledger.hosts |= dict.fromkeys(pieces, HOT)
+    driver.ask(HOT, 2_000)
+    for piece in pieces:
+        driver.ask(piece, 200)
+    driver.run(90)
+    assert [driver.count(each) for each in (HOT, *pieces)] == [2_000] + [200] * 10
+    assert driver.keeps(USUAL, HOT, *pieces) == has_host
+
+
+def test_a_piece_does_not_wait_behind_its_hosts_queue():
+    driver = Driver()
+    driver.ledger.hosts[COLD] = HOT
+    driver.ask(HOT, 2_000)
+    driver.run(3)
+    driver.ask(COLD, 5)
+    driver.run(0.5)
+    assert driver.count(COLD) == 5
+
+
 def test_a_merge_keeps_old_bookings_and_waiting_claims():
     slow = Budget(1, 1)
     driver = Driver(budget=slow)

@@ -41,7 +41,7 @@ def test_a_successor_that_reports_early_frees_nothing_that_its_predecessor_holds
     keeper, hot = Keeper(tiny(1).job(settings=Settings(shards=2)), 1, 0.0), bytes(16)
 
     def part(shard, epoch, now, demand):
-        report = Report(shard, epoch, 1, 0, 0, [], demand, {}, False)
+        report = Report(shard, epoch, 1, 0, 0, 0, [], demand, {}, False)
         return keeper.exchange(report, now, now + 4).shares.get(hot)
 
     assert part(0, 1, 0.0, {hot: 1.0}) == 1

@@ -8,6 +8,7 @@ A router that answers from its egress shows another address for each next hop, s
 successor in common. They bear the mark `~p` of each predecessor `p` instead.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import TypeAlias
 
@@ -20,6 +21,10 @@ Mark: TypeAlias = int
 MAX_NEIGHBOURS = 2048
 FUNNEL_WAYS_IN = 4  # for each way out
 LAN_NODES_PER_INNER = 8  # a member that answers from its egress shows the LAN twice
+
+# Silent routers get stand-ins, named by what follows them. Many routers may lead to one, so they
+# all lie on one LAN, whose addresses count as one. It is RFC 6666's, which no router answers from.
+SILENT_LAN = bytes.fromhex("0100000000000000")
 
 
 @dataclass(slots=True, eq=False)
@@ -57,7 +62,7 @@ class Graph:
         subnet = self._subnets.setdefault(address[:8], Subnet())
         self.subnet.append(subnet)
         subnet.nodes.append(node)
-        if len(subnet.nodes) > 1:
+        if len(subnet.nodes) > 1 and not self.is_stand_in(node):
             nearby = subnet.nodes if len(subnet.nodes) <= 3 else self._quad(address)
             for other in nearby:
                 if other is not None:
@@ -87,6 +92,12 @@ class Graph:
         if self._may_be_egress(far):
             conferred.append((far, ~near))
         return conferred
+
+    def before(self, node: Node) -> Collection[Node]:
+        return self._before[node]
+
+    def is_stand_in(self, node: Node) -> bool:
+        return self.addresses[node].startswith(SILENT_LAN)
 
     def set_shared(self, node: Node, shared: bool) -> None:
         """Whether the address follows more than one router."""

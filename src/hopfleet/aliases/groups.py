@@ -54,6 +54,10 @@ class Group:
     def nodes(self) -> list[Node]:
         return [node for kin in self.kins for node in kin.nodes]
 
+    def is_unlike(self, other: "Group") -> bool:
+        """Whether their answers to alias probes say that they are two routers."""
+        return contradict(self.signals, other.signals) or (self.counter and other.counter)
+
     def describe(self, kin: Kin) -> None:
         self.signals |= kin.signals
         self.counter |= len(kin.nodes) > 1 and bool(kin.signals & Signals.COUNTER.value)
@@ -197,6 +201,6 @@ class Groups:
         adjacent = any(self.of.get(max(mark, ~mark)) is other for mark in group.marks) or any(
             node in other.marks or ~node in other.marks for node in nodes
         )
-        contrary = contradict(group.signals, other.signals) or (group.counter and other.counter)
+        contrary = group.is_unlike(other)
         listed = group.listed is not None or other.listed is not None
         return ADJACENT * adjacent + CONTRARY_SIGNALS * contrary + UNLISTED * listed

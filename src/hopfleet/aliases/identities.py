@@ -8,22 +8,21 @@ group, and a group is rebuilt from nothing whenever its evidence has grown by a 
 import hashlib
 import heapq
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from itertools import accumulate
 
-from hopfleet.aliases.graph import Graph, Mark, Node
+from hopfleet.aliases.graph import SILENT_LAN, Graph, Mark, Node
 from hopfleet.aliases.groups import Group, Groups, Kin
+from hopfleet.aliases.lookalikes import HostSearch
 from hopfleet.aliases.signals import contradict
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.job import Router
 
 WORK_PER_CALL = 400_000  # in the units of `Groups.work`: some 60 ms
+SEARCH_WORK_PER_CALL = 80_000
 REVIEW_GROWTH = 1.3
 FEW_MARKS = 4  # up to which an address may bring its group new marks without being doubted
 FEW_BEARERS = 4  # a mark's other bearers vote again only while it is this rare
-
-# Silent routers get stand-ins, named by what follows them. Many routers may lead to one, so they
-# all lie on one LAN, whose addresses count as one. It is RFC 6666's, which no router answers from.
-SILENT_LAN = bytes.fromhex("0100000000000000")
 
 # Votes between two addresses.
 TERMINAL = 1.5
@@ -66,6 +65,10 @@ class Identities:
         self._to_review = _Agenda()  # and of each that may be several routers
         self._contested: set[Node] = set()  # whose mark had several bearers before the votes
         self._touched: set[Node] = set()  # a member of each group that may have changed
+        self._hosts: dict[Address, Address] = {}
+        self._has_news = False  # since the last search for them began
+        self._search: HostSearch | None = None
+        self._steps: Iterator[int] = iter(())
         for router in inventory:
             first, *rest = (self._node(address) for address in router.addresses)
             self._kin[first].listed = self._groups.of[first].listed = first
@@ -77,6 +80,7 @@ class Identities:
         if gap and is_identity(far):
             far = SILENT_LAN + hashlib.blake2s(far, digest_size=8).digest()
         if pair := self._pair(near, far):
+            self._has_news = True
             for node, mark in self._graph.add_step(*pair):
                 self._confer(node, mark)
 
@@ -142,6 +146,31 @@ class Identities:
                 node = self._contested.pop()
                 self._graph.set_shared(node, len(groups.bearers[node]) > 1)
         return self._publish()
+
+    def find_hosts(self) -> dict[Address, Address | None]:
+        """Changes in the larger identity that each may be a piece of.
+
+        One call does a bounded part of a search. Its results come at once, when it ends.
+        """
+        if self._search is None:
+            if not self._has_news:
+                return {}
+            self._has_news = False
+            self._search = HostSearch(self._graph, list(self._representative), self._may_be_one)
+            self._steps = self._search.steps()
+        if any(work > SEARCH_WORK_PER_CALL for work in accumulate(self._steps)):
+            return {}
+        addresses = self._graph.addresses
+        hosts = {addresses[piece]: addresses[host] for piece, host in self._search.hosts.items()}
+        before, self._hosts, self._search = self._hosts, hosts, None
+        return {a: hosts.get(a) for a in before | hosts if hosts.get(a) != before.get(a)}
+
+    def _may_be_one(self, a: Node, b: Node) -> bool:
+        piece, host = self._groups.of[a], self._groups.of[b]
+        if piece.listed is not None or host.listed is not None or piece.is_unlike(host):
+            return False
+        # A shared counter soon claims all its addresses. A common source may not.
+        return not (piece.counter or (host.counter and piece.signals))
 
     def _node(self, address: Address) -> Node:
         node = self._graph.nodes.get(address)
@@ -283,4 +312,5 @@ class Identities:
                     representatives[node] = chosen
                     changed[addresses[node]] = addresses[chosen]
         self._touched.clear()
+        self._has_news |= bool(changed)
         return changed

@@ -25,6 +25,9 @@ CALIBRATED_AFTER, LEAST_CALIBRATION = 60, 0.8
 # get this many times the slots, which is still within the budget.
 POSSIBLE_GAIN, LEAST_POSSIBLE, POSSIBLE_SLACK_S = 1.7, 0.1, 0.02
 
+REPLY_BURST_S = 0.25  # of slots; replies beyond it show that footprints were too hopeful
+PIECES_AHEAD_S = 0.2  # by which they may overdraw their host
+
 RAMP_GAIN = 1.45  # over the recent rate
 
 
@@ -150,6 +153,25 @@ class Account(Gate):
             possible_s = cost_s / plain_s / (POSSIBLE_GAIN * slots)
             self.possible_at = max(self.possible_at, now - POSSIBLE_SLACK_S) + possible_s
             self.free_at = max(self.free_at, self.possible_at)
+
+    def charge_piece(self, chance: float, now: float, standing: float) -> None:
+        """Book a probe for another identity that may be this router too. That one's account holds
+        it to an allowance, and this one only bounds their sum."""
+        whole_s = chance / self.pace.slots
+        self.spent_s += whole_s
+        self.free_at = max(self.free_at, now) + whole_s / self._part_at(now, standing)
+
+    def is_overdrawn(self, now: float, standing: float) -> bool:
+        """For its pieces. Some are other routers, so they wait only for a lasting excess."""
+        slot_s = 1 / (self._part_at(now, standing) * self.pace.slots)
+        return self.free_at > now + slot_s + PIECES_AHEAD_S
+
+    def hear(self, now: float, replies: float = 1.0) -> None:
+        self.heard_at = max(self.heard_at, now) + replies / self.pace.slots
+        self.free_at = max(self.free_at, self.heard_at - REPLY_BURST_S)
+
+    def _part_at(self, time: float, standing: float) -> float:
+        return self.part if time < self.part_until else standing
 
     def _calibrate(self, chance: float) -> float:
         """Count a charge, and return how much of such charges has come true. A wrong guess is

@@ -31,7 +31,6 @@ SCRAMBLED = 1 << 16  # claims, among which the order of arrival does not count
 
 MOST_DEBT_S = 2.0  # that surprises can put on an account
 SURPRISE_BURST_S = 0.5  # of reserve; beyond it, the breaker stops the pool while it refills
-REPLY_BURST_S = 0.25  # of slots; replies beyond it show that footprints were too hopeful
 # Optional probes only add certainty. At any router they stay a small part of the hottest one's
 # load, so that they hardly lengthen the round.
 LEAST_SPARE, SPARE_SHARE = 400, 0.1
@@ -41,6 +40,9 @@ CHECKS_ROOM, CHECKS_CAPPED_CHANCE = 1.4, 0.1
 REFUSED = -math.inf
 
 TRUSTED_SHARE = 0.33  # of the hottest identity's replies, from which on one gets the full pace
+
+# The part of a piece's probes that is also booked at its host, and where it is its own.
+HOST_CHANCE, OWN_HOST_CHANCE = 0.9, 0.5
 
 # Claims that will hardly reach a router go ahead there, since they cost it little.
 UNLIKELY, UNLIKELY_FIRST = 0.25, 1 << 31
@@ -78,6 +80,7 @@ class Ledger:
         self.searching = True
         self.counters: Counter[str] = Counter()
         self.active: set[Account] = set()  # charged or queued for since the last `take_active`
+        self.hosts: dict[Address, Address | None] = {}  # that identities may be pieces of
         self._accounts: dict[Address, Account] = {}  # by interface
         self._replies: Counter[Address] = Counter()  # by interface
         self._identities: dict[Address, Account] = {}
@@ -264,6 +267,11 @@ class Ledger:
             claim.optional and not self._has_room(claim, footprint)
         ):
             return self._refuse()
+        hosts = self._hosts_of(footprint)
+        for host, _ in hosts:
+            if host.is_overdrawn(now, self.standing):
+                self._queue((claim.priority - UNLIKELY_FIRST, entry[1], claim), host)
+                return None
         slot, blocking = now, None
         for account, chance in footprint:
             free_at = account.free_at
@@ -278,6 +286,7 @@ class Ledger:
             # Gates may be overdrawn, but never all at one instant.
             spaced = [gate.free_at for gate in (claim.context, *claim.funnels) if gate is not None]
             self._charge(claim, footprint, slot, now)
+            self._charge_hosts(hosts, now)
             return max([slot, *spaced])
         self.active.add(blocking)
         rank = claim.priority - UNLIKELY_FIRST * (its_chance < UNLIKELY and not claim.can_wait)
@@ -301,6 +310,19 @@ class Ledger:
         if self.cursor < claim.prior_until:
             footprint = footprint + claim.prior
         return footprint + claim.also if claim.also else footprint
+
+    def _hosts_of(self, footprint: Footprint) -> Footprint:
+        hosts = self.hosts
+        return [
+            (self.account(host), chance * (OWN_HOST_CHANCE if host == identity else HOST_CHANCE))
+            for account, chance in footprint
+            if (host := hosts.get(identity := account.identity))
+        ]
+
+    def _charge_hosts(self, hosts: Footprint, now: float) -> None:
+        for host, chance in hosts:
+            host.charge_piece(chance, now, self.standing)
+            self.active.add(host)
 
     def _charge(self, claim: Claim, footprint: Footprint, slot: float, now: float) -> None:
         for account, chance in footprint:
@@ -362,8 +384,9 @@ class Ledger:
             claim.context.answered_late(responder, claim.trial)
         elif claim.context is not None and not self._was_expected(claim, account):
             claim.context.answered(responder)
-        account.heard_at = max(account.heard_at, self.cursor) + 1 / account.pace.slots
-        account.free_at = max(account.free_at, account.heard_at - REPLY_BURST_S)
+        account.hear(self.cursor)
+        for host, chance in self._hosts_of([(account, 1.0)]):
+            host.hear(self.cursor, chance)
         for charged, _ in claim.charged:
             if charged is account:
                 return
@@ -380,6 +403,7 @@ class Ledger:
         self.counters["surprises"] += 1
         if account.free_at < now + MOST_DEBT_S:
             account.charge(1.0, now, now, self.standing, self._trusted_from)
+            self._charge_hosts(self._hosts_of([(account, 1.0)]), now)
         self.active.add(account)
         # A shard that has leased no part of the router asks it too seldom to count against others.
         part = account.part if now < account.part_until else 1.0

@@ -13,6 +13,7 @@ class Report(msgspec.Struct):
     keeper_epoch: int  # that the cursors refer to
     cursor: int  # how much of the keeper's news this shard has
     identity_cursor: int  # and of its changes of identity
+    host_cursor: int  # and of host
     news: list[bytes]  # saved findings that other shards follow
     demand: dict[Address, float]  # by identity: the part of its budget that this shard wants
     held: dict[Address, float]  # the parts that it may still be using
@@ -27,6 +28,8 @@ class Advice(msgspec.Struct):
     news: list[bytes]
     identity_cursor: int
     identities: dict[Address, Address]  # interfaces, and their new identities
+    host_cursor: int
+    hosts: dict[Address, Address | None]  # identities, and the larger ones they may be pieces of
     shares: dict[Address, float]
     term_s: float  # of the shares, from when the Report was sent
     current: bool  # no more news is waiting

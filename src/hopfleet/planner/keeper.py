@@ -40,6 +40,7 @@ class Keeper:
         self._shares = Shares()
         self._identities = Identities(job.inventory)
         self._changes: list[tuple[Address, Address]] = []
+        self._host_changes: list[tuple[Address, Address | None]] = []
         self._news: list[tuple[tuple[int, int], bytes]] = []  # by (shard, epoch)
         self._traced: set[int] = set()
         if previous is not None:
@@ -62,9 +63,14 @@ class Keeper:
             self._take(source, item)
         if report.traced:
             self._traced.add(report.shard)
-        history, cursor, identity_cursor = len(self._history), report.cursor, report.identity_cursor
+        history = len(self._history)
+        cursor, identity_cursor, host_cursor = (
+            report.cursor,
+            report.identity_cursor,
+            report.host_cursor,
+        )
         if report.keeper_epoch != self._epoch:  # one that followed the last keeper has the history
-            cursor, identity_cursor = history if report.keeper_epoch else 0, 0
+            cursor, identity_cursor, host_cursor = history if report.keeper_epoch else 0, 0, 0
         news: list[bytes] = []
         while cursor < history + len(self._news) and sum(map(len, news)) < MOST_NEWS_BYTES:
             if cursor < history:
@@ -78,6 +84,8 @@ class Keeper:
             news=news,
             identity_cursor=len(self._changes),
             identities=dict(self._changes[identity_cursor:]),
+            host_cursor=len(self._host_changes),
+            hosts=dict(self._host_changes[host_cursor:]),
             shares=self._shares.grant(source, report.demand, report.held, now),
             term_s=min(TERM_S, 0.99 * (authority_until - now)),
             current=cursor == history + len(self._news),
@@ -90,6 +98,7 @@ class Keeper:
             for item in _as_news(self._unweighed.popleft()):
                 _weigh(self._identities, read_evidence(item))
         self._changes += self._identities.resolve().items()
+        self._host_changes += self._identities.find_hosts().items()
 
     def revise(self, job: Job) -> None:
         """A changed inventory needs nothing here: shards put it before any identity."""

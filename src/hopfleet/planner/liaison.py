@@ -18,7 +18,7 @@ class Liaison:
     def __init__(self, tracer: Tracer, index: int, epoch: int, now: float) -> None:
         self._tracer = tracer
         self._index, self._epoch = index, epoch
-        self._keeper_epoch = self._cursor = self._identity_cursor = 0
+        self._keeper_epoch = self._cursor = self._identity_cursor = self._host_cursor = 0
         self._outbox: deque[bytes] = deque()
         self._posted = 0  # items of the outbox in the last Report
         self._reported_at = now
@@ -41,6 +41,7 @@ class Liaison:
             keeper_epoch=self._keeper_epoch,
             cursor=self._cursor,
             identity_cursor=self._identity_cursor,
+            host_cursor=self._host_cursor,
             news=news,
             demand=demand,
             held=self._held,
@@ -70,7 +71,9 @@ class Liaison:
         self._posted = 0
         self._keeper_epoch = advice.epoch
         self._cursor, self._identity_cursor = advice.cursor, advice.identity_cursor
+        self._host_cursor = advice.host_cursor
         ledger.identify(advice.identities)
+        ledger.hosts |= advice.hosts
         tracer.tasks.resolve(tracer.identified, None)
         if self._index == 0:
             tracer.notebook.rows["identities"] += advice.identities.items()
