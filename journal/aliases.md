@@ -74,3 +74,9 @@ but nearly doubled the wait after the last address, to 16 s.
 
 The rule against repeated ids first applied everywhere, and lost true aliases: a moving counter that is read
 concurrently can repeat an id in the emulator. It now applies to low ids only.
+
+## One false match, two whole routers
+
+One round joined two core routers' counters, which made 17% of its pairs wrong. It was not replayed. Reading the code showed two ways to it: every match had the same
+bound on doubt, however many pairs it made; and one address on the wrong counter could be matched with its true router by a later hint, and pull that in. The bound now
+falls with the number of pairs, and a hint is tested against the counter's first address.

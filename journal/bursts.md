@@ -124,7 +124,7 @@ The first `meridian` round overran two routers of 4 or 5 interfaces during the c
 reading and not by replaying: an identity was trusted after 500 replies divided by the number of shards, but a last
 hop is asked by one shard alone.
 
-**Not cured:** `small` seed 432 without an inventory. Three hubs are joined by bundles of 16, and one answers from its
+Left for [hosts](hosts.md) to cure: `small` seed 432 without an inventory. Three hubs are joined by bundles of 16, and one answers from its
 egress, so each stays in pieces because its neighbours do. It overran in 2 of 11 rounds, and the others peaked at 86 to 95. Two
 rules that gave siblings more votes before such a router changed nothing.
 
@@ -148,8 +148,7 @@ Real `medium` seed 5060 without `asn` overran a hub of 63 interfaces from 34 to 
 shards, within 55 s. By then one identity has 30 interfaces and the full pace. Beside it stand two or three of about four interfaces, each with 40% of it.
 
 Each small piece shares 3 to 7 of its 7 to 12 marks with the large one. But none is the far end of a known point-to-point link, and other routers bear them too, so they
-give 0.3 to 0.6 votes where 0.7 to 1.0 are needed. **Not cured.** Worth trying: count the share of a piece's marks that one far larger identity bears, or charge a
-piece's probes to that identity as well, by that share.
+give 0.3 to 0.6 votes where 0.7 to 1.0 are needed. [Hosts](hosts.md) are the cure.
 
 ## A back-off that renewed itself
 

@@ -66,3 +66,22 @@ The choice costs no probe: a doubted link stands if it was seen more often than 
 near end. It gave 0.2-0.3 points on seeds 34, 114 and 116, and no more false links. Without asking
 for the skipping link it published false ones inside a diamond of equal branches. Seed 34 stays at
 97.3%: its branches do not meet again for several hops, and no answer tells which it lies on.
+
+## Small maps
+
+On `small`, one missed bundle is 1% of the links, and about one round in 12 missed the gate. Each lever alone, on the same 96 seeds:
+
+| change | rounds under 99% | seconds | probes |
+|---|--:|--:|--:|
+| none (two runs of nearly the same code) | 6, 11 | 49 | 82,000 |
+| **14 flows for an interface in place of 8** | 3 | 51 | 88,000 |
+| half as many flows again along each stretch | 6 | 51 | 91,000 |
+| 7 waves for a rare interface in place of 3 | 8 | 49 | 83,000 |
+| a larger allowance for pairs | 10 | 49 | 82,000 |
+| twice the flows for ways back | 8 | 48 | 83,000 |
+| stretches further before a tree | 9 | 48 | 82,000 |
+| no halving at busy routers until 1,000 replies | 7 | 50 | 85,000 |
+
+Only the first stands out, and the best of seven is flattered by chance. It applies while under 2,000 interfaces are known.
+
+Putting all searches for pairs behind those for branches cost `mid` 0.08 points on 24 seeds, since they are then cut short. Only those among faces go last.

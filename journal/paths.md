@@ -158,3 +158,11 @@ router does. The end was drawn back to it, and ten tries a hop then lost the way
 
 Going back to an end that the walk had passed did harm where every vantage is behind the balancer, and was removed (2ecd9e8).
 There a second opinion is no better than the first, and made 2 of 10,800 wrong. The network above now has 99.97 to 100%.
+
+## Under loss and a link failure
+
+Wrong last hops there lay in the core, and I had blamed lost replies. They were false loops: the failure made a route longer, so one interface answered
+at two hops of one trace. Asking the first hop again tells. Of `small` rounds with 1% loss, tight budgets and a link failure, 1 of 96 then missed 99.9%, where 2 of 5 had.
+
+Most false silent hops in those rounds were contradicted by many answers, and "met" by one lost reply. Asking for two misses everywhere cost 0.4 points
+of paths on a network without loss, so the builder asks for them only where it finds lost replies. 4 of 96 such rounds still had one.
