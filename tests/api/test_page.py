@@ -70,6 +70,10 @@ def test_exploring_saved_maps(page, serve, maps):
     page.get_by_label("Map").select_option("1")
     expect(page.locator("#router .neighbours")).to_contain_text(ip(6))
 
+    page.get_by_label("Router", exact=True).fill("spare")  # in the inventory, and never seen
+    page.keyboard.press("Enter")
+    expect(page.locator("#router .centre")).to_have_text("spare")
+
     page.get_by_label("Target").fill("<img src=x>")
     page.keyboard.press("Enter")
     expect(page.locator("#path .error")).to_contain_text("'<img src=x>' is not an IPv6")

@@ -16,7 +16,7 @@ export function drawRouter({ version }, router) {
   const upstream = neighbours(router.incoming, "near");
   const downstream = neighbours(router.outgoing, "far");
   const crossing = new Panel(html("div"), drawCrossing);
-  const query = { router: router.interfaces[0].address, limit: BUSIEST };
+  const query = { router: router.interfaces[0]?.address ?? router.router, limit: BUSIEST };
   const askCrossing = () => crossing.show({}, () => get(`maps/${version}/crossing/router`, query));
   return [
     html(
