@@ -81,12 +81,9 @@ def test_port_and_label_do_not_cancel_in_a_weak_hash(combine):
     assert {combine(flow_port(flow), flow_label(flow)) % 4 for flow in range(24)} == {0, 1, 2, 3}
 
 
-def test_a_udp_checksum_of_zero_is_sent_as_ones():
-    assert wire.udp(A, D, (24000, 33434), b"\xc3\xf2")[6:8] == b"\xff\xff"
-
-
 @settings(derandomize=True, deadline=None)
 @given(st.binary(max_size=65))
 def test_payloads_of_any_length_agree_with_scapy(payload):
-    theirs = IPv6(src="2001:db8:a::1", dst="2001:db8:f::1") / UDP(sport=1, dport=2) / payload
-    assert wire.ipv6(A, D, wire.UDP, wire.udp(A, D, (1, 2), payload)) == bytes(theirs)
+    theirs = IPv6(src="2001:db8:a::1", dst="2001:db8:f::1") / ICMPv6EchoRequest(data=payload)
+    ours = wire.icmpv6(A, D, wire.ECHO_REQUEST, 0, bytes(4) + payload)
+    assert wire.ipv6(A, D, wire.ICMPV6, ours) == bytes(theirs)

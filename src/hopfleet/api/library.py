@@ -19,6 +19,7 @@ T = TypeVar("T")
 OPEN_MAPS = 3  # an open map keeps its files on disk even after pruning
 KEPT_ANSWERS = 32
 LOOKUP_TIMEOUT_S = 3.0
+NO_MAP_YET = "no map has been published yet"
 
 
 class Lane:
@@ -54,7 +55,7 @@ class Library:
         """The number of a published map, from a number or `latest`."""
         versions = await self.versions()
         if not versions:
-            raise web.HTTPNotFound(reason="no map has been published yet")
+            raise web.HTTPNotFound(reason=NO_MAP_YET)
         if version == "latest":
             return versions[-1]
         if int(version) not in versions:

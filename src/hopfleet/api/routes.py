@@ -12,7 +12,7 @@ from msgspec import Meta
 
 from hopfleet.api import answers, metrics
 from hopfleet.api.calls import Call, Routes
-from hopfleet.api.library import LOOKUP_TIMEOUT_S
+from hopfleet.api.library import LOOKUP_TIMEOUT_S, NO_MAP_YET
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.probes import Outcome, Result
@@ -61,7 +61,7 @@ async def manifest(call: Call) -> Manifest:
     async with asyncio.timeout(LOOKUP_TIMEOUT_S):
         latest = await call.backend.latest()
     if latest is None:
-        raise web.HTTPNotFound(reason="no map has been published yet")
+        raise web.HTTPNotFound(reason=NO_MAP_YET)
     call.answered_from = latest.version
     return latest
 

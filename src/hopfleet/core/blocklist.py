@@ -13,7 +13,7 @@ from hopfleet.core.job import Prefix
 class Blocklist:
     """The union of some prefixes, as disjoint ranges in address order."""
 
-    def __init__(self, prefixes: Iterable[Prefix] = ()) -> None:
+    def __init__(self, prefixes: Iterable[Prefix]) -> None:
         self._firsts: list[Address] = []
         self._lasts: list[Address] = []
         for prefix in sorted(prefixes, key=lambda p: (p.network, p.length)):

@@ -64,12 +64,7 @@ class Side:
         }
 
     def joins(self, router: int, far: int) -> bool:
-        """Whether it has the link, perhaps from an unconfirmed alias with a common successor."""
-        after = set(ix.partners(self.forward, router))
-        return any(
-            after.intersection(ix.partners(self.forward, other))
-            for other in ix.partners(self.backward, far)
-        )
+        return ix.joins(self.forward, self.backward, router, far)
 
 
 class Alignment:

@@ -45,6 +45,10 @@ def collect(batches: Iterable[Findings]) -> Findings:
     return {name: pa.concat_tables(joined[name] + loose[name]) for name in SCHEMAS}
 
 
+def _listed(inventory: tuple[Router, ...]) -> pa.Array:
+    return pa.array([a for router in inventory for a in router.addresses], ADDRESS)
+
+
 class AddressBook:
     """Numbers the round's addresses in sorted order. Probes' targets are left out."""
 
@@ -55,7 +59,7 @@ class AddressBook:
             for field in table.schema
             if field.type == ADDRESS and field.name != "target"
         ]
-        listed = pa.array([a for router in inventory for a in router.addresses], ADDRESS)
+        listed = _listed(inventory)
         known = pa.chunked_array([listed, *pool.map(pc.unique, columns)]).unique().drop_null()
         self.address = np.sort(to_numpy(known))
         self.values = to_arrow(self.address)
@@ -77,7 +81,7 @@ class AddressBook:
 
 def _steps(table: pa.Table, links: ix.Links, book: AddressBook) -> dict[str, Array]:
     """The steps, less those across a silence that no link bears out. Paths are unknown there."""
-    found, sure = book.columns(table), links.doubt != ix.DOUBTS.index("per_packet")
+    found, sure = book.columns(table), links.doubt != ix.PER_PACKET
     gaps = distinct(ix.pair_key(links.gap[sure], links.far[sure]))
     keep = (found["gap"] == 0) | (found["near"] == NONE)
     keep[~keep] = find(gaps, ix.pair_key(found["gap"][~keep], found["far"][~keep])) != NONE
@@ -178,7 +182,7 @@ def routers(
     inventory: tuple[Router, ...], confirmed: ix.Aliases, book: AddressBook
 ) -> tuple[Array, Array]:
     """For each address: its router's lowest address, and that router's place in the inventory."""
-    listed = book.ids(pa.array([a for router in inventory for a in router.addresses], ADDRESS))
+    listed = book.ids(_listed(inventory))
     owner = np.arange(len(inventory)).repeat([len(router.addresses) for router in inventory])
     listed, owner = listed[book.is_identity[listed]], owner[book.is_identity[listed]]
     same = owner[1:] == owner[:-1]

@@ -90,9 +90,6 @@ def _link_coverage(index: ix.Index, links: list[tuple[int, int]]) -> Interval | 
     plain = (table.doubt == 0) & (table.gap == 0)
     near, far = index.addresses.router[table.near[plain]], table.far[plain]
     forward, backward = distinct(ix.pair_key(near, far)), distinct(ix.pair_key(far, near))
-    surely = likely = 0
-    for router, address in links:
-        before, after = set(ix.partners(backward, address)), set(ix.partners(forward, router))
-        surely += router in before
-        likely += any(after.intersection(ix.partners(forward, other)) for other in before)
+    surely = sum(router in ix.partners(backward, address) for router, address in links)
+    likely = sum(ix.joins(forward, backward, router, address) for router, address in links)
     return replace(wilson(likely, len(links)), low=wilson(surely, len(links)).low)

@@ -19,7 +19,7 @@ from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.spelling import address_column
 
 HOPS = "hops.parquet"
-# Parts are written in parallel, and exported one at a time. Each holds a range of prefixes.
+# Parts are written and exported in parallel. Each holds a range of prefixes.
 ROWS_PER_PART = 500_000
 
 # Where replies are being lost, fewer unanswered probes among answers are no sign of a silence.

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from hopfleet.core.findings import Ending
 from hopfleet.core.job import Router, Settings, Vantage
 from hopfleet.maps.arrays import Array, to_arrow, to_numpy
 
@@ -21,6 +22,7 @@ NO_ENDING = 255
 
 # Why a link is kept out of links.parquet, by its value in `Links.doubt`.
 DOUBTS = (None, "per_packet", "shared_address", "same_router")
+PER_PACKET = DOUBTS.index("per_packet")
 
 
 def pair_key(high: Array, low: Array) -> Array:
@@ -50,6 +52,15 @@ def partners(keys: Array, first: int) -> list[int]:
     start, stop = keys.searchsorted([first << 32, first + 1 << 32])
     found: list[int] = low(keys[start:stop]).tolist()
     return found
+
+
+def joins(forward: Array, backward: Array, router: int, far: int) -> bool:
+    """Whether the link exists, perhaps from an unconfirmed alias with a common successor.
+
+    `forward` holds the links' sorted (router, far) keys, and `backward` their (far, router) keys.
+    """
+    after = set(partners(forward, router))
+    return any(after.intersection(partners(forward, other)) for other in partners(backward, far))
 
 
 class Fleet(msgspec.Struct):
@@ -87,6 +98,10 @@ class Prefixes:
     vantage: Array
     hop: Array
     last_hop: Array
+
+    def loops(self, rows: Array) -> Array:
+        looping: Array = self.ending[rows] == Ending.LOOP
+        return looping
 
 
 @dataclass(frozen=True)

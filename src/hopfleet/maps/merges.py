@@ -13,7 +13,7 @@ LEAST_DOUBTED = 1 / 3  # of the links into a merge; a few are doubted at the for
 
 
 def find_merges(links: ix.Links) -> ix.Merges:
-    doubted = (links.doubt == ix.DOUBTS.index("per_packet")) & (links.gap == 0)
+    doubted = (links.doubt == ix.PER_PACKET) & (links.gap == 0)
     unsure = _successors(links.near[doubted].tolist(), links.far[doubted].tolist())
     after = _successors(links.near.tolist(), links.far.tolist()) if unsure else unsure
     # Branches of unequal length put all later hops out of order, and nothing merges there.

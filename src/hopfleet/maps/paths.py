@@ -6,7 +6,6 @@ from itertools import pairwise
 
 import numpy as np
 
-from hopfleet.core.findings import Ending
 from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
@@ -42,8 +41,9 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     measured[own[flat[own] == own_address]] = True
 
     # A tree's members share its routes, so its own prefix's branches are theirs too.
+    # A prefix that loops gives no branches: its replies may be from past the first turn.
     trees = index.prefixes.tree[prefixes]
-    lenders = np.where((trees == prefixes) | _loops(index, trees), NONE, trees)
+    lenders = np.where((trees == prefixes) | index.prefixes.loops(trees), NONE, trees)
     lent, lent_address, lent_hop = _sightings(index, vantages, lenders)
     sighted = np.concatenate([own[own_hop], lent[lent_hop]])
     responders = np.concatenate([own_address[own_hop], lent_address[lent_hop]])
@@ -55,7 +55,7 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     addresses = np.concatenate([own_address[own_hop], merging_address, lent_address[lent_hop]])
     rows = first_rows(ix.pair_key(places, addresses))
     places, addresses, borrowed = places[rows], addresses[rows], rows >= own_hop.sum()
-    loops = _loops(index, prefixes)
+    loops = index.prefixes.loops(prefixes)
     extra = (flat[places] >= 0) & (flat[places] != addresses) & ~loops[places // WIDTH]
     needed = rows < own_hop.sum() + len(merging)
     extra &= needed | ~(borrowed & measured[places])  # it would make a measured hop inferred
@@ -91,12 +91,6 @@ def _merging(merges: ix.Merges, flat: Array) -> tuple[Array, Array]:
     keys = ix.pair_key(flat[places - 2], flat[places])
     owners, rows = spans(search(merges.key, keys), search(merges.key, keys + 1))
     return places[owners], merges.other[rows]
-
-
-def _loops(index: ix.Index, prefixes: Array) -> Array:
-    """Such a prefix gives no branches: its replies may be from past the first turn."""
-    looping: Array = index.prefixes.ending[prefixes] == Ending.LOOP
-    return looping
 
 
 def _sightings(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, Array, Array]:

@@ -49,7 +49,8 @@ class Map:
     def findings(self, name: str) -> pa.Table:
         """The standing rows of a findings table, with this map's vantage and prefix ids.
 
-        `hops` is in hops.parquet, and `checks` and `identities` are not kept.
+        `hops` is in hops.parquet and `passages` in the index. `checks`, `identities`, `stages`,
+        `tallies` and `searches` are not kept.
         """
         return restore(self.index, name)
 

@@ -43,7 +43,7 @@ def _columns(index: ix.Index, name: str) -> list[Array]:
             return [rows, *(column[rows] for column in rest)]
         case "links":
             links = index.links
-            return [links.near, links.far, links.gap, links.doubt == ix.DOUBTS.index("per_packet")]
+            return [links.near, links.far, links.gap, links.doubt == ix.PER_PACKET]
         case "siblings":
             once = index.siblings.a < index.siblings.b
             return [column[once] for column in vars(index.siblings).values()]

@@ -7,7 +7,6 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from hopfleet.core.findings import Ending
 from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, find, spans
@@ -28,7 +27,7 @@ def walk(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
 def walk_steps(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
     """The same, with whichever face of a router the steps hold."""
     trees = index.prefixes.tree[prefixes]
-    loops = index.prefixes.ending[prefixes] == Ending.LOOP
+    loops = index.prefixes.loops(prefixes)
     cells = np.full((len(trees), WIDTH), END, np.int32)
     crossing = _crossing(index, trees, vantages)
     grafted = np.flatnonzero((crossing == NONE) & (trees != NONE))

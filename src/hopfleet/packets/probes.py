@@ -19,7 +19,6 @@ TCP_PORT = 80
 BIG_ECHO_BYTES = 1300
 
 _FIRST_PORT, _PORTS = 16384, 16384  # below the ephemeral range, so that no local socket is hit
-_WORDS = struct.Struct("!HHHH")
 _ECHO_BYTES = wire.HEADER_BYTES + 8 + KEY_BYTES + 16 + 2
 _PADDING = bytes(BIG_ECHO_BYTES - _ECHO_BYTES)
 
@@ -49,7 +48,7 @@ def build(source: Address, key: bytes, probe: Probe, tag: int) -> bytes:
     method, target, port = probe.method, probe.target, flow_port(probe.flow)
     if method == Method.UDP:
         protocol = wire.UDP
-        segment = _WORDS.pack(port, UDP_PORT, 8 + KEY_BYTES + 2, tag) + key
+        segment = wire.WORDS.pack(port, UDP_PORT, 8 + KEY_BYTES + 2, tag) + key
         segment = _balanced(source, target, protocol, segment)
     elif method == Method.TCP:
         protocol = wire.TCP
@@ -62,7 +61,7 @@ def build(source: Address, key: bytes, probe: Probe, tag: int) -> bytes:
         if method == Method.TOO_BIG:
             segment = _too_big(source, target, struct.pack("!HH", port, tag) + payload + bytes(2))
         else:
-            segment = _WORDS.pack(wire.ECHO_REQUEST << 8, flow_checksum(probe.flow), port, tag)
+            segment = wire.WORDS.pack(wire.ECHO_REQUEST << 8, flow_checksum(probe.flow), port, tag)
             segment = _balanced(source, target, protocol, segment + payload)
     return wire.ipv6(source, target, protocol, segment, probe.hop_limit, flow_label(probe.flow))
 

@@ -16,7 +16,6 @@ _ERRORS = {
     wire.UNREACHABLE: Outcome.UNREACHABLE,
     wire.PACKET_TOO_BIG: Outcome.PACKET_TOO_BIG,
 }
-_WORDS = struct.Struct("!HHHH")
 _TCP = struct.Struct("!HHIIxB")
 
 
@@ -109,7 +108,7 @@ def _error(responder: Address, message: bytes, vantage: Address, key: bytes) -> 
     if len(quote) < start + 8:
         return Discard.UNMATCHABLE
 
-    first, second, third, tag = _WORDS.unpack_from(quote, start)
+    first, second, third, tag = wire.WORDS.unpack_from(quote, start)
     # A quote may end, or turn to zero padding, anywhere in the key.
     keyed = key.startswith(quote[start + 8 : start + 8 + KEY_BYTES].rstrip(b"\0"))
     if protocol == wire.UDP:
@@ -130,7 +129,7 @@ def _echo(responder: Address, message: bytes, key: bytes) -> Reply | Discard:
     target = message[8 + KEY_BYTES : 24 + KEY_BYTES]
     if message[8 : 8 + KEY_BYTES] != key or len(target) < 16:
         return Discard.FOREIGN
-    _, _, port, tag = _WORDS.unpack_from(message)
+    _, _, port, tag = wire.WORDS.unpack_from(message)
     return Reply(target, port, tag, Outcome.REACHED, responder)
 
 

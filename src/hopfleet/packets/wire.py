@@ -1,4 +1,4 @@
-"""IPv6, ICMPv6, UDP and TCP headers and their checksum (RFC 8200, RFC 4443)."""
+"""IPv6, ICMPv6 and TCP headers and their checksum (RFC 8200, RFC 4443)."""
 
 import struct
 
@@ -18,9 +18,10 @@ UNREACHABLE, PACKET_TOO_BIG, TIME_EXCEEDED, ECHO_REQUEST, ECHO_REPLY = 1, 2, 3, 
 # TCP flags
 SYN, RST, ACK = 0x02, 0x04, 0x10
 
+WORDS = struct.Struct("!HHHH")  # a UDP or Echo header, or the start of a TCP one
+
 _IPV6 = struct.Struct("!IHBB16s16s")
 _ICMPV6 = struct.Struct("!BBH")
-_UDP = struct.Struct("!HHHH")
 _TCP = struct.Struct("!HHIIBBHHH")
 
 
@@ -53,12 +54,6 @@ def icmpv6(source: Address, destination: Address, kind: int, code: int, body: by
     """A message whose `body` starts with the four bytes that follow the checksum."""
     total = checksum(source, destination, ICMPV6, _ICMPV6.pack(kind, code, 0) + body)
     return _ICMPV6.pack(kind, code, total) + body
-
-
-def udp(source: Address, destination: Address, ports: tuple[int, int], payload: bytes) -> bytes:
-    length = 8 + len(payload)
-    total = checksum(source, destination, UDP, _UDP.pack(*ports, length, 0) + payload)
-    return _UDP.pack(*ports, length, total or 0xFFFF) + payload  # IPv6 forbids a checksum of 0
 
 
 def tcp(
