@@ -102,6 +102,12 @@ def report(replies, steps, network):
     print(f"the plain rule would put {most:,} routers on one budget")
 
 
+def links_along(path):
+    """Each (near, far, gap) of two hops that answer, with `gap` silent ones between them."""
+    answers = [(number, hop.address) for number, hop in enumerate(path) if hop.address]
+    return [(near, far, end - start - 1) for (start, near), (end, far) in pairwise(answers)]
+
+
 def replay(network, traces, seed):
     """Full traces straight from the emulator, and no alias probes: quick enough for any size."""
     rng, identities = random.Random(seed), Identities()
@@ -115,8 +121,8 @@ def replay(network, traces, seed):
         answers = [hop for hop in path if hop.address]
         second = replies[count // TRACES_PER_S]
         second.update((hop.router, known.get(hop.address, hop.address)) for hop in answers)
-        for step in pairwise(hop.address for hop in path):
-            if all(step) and step not in steps:
+        for step in links_along(path):
+            if step not in steps:
                 steps.add(step)
                 identities.add_step(*step)
         for hop in answers[-1:]:
@@ -125,7 +131,7 @@ def replay(network, traces, seed):
             began = time.process_time()
             known |= identities.resolve()
             calls_s.append(time.process_time() - began)
-    report(replies, steps, network)
+    report(replies, [(near, far) for near, far, gap in steps if not gap], network)
     print(
         f"{len(steps):,} steps resolved in {sum(calls_s):.1f} s, slowest call {max(calls_s):.3f} s"
     )
@@ -149,7 +155,6 @@ def measure(network, job, seed):
         f"pairs right {aliases.precision}, found where there is a signal",
         aliases.recall_with_signal,
     )
-    return run, replies
 
 
 def main():
