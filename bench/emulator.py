@@ -2,7 +2,6 @@
 
 import argparse
 import json
-import os
 import random
 import socket
 import tempfile
@@ -10,6 +9,8 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 from itertools import cycle, islice
 from pathlib import Path
+
+import psutil
 
 from hopfleet.core.probes import Method, Probe
 from hopfleet.lab.emulator import SIZES, Network, generate
@@ -55,9 +56,8 @@ def _drain(udp: socket.socket) -> int:
     return count
 
 
-def _cpu_s(pid: int) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+def _cpu_s(emulator: Emulator) -> float:
+    return sum(sum(psutil.Process(host.pid).cpu_times()[:2]) for host in emulator.processes)
 
 
 def main() -> None:
@@ -74,11 +74,11 @@ def main() -> None:
         generate(SIZES[options.size].changed(["rate=100000", "burst=10000"]), 1).save(directory)
         build_s = time.monotonic() - started
         with Emulator(directory, options.hosts) as emulator:
-            idle_s = sum(_cpu_s(process.pid) for process in emulator.processes)
+            idle_s = _cpu_s(emulator)
             share = directory, emulator.gateways, options.rate / options.senders, options.seconds
             senders = [pool.submit(send, *share, seed) for seed in range(options.senders)]
             replies = sum(sender.result() for sender in senders)
-            cpu_s = sum(_cpu_s(process.pid) for process in emulator.processes) - idle_s
+            cpu_s = _cpu_s(emulator) - idle_s
             counters = emulator.counters()
     figures = {
         "build_s": build_s,

@@ -21,11 +21,11 @@ from bench.baselines.wire import Tally
 from hopfleet.core.addresses import parse, text
 from hopfleet.lab.emulator import SIZES, generate
 from hopfleet.lab.emulator.cluster import Emulator
-from hopfleet.lab.emulator.tap import OWN_MAC, ROUTER, ROUTES, Tap
+from hopfleet.lab.emulator.tap import Tap, ip_batch
 from hopfleet.lab.emulator.truth import Flows, visible_links
+from hopfleet.packets.wire import TIME_EXCEEDED
 
 DEVICE = "vantage"
-TIME_EXCEEDED = 3
 
 
 def connect(stack, address, gateway):
@@ -39,12 +39,8 @@ def connect(stack, address, gateway):
     tap = stack.enter_context(Tap(DEVICE, address, gateway))
     subprocess.run(["ip", "link", "set", "dev", DEVICE, "netns", str(holder.pid)], check=True)
     enter = ["nsenter", f"--net=/proc/{holder.pid}/ns/net"]
-    commands = [
-        f"link set dev {DEVICE} address {OWN_MAC.hex(':')} up",
-        f"address add {text(address)}/128 dev {DEVICE} nodad",
-        *(f"route add {route} via {text(ROUTER)} dev {DEVICE}" for route in ROUTES),
-    ]
-    subprocess.run([*enter, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+    batch = ip_batch(DEVICE, address)
+    subprocess.run([*enter, "ip", "-batch", "-"], input=batch, text=True, check=True)
     relay = multiprocessing.get_context("fork").Process(target=tap.run, daemon=True)
     relay.start()
     stack.callback(relay.kill)

@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 
 from hopfleet.lab.emulator import SIZES, evolve, generate
-from hopfleet.lab.emulator.network import UDP
 from hopfleet.lab.emulator.tables import Fate, Hashed, Relation
 from hopfleet.lab.emulator.truth import visible_links
+from hopfleet.packets.wire import UDP
 from tests.support.lab import tiny
 
 

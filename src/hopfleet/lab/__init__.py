@@ -1,1 +1,1 @@
-"""The test bench: emulated networks, the audit and the simulator. The fleet imports none of it."""
+"""The test bench: the emulator, audit, simulator and faults. The fleet imports none of it."""

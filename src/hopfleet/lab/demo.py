@@ -59,7 +59,7 @@ class Outcome(msgspec.Struct):
     promises: list[Verdict]  # checked only when there are faults
 
 
-def run_demo(scenario: Scenario, directory: Path, progress: Progress | None) -> Iterator[Outcome]:
+def run_demo(scenario: Scenario, directory: Path, progress: Progress) -> Iterator[Outcome]:
     """Leaves the input files, `state`, and `network-N` and `map-N` for each round."""
     network, maps = generate(scenario.shape, scenario.seed), list[Path]()
     agents, prefixes = scenario.shape.agents, min(scenario.shape.prefixes, BUSIEST_PREFIXES)
@@ -101,7 +101,7 @@ class _Run:
         (self._api,) = free_addresses(1)
         self._readers = Readers(self._api)
 
-    def run(self, emulator: Emulator, progress: Progress | None) -> float:
+    def run(self, emulator: Emulator, progress: Progress) -> float:
         """Return the seconds that it took."""
         scenario, began = self._scenario, time.monotonic()
         with ExitStack() as stack:
@@ -113,8 +113,7 @@ class _Run:
             stack.callback(fleet.terminate)
             roles = {fleet.pid: "supervisor"} | {h.pid: "emulator" for h in emulator.processes}
             stack.enter_context(_repeating(partial(self._measure, roles), SAMPLE_S))
-            if progress:
-                stack.enter_context(_repeating(partial(self._report, progress), PROGRESS_S))
+            stack.enter_context(_repeating(partial(self._report, progress), PROGRESS_S))
             if scenario.fault_every_s:
                 seed = scenario.seed + self._version
                 injector = Injector(self._state, fleet.pid, seed, scenario.fault_every_s)

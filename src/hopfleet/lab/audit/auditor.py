@@ -32,7 +32,6 @@ def audit(
     inventory: bool = True,
     round_s: float | None = None,
     pairs: int = PAIRS,
-    seed: int = 0,
 ) -> Score:
     """`network` is as the round found it. `previous` and `inventory` say what the fleet knew.
 
@@ -49,7 +48,7 @@ def audit(
     if previous:
         known[Published(previous, network).routers()] = True
 
-    rng = np.random.default_rng(seed)
+    rng = np.random.default_rng(0)
     vantages = rng.integers(0, len(reader.vantages), pairs)
     prefixes = rng.integers(0, len(network.prefixes), pairs).tolist()
     drawn = [map_.vantages[reader.vantages[vantage].name] for vantage in vantages]

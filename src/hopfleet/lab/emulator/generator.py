@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.core.addresses import parse
 from hopfleet.lab.emulator.interiors import build_interior
 from hopfleet.lab.emulator.internet import Interior, apportion, build_internet
-from hopfleet.lab.emulator.network import UDP, Network
+from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.numbering import Numbered, number
 from hopfleet.lab.emulator.prefixes import announce
 from hopfleet.lab.emulator.routing import all_distances, choose_exits
@@ -26,6 +26,7 @@ from hopfleet.lab.emulator.tables import (
     Ties,
 )
 from hopfleet.lab.emulator.wiring import Wiring
+from hopfleet.packets.wire import UDP
 
 ANONYMOUS_ADDRESSES = ("::", "fe80::1", "::ffff:10.0.0.1")
 PRIVATE_ASNS = 4_200_000_000

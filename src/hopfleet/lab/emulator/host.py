@@ -24,7 +24,7 @@ from hopfleet.lab.emulator.sockets import Endpoint, Sockets
 
 TICK_S = 0.002  # work gathers this long, so that hosts exchange batches
 IDLE_S = 0.1
-MAX_WAITING = 1_000_000  # answers; more count as overflows
+MAX_WAITING = 1_000_000  # replies, and apart from them batches of claims; more are overflows
 CLAIMS_PER_DATAGRAM = 256
 CLOCK_WINDOW_S = 10.0
 

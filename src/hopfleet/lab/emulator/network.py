@@ -18,9 +18,9 @@ from hopfleet.lab.emulator._forwarding import Forwarder
 from hopfleet.lab.emulator.routing import domain_distances
 from hopfleet.lab.emulator.shape import Shape
 from hopfleet.lab.emulator.tables import Quirk, Table, Tier
+from hopfleet.packets.wire import UDP
 
 FORMAT = 1
-UDP = 17
 LOAD_SAMPLES = 4000  # flows that estimate which routers and links are busy
 _MANIFEST = "network.json"
 
@@ -137,12 +137,10 @@ class Network:
     def vantage_name(self, vantage: int) -> str:
         return f"v{vantage:03}"
 
-    def path(
-        self, vantage: int, target: Address, label: int = 1, ports: int = 0, protocol: int = UDP
-    ) -> list[Hop]:
-        """The routers that one flow crosses, up to the last one that is new to it."""
+    def path(self, vantage: int, target: Address, label: int = 1, ports: int = 0) -> list[Hop]:
+        """The routers that one UDP flow crosses, up to the last one that is new to it."""
         trail: list[tuple[int, int, int, float]] = []
-        self.forwarder.walk(vantage, target, protocol, label, ports, MAX_HOP_LIMIT, 0, trail)
+        self.forwarder.walk(vantage, target, UDP, label, ports, MAX_HOP_LIMIT, 0, trail)
         hops: dict[int, Hop] = {}
         for router, interface, edge, delay_s in trail:
             if router in hops:

@@ -6,7 +6,7 @@ import numpy as np
 
 from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.lab.emulator.internet import HUB_INTERFACES
-from hopfleet.lab.emulator.network import UDP, Network
+from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.tables import (
     Fate,
     Fragments,
@@ -18,6 +18,7 @@ from hopfleet.lab.emulator.tables import (
     Tier,
 )
 from hopfleet.lab.emulator.truth import END, Flows, visible_links
+from hopfleet.packets.wire import UDP
 
 SAMPLED_PAIRS = 2000
 

@@ -16,8 +16,9 @@ from hopfleet.core.probes import Method, Outcome
 from hopfleet.lab.emulator.buckets import TALLY, Bucket, Counters, DrainedBucket
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.tables import Fate, Fragments, PortReply, Quirk, Stop
+from hopfleet.packets.wire import ICMPV6, TCP, UDP
 
-PROTOCOLS = (17, 58, 6, 58, 58)  # by Method
+PROTOCOLS = (UDP, ICMPV6, TCP, ICMPV6, ICMPV6)  # by Method
 PORT_UNREACHABLE = 4
 LATE_S = 3.0  # neighbour discovery gives up
 SLOW_S = 1.2

@@ -19,6 +19,8 @@ GATEWAYS = "gateways.txt"  # while the hosts run
 COUNTERS = "counters.npz"  # once they have stopped
 WATCH_S = 0.5
 
+Ready = Callable[[Network, list[str]], None]  # given the gateways, once they listen
+
 
 class _Config(msgspec.Struct, forbid_unknown_fields=True):
     hosts: list[str]
@@ -31,9 +33,7 @@ def read_hosts(config: Path) -> list[str]:
         raise InputError(f"{config}: {error}") from None
 
 
-def run_all(
-    directory: Path, count: int, ready: Callable[[Network, list[str]], None], stop: threading.Event
-) -> None:
+def run_all(directory: Path, count: int, ready: Ready, stop: threading.Event) -> None:
     """Run `count` hosts on loopback, and leave their counters in the directory."""
     with Emulator(directory, count) as emulator:
         _announce(directory, emulator.gateways)
@@ -48,11 +48,7 @@ def run_all(
 
 
 def run_one(
-    directory: Path,
-    gateways: list[str],
-    index: int,
-    ready: Callable[[Network, list[str]], None],
-    stop: threading.Event,
+    directory: Path, gateways: list[str], index: int, ready: Ready, stop: threading.Event
 ) -> None:
     """Run one of the hosts. Each needs the same network and the same list."""
     endpoints = [resolve(gateway) for gateway in gateways]

@@ -23,6 +23,16 @@ _ETHERNET_BYTES = 14
 _SOLICITATION, _ADVERTISEMENT = 135, 136
 
 
+def ip_batch(device: str, vantage: Address) -> str:
+    """The input of `ip -batch` that brings a device up, with its address and routes."""
+    commands = [
+        f"link set dev {device} address {OWN_MAC.hex(':')} up",
+        f"address add {text(vantage)}/128 dev {device} nodad",
+        *(f"route add {route} via {text(ROUTER)} dev {device}" for route in ROUTES),
+    ]
+    return "\n".join(commands)
+
+
 class Tap:
     """A context manager. The device and its routes go when it closes, or the process ends."""
 
@@ -35,13 +45,11 @@ class Tap:
         request = struct.pack("16sH22x", self._name.encode(), _IFF_TAP | _IFF_NO_PI)
         made = fcntl.ioctl(self._device, _TUNSETIFF, request)
         name = made[:16].rstrip(b"\0").decode()
-        commands = [
-            f"link set dev {name} address {OWN_MAC.hex(':')} up",
-            f"address add {text(self._vantage)}/128 dev {name} nodad",
-            *(f"route add {route} via {text(ROUTER)} dev {name}" for route in ROUTES),
-        ]
         done = subprocess.run(
-            ["ip", "-batch", "-"], input="\n".join(commands), text=True, capture_output=True
+            ["ip", "-batch", "-"],
+            input=ip_batch(name, self._vantage),
+            text=True,
+            capture_output=True,
         )
         if done.returncode:
             self.__exit__()

@@ -34,6 +34,7 @@ class Kind(StrEnum):
     ROLL_BACK = "roll back"
 
 
+_PAUSE_KINDS = Kind.PAUSE, Kind.PAUSE_TREE
 _DISK_KINDS = Kind.WIPE, Kind.ROLL_BACK
 _USUAL_KINDS = Kind.KILL, *Kind  # as many kills as pauses
 _WEIGHTS = {"coordinator": 3, "shard": 3}  # they hold the results and the leases
@@ -54,7 +55,7 @@ class Fault(msgspec.Struct, frozen=True):
     lasted_s: float
 
     def __str__(self) -> str:
-        paused = f" for {self.lasted_s:.1f} s" if self.kind.startswith("pause") else ""
+        paused = f" for {self.lasted_s:.1f} s" if self.kind in _PAUSE_KINDS else ""
         return f"{self.kind} {', '.join(self.names)}{paused}"
 
 
@@ -72,14 +73,13 @@ class Injector:
         seed: int,
         every_s: float = 10.0,
         *,
-        roles: Collection[str] = (),
         kinds: Sequence[Kind] = _USUAL_KINDS,
     ) -> None:
         self.faults: list[Fault] = []
         self._state = state.resolve()
         self._fleet_pid = fleet_pid
         self._random = random.Random(seed)
-        self._every_s, self._roles, self._kinds = every_s, roles, kinds
+        self._every_s, self._kinds = every_s, kinds
         self._stopping = threading.Event()
         self._disks_safe_at = 0.0
 
@@ -113,7 +113,7 @@ class Injector:
             if self._stopping.wait(after_s) or not (victims := self._named(names)):
                 return None
             began = time.time()
-            if kind in (Kind.PAUSE, Kind.PAUSE_TREE):
+            if kind in _PAUSE_KINDS:
                 with _frozen(*(each.pid for each in victims), children=kind is Kind.PAUSE_TREE):
                     self._stopping.wait(self._random.uniform(*PAUSE_S))
             else:
@@ -140,8 +140,7 @@ class Injector:
     def _draw(self, kind: Kind) -> list[str]:
         by_role: dict[str, list[str]] = {}
         for each in self.listing():
-            wanted = not self._roles or each.role in self._roles
-            if wanted and (each.data_dir or kind not in _DISK_KINDS):
+            if each.data_dir or kind not in _DISK_KINDS:
                 by_role.setdefault(each.role, []).append(each.name)
         if not by_role:
             return []

@@ -46,8 +46,6 @@ class Run:
     failovers: int
     batches: list[Findings]
     shards: list[Shard]  # the last holders
-    statuses: list[ShardStatus]
-    keeper: Keeper
 
     @cached_property
     def score(self) -> Score:
@@ -112,8 +110,6 @@ def simulate(
         failovers=fleet.keeper.epoch - 1 + sum(post.epoch - 1 for post in fleet.shards),
         batches=batches,
         shards=[post.holder.shard for post in fleet.shards],
-        statuses=_statuses(fleet),
-        keeper=fleet.keeper.holder.keeper,
     )
 
 
