@@ -123,6 +123,8 @@ def _hot_router_before(
     linked = [near for near in met if (near, address, 0) in graph.links]
     if linked or not met or any(share_a_link(near, address) for near, _ in nears):
         return next(iter(linked), None)
+    if all(len(graph.fars[near]) == 1 for near, _ in nears):
+        return None  # one successor is too little to be sure that these are the hot router's
     return None if graph.is_shared(met[0]) or graph.is_shared(nears[0][0]) else met[0]
 
 
