@@ -41,15 +41,8 @@ async def run_agent(
     receipts: Path | None = None,
     real_network: bool = False,
 ) -> NoReturn:
-    """Serve round after round until cancelled. The process may be killed at any moment.
-
-    A vantage without a gateway probes through raw sockets, but only if `real_network` allows it.
-    """
-    if vantage.gateway is None and not real_network:
-        raise InputError(
-            f"vantage {vantage.name} has no gateway, so it would probe this machine's real "
-            "network; pass --real-network to allow that"
-        )
+    """Serve round after round until cancelled. The process may be killed at any moment."""
+    check_gateway(vantage, real_network, "vantage")
     with ExitStack() as stack:
         clients = [stack.enter_context(closing(Client(network, each))) for each in coordinators]
         file = None
@@ -58,6 +51,18 @@ async def run_agent(
         link = links.tunnel(vantage.gateway) if vantage.gateway else links.raw(vantage.address)
         sender = stack.enter_context(closing(Sender(vantage.address, link)))
         await _Agent(vantage.name, network, sender, file).run(clients)
+
+
+def check_gateway(vantage: Vantage, real_network: bool, label: str) -> None:
+    """A vantage without a gateway probes through raw sockets, but only if `real_network` allows it.
+
+    `label` opens the message.
+    """
+    if vantage.gateway is None and not real_network:
+        raise InputError(
+            f"{label} {vantage.name} has no gateway, so it would probe this machine's real "
+            "network; pass --real-network to allow that"
+        )
 
 
 class _Agent:

@@ -45,10 +45,9 @@ async def promote(store: EtcdStore, me: Member) -> None:
     while True:
         with suppress(Unavailable):
             seat = (await _seats(store, [me])).get(me.name)
-            if seat is not None and not seat.get("isLearner"):
-                return
             if seat is not None:
-                await store.send("cluster/member/promote", {"ID": seat["ID"]})
+                if seat.get("isLearner"):
+                    await store.send("cluster/member/promote", {"ID": seat["ID"]})
                 return
         await asyncio.sleep(RETRY_S)
 

@@ -9,7 +9,7 @@ can later go on, as on a suspended machine.
 A successor that is slow to start may claim `early`, while that term still runs. Its authority then
 begins with the first renewal that it asks for after the term.
 
-    vacancy = await wait_for_vacancy(store, "shard/3")
+    vacancy = await wait_for_vacancy(store, "shard-3")
     if tenure := await claim(store, vacancy, address):
         await tenure.keep()  # beside the work, which reads `tenure.authority_until`
 """
@@ -203,8 +203,8 @@ async def claim(
 ) -> Tenure | None:
     """Take the role, unless it has changed since the vacancy was seen. Outlasts outages.
 
-    The epoch is above `floor` too. Pass the highest that the replicas remember for this role,
-    and epochs keep rising even if the store has lost its file.
+    The epoch is above `floor` too. Pass the highest that the replicas remember, and epochs
+    keep rising even if the store has lost its file.
     """
     holder = Holder(max(vacancy.epoch, floor) + 1, payload, term_s, secrets.token_hex(8))
     tenure = Tenure(store, vacancy, holder)

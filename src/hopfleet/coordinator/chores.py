@@ -14,6 +14,7 @@ from hopfleet.core.status import Forecast
 from hopfleet.maps.build import build
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.maps.reader import Map
+from hopfleet.store import Store
 
 
 async def prepare(config: Config, replica: str, epoch: int, number: int) -> Round:
@@ -25,12 +26,17 @@ async def prepare(config: Config, replica: str, epoch: int, number: int) -> Roun
     return Round(number, Phase.PROBING, started, job.settings.shards)
 
 
+async def saved_job(store: Store, number: int) -> Job:
+    job = await store.load_job(number)
+    assert job, "a round's job is saved before the round opens"
+    return job
+
+
 async def revise(config: Config, replica: str, epoch: int, number: int) -> None:
     """Read the operator's files, and save what a round under way can take from them."""
     store = config.store(replica)
     wanted = config.current_job()
-    job = await store.load_job(number)
-    assert job, "a round's job is saved before the round opens"
+    job = await saved_job(store, number)
     await store.save_job(number, revised(job, wanted), epoch)
 
 
@@ -54,8 +60,7 @@ async def publish(config: Config, replica: str, epoch: int, round: Round) -> Man
     """Seal the round, build its map and copy that to a majority."""
     store = config.store(replica)
     batches = await store.seal(round.number)
-    job = await store.load_job(round.number)
-    assert job, "a round's job is saved before the round opens"
+    job = await saved_job(store, round.number)
     directory = config.data / replica / "building"
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)

@@ -5,19 +5,16 @@ import time
 from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
-from typing import TypeVar
 
 from hopfleet.coordinator import calls
 from hopfleet.core.errors import HopfleetError
 from hopfleet.net import Client, Method, TlsNetwork, Unavailable, operator_file
+from hopfleet.net.wire import Reply, Request
 
 PATIENCE_S = 15.0  # outlasts a change of leader
 REACH_TIMEOUT_S = 3.0
 ANSWER_TIMEOUT_S = 600.0  # reading 20 million targets takes minutes
 RETRY_S = 0.25
-
-Request = TypeVar("Request")
-Reply = TypeVar("Reply")
 
 
 class Operator:

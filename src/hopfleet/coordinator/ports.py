@@ -2,6 +2,7 @@
 
 import socket
 
+from hopfleet.core.errors import InputError
 from hopfleet.net import split_address
 
 
@@ -19,3 +20,11 @@ def reserve(address: str) -> socket.socket:
         held.close()
         raise
     return held
+
+
+def check_free(address: str, label: str) -> None:
+    """Refuse now an address that a child would fail to listen on. `label` opens the message."""
+    try:
+        reserve(address).close()
+    except OSError as error:
+        raise InputError(f"{label} {address}: {error.strerror}") from None

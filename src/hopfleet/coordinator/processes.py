@@ -117,9 +117,9 @@ class ForkServer:
         self._orders, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._orders.setblocking(False)
         with theirs:
-            self.pid = fork(name, partial(_serve, theirs), keep=(theirs.fileno(),))
+            pid = fork(name, partial(_serve, theirs), keep=(theirs.fileno(),))
         self.failing: str | None = None  # why a child keeps failing
-        self._children = {self.pid: Process("forkserver", name, self.pid)}
+        self._children = {pid: Process("forkserver", name, pid)}
         self._failures: Counter[str] = Counter()
 
     def listing(self) -> list[Process]:

@@ -144,8 +144,8 @@ class _Replica:
         while True:
             duty = self._view.duty
             async with asyncio.TaskGroup() as group:
-                roles = duty.roles if duty else []
-                tasks = [group.create_task(self._cover(duty, role)) for role in roles if duty]
+                covers = [self._cover(duty, role) for role in duty.roles] if duty else []
+                tasks = [group.create_task(cover) for cover in covers]
                 while self._view.duty == duty:
                     await asyncio.sleep(GLANCE_S)
                 for task in tasks:

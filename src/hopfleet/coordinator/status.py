@@ -56,7 +56,7 @@ async def gather_status(view: View) -> FleetStatus:
 
 async def gather_identities(view: View) -> list[RouterLoad]:
     answers = await view.ask_shards(calls.SHARD_IDENTITIES, LISTING_TIMEOUT_S)
-    if not any(answer is not None for answer in answers):
+    if all(answer is None for answer in answers):
         raise Unavailable("no shard is running just now")
     return await asyncio.to_thread(summed, (load for each in answers for load in each or ()))
 

@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from contextlib import suppress
-from typing import NoReturn, TypeVar
+from typing import NoReturn
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config
@@ -12,14 +12,12 @@ from hopfleet.coordinator.mirror import Mirror
 from hopfleet.coordinator.state import Duty, Seat, State, read_seats, read_state, shard_role
 from hopfleet.core.directory import Directory
 from hopfleet.net import Client, Method, RpcError, Unavailable
+from hopfleet.net.wire import Reply, Request
 
 REFRESH_S = 0.1
 STALE_S = 1.0
 ASK_TIMEOUT_S = 1.0
 MAX_CLIENTS = 256
-
-Request = TypeVar("Request")
-Reply = TypeVar("Reply")
 
 
 class View:

@@ -14,6 +14,7 @@ import msgspec
 from hopfleet.agent.process import EXCHANGE
 from hopfleet.control.tenure import Vacancy
 from hopfleet.coordinator import calls
+from hopfleet.coordinator.chores import saved_job
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mandate import Mandate
 from hopfleet.coordinator.ports import reserve
@@ -98,8 +99,7 @@ class _Worker:
             raise Refused(f"this worker is not in round {round}")
 
     async def _load_job(self) -> Job:
-        job = await self.store.load_job(self.duty.round % STANDBY)
-        assert job, "a round's job is saved before the round opens"
+        job = await saved_job(self.store, self.duty.round % STANDBY)
         if not self.duty.standby:
             return job
         columns = (getattr(job.targets, each.name) for each in dataclasses.fields(Targets))

@@ -1,1 +1,1 @@
-"""A whole fleet on one machine, under one supervisor."""
+"""One machine's processes under one supervisor: a whole fleet, or one replica of it."""

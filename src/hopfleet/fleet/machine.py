@@ -5,8 +5,7 @@ from typing import NoReturn
 from hopfleet.control.daemon import find_etcd
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.logs import log_to_stderr
-from hopfleet.coordinator.ports import reserve
-from hopfleet.core.errors import InputError
+from hopfleet.coordinator.ports import check_free
 from hopfleet.fleet.services import replica_services
 from hopfleet.fleet.supervisor import Supervisor, exclusive
 
@@ -22,10 +21,7 @@ def run_coordinator(config: Config, name: str) -> NoReturn:
         exclusive(config.data / f"{name}.lock"),
         Supervisor(config.data / f"{name}.processes.json") as supervisor,
     ):
-        try:
-            reserve(replica.address).close()
-        except OSError as error:
-            raise InputError(f"cannot listen on {replica.address}: {error.strerror}") from None
+        check_free(replica.address, "cannot listen on")
         supervisor.add(replica_services(config, replica, supervisor.tell))
         while True:
             supervisor.step()

@@ -11,10 +11,11 @@ from typing import Literal
 
 import msgspec
 
+from hopfleet.agent.process import check_gateway
 from hopfleet.control.daemon import Member, find_etcd
 from hopfleet.coordinator.config import Config, JobFiles, Replica
 from hopfleet.coordinator.logs import log_to_file
-from hopfleet.coordinator.ports import reserve
+from hopfleet.coordinator.ports import check_free, reserve
 from hopfleet.coordinator.processes import Process
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Vantage
@@ -93,20 +94,13 @@ def running_processes(state: Path) -> list[Process]:
 def _check(order: Order, vantages: Sequence[Vantage]) -> None:
     """Refuse now what would otherwise fail in a child, or after a whole round."""
     for vantage in vantages:
-        if vantage.gateway is None and not order.real_network:
-            raise InputError(
-                f"{order.job.vantages}: {vantage.name} has no gateway, so it would probe this "
-                "machine's real network; pass --real-network to allow that"
-            )
+        check_gateway(vantage, order.real_network, f"{order.job.vantages}:")
     if order.control == "etcd":
         find_etcd()
         if order.replicas % 2 == 0:
             raise InputError("--control etcd needs an odd number of --replicas")
     if order.api:
-        try:
-            reserve(order.api).close()
-        except OSError as error:
-            raise InputError(f"--api {order.api}: {error.strerror}") from None
+        check_free(order.api, "--api")
     for directory in filter(None, (order.state, order.out, order.receipts)):
         directory.mkdir(parents=True, exist_ok=True)
         if not os.access(directory, os.W_OK):

@@ -95,7 +95,7 @@ class Batches:
     """
 
     _records: list[Location]
-    _scratch: Scratch | None
+    _scratch: Scratch | None  # never read: holding it keeps the records' files
     _tables: Collection[str] | None = None
 
     def __iter__(self) -> Iterator[Findings]:
