@@ -116,6 +116,16 @@ def test_a_dropped_or_doubled_target_is_unaccounted_for(map_dir):
     assert score(map_dir).targets.accounted.part == len(NETWORK.prefixes) - 2
 
 
+def test_a_nested_target_neither_doubles_nor_replaces_a_row(map_dir):
+    def nest(rows):
+        return [*rows, rows[0] | {"prefix": rows[0]["prefix"].partition("/")[0] + "/96"}]
+
+    edit(map_dir, "destinations", nest)
+    assert score(map_dir).failures() == []
+    edit(map_dir, "destinations", lambda rows: rows[1:])
+    assert "targets accounted for" in score(map_dir).failures()
+
+
 def test_a_last_hop_must_be_the_last_router_and_have_answered(map_dir):
     def too_early(rows):
         rows[0]["last_hop"] = addresses(NETWORK, 2, 0)[0]

@@ -49,6 +49,14 @@ class Published:
     def prefix(self, address_or_prefix: str) -> int:
         return self.network.forwarder.locate(parse(address_or_prefix.partition("/")[0]))[0]
 
+    def exact_prefix(self, name: str) -> int:
+        """-1 also for a prefix that only overlaps one of the network's."""
+        if (prefix := self.prefix(name)) < 0:
+            return -1
+        start, _, length = name.partition("/")
+        is_same = f"{text(parse(start))}/{length}" == self.network.prefix_text(prefix)
+        return prefix if is_same else -1
+
     def routers(self) -> Table:
         found = [self.router(address) for (address,) in self.rows("SELECT address FROM interfaces")]
         return np.unique([router for router in found if router >= 0])

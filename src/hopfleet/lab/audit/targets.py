@@ -23,7 +23,7 @@ def audit_targets(map_: Published, states: Sequence[Flows], examples: Examples) 
     claims: dict[int, tuple[str, str]] = {}
     query = "SELECT prefix, status, reason, last_hop, vantage FROM destinations"
     for name, status, reason, last_hop, vantage in map_.rows(query):
-        if (prefix := map_.prefix(name)) < 0:
+        if (prefix := map_.exact_prefix(name)) < 0:
             continue
         rows[prefix] += 1
         explained[prefix] = status == "traced" or (status == "unfinished" and bool(reason))
