@@ -5,11 +5,10 @@ from pathlib import Path
 import msgspec
 
 from hopfleet.core import addresses
-from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.core.probes import HOP_METHODS, Outcome, Result
 
 MAX_LINE_BYTES = 4_096
 
-_HOP_METHODS = (Method.UDP, Method.ICMP, Method.TCP)
 _NO_HOP = (Outcome.NOT_SENT, Outcome.LATE)
 _encode_lines = msgspec.json.Encoder().encode_lines
 
@@ -26,7 +25,7 @@ class Receipt(msgspec.Struct, frozen=True):
 
 
 def is_hop(result: Result) -> bool:
-    return result.method in _HOP_METHODS and result.outcome not in _NO_HOP and not result.live
+    return result.method in HOP_METHODS and result.outcome not in _NO_HOP and not result.live
 
 
 def _receipts(vantage: str, results: list[Result]) -> list[Receipt]:

@@ -14,5 +14,5 @@ class Lookup(msgspec.Struct):
 class Directory(msgspec.Struct, frozen=True):
     """A hint that may be stale: it is a shard's own authority that keeps its grants safe."""
 
-    round: int  # 0 while no round is probing
+    round: int  # between rounds, the standby round's; 0 only when no shards are meant to run
     shards: tuple[str | None, ...]  # each one's host:port, or None while it has no owner

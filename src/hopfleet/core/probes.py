@@ -25,6 +25,9 @@ class Method(IntEnum):
     TOO_BIG = 4  # a Packet Too Big that quotes such a reply; nothing answers it
 
 
+HOP_METHODS = (Method.UDP, Method.ICMP, Method.TCP)
+
+
 class Outcome(IntEnum):
     UNANSWERED = 0
     TIME_EXCEEDED = 1

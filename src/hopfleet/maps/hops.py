@@ -11,7 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Purpose
-from hopfleet.core.probes import Method, Outcome
+from hopfleet.core.probes import HOP_METHODS, Method, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, find, run_starts, spans, to_numpy
 from hopfleet.maps.compact import AddressBook
@@ -26,7 +26,6 @@ ROWS_PER_PART = 500_000
 LEAST_MISSES, LEAST_MISSED_SHARE = 2, 0.1
 LOSSY_SHARE = 2e-4  # of probes, that went unanswered where their own flow was answered
 
-_HOP_METHODS = (Method.UDP, Method.ICMP, Method.TCP)
 _ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
 
 
@@ -66,7 +65,7 @@ def select(columns: Iterable[pa.Array], prefix_count: int) -> Selection:
     outcome, prefix = to_numpy(hops["outcome"]), to_numpy(hops["prefix"])
     sent = _once(hops, (outcome != Outcome.NOT_SENT) & (outcome != Outcome.LATE))
     late = hops["responder"].filter(_once(hops, outcome == Outcome.LATE)).drop_null()
-    kept = sent & np.isin(to_numpy(hops["method"]), _HOP_METHODS, kind="sort")
+    kept = sent & np.isin(to_numpy(hops["method"]), HOP_METHODS, kind="sort")
     sample = hops.take(np.flatnonzero(kept & (to_numpy(hops["purpose"]) == Purpose.SAMPLE)))
     parts = _parts(prefix, kept, prefix_count)
     return Selection(hops.drop_columns("id"), parts, int(np.count_nonzero(sent)), late, sample)
