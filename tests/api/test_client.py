@@ -93,7 +93,8 @@ def test_the_trace_command_finds_the_api_in_a_config(url, credentials, tmp_path)
         '''
     )
     command = [*HOPFLEET, "trace", "2001:db8:1::1", "--vantage", "v0", "--config", config, "--json"]
-    assert json.loads(subprocess.check_output(command))["hops"][0]["address"] == ip(1)
+    first = json.loads(subprocess.check_output(command))["hops"][0]
+    assert (first["address"], first["outcome"]) == (ip(1), "time_exceeded")
 
 
 def test_the_serve_command(maps):

@@ -12,6 +12,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from hopfleet.client import Client
+from hopfleet.core import addresses
 from hopfleet.fleet.one_round import running_processes
 from hopfleet.lab.audit import audit
 from hopfleet.maps.manifest import read_manifest
@@ -41,10 +42,25 @@ def test_a_terminal_is_shown_the_progress(site):
             shown += file.read(1000)  # fails once the command has ended
 
 
+def test_a_live_trace_to_a_blocked_address_is_refused(site):
+    (site.directory / "blocked.txt").write_text(site.network.prefix_text(0))
+    (api,) = free_addresses(1)
+    fleet = site.start(*MAP, *SLOW, "--blocklist=blocked.txt", f"--api={api}")
+    probing(site, api)
+    target = addresses.text(site.network.target(0))
+    complaint = site.run("trace", "--vantage=v000", target, "--state=state", status=2)
+    assert complaint == f"hopfleet: {target} is on the blocklist\n"
+    fleet.terminate()
+    fleet.wait()
+
+
 def test_rounds_follow_one_another(site):
     (site.directory / "blocked.txt").write_text(site.network.prefix_text(0))
     out = site.directory / "out"
-    assert "Map 1 is in out" in site.run(*MAP, "--routers=routers.csv", "--receipts=receipts")
+    assert "needs an earlier round's map in --out" in site.run(*MAP, "--dry-run", status=2)
+    summary = site.run(*MAP, "--routers=routers.csv", "--receipts=receipts")
+    assert "Map 1 is in out" in summary
+    assert "linked address pairs" in summary
     score = audit(site.network, out, site.emulator.counters())
     assert score.targets.accounted.share == 1
     assert score.targets.last_hops.share > 0.95

@@ -99,5 +99,6 @@ def test_diff_and_export(run, tmp_path):
     result = CliRunner().invoke(app, ["diff", str(tmp_path / "map"), str(tmp_path / "later")])
     assert f"1 link gone\n  {ip(2)} ([core] 1)  > {ip(3)}\n" in result.output
     assert f"was {ip(3)}, now {ip(4)}" in result.output
+    assert "were rerouted\n  (inference alone" in result.output
     run("export", "--format", "csv", "--out", tmp_path / "links.csv")
     assert (tmp_path / "links.csv").read_text().startswith("near,far,gap\n")

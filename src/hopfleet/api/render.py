@@ -32,9 +32,9 @@ def live_trace(trace: LiveTrace) -> Iterator[str]:
 
 
 def _remark(hop: LiveHop, target: str) -> str | None:
-    if hop.outcome in ("time exceeded", "unanswered"):
+    if hop.outcome in ("time_exceeded", "unanswered"):
         return None
     if hop.outcome != "unreachable":
-        return hop.outcome
+        return hop.outcome.replace("_", " ")
     why = _UNREACHABLE.get(hop.code, f"unreachable, code {hop.code}")
     return f"reached ({why})" if hop.address == target else why

@@ -221,7 +221,7 @@ def _live_hop(result: Result) -> answers.LiveHop:
         result.hop_limit,
         addresses.text(result.responder) if result.responder else None,
         round(result.rtt_ms, 3) if result.responder else None,
-        result.outcome.name.lower().replace("_", " "),
+        result.outcome.name.lower(),
         result.code,
         result.mpls_labels,
     )

@@ -75,6 +75,7 @@ def map_(
     from hopfleet.coordinator.config import JobFiles
     from hopfleet.coordinator.forecast import forecast
     from hopfleet.fleet.one_round import Order, map_once
+    from hopfleet.maps.manifest import MANIFEST
     from hopfleet.maps.reader import Map
 
     files = {"targets": targets, "vantages": vantages, "routers": routers, "blocklist": blocklist}
@@ -88,6 +89,8 @@ def map_(
         cause, _, option = str(error).replace("`", "").partition(" - at $.")
         raise InputError(f"--{option}: {cause.lower()}") from None
     if dry_run:
+        if not (out / MANIFEST).exists():
+            raise InputError(f"a dry run needs an earlier round's map in --out, and {out} has none")
         return print(*render.forecast(forecast(Map(out), job.load())), sep="\n")
     order = Order(
         job=job,
@@ -106,7 +109,7 @@ def map_(
     line.erase()
     print(
         f"Map {map.version} is in {out}: {map.traced:,} of {map.targets:,} targets traced, "
-        f"{map.links:,} links, {map.probes:,} probes."
+        f"{map.links:,} linked address pairs, {map.probes:,} probes."
     )
 
 

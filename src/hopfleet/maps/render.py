@@ -167,6 +167,8 @@ def diff(answer: answers.Diff) -> Iterator[str]:
     yield from table((m.prefix, _named(m.before), f"now {_named(m.after)}") for m in answer.moved)
     yield from _more(answer.moved_count, answer.moved)
     yield f"{answer.pairs_rerouted:,} of {answer.pairs_compared:,} paths compared were rerouted"
+    if answer.pairs_rerouted:
+        yield "  (inference alone makes about 1% look rerouted on an unchanged network)"
     for change in answer.reroutes:
         at = _named(change.at) if change.at else "the vantage"
         yield f"  {change.pairs:,} after {at}, such as {change.vantage} to {change.prefix}"

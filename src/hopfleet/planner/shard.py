@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from typing import Protocol
 
 from hopfleet.budget.ledger import Ledger
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, text
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Findings
@@ -207,6 +207,8 @@ class Shard:
         names = [v.name for v in self.tracer.job.vantages]
         if vantage not in names:
             raise InputError(f"no vantage is called {vantage!r}")
+        if target in self._prober.blocklist:
+            raise InputError(f"{text(target)} is on the blocklist")
         return self._prober.tasks.spawn(trace_live(self.tracer, names.index(vantage), target))
 
 
