@@ -31,9 +31,7 @@ class Block:
     priority: int  # of its probes; one more for those of the census, which is long and can wait
     has_origin: bool
     telling: list[int] = field(default_factory=list)  # vantages from which its prefixes differ
-    explorations: int = (
-        EXPLORATIONS  # prefixes that are still to be tested at a place drawn at random
-    )
+    explorations: int = EXPLORATIONS  # prefixes still to be tested at a place drawn at random
     lengths: dict[int, Counter[int]] = field(default_factory=dict)  # of saved paths, by vantage
 
     def tell(self, vantages: list[int]) -> None:

@@ -1,13 +1,11 @@
 """The last map's paths, as far as this round has seen every link of them again."""
 
-from collections.abc import Callable
 from itertools import pairwise
 from typing import NamedTuple
 
 from hopfleet.core.tasks import Future, Group
 from hopfleet.planner.approaches import Hop
 from hopfleet.planner.blocks import Block
-from hopfleet.planner.graph import Link
 from hopfleet.planner.memory import Memory
 from hopfleet.planner.pairs import Pairs
 from hopfleet.planner.replay import SAME_CHANCE, Replay
@@ -32,18 +30,18 @@ class OldPath(NamedTuple):
 
 
 class Heritage:
+    _replay: Replay  # once it is `ready`
+
     def __init__(self, tracer: Tracer, group: Group, memory: Memory) -> None:
         self._tracer = tracer
         self._group = group
         self._memory = memory
-        self._has_seen: Callable[[Link], bool] = lambda _: False
         self.ready: Future[None] = Future()
 
     async def take_up(self, pairs: Pairs, blocks: list[Block]) -> None:
         """See the last map's links again. Trees wait until that is `ready`."""
         prober = self._tracer.prober
-        replay = Replay(self._tracer, pairs, self._memory, blocks)
-        self._has_seen = replay.has_seen
+        replay = self._replay = Replay(self._tracer, pairs, self._memory, blocks)
         began = prober.now
         await replay.run()
         self._group.start(replay.make_up())
@@ -96,7 +94,7 @@ class Heritage:
 
     def _holds(self, hops: list[Hop]) -> bool:
         return all(
-            self._has_seen((near, far, far_hop - near_hop - 1))
+            self._replay.has_seen((near, far, far_hop - near_hop - 1))
             for (near_hop, near), (far_hop, far) in pairwise(hops)
         )
 

@@ -5,24 +5,19 @@ from contextlib import suppress
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Result
 from hopfleet.planner.prober import Flow
-from hopfleet.planner.trace import GAP_LIMIT, MAX_HOPS, Abandoned, Trace
+from hopfleet.planner.trace import GAP_LIMIT, Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
 
 PRIORITY = -1
 
 
-async def trace_in_full(tracer: Tracer, flow: Flow) -> list[Result]:
+async def trace_live(tracer: Tracer, vantage: int, target: Address) -> list[Result]:
     """One result for each hop from the first, until the path ends."""
-    trace = Trace(tracer, flow)
+    trace = Trace(tracer, Flow(vantage, tracer.method, target, 0, purpose=None, priority=PRIORITY))
     with suppress(Abandoned):
-        for hop in range(1, min(GAP_LIMIT, MAX_HOPS) + 1):
+        for hop in range(1, GAP_LIMIT + 1):
             if (await trace.probe(hop, "blind", tracer.blind[hop])).responder is not None:
                 break
         if hop in trace.routers:
             await trace.forward(hop)
     return [result for _, result in sorted(trace.results.items())]
-
-
-async def trace_live(tracer: Tracer, vantage: int, target: Address) -> list[Result]:
-    flow = Flow(vantage, tracer.method, target, 0, purpose=None, priority=PRIORITY)
-    return await trace_in_full(tracer, flow)
