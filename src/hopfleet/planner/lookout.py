@@ -41,6 +41,8 @@ LEARNING_PREFIXES = 30
 
 ATTEMPTS = 4
 FICKLE_TRIES, MOST_STEPS_FURTHER = 10, 8
+# Prefixes that went no further than a router, for each that did, after which it gets two tries.
+FRUITLESS_LOOKS = 300
 SAME_HOP = -1  # as an offset of `Graph.around`, where 0 stands for retries
 RARE_LAST_HOP, USUAL_LAST_HOP = 12, 64  # prefixes
 
@@ -125,7 +127,7 @@ class Lookout:
             few = USUAL_LAST_HOP if is_behind else RARE_LAST_HOP
             return FICKLE_TRIES if is_scrambled and nearby and ends < few else 0
         if graph.is_fickle(last_hop) or (nearby and ends < USUAL_LAST_HOP):
-            return FICKLE_TRIES
+            return FICKLE_TRIES if tracer.fruitless_looks[last_hop] < FRUITLESS_LOOKS else 2
         if is_scrambled and ends < USUAL_LAST_HOP:
             return FICKLE_TRIES if ends < RARE_LAST_HOP else 2
         return int(tracer.lossy)
@@ -215,7 +217,9 @@ class Lookout:
                 if later := [found for found in await tracer.tasks.gather(asked) if found]:
                     break
             else:
+                tracer.fruitless_looks[end.address] += tries == FICKLE_TRIES
                 break
+            tracer.fruitless_looks[end.address] -= FRUITLESS_LOOKS
             end, trace = max(later, key=lambda found: found[0].hop)
             if end.hop in trace.routers and end.address not in tracer.last_hops:
                 end = await trace.to_end(end.hop)
