@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 
 from hopfleet.budget.claims import Claim
-from hopfleet.budget.ledger import REFUSED, Ledger
+from hopfleet.budget.ledger import LAST_QUEUE, REFUSED, Ledger
 from hopfleet.budget.odds import Context, Pool
 from hopfleet.budget.pacing import TIMING_SPREAD_S, pace
 from hopfleet.core.job import Budget, Router, Settings
@@ -270,6 +270,18 @@ def test_searches_that_wait_are_dropped_once_searching_ends():
     driver.run(1)
     assert driver.ledger.waiting == 0
     assert 10 < driver.count(HOT) < 2 * USUAL_SLOTS
+
+
+def test_optional_probes_wait_in_no_long_queue_once_searching_ends():
+    driver = Driver()
+    driver.ledger.credit(THIRD, 1_000_000)  # so that no cap applies
+    driver.ask(HOT, 2_000, optional=True)
+    driver.ask(HOT, 50, priority=1)
+    driver.run(1)
+    driver.ledger.searching = False
+    driver.run(30)
+    assert driver.ledger.waiting == 0
+    assert LAST_QUEUE <= driver.count(HOT) < LAST_QUEUE + 100
 
 
 def test_bunched_probes_keep_the_budget_when_all_their_chances_are_wrong():

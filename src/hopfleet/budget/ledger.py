@@ -37,6 +37,7 @@ LEAST_SPARE, SPARE_SHARE = 400, 0.1
 CAPPED_CHANCE = 0.3  # that one reaches a router, from which on that router's cap applies
 # Spot checks go last and are very many. They get more room, but are capped at a smaller chance.
 CHECKS_ROOM, CHECKS_CAPPED_CHANCE = 1.4, 0.1
+LAST_QUEUE = 500  # once searching has ended, none waits in a longer one
 REFUSED = -math.inf
 
 TRUSTED_SHARE = 0.33  # of the hottest identity's replies, from which on one gets the full pace
@@ -253,7 +254,9 @@ class Ledger:
     def _admit(self, entry: tuple[int, int, Claim], now: float, turn: Gate | None) -> float | None:
         """Charge a claim and return its slot, or queue it at what holds it up."""
         claim = entry[2]
-        if claim.search and not self.searching:
+        if not self.searching and (
+            claim.search or (claim.optional and turn and len(turn.queue) > LAST_QUEUE)
+        ):
             return self._refuse()
         ahead = now if turn is None else now + SECOND_QUEUE_AHEAD_S
         has_queued = isinstance(turn, Account)
