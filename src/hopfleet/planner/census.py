@@ -6,7 +6,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Group
 from hopfleet.planner.blocks import Block
-from hopfleet.planner.lookout import MOST_SCOUTS, Lookout
+from hopfleet.planner.lookout import FRUITLESS_LOOKS, MOST_SCOUTS, Lookout
 from hopfleet.planner.loops import Loops, busiest
 from hopfleet.planner.memory import Hint, Memory
 from hopfleet.planner.prober import Flow
@@ -127,9 +127,12 @@ class Census:
         tracer, graph, priority = self._tracer, self._tracer.graph, self._block.priority + 1
         if end.address not in graph.transit or flow.vantage not in graph.scrambled_blocks:
             return None
+        if tracer.fruitless_looks[end.address] >= FRUITLESS_LOOKS:
+            return None
         scrambled = {v for v in graph.scrambled_blocks if graph.is_scrambled(v, priority)}
         if not (scrambled or end.address in graph.unstable):
             return None
+        identity = tracer.ledger.identity
         for turn in range(SECOND_OPINIONS):
             if (vantage := await tracer.any_vantage(scrambled)) in scrambled:
                 break
@@ -138,9 +141,11 @@ class Census:
             other, trace = await self._seconds[turn].last_hop(flow.prefix, self._sites, None)
             if trace and other.address and other.ending < Ending.LOOP:
                 is_steady = trace.flow.vantage not in graph.scrambled_blocks
+                agrees = identity(other.address) == identity(end.address)
                 if is_steady or other.address not in graph.transit:
+                    tracer.fruitless_looks[end.address] -= 0 if agrees else FRUITLESS_LOOKS
                     return other, trace
-                if tracer.ledger.identity(other.address) == tracer.ledger.identity(end.address):
+                if agrees:
                     break
         return None
 

@@ -41,7 +41,8 @@ LEARNING_PREFIXES = 30
 
 ATTEMPTS = 4
 FICKLE_TRIES, MOST_STEPS_FURTHER = 10, 8
-# Prefixes that went no further than a router, for each that did, after which it gets two tries.
+# Prefixes that went no further than a router, for each that did, after which it gets two tries
+# and no second opinion.
 FRUITLESS_LOOKS = 300
 SAME_HOP = -1  # as an offset of `Graph.around`, where 0 stands for retries
 RARE_LAST_HOP, USUAL_LAST_HOP = 12, 64  # prefixes
