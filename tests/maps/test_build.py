@@ -167,3 +167,15 @@ def test_a_broken_map_is_refused(tmp_path, name, content, message):
         (tmp_path / name).write_bytes(content)
     with pytest.raises(InputError, match=message):
         Map(tmp_path)
+
+
+@pytest.mark.parametrize(("doubted", "stands"), [([], True), ([11], True), ([11, 13], False)])
+def test_a_silence_in_place_of_a_router_is_doubted_between_unstable_ends(tmp_path, doubted, stands):
+    sketch = Sketch()
+    sketch.link([11, 12, 13])
+    sketch.link([11, None, 13])
+    for end in doubted:
+        sketch.link([end, 20], per_packet=True)
+    sketch.build(tmp_path)
+    links = pq.read_table(tmp_path / "links.parquet").to_pylist()
+    assert ({"near": ip(11), "far": ip(13), "gap": 1} in links) == stands
