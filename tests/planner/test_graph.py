@@ -42,3 +42,18 @@ def test_of_unproven_links_into_an_address_one_that_prevails_stands(true, skippi
     graph.sightings[A, B, 0] = 1
     graph.note_doubts()
     assert graph.links == confirmed
+
+
+@pytest.mark.parametrize(
+    ("blocks_by_vantage", "at_source"),
+    [([], False), ([20], True), ([20, 20], True), ([20, 20, 20], False), ([20, 1], False)],
+    ids=["none", "one", "a tenth", "too many", "one meets it only here"],
+)
+def test_a_balancer_lies_near_the_few_vantages_that_meet_it_everywhere(
+    blocks_by_vantage, at_source
+):
+    graph = Graph(SimpleNamespace(account=lambda _: SimpleNamespace()), None)
+    for vantage, blocks in enumerate(blocks_by_vantage):
+        for block in range(blocks):
+            graph.scramble(vantage, A, priority=2 * block)
+    assert graph.is_scrambled_at_source(0, vantages=20) == at_source

@@ -6,7 +6,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Group
 from hopfleet.planner.blocks import Block
-from hopfleet.planner.lookout import FRUITLESS_LOOKS, MOST_SCOUTS, Lookout
+from hopfleet.planner.lookout import MOST_SCOUTS, Lookout
 from hopfleet.planner.loops import Loops, busiest
 from hopfleet.planner.memory import Hint, Memory
 from hopfleet.planner.prober import Flow
@@ -113,26 +113,34 @@ class Census:
 
         async def one(item: tuple[End, Flow]) -> None:
             end, flow = item
-            later = await lookout.look_further(end, flow)
-            if later := await self._second_opinion(later[0] if later else end, flow) or later:
+            later = await self._second_opinion(end, flow) if self._is_ill_placed(flow) else None
+            if later is None:
+                later = await lookout.look_further(end, flow)
+                later = await self._second_opinion(later[0] if later else end, flow) or later
+            if later:
                 self._sites.end(self._block, flow.prefix, *later)
             self._sites.confirmed.add(flow.prefix)
 
         await tracer.mature
         await tracer.tasks.each(found, one, min(len(found), AGAIN_AT_ONCE))
 
+    def _is_ill_placed(self, flow: Flow) -> bool:
+        """Whether other vantages can tell with one reply what would take this one many."""
+        graph, priority = self._tracer.graph, self._block.priority
+        is_scrambled = graph.is_scrambled(flow.vantage, priority)
+        return is_scrambled and graph.is_scrambled_at_source(priority, self._tracer.vantages)
+
     async def _second_opinion(self, end: End, flow: Flow) -> tuple[End, Trace] | None:
         """Behind a per-packet balancer, a rare long branch draws an end back to a router on the
         way. Another vantage may get there without passing the balancer."""
         tracer, graph, priority = self._tracer, self._tracer.graph, self._block.priority + 1
-        if end.address not in graph.transit or flow.vantage not in graph.scrambled_blocks:
+        if end.address is None or flow.vantage not in graph.scrambled_blocks:
             return None
-        if tracer.fruitless_looks[end.address] >= FRUITLESS_LOOKS:
+        if not (end.address in graph.transit or self._is_ill_placed(flow)):
             return None
-        scrambled = {v for v in graph.scrambled_blocks if graph.is_scrambled(v, priority)}
+        scrambled = graph.scrambled_for(priority)
         if not (scrambled or end.address in graph.unstable):
             return None
-        identity = tracer.ledger.identity
         for turn in range(SECOND_OPINIONS):
             if (vantage := await tracer.any_vantage(scrambled)) in scrambled:
                 break
@@ -141,11 +149,9 @@ class Census:
             other, trace = await self._seconds[turn].last_hop(flow.prefix, self._sites, None)
             if trace and other.address and other.ending < Ending.LOOP:
                 is_steady = trace.flow.vantage not in graph.scrambled_blocks
-                agrees = identity(other.address) == identity(end.address)
                 if is_steady or other.address not in graph.transit:
-                    tracer.fruitless_looks[end.address] -= 0 if agrees else FRUITLESS_LOOKS
                     return other, trace
-                if agrees:
+                if tracer.ledger.identity(other.address) == tracer.ledger.identity(end.address):
                     break
         return None
 

@@ -21,6 +21,7 @@ MOST_CONTEXTS = 200_000
 LEAD = 1.0  # standard deviations, by which a link must outnumber its rivals
 MOST_NEARS = 256
 OFTEN_SCRAMBLED = 20  # addresses: the vantage has a per-packet balancer on a busy path
+FEW_SCRAMBLED, MANY_BLOCKS = 0.1, 6  # a share of the vantages, and the blocks of each
 
 
 class Passage(NamedTuple):
@@ -184,6 +185,18 @@ class Graph:
     def is_scrambled(self, vantage: int, priority: int) -> bool:
         """Whether a per-packet balancer lies on some of the vantage's paths to this block."""
         return priority // 2 in self.scrambled_blocks.get(vantage, ())
+
+    def scrambled_for(self, priority: int) -> set[int]:
+        return {
+            vantage for vantage in self.scrambled_blocks if self.is_scrambled(vantage, priority)
+        }
+
+    def is_scrambled_at_source(self, priority: int, vantages: int) -> bool:
+        """Whether the balancers on the way to this block lie near a few vantages, as it seems if
+        those meet them on the way to many others too."""
+        scrambled = self.scrambled_for(priority)
+        is_few = 0 < len(scrambled) <= max(FEW_SCRAMBLED * vantages, 1)
+        return is_few and all(len(self.scrambled_blocks[v]) >= MANY_BLOCKS for v in scrambled)
 
     def is_suspect(self, link: Link) -> bool:
         """It passed one check, but both its ends have since proved unstable from there."""

@@ -41,9 +41,6 @@ LEARNING_PREFIXES = 30
 
 ATTEMPTS = 4
 FICKLE_TRIES, MOST_STEPS_FURTHER = 10, 8
-# Prefixes that went no further than a router, for each that did, after which it gets two tries
-# and no second opinion.
-FRUITLESS_LOOKS = 300
 SAME_HOP = -1  # as an offset of `Graph.around`, where 0 stands for retries
 RARE_LAST_HOP, USUAL_LAST_HOP = 12, 64  # prefixes
 
@@ -121,14 +118,17 @@ class Lookout:
         """How many probes past this router should go unanswered, to believe that a path ends."""
         tracer, graph = self._tracer, self._tracer.graph
         ends, is_scrambled = tracer.last_hops.get(last_hop, 0), vantage in graph.scrambled_blocks
-        nearby = any(graph.is_scrambled(other, self._priority) for other in graph.scrambled_blocks)
+        nearby = bool(graph.scrambled_for(self._priority))
+        at_source = graph.is_scrambled_at_source(self._priority, tracer.vantages)
+        if at_source and not (is_scrambled or tracer.lossy):
+            return 0
         if last_hop not in graph.transit:
             # Behind the balancer itself, those that end there by mistake add up.
             is_behind = last_hop in graph.unstable or graph.is_scrambled(vantage, self._priority)
             few = USUAL_LAST_HOP if is_behind else RARE_LAST_HOP
             return FICKLE_TRIES if is_scrambled and nearby and ends < few else 0
         if graph.is_fickle(last_hop) or (nearby and ends < USUAL_LAST_HOP):
-            return FICKLE_TRIES if tracer.fruitless_looks[last_hop] < FRUITLESS_LOOKS else 2
+            return FICKLE_TRIES
         if is_scrambled and ends < USUAL_LAST_HOP:
             return FICKLE_TRIES if ends < RARE_LAST_HOP else 2
         return int(tracer.lossy)
@@ -218,9 +218,7 @@ class Lookout:
                 if later := [found for found in await tracer.tasks.gather(asked) if found]:
                     break
             else:
-                tracer.fruitless_looks[end.address] += tries == FICKLE_TRIES
                 break
-            tracer.fruitless_looks[end.address] -= FRUITLESS_LOOKS
             end, trace = max(later, key=lambda found: found[0].hop)
             if end.hop in trace.routers and end.address not in tracer.last_hops:
                 end = await trace.to_end(end.hop)

@@ -1,7 +1,7 @@
 """What all of a shard's traces share."""
 
 import random
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Container
 from typing import TYPE_CHECKING
 
@@ -40,7 +40,6 @@ class Tracer:
         self.approaches = Approaches(self.vantages, prober.notebook, prober.seen_by)
         self.blind: defaultdict[int, Context] = defaultdict(Context)  # by hop limit
         self.last_hops: dict[Address, int] = {}  # how many traces ended at each
-        self.fruitless_looks: Counter[Address] = Counter()  # past each, for a later end
         self.loops: set[Address] = set()  # interfaces that some path goes round
         self.identified: Future[None] = Future()  # the keeper has said which addresses are one
         self.mature: Future[None] = Future()  # most trees are grown, so most links are known
