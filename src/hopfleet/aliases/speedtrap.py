@@ -8,7 +8,7 @@ confirm one.
 import heapq
 from collections.abc import Iterable
 
-from hopfleet.aliases.counters import SLACK, Counter, Counters, Reading
+from hopfleet.aliases.counters import LOW_IDS, SLACK, Counter, Counters, Reading
 from hopfleet.aliases.probing import Prober, Retries, induce_id, read_id
 from hopfleet.aliases.signals import Signals
 from hopfleet.core.addresses import Address
@@ -16,7 +16,9 @@ from hopfleet.core.tasks import Tasks
 
 REREADS = 2  # of an address that has given an id before
 
-MAX_PAIRS_IN_DOUBT = 4e-4  # that a match makes, times the chance that it is a coincidence
+# The pairs that a match makes, times the chance that it is a coincidence. Counters near zero move
+# by our own probes, so two may keep in step for longer than chance would have it.
+MAX_PAIRS_IN_DOUBT, MAX_LOW_PAIRS_IN_DOUBT = 4e-4, 1e-5
 HINTED_DOUBT = 0.1  # what is left of it when the topology agrees
 # What is left of it after a further turn, for each id that passed between the two, and at most.
 TURN_DOUBT = 0.005
@@ -111,8 +113,9 @@ class Speedtrap:
             return False
         gap = reading.since(lead)
         doubt = min(1.0, gap * self._table.density(reading)) * (HINTED_DOUBT if hinted else 1)
+        most = MAX_LOW_PAIRS_IN_DOUBT if reading.id < LOW_IDS else MAX_PAIRS_IN_DOUBT
         while one.may_be(other):  # false too once another test has joined them
-            if doubt * (1 + one.root.addresses * other.root.addresses) <= MAX_PAIRS_IN_DOUBT:
+            if doubt * (1 + one.root.addresses * other.root.addresses) <= most:
                 self._table.unite(one, other)
                 return True
             pushes = min(PUSHES + gap // 2, MOST_PUSHES) if gap < SLOW_GAP else 1
