@@ -104,3 +104,20 @@ def test_a_router_that_answers_from_its_egress_is_booked_twice():
     identity, host = sketch.booked(end("a", 0, 1))
     assert identity == host
     assert sketch.booked(before) == [before]
+
+
+def test_an_egress_that_is_merged_into_another_router_is_still_booked_at_its_own():
+    sketch, before = Sketch(), [end("c", link, 1) for link in range(4)]
+    for link, near in enumerate(before):
+        sketch.path(near, end("e", link, 1))  # so that these are four routers
+        for egress in range(3):
+            sketch.path(near, end("a", egress, 1), end("a", egress, 2))
+    stray, other = end("a", 9, 1), end("b", 0, 1)
+    for near in before:
+        sketch.path(near, stray)
+    for link in range(6):
+        sketch.path(stray, end("d", link, 1))
+        sketch.path(other, end("d", link, 1))
+    identity, host = sketch.booked(stray)
+    assert identity == sketch.booked(other)[0]
+    assert host == sketch.booked(end("a", 0, 1))[0] != identity
