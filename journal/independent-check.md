@@ -2,11 +2,109 @@
 
 The checkers in `lab/faults` were written with the system, and may share its blind spots. So recorders
 and checkers were written apart from it, as black boxes around `hopfleet map`. They use only the
-emulator, its counters and its truth. 43ca9d0 and 9a5cee1 each got a new one. None is in the repository.
+emulator, its counters and its truth. 43ca9d0, 9a5cee1 and fc8f64b each got a new one. None is in the repository.
 
-**At df61c2d, promise 2 was broken in 1 of 76 rounds under 2,490 faults: a known router was asked for 111% of
-its rate. The other four promises held. Two more `small` maps missed a gate, on false silent hops.**
-At 9a5cee1, all five had held in 102 rounds under 3,204 faults, and five `small` maps missed a gate.
+**At fc8f64b, all five promises held in 163 rounds under 5,256 faults, and in three repeats of the seed that was
+overrun before. 22 `small` maps missed a gate: 11 on link recall, 9 on false silent hops and 2 on path accuracy (worst 83.4%).**
+At df61c2d, promise 2 had been broken in 1 of 76 rounds, and two maps missed a gate. At 9a5cee1, all five had held in
+102 rounds, and five maps missed a gate.
+
+## The batch at fc8f64b
+
+79 `small` networks (seeds 9901 to 9980; 9976 was not begun for lack of time) and 3 `medium` (9981 to 9983), each run
+once: cold, then warm on an evolved network and the same `--state`. 9910 was only run cold. They ran in real time on
+loopback, in 8-core AMD EPYC virtual machines, up to three `small` at a time or one `medium`. No run was void or cut
+off: the emulator was at most 65 ms behind.
+
+| rounds | |
+|---|---|
+| control store | 82 embedded, 81 etcd |
+| shards | 51 with one, 54 with two, 52 with three; the 6 `medium` with four |
+| replicas | 105 with three, 58 with five |
+| inventory | 76 with, 87 without |
+
+From the first receipt, a fault came every 2 to 6 s on average for up to 100 s (tight budgets: 150 s; `medium`: every
+15 s for up to 240 s). Up to three times a round, a builder's appearance set off another. Each struck a minority of one
+role in `processes.json`, or its only process, and faults in different roles overlapped. Half of the pauses took the
+process's children too. Only a fixed minority of the replicas could lose their disks or get an old copy back; the
+embedded control store could too. Up to twice a round, and sometimes for a builder, the whole command was killed,
+alone or with all its processes, and run again within 1.5 s. Each process struck counts as one fault.
+
+This is harsher than the batches before, which had no old copies, and killed the whole command 0.4 times a round
+against 1.2 here. So their counts of missed gates do not compare directly.
+
+| faults | |
+|---|---|
+| by kind | 2,220 SIGKILL, 2,280 SIGSTOP of 0.3 to 12 s, 428 removals of `data_dir` (297 of a coordinator's, 131 of a control store's), 139 replacements by an old copy (97, 42), 189 kills of the whole command |
+| by role | 1,398 agent, 1,251 coordinator, 877 control store, 608 shard, 411 keeper, 280 API, 212 fork server, 29 builder, 1 loader, 189 whole command |
+| by phase | 5,114 while probing, 142 after the builder had appeared |
+
+| check | evidence in 163 rounds | failures |
+|---|---|--:|
+| 1. every receipt is a row of `hops.parquet`, as many times | 25,385,776 receipts | 0 |
+| 2. no router, known or not, drops a reply or exceeds its rate | 20,277,954 requests; the highest peak was 89% (9964 cold), the next 70% | 0 |
+| 3. each target has one row, with its last hop's reply toward the prefix, or a reason | 1,071,000 targets, all traced | 0 |
+| 4. three readers get no older version, no 404 after a map, and no manifest, links, destinations or interfaces other than those delivered | 266,278 manifests, 25,830 files, 261,224 404s before the first map; 10,257 503s and 67,856 failed requests | 0 |
+| 5. tight budgets only delay | 25/5 (9904): 292 and 323 s; 20/5 (9905): 356 and 254 s; 10/5 (9910): 711 s; peak 70%, all traced. Other `small` rounds took 59 to 180 s | 0 |
+| each link's ends answered on one flow in this round | 687,447 links | 0 |
+| a warm map has no answered row of the round before, unless it has a new receipt | 81 warm maps | 1 alarm, see below |
+| hangs, failed exits, processes that outlive a killed command | at most 11.8 s without a fault or a receipt | 0 |
+
+After each `small` round its record was falsified in 15 ways, or 18 if warm: a lost or changed row, a drop, a peak,
+a dropped or doubled target, a false last hop, an older version, a file or row of the round before and so on. The checker
+caught all 2,589. The last line of the table was not falsified.
+
+The checker raised two alarms on true records:
+
+- It took the 307 from `/v1/maps/latest/files/NAME` to the numbered map for a wrong status. The reader was changed to
+  follow it, and the saved records were checked again. In 17 rounds that reader did not follow it, so only one fetched files.
+- On 9982 warm, 1 of 1,661,777 answered rows equals a cold one and has no receipt. It is taken for chance, which is not
+  proved. 41 rows equal a cold one, against 26 to 46 at each offset of 1 to 4 µs in the round trip. The faults left
+  2,110 saved rows without a receipt, of which 0.06 should match by chance.
+
+On 9929 warm and 9965 warm, the command was killed just after it had delivered its map, and was not run again.
+
+### The gates
+
+`hopfleet audit` passed 141 of the 163 maps, and all 6 `medium`. None had an overrun, a false link or a false gap, apart
+from 1 to 72 links at per-packet balancers in 20 maps. At least 99.96% of last hops were right.
+
+| gate missed | seed and round | what the audit shows |
+|---|---|---|
+| path accuracy | 9972 cold (83.4%) and warm (85.5%), with etcd, 3 shards and no inventory | 1,289 and 1,181 of 10,000 paths have an address at the wrong hop, or no one flow through them |
+| link recall | 9907 (98.10%, 98.76%), 9931 (97.96%, 98.94%) and 9978 (98.86%, 98.71%), cold and warm; 9969 and 9980 cold (98.98%) | in all, 96 of 132 missed links end at one of the far router's egress addresses |
+| link recall | 9909 cold and warm (98.44%, 98.93%); 9950 cold (98.81%) | on 9909, about half are the way back in a loop or the reverse of a found link; on 9950, 13 of 14 are inside an origin AS |
+| false silent hops | cold: 9912 (4), 9951 (1), 9954 (2), 9962 (2); warm: 9919, 9923, 9950, 9954 (1 each), 9957 (5) | all in sampled paths. Others, which the gate does not count, lay in wrong paths in 142 maps, up to 191 |
+
+No seed was repeated without faults, so it is not known which of these the faults caused. One cold round on 9900 tried
+out the recorder and is not counted. It kept the promises, **and missed the gate on path accuracy with 89.2%**.
+
+| `medium`, cold and warm | faults | seconds | peak, % | last hops, % | link recall, % | paths, % |
+|---|--:|--:|--:|--:|--:|--:|
+| 9981: etcd | 30, 41 | 482, 418 | 63, 63 | 100, 99.996 | 99.55, 99.78 | 94.9, 93.3 |
+| 9982: embedded, no inventory | 29, 13 | 371, 334 | 68, 61 | 99.998, 99.990 | 99.53, 99.68 | 96.0, 93.4 |
+| 9983: etcd, five replicas, no inventory | 19, 45 | 386, 298 | 59, 66 | 99.999, 99.997 | 99.51, 99.68 | 95.3, 93.3 |
+
+At 9a5cee1, on other seeds and with fewer kills of the whole command, `medium` had 96.2 to 97.8% of paths right.
+
+### Seed 9806 again
+
+Three cold rounds, not counted above, with 3 shards, 3 replicas, the embedded store and the inventory. Besides the random
+faults, a coordinator lost its disk 1.5 s before the whole command was killed. All five promises held in each. The
+overrun at df61c2d was seen once, under another schedule of faults, so three clean rounds do not show that its cause is gone.
+
+| killed, seconds after the first receipt | faults | peak, % | drops | gates |
+|--:|--:|--:|--:|---|
+| 27 | 52 | 63 | 0 | missed: 1 false silent hop |
+| 30 | 27 | 64 | 0 | passed |
+| 33 | 41 | 62 | 0 | passed |
+
+### Not covered
+
+- Partitions, full disks, power loss, clock drift, and a fleet on several machines.
+- Packet loss, link failures, `meridian`, and `hopfleet path` other than through the audit.
+- Readers of different replicas: `map` serves one API. It also stops soon after publishing, so only 860 of the
+  manifests were of the round's own new map.
 
 ## The batch at df61c2d
 
