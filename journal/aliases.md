@@ -80,3 +80,6 @@ concurrently can repeat an id in the emulator. It now applies to low ids only.
 One round joined two core routers' counters, which made 17% of its pairs wrong. It was not replayed. Reading the code showed two ways to it: every match had the same
 bound on doubt, however many pairs it made; and one address on the wrong counter could be matched with its true router by a later hint, and pull that in. The bound now
 falls with the number of pairs, and a hint is tested against the counter's first address.
+
+Single wrong addresses remained, in 2 of 50 real rounds enough to miss 99.9%. Counters near zero move only by our probes, so two can keep in step, which the bound does not allow for.
+It is now 40 times tighter for those. In 64 simulated rounds a bound that tight for all counters gave no false pair against 38, for 1 to 2% more probes. Four of 20 real rounds still had a few.

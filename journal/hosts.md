@@ -46,8 +46,14 @@ Seed 5060 peaked at 64 or less in 6 rounds under the second row, against up to 1
 - A common source looked like proof that a router is whole. But a router may answer from the interface that faces the vantage, and 9806's does.
 - Looking for a host among the least connected neighbours is right for 70%, and finds nothing at 25%.
 
+## An egress in the wrong identity
+
+A sweep for something else then found one more network in 32 (seed 8747, 3,000 routers), at up to 124 a second. The hub's address toward a router that hides its
+ingress shares that router's addresses with all else that leads there, and is merged with those. It carried a hot link, so it was a second piece at the full pace.
+But an ingress has one router before it, and this address had seven, all neighbours of the hub. That now makes the hub the host of the whole identity. Ten rounds on
+that network then peaked at 92 or less, and the twelve on the two above at 88. `mid` took 122 s against 119.
+
 ## What is left
 
-One round of 12 on those two networks still reached 116 a second, early, when the router's pieces were young and had few known neighbours.
-An address may also be merged into another router's identity, where no host sees it. A test by measurement would be better than any of
+Each sweep of new networks has found a new way for such a router to fall apart, so I expect more. A test by measurement would be better than any of
 these rules: an echo to the other end of an address's link tells an ingress from an egress. It was not built.

@@ -4,10 +4,40 @@ The checkers in `lab/faults` were written with the system, and may share its bli
 and checkers were written apart from it, as black boxes around `hopfleet map`. They use only the
 emulator, its counters and its truth. 43ca9d0, 9a5cee1 and fc8f64b each got a new one. None is in the repository.
 
-**At fc8f64b, all five promises held in 163 rounds under 5,256 faults, and in three repeats of the seed that was
-overrun before. 22 `small` maps missed a gate: 11 on link recall, 9 on false silent hops and 2 on path accuracy (worst 83.4%).**
-At df61c2d, promise 2 had been broken in 1 of 76 rounds, and two maps missed a gate. At 9a5cee1, all five had held in
-102 rounds, and five maps missed a gate.
+**All five promises held at 88fb2f6 (179 rounds, 5,931 faults) and at fc8f64b (163 rounds, 5,256 faults). 14 and 22 `small` maps missed a gate.**
+At df61c2d, promise 2 had been broken in 1 of 76 rounds, which [hosts](hosts.md) answer. At 9a5cee1, all five had held in 102 rounds.
+
+## The batch at 88fb2f6
+
+**All five promises held in 179 rounds under 5,931 faults. Fourteen `small` maps missed a gate.** No round was void or cut off.
+
+88 `small` networks (seeds 10001 to 10100; twelve were not begun for lack of time) and 2 `medium` (10101, 10102) ran once each,
+cold then warm (10008 only cold), in real time on loopback in 8-core AMD EPYC virtual machines. The black-box checker was tightened to
+demand evidence too: counters that cover the saved errors, and readers that were served. It caught all 3,848 falsified records (20 or 24 a `small` round).
+90 rounds used the embedded store and 89 etcd, 56 had five replicas, and 79 had no inventory; there were one to four shards. The faults were 2,572 kills,
+2,577 pauses, 443 lost disks, 151 old copies of disks and 188 kills of the whole command. 140 came after the builder had appeared.
+
+| promise or gate | result in 179 rounds |
+|---|---|
+| 1 | Held: each of 21,765,951 receipts is a row of its map. |
+| 2 | Held: 17,550,519 requests, no drop, and no router, known or not, over 91% of its rate. |
+| 3 | Held: 925,000 targets, all traced, each with its last hop's reply. |
+| 4 | Held: 284,404 manifests and 25,990 files read, none older or mixed. Each of 644,631 links was answered in its own round. |
+| 5 | Held, all traced: 398 and 233 s at 25/5 (10006), 290 and 355 s at 20/5 (10007), 834 s at 10/5 (10008); peak 80%. Other `small` rounds took 51 to 174 s. |
+| false silent hops | **Missed in 10 maps**, by 1 or 2: 10002, 10040, 10069 and 10078 cold; 10005, 10037, 10091 and 10093 warm; 10071 both. Others, which the gate does not count, lay in wrong paths in 139 maps, up to 137. |
+| link recall | **Missed in 5 maps**: 10060 (98.45%, 98.60%), 10069 cold (96.92%), 10096 (97.08%, 98.39%). No seed was repeated without faults, so their part is not known. |
+| the other gates | Passed: paths at least 91.2%, and no false link but 104 at per-packet balancers in 14 maps. `medium` took 276 to 363 s, with a peak of 68%. |
+
+**Seed 9806**, counted apart, ran cold three times, with a coordinator's disk removed 1.5 s before a kill of the whole command at 27, 30 and 33 s.
+Under 131 faults, every promise and gate held, with peaks of 61, 63 and 65%. Three clean runs do not show that a rare overrun is gone.
+
+One alarm was the recorder's own: it did not follow the 307 from `latest/files/NAME` to the numbered map, and the checker took that status for a failure.
+It now follows, and checks the number and the content. In the 39 rounds (and those of 9806) that the first recorder ran, 4,354 such requests
+have no answer to judge; their saved records were judged again without them, and manifests and numbered files were checked as usual.
+A second reader, who had not written that change, found the checker as strict as before.
+
+Not covered: partitions, full disks, power loss, clock drift, packet loss, several machines, `meridian`, and readers of different replicas.
+Only 977 of the manifests were of the round's own new map, and only 23 faults struck the builder itself.
 
 ## The batch at fc8f64b
 
@@ -105,6 +135,8 @@ overrun at df61c2d was seen once, under another schedule of faults, so three cle
 - Packet loss, link failures, `meridian`, and `hopfleet path` other than through the audit.
 - Readers of different replicas: `map` serves one API. It also stops soon after publishing, so only 860 of the
   manifests were of the round's own new map.
+
+Seed 9972 has a per-packet balancer on 43% of its paths. In the simulator it misses the gate on paths without faults too: 88.5% at 88fb2f6, and 89.6% at 4919717.
 
 ## The batch at df61c2d
 

@@ -166,3 +166,12 @@ at two hops of one trace. Asking the first hop again tells. Of `small` rounds wi
 
 Most false silent hops in those rounds were contradicted by many answers, and "met" by one lost reply. Asking for two misses everywhere cost 0.4 points
 of paths on a network without loss, so the builder asks for them only where it finds lost replies. 4 of 96 such rounds still had one.
+
+## A balancer at the census's own vantage
+
+`medium` seed 8501 had little left to do after 350 s, and ended after 896 s. Its largest block had drawn a vantage with a per-packet balancer at its first hop. So each of thousands
+of prefixes got ten tries past its end, twice, and a second opinion with ten more.
+
+I first stopped the tries at a router where 300 prefixes had gone no further (bbf7aad, fc8f64b). That 896 s was with it: the block has dozens of last hops, and few reach 300.
+Now, where the balancer lies near a few vantages, another one is asked at once, and believed. The round took 418 s (one run each). On 28 `mid` networks with four times
+the balancers, rounds took 131 s against 138, and had 77 wrong last hops in 700,000 against 63.
