@@ -201,3 +201,12 @@ Seed 504 then ran with these changes, and was no sooner: cancelled at 71 minutes
 that ask each vantage for its face, 60,000 at one router. With 120 agents those had been too few to show, which is why capping them "gave nothing". With 300,
 on four networks with such a hub, the cap took the hottest router from 3,696, 3,858, 5,964 and 8,393 replies to 3,865, 3,868, 4,101 and 5,846.
 What remains there is spread thinly: a quarter to a half is single probes, and a fifth or more is traces whose first probe lands in the core.
+
+## The first round to finish
+
+Seed 505 ran with the cap on faces, and was stopped at 75 minutes with 152,000 requests at its hottest router. Its queues showed a circle. The searches for pairs among a hub's
+faces, over 2,000 in each shard that we looked at, stood ahead of the flows that trees wait for. Searches are cut short only once the trees are grown, so they held up their own end. They now go after
+those flows. Behind them stood over 100,000 spot checks, which are now dropped from long queues when searching ends.
+
+Seed 506 then finished in 75 minutes, with 99.51% of the links and 97.3% of the paths. It is another network, and one run, so what each change gave is not known.
+The hottest routers give about 30 replies a second, since the chance of an overrun is shared among 2 million targets. An hour needs a fifth less load there, or that much more rate.
