@@ -132,6 +132,8 @@ class Synthetic:
             responder,
             rtt_ms,
             0,
+            1,
+            50,
             labels,
         ]
 

@@ -56,4 +56,4 @@ def test_a_balancer_lies_near_the_few_vantages_that_meet_it_everywhere(
     for vantage, blocks in enumerate(blocks_by_vantage):
         for block in range(blocks):
             graph.scramble(vantage, A, priority=2 * block)
-    assert graph.is_scrambled_at_source(0, vantages=20) == at_source
+    assert graph.is_scrambled_at_source(graph.scrambled_for(0), vantages=20) == at_source

@@ -60,3 +60,11 @@ def test_a_site_whose_prefixes_follow_another_sites_trees_is_not_sorted_again(tm
     sites.relate()
     assert treeless.placed
     assert not any(treeless in kin.sites for kin in sites._kin.values())
+
+
+def test_a_census_that_starts_over_sends_no_saved_probe_again(tmp_path):
+    """When the shard crashes, most prefixes have drawn a silence and wait for their last hop."""
+    script = Script("v a b c", vantages="v", prefixes={"c": 900})
+    whole, resumed = with_and_without_crash(script, tmp_path, 15)
+    assert resumed.score.targets.last_hops.share == 1
+    assert resumed.run.counters.probes < whole.run.counters.probes + 100

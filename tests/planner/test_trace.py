@@ -2,6 +2,8 @@
 
 from contextlib import suppress
 
+import pytest
+
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Outcome, Result
 from hopfleet.core.tasks import Future
@@ -51,3 +53,16 @@ def test_a_long_loop_draws_no_probe_past_the_greatest_hop_limit():
     end, sent = trace_along(lambda _: list(range(1, 41)) * 3)
     assert (end.ending, end.address) == (Ending.LOOP, router(40))
     assert max(sent) <= MAX_HOP_LIMIT
+
+
+@pytest.mark.parametrize("is_scrambled", [False, True])
+def test_a_miss_is_not_blamed_on_a_router_that_others_found_behind_a_balancer(is_scrambled):
+    tracer = Shard(tiny().job(), 1, 0, 1, 0.0).tracer
+    if is_scrambled:
+        tracer.graph.scramble(1, router(2), priority=0)
+    trace = Trace(tracer, tracer.flow(0, 0, 0))
+    sent = 1, Method.UDP, trace.flow.target, trace.flow.flow, 3
+    trace.keep(3, Result(*sent, Outcome.UNANSWERED))
+    trace.keep(3, Result(*sent, Outcome.TIME_EXCEEDED, router(3)))
+    tracer.tasks.run(10)
+    assert (tracer.ledger.account(router(3)).back_off is None) == is_scrambled

@@ -72,6 +72,8 @@ class Sketch:
             "responder": responder,
             "rtt_ms": 1.1 * hop_limit,
             "code": 0,
+            "quoted_hop_limit": 1,
+            "reply_hop_limit": 64,
             "mpls_labels": [],
         }
         self.add("hops", *(row | changes).values())

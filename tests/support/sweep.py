@@ -55,7 +55,8 @@ class SweepShard:
                 self.work.extend([work] if work else [])
             elif r.outcome != Outcome.LATE:
                 sent = vantage, 0, Purpose.MAP, r.id, r.method, r.target, r.flow, r.hop_limit
-                self.notebook.note("hops", *sent, r.outcome, r.responder, r.rtt_ms, r.code, ())
+                answer = r.outcome, r.responder, r.rtt_ms, r.code
+                self.notebook.note("hops", *sent, *answer, 0, 0, ())
 
     def take_findings(self):
         if not len(self.notebook):

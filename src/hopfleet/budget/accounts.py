@@ -82,6 +82,7 @@ class Account(Gate):
         "expected",
         "heard",
         "heard_at",
+        "hosted",
         "identity",
         "known_since",
         "name",
@@ -90,6 +91,7 @@ class Account(Gate):
         "part_until",
         "possible_at",
         "remembered",
+        "renown",
         "replies",
         "sharers",
         "spared",
@@ -109,7 +111,9 @@ class Account(Gate):
         self.spent_s = 0.0  # of the whole budget, since the last report
         self.replies = 0
         self.absorbed = 0  # of the replies, those that came with an interface, less those that left
+        self.hosted = 0  # replies from its pieces
         self.remembered = 0  # the last round's replies, as far as they still count as evidence
+        self.renown = 0.0  # its replies in the last round, over those that earned the full pace
         self.expected = 0  # replies that planners have chosen to ask it for
         self.spared = 0.0  # replies to optional probes
         self.charged = self.heard = 0.0  # recent replies: as booked, and as they came
@@ -132,7 +136,7 @@ class Account(Gate):
         Even at a small chance it costs a whole slot where the bucket is too small to absorb
         two probes that happen to arrive together.
         """
-        part = self.part if start < self.part_until else standing
+        part = self._part_at(start, standing)
         budget, slots, random, _, most = self.pace
         even = chance * max(part, 1 - 1 / (part * budget.burst))  # others' slots may coincide
         plain_s = min(chance / (random + (slots - random) * even), max(chance / slots, 1 / most))
@@ -185,7 +189,8 @@ class Account(Gate):
         return min(max(self.heard / self.charged, LEAST_CALIBRATION), 1.0)
 
     def _trust(self, trusted_from: float) -> float:
-        return min(LEAST_TRUST + (1 - LEAST_TRUST) * self.replies / trusted_from, 1.0)
+        earned = max((self.replies + self.hosted) / trusted_from, self.renown)
+        return min(LEAST_TRUST + (1 - LEAST_TRUST) * earned, 1.0)
 
     def _allowance(self, part: float, standing: float) -> float:
         first, gain = ALLOWANCE_ALONE if standing == 1 else ALLOWANCE_SHARED
@@ -213,7 +218,8 @@ class Account(Gate):
         self.free_at = max(self.free_at, now) + max(other.free_at - now, 0.0)
         other.cede(self, other.replies)
         self.remembered += other.remembered
+        self.renown += other.renown
         self.sharers = max(self.sharers, other.sharers)
         self.back_off = self.back_off or other.back_off
         self.known_since = min(self.known_since, other.known_since)
-        other.remembered = 0
+        other.remembered, other.renown = 0, 0.0

@@ -6,7 +6,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 
-from hopfleet.budget.accounts import LEAST_TRUST, Account, Gate
+from hopfleet.budget.accounts import LEAST_TRUST, LEAST_TRUSTED, Account, Gate
 from hopfleet.budget.claims import Claim
 from hopfleet.budget.odds import Context, Footprint, Pool
 from hopfleet.budget.pacing import overrun_chance, pace
@@ -41,6 +41,7 @@ LAST_QUEUE = 500  # once searching has ended, none waits in a longer one
 REFUSED = -math.inf
 
 TRUSTED_SHARE = 0.33  # of the hottest identity's replies, from which on one gets the full pace
+RENOWNED_SHARE = 0.002  # of all the last round's replies, likewise
 
 # The part of a piece's probes that is also booked at its host, and where it is its own.
 HOST_CHANCE, OWN_HOST_CHANCE = 0.9, 0.5
@@ -163,8 +164,11 @@ class Ledger:
 
     def remember(self, replies: Mapping[Address, int]) -> None:
         """Take a head start from the last round. It is small, because routes and aliases change."""
+        trusted_from = max(LEAST_TRUSTED, RENOWNED_SHARE * sum(replies.values()))
         for address, count in replies.items():
-            self.account(address).remembered += min(count, MOST_REMEMBERED) // self.shards
+            account = self.account(address)
+            account.remembered += min(count, MOST_REMEMBERED) // self.shards
+            account.renown += count / trusted_from
         self._remembered = min(sum(replies.values()), MOST_REMEMBERED_IN_ALL)
 
     def lease(self, parts: Mapping[Address, float], until: float) -> None:
@@ -388,25 +392,27 @@ class Ledger:
         elif claim.context is not None and not self._was_expected(claim, account):
             claim.context.answered(responder)
         account.hear(self.cursor)
-        for host, chance in self._hosts_of([(account, 1.0)]):
+        hosts = self._hosts_of([(account, 1.0)])
+        for host, chance in hosts:
             host.hear(self.cursor, chance)
+            host.hosted += host is not account
         for charged, _ in claim.charged:
             if charged is account:
                 return
         account.spared += claim.optional
-        self._surprise(claim.pools, account)
+        self._surprise(claim.pools, account, hosts)
 
     def _was_expected(self, claim: Claim, account: Account) -> bool:
         """A guess that was thought unlikely must be learned like any other responder."""
         return claim.guess_chance >= 0.5 and self._accounts.get(claim.guess or b"") is account
 
-    def _surprise(self, pools: tuple[Pool, ...], account: Account) -> None:
+    def _surprise(self, pools: tuple[Pool, ...], account: Account, hosts: Footprint) -> None:
         """Charge a reply after the fact, so that the router's leased probes make way for it."""
         now = self.cursor
         self.counters["surprises"] += 1
         if account.free_at < now + MOST_DEBT_S:
             account.charge(1.0, now, now, self.standing, self._trusted_from)
-            self._charge_hosts(self._hosts_of([(account, 1.0)]), now)
+            self._charge_hosts(hosts, now)
         self.active.add(account)
         # A shard that has leased no part of the router asks it too seldom to count against others.
         part = account.part if now < account.part_until else 1.0

@@ -48,6 +48,7 @@ class Stage(IntEnum):
     EXPLORED = 0
     LOOPED = 1
     REVIEWED = 2
+    SEARCHING = 3  # for branches; EXPLORED follows
 
 
 def _schema(**columns: pa.DataType) -> pa.Schema:
@@ -72,6 +73,8 @@ SCHEMAS: dict[str, pa.Schema] = {
         responder=ADDRESS,
         rtt_ms=pa.float32(),
         code=_U8,
+        quoted_hop_limit=_U8,
+        reply_hop_limit=_U8,
         mpls_labels=pa.list_(_U32),
     ),
     # Where a prefix's path ends, seen from one vantage. The last row of a prefix stands.

@@ -33,6 +33,7 @@ class Block:
     telling: list[int] = field(default_factory=list)  # vantages from which its prefixes differ
     explorations: int = EXPLORATIONS  # prefixes still to be tested at a place drawn at random
     lengths: dict[int, Counter[int]] = field(default_factory=dict)  # of saved paths, by vantage
+    begun: dict[int, int] = field(default_factory=dict)  # the vantage of each unfinished census
 
     def tell(self, vantages: list[int]) -> None:
         self.telling[:] = list(dict.fromkeys(vantages + self.telling))[:MOST_TELLING]

@@ -1,6 +1,7 @@
 """The last hop of every prefix in one block."""
 
 from collections import Counter
+from itertools import cycle
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
@@ -54,12 +55,13 @@ class Census:
     def _divide(self, prefixes: list[int]) -> list[tuple[int | None, list[int]]]:
         """Among lookouts, keeping to the vantages that have seen these prefixes before."""
         hinted = [hint.vantage if (hint := self._hint(p)) else None for p in prefixes]
+        hinted = list(map(self._block.begun.get, prefixes, hinted))
         usual = Counter(vantage for vantage in hinted if vantage is not None)
         kept = [vantage for vantage, _ in usual.most_common(MOST_LOOKOUTS)]
         parts: dict[int | None, list[int]] = {vantage: [] for vantage in kept}
         if kept:
-            for prefix, vantage in zip(prefixes, hinted, strict=True):
-                parts.get(vantage, parts[kept[0]]).append(prefix)
+            for prefix, vantage, other in zip(prefixes, hinted, cycle(kept)):
+                parts.get(vantage, parts[other]).append(prefix)
             return list(parts.items())
         count = min(1 + len(prefixes) // PREFIXES_PER_LOOKOUT, MOST_LOOKOUTS)
         vantages = [*self._block.lengths, *[None] * count]
@@ -127,8 +129,9 @@ class Census:
     def _is_ill_placed(self, flow: Flow) -> bool:
         """Whether other vantages can tell with one reply what would take this one many."""
         graph, priority = self._tracer.graph, self._block.priority
-        is_scrambled = graph.is_scrambled(flow.vantage, priority)
-        return is_scrambled and graph.is_scrambled_at_source(priority, self._tracer.vantages)
+        if not graph.is_scrambled(flow.vantage, priority):
+            return False
+        return graph.is_scrambled_at_source(graph.scrambled_for(priority), self._tracer.vantages)
 
     async def _second_opinion(self, end: End, flow: Flow) -> tuple[End, Trace] | None:
         """Behind a per-packet balancer, a rare long branch draws an end back to a router on the

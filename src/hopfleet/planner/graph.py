@@ -191,10 +191,9 @@ class Graph:
             vantage for vantage in self.scrambled_blocks if self.is_scrambled(vantage, priority)
         }
 
-    def is_scrambled_at_source(self, priority: int, vantages: int) -> bool:
-        """Whether the balancers on the way to this block lie near a few vantages, as it seems if
-        those meet them on the way to many others too."""
-        scrambled = self.scrambled_for(priority)
+    def is_scrambled_at_source(self, scrambled: set[int], vantages: int) -> bool:
+        """Whether the balancers on the way to a block lie near the few vantages that are
+        `scrambled_for` it, as it seems if those meet them on the way to many others too."""
         is_few = 0 < len(scrambled) <= max(FEW_SCRAMBLED * vantages, 1)
         return is_few and all(len(self.scrambled_blocks[v]) >= MANY_BLOCKS for v in scrambled)
 

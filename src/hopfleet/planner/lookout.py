@@ -48,6 +48,11 @@ SILENT_ENDINGS = (Ending.DARK, Ending.REACHED)
 REFUSALS = (Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
 
 
+def census_flow(target: Address) -> int:
+    """The same in every round, and for every owner of a shard."""
+    return zlib.crc32(target) & MAX_FLOW
+
+
 class Lookout:
     """One vantage, and what it has seen of one block."""
 
@@ -111,15 +116,15 @@ class Lookout:
     def flow(self, vantage: int, prefix: int) -> Flow:
         flow = self._tracer.flow(vantage, prefix, self._priority, roam=False)
         flow.patient = False
-        flow.flow = zlib.crc32(flow.target) & MAX_FLOW  # the same every round
+        flow.flow = census_flow(flow.target)
         return flow
 
     def _tries_past(self, vantage: int, last_hop: Address) -> int:
         """How many probes past this router should go unanswered, to believe that a path ends."""
         tracer, graph = self._tracer, self._tracer.graph
         ends, is_scrambled = tracer.last_hops.get(last_hop, 0), vantage in graph.scrambled_blocks
-        nearby = bool(graph.scrambled_for(self._priority))
-        at_source = graph.is_scrambled_at_source(self._priority, tracer.vantages)
+        nearby = graph.scrambled_for(self._priority)
+        at_source = graph.is_scrambled_at_source(nearby, tracer.vantages)
         if at_source and not (is_scrambled or tracer.lossy):
             return 0
         if last_hop not in graph.transit:

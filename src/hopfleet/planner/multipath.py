@@ -1,16 +1,19 @@
 """Load balancers' branches: sending a tree the flows that `coverage` says are due."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from contextlib import suppress
 from itertools import cycle, islice
 
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.findings import Stage
 from hopfleet.core.tasks import Group
+from hopfleet.planner.brackets import Bracket, ask_between
 from hopfleet.planner.coverage import Stretch
 from hopfleet.planner.faces import unmask
-from hopfleet.planner.stitch import stitch
-from hopfleet.planner.trace import Abandoned, Trace
+from hopfleet.planner.stitch import Shy, stitch
+from hopfleet.planner.trace import Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 
@@ -19,12 +22,16 @@ MOST_WAVES = 3  # for an interface that few flows reach
 STEPS_BACK = 2  # to tell a new link from a flow that came by another router
 PATHS_SAMPLED = 40
 COOLER = 1.5  # times, for a router to be asked in place of the hot one before it
+BRANCH_CHANCE = 0.8  # that the expected router answers
 
 
 class Branches:
     """Explores around the interfaces of one tree. No stretch waits for another."""
 
-    def __init__(self, tracer: Tracer, tree: Tree) -> None:
+    def __init__(
+        self, tracer: Tracer, tree: Tree, joins: Callable[[Address, Address], bool]
+    ) -> None:
+        self._joins = joins
         self._tracer = tracer
         self._tree = tree
         self._coverage = tracer.graph.coverage
@@ -44,7 +51,7 @@ class Branches:
         onward = self._tree.onward.get(address)
         return onward is not None and not (onward.far and self._coverage.is_rare(onward.far))
 
-    async def enumerate(self) -> None:
+    async def enumerate(self, *, resumed: bool) -> None:
         """Top up what the tree's paths come by, and what that brings to light."""
         tracer, tree = self._tracer, self._tree
         sampled = min(tracer.vantages, PATHS_SAMPLED)
@@ -53,6 +60,9 @@ class Branches:
             tree.infer(vantage, path)
             for hop, far in path:
                 self._passers.setdefault(tracer.ledger.identity(far), []).append((vantage, hop))
+        if resumed:
+            tree.unexplored = [s for s in tree.unexplored if s.far in self._coverage.interrupted]
+        tracer.notebook.note("stages", tree.prefix, Stage.SEARCHING)
         self._begin()
         await self._group.finish()
         await unmask(tracer, tree)
@@ -136,26 +146,47 @@ class Branches:
         identity = tracer.ledger.identity
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
         trace.flow.optional = not is_needed
+        other, fan = None, self._fans[near and identity(near)]
         with suppress(Abandoned):
             if key is not None and not is_needed and await self._passes(trace, stretch, hop):
                 self._count(stretch, key, far)
                 return far
-            await trace.probe(hop, "branch", self._fans[near and identity(near)], far, 0.8)
-        other = trace.routers.get(hop)
+            bracket = Bracket(near, far, next(iter(stretch.after), None))
+            other = await ask_between(
+                trace, hop, bracket, "branch", fan, BRANCH_CHANCE, self._joins
+            )
         if key is not None:
             self._count(stretch, key, other)
         with suppress(Abandoned):
             if hop in trace.misses:
                 await self._past_silence(trace, hop, far)
-            elif other and self._leads_elsewhere(stretch, other):
-                trace.flow.optional &= identity(other) == identity(far)  # a branch is seen through
-                await stitch(trace, tree, hop, back_to=hop, stop_set=self)
-            if near and other and other != far and self._may_follow(near, other):
-                await trace.backward(hop, lambda at, _: at < hop)
+            elif other and hop in trace.routers:
+                await self._see_through(trace, hop, stretch, other)
+            elif other and trace.routers[hop + 1] not in self:
+                await stitch(trace, tree, hop + 1, stop_set=self)
         if other and ((vantage, hop, far) in tree.measured or self._is_parallel(stretch, other)):
             tracer.graph.add_siblings(far, other, terminal=False)
         self._begin()
         return other
+
+    async def _see_through(self, trace: Trace, hop: int, stretch: Stretch, other: Address) -> None:
+        tracer, (near, far, _) = self._tracer, stretch
+        if self._leads_elsewhere(stretch, other):
+            trace.flow.optional &= tracer.ledger.identity(other) == tracer.ledger.identity(far)
+            if await self._comes_to_hot(trace, hop):
+                await trace.backward(hop, lambda at, a: at < hop or a in tracer.graph.nears)
+            else:
+                await stitch(trace, self._tree, hop, back_to=hop, stop_set=self)
+        if near and other != far and self._may_follow(near, other):
+            await trace.backward(hop, lambda at, _: at < hop)
+
+    async def _comes_to_hot(self, trace: Trace, hop: int) -> bool:
+        """Whether a branch goes on to a hot router, by a way that is well known. No path needs it
+        in the tree, and what lies beyond is on many others."""
+        stop = await trace.forward(hop, Shy(self._tracer, self, self._tree.priority))
+        if isinstance(stop, End) or (last := trace.routers[stop]) in self._tree.onward:
+            return False
+        return last in self._tracer.graph.fars and not self._coverage.is_rare(last)
 
     async def _passes(self, trace: Trace, stretch: Stretch, hop: int) -> bool:
         """Whether the cooler router after the stretch's shows that a flow has come through it."""
@@ -164,7 +195,8 @@ class Branches:
             return False
         if graph.may_pair(after[0]) or graph.may_pair(far) or not graph.joins(far, after[0], 0):
             return False
-        await trace.probe(hop + 1, "branch", self._fans[tracer.ledger.identity(far)], after[0], 0.8)
+        fan = self._fans[tracer.ledger.identity(far)]
+        await trace.probe(hop + 1, "branch", fan, after[0], BRANCH_CHANCE)
         answer = trace.routers.get(hop + 1)
         if answer is None or not graph.joins(far, answer, 0):
             return False
@@ -197,7 +229,8 @@ class Branches:
         """A silent branch hides nothing but itself, unless what follows it is new."""
         tree = self._tree
         if address in tree.onward and (far := tree.onward[address].far):
-            await trace.probe(hop + 1, "branch", None, far, 0.5)
+            if hop + 1 not in trace.results:
+                await trace.probe(hop + 1, "branch", None, far, 0.5)
             if hop + 1 in trace.routers and trace.routers[hop + 1] not in tree.onward:
                 await stitch(trace, tree, hop + 1)
 

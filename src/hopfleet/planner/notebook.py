@@ -12,8 +12,6 @@ from hopfleet.planner.tallies import Tallies
 
 Row = tuple[Any, ...]
 
-ANSWERS = ["vantage", "prefix", "purpose", "target", "flow", "hop_limit", "outcome", "responder"]
-
 MOST_SHARED = 1 << 20  # addresses; a round of 80,000 routers has half as many
 _shared: dict[Address, Address] = {}
 
@@ -55,11 +53,11 @@ def to_rows(table: pa.Table) -> list[Row]:
 
 
 def gather(batches: Iterable[Findings]) -> Findings:
-    """One table of each name. Of `hops`, only who answered where is kept."""
+    """One table of each name."""
     parts: defaultdict[str, list[pa.Table]] = defaultdict(list)
     for batch in batches:
         for name, table in batch.items():
-            parts[name].append(table.select(ANSWERS) if name == "hops" else table)
+            parts[name].append(table)
     return {
         name: pa.concat_tables(parts[name]) if parts[name] else schema.empty_table()
         for name, schema in SCHEMAS.items()

@@ -13,6 +13,7 @@ from itertools import cycle, islice
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Group
+from hopfleet.planner.brackets import Bracket, ask_between
 from hopfleet.planner.faces import find_faces
 from hopfleet.planner.graph import Passage
 from hopfleet.planner.notebook import Row
@@ -124,7 +125,7 @@ class Pairs:
         known = self._fans.get(far, set())
         answers, sent = {far} | known | self._parallels(far), 0
         while self._can_pay(near, far):
-            paired = all(self._joins(near, a) for a in answers if graph.may_pair(a))
+            paired = all(self.joins(near, a) for a in answers if graph.may_pair(a))
             if paired and len(known) > 1:
                 break
             wanted = FLOWS_PER_ANSWER * len(answers) * (1 if paired else MOST_WAYS_IN)
@@ -156,7 +157,7 @@ class Pairs:
         router, passage = self._router(near, far), self._graph.passages[near, far, 0]
         for face in sorted(self._graph.faces_with(far)):
             is_face = face == far or not self._graph.seen_together(face, far)
-            if not is_face or (router, face) in self._searched or self._joins(near, face):
+            if not is_face or (router, face) in self._searched or self.joins(near, face):
                 continue
             if places := self._places(tree, near, face):
                 self._searched.add((router, face))
@@ -184,7 +185,7 @@ class Pairs:
                 self._try(near, face, passage, "face_pair", context)
                 for passage in islice(turns, flows)
             )
-            if self._joins(near, face):
+            if self.joins(near, face):
                 break
         self._tracer.notebook.note("searches", near, face)
 
@@ -192,23 +193,32 @@ class Pairs:
         self, near: Address, guess: Address, passage: Passage, pool: str, context: Context
     ) -> Address | None:
         tracer, graph, hop = self._tracer, self._graph, passage.hop
-        priority = self._trees[passage.prefix].priority
-        trace = Trace(tracer, tracer.flow(passage.vantage, passage.prefix, priority))
+        tree = self._trees[passage.prefix]
+        trace = Trace(tracer, tracer.flow(passage.vantage, passage.prefix, tree.priority))
+        far, bracket = None, Bracket(near, guess, self._after(tree, guess))
         with suppress(Abandoned):
-            await trace.probe(hop, pool, context, guess)
-        far = trace.routers.get(hop)
-        if far and (graph.may_pair(far) or far not in graph.nears) and not self._joins(near, far):
+            far = await ask_between(trace, hop, bracket, pool, context, 1.0, self.joins)
+        if hop not in trace.routers:
+            return far
+        if far and (graph.may_pair(far) or far not in graph.nears) and not self.joins(near, far):
             await self.follow(trace, hop)
             before = trace.routers.get(hop - 1)
             if before and not graph.joins(before, far, 0):
                 self._idle[self._payer(before, far)] -= REFUND
         return far
 
+    def _after(self, tree: Tree, address: Address) -> Address | None:
+        graph = self._graph
+        if graph.is_egress(address):
+            return graph.fars[address][0]
+        faces = graph.faces_with(address) if address in graph.faces else {address}
+        return next((tree.onward[face].far for face in sorted(faces & tree.onward.keys())), None)
+
     def _payer(self, near: Address, far: Address) -> tuple[Address, bool]:
         """Each router before egresses has its own allowance. Those before any other address
         share one, for they may well be the pieces of one router."""
         is_egress = self._graph.is_egress(far)
-        return self._identity(near if is_egress else far), is_egress
+        return self._router(near, far)[0] if is_egress else self._identity(far), is_egress
 
     def _can_pay(self, near: Address, far: Address) -> bool:
         """Shards' searches at one router overlap, but not wholly."""
@@ -225,7 +235,7 @@ class Pairs:
         )
         return identity(near) if is_proven else near, is_proven
 
-    def _joins(self, near: Address, far: Address) -> bool:
+    def joins(self, near: Address, far: Address) -> bool:
         identity, router = self._identity, self._router(near, far)
         return any(
             not gap and identity(n) == identity(near) and self._router(n, far) == router

@@ -112,6 +112,8 @@ class Prober:
         self.funnels: dict[int, Funnel] = {}  # of prefixes that many vantages probe at once
         self.refusers: dict[int, Address] = {}  # who answers probes past the end of each prefix
         self.seen_by: dict[Address, int] = {}  # a vantage for each router interface
+        # An earlier owner's results, by vantage, target, flow and hop limit. Each serves once.
+        self.inherited: dict[tuple[int, Address, int, int], Result] = {}
         self._toward: defaultdict[int, Pool] = defaultdict(lambda: Pool(local=True))  # by priority
         # By vantage and hop limit.
         self._lanes: defaultdict[tuple[int, int], Funnel] = defaultdict(lambda: Funnel(LANE_WIDTH))
@@ -150,20 +152,26 @@ class Prober:
 
         A doubtful guess needs no `context`: it has its own, of who answered in its place.
         """
+        if flow.stage is None:
+            flow.stage = STAGES.get(pool, 0)
+        future: Future[Result | None] = Future()
+        if self.inherited and not flow.roams:
+            key = flow.vantage, flow.target, flow.flow, hop_limit
+            if result := self.inherited.pop(key, None):
+                self.tasks.resolve(future, result)
+                return future
         pools: tuple[Pool, ...] = self.pools[pool], self._toward[flow.priority]
         if flow.prefix == NO_PREFIX:
             pools = pools[:1]
         fan = context if context and context.one_router else None
         if guess is not None and guess_chance < 1 and context is fan:
             context = self._instead[pool, self.ledger.identity(guess)]
-        if flow.stage is None:
-            flow.stage = STAGES.get(pool, 0)
         rank = (2 * flow.stage + flow.optional) << STAGE_SHIFT
         if flow.stage < STAGES["branch"]:  # later, blocks take turns, so that none crowds a router
             rank |= flow.priority
         request = Request(pools, context, guess, guess_chance, rank, flow.optional)
         request.flow, request.hop_limit, request.wait_s = flow, hop_limit, wait_s
-        request.result = Future()
+        request.result = future
         if (refuser := self.refusers.get(flow.prefix)) is not None:
             request.also = [(self.ledger.account(refuser), 1.0 if pool in PAST_THE_END else 0.1)]
         elif also:
@@ -183,7 +191,7 @@ class Prober:
         if self._haunts and (guess is None or guess_chance < 1):
             request.also = request.also + self._haunts.footprint((flow.priority // 2, hop_limit))
         self._submit(request)
-        return request.result
+        return future
 
     def sleep(self, seconds: float) -> Future[None]:
         alarm: Future[None] = Future()
@@ -306,5 +314,6 @@ class Prober:
         self.sent += 1
         if purpose is not None:
             sent = (vantage, prefix, purpose, r.id, r.method, r.target, r.flow, r.hop_limit)
-            answer = (r.outcome, r.responder, r.rtt_ms, r.code, r.mpls_labels)
-            self.notebook.rows["hops"].append(sent + answer)
+            answer = (r.outcome, r.responder, r.rtt_ms, r.code)
+            remarks = (r.quoted_hop_limit, r.reply_hop_limit, r.mpls_labels)
+            self.notebook.rows["hops"].append(sent + answer + remarks)

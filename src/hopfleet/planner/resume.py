@@ -3,19 +3,21 @@
 from collections import Counter, defaultdict
 from collections.abc import Mapping
 from contextlib import suppress
+from itertools import takewhile
 from typing import Any
 
+import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import ADDRESS, NO_PREFIX, Ending, Purpose, Stage
-from hopfleet.core.probes import Outcome
+from hopfleet.core.findings import ADDRESS, NO_PREFIX, SCHEMAS, Ending, Purpose, Stage
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.blocks import Block
 from hopfleet.planner.census import Census
 from hopfleet.planner.graph import Passage
 from hopfleet.planner.handover import keep_counts, keep_progress
-from hopfleet.planner.lookout import Lookout
+from hopfleet.planner.lookout import Lookout, census_flow
 from hopfleet.planner.notebook import Row, to_rows
 from hopfleet.planner.stitch import stitch
 from hopfleet.planner.survey import Survey
@@ -25,6 +27,9 @@ from hopfleet.planner.tree import Onward, Place, Tree
 
 SPREAD_S = 1.5  # trees set out over this long, or no probe would leave until all had planned
 NEWS_S = 2.0  # for other shards' links to arrive
+
+ANSWER_COLUMNS = ["vantage", "prefix", "purpose", "target", "flow", "hop_limit", "responder"]
+RESULT_COLUMNS = list(takewhile(SCHEMAS["hops"].names.__contains__, Result.__struct_fields__))
 
 Saved = Mapping[str, pa.Table]
 
@@ -49,10 +54,25 @@ def resume_tracer(tracer: Tracer, saved: Saved) -> None:
 
 def resume_survey(survey: Survey, tracer: Tracer, saved: Saved) -> None:
     keep_progress(survey, tracer)
-    if len(saved["ends"]):
+    if len(saved["hops"]):
         block_of = {p: block for block in survey.blocks for p in block.prefixes.tolist()}
+        _inherit_census(tracer, block_of, saved)
         last_hops = _restore_ends(survey, tracer, block_of, saved)
         survey.group.start(_resume_trees(survey, tracer, saved, block_of, last_hops))
+
+
+def _inherit_census(tracer: Tracer, block_of: Mapping[int, Block], saved: Saved) -> None:
+    """A prefix's census always takes one flow, so one that starts over can use saved results."""
+    hops = saved["hops"].filter(
+        ~pc.field("prefix").isin(saved["ends"]["prefix"].combine_chunks())
+        & (pc.field("prefix") != NO_PREFIX)
+    )
+    for vantage, prefix, *columns in to_rows(hops.select(["vantage", "prefix", *RESULT_COLUMNS])):
+        result = msgspec.convert(columns, Result)
+        if result.flow == census_flow(result.target):
+            key = vantage, result.target, result.flow, result.hop_limit
+            tracer.prober.inherited.setdefault(key, result)
+            block_of[prefix].begun[prefix] = vantage
 
 
 async def _resume_trees(
@@ -117,6 +137,7 @@ def _forget_unsent(tracer: Tracer) -> None:
     coverage = tracer.graph.coverage
     for far, flows in coverage.under_way.items():
         if flows:
+            coverage.interrupted.add(far)
             coverage.top_ups[far] -= flows
             coverage.under_way[far] = coverage.askers[tracer.ledger.identity(far)] = 0
 
@@ -161,7 +182,8 @@ async def _cross_again(
 
 
 def _answers(saved: Saved) -> pa.Table:
-    return saved["hops"].filter(pc.equal(saved["hops"]["outcome"], int(Outcome.TIME_EXCEEDED)))
+    hops = saved["hops"]
+    return hops.select(ANSWER_COLUMNS).filter(pc.equal(hops["outcome"], int(Outcome.TIME_EXCEEDED)))
 
 
 def _grouped(table: pa.Table, keys: list[str], *aggregates: tuple[str, str]) -> pa.Table:

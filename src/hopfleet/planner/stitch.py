@@ -78,7 +78,7 @@ async def stitch(
     return hops
 
 
-class _Shy:
+class Shy:
     """A stop set that also stops short of hot routers."""
 
     def __init__(self, tracer: Tracer, stop_set: Container[Address], priority: int) -> None:
@@ -95,7 +95,7 @@ async def _forward(
     """Leap over hot routers: on the walk back, the routers after them will name them."""
     tracer = trace.tracer
     while may_leap and hop + LEAP <= MAX_HOPS:
-        stop = await trace.forward(hop, _Shy(tracer, stop_set, tree.priority))
+        stop = await trace.forward(hop, Shy(tracer, stop_set, tree.priority))
         if isinstance(stop, End) or trace.routers[stop] in tree.onward:
             return stop
         context = tracer.graph.around(trace.routers[stop], -LEAP)

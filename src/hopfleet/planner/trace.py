@@ -125,8 +125,12 @@ class Trace:
         """A retry was answered. Behind a per-packet balancer, the first try went elsewhere."""
         graph, ledger, flow = self.tracer.graph, self.tracer.ledger, self.flow
         if not graph.is_scrambled(flow.vantage, flow.priority):
-            blamed = None if flow.vantage in graph.scrambled_blocks else responder
-            ledger.lose_reply(blamed, self._missed_at)
+            is_excused = (
+                flow.vantage in graph.scrambled_blocks
+                or responder in graph.unstable
+                or graph.scrambled_for(flow.priority)
+            )
+            ledger.lose_reply(None if is_excused else responder, self._missed_at)
         elif (back_off := ledger.account(responder).back_off) is not None:
             back_off.give_up()
 

@@ -56,9 +56,11 @@ class Tracer:
         return self.ledger.losses > 1 + self.ledger.replies / 20_000
 
     def heat(self, address: Address) -> float:
-        """What all shards have asked of a router so far, and are about to."""
+        """What all shards have asked of a router and its pieces so far, and are about to."""
         account = self.ledger.account(address)
-        asked = account.replies + len(account.queue) + account.expected
+        if host := self.ledger.hosts.get(account.identity):
+            account = self.ledger.account(host)
+        asked = account.replies + account.hosted + len(account.queue) + account.expected
         return asked * account.sharers * self.ledger.dearness(account)
 
     def is_hot(self, address: Address) -> bool:
