@@ -72,12 +72,23 @@ the batches of a `small` round 30% larger. Comparing snapshots was not built: it
 - Telling a successor of related sites let one without a tree be sorted again, in an endless loop. That stopped the
   `medium` run of seed 2 with single crashes.
 
-## What is left
+## Two shards at once
 
-In simulated `medium` rounds (`python -m bench.fault_cost`, seeds 2 and 3), one shard's crash every 30 s cost 2.3% more probes and no time.
-Losing two shards and the keeper cost 6.7% and 8.6%, and took 1.34 and 1.44 times as long.
+Losing two shards and the keeper every 30 s still cost simulated `medium` rounds 6.7% and 8.6%. On seven networks of 25,000 prefixes it cost 5.6%.
 
-A crash still costs about 0.4% of a `medium` round, so losing two shards every 30 s misses both goals. On the
-smaller networks that is mostly the census and the sorting under way. The census uses the same flow every time, so
-its saved results could stand in for probes, if `hops` kept the quoted hop limit. Spot checks that were waiting are
-lost, which costs up to two points of path accuracy. The simulator still starts a successor at the end of the term, ready at once.
+| extra probes, in percent of the round | before | after |
+|---|--:|--:|
+| searches for branches | 2.3 | 0.7 |
+| the census's own probes | 0.4 | -0.2 |
+| all | 5.6 | 2.2 |
+
+- **Branches.** A tree counted as explored only when its last flow had left a hot router's queue. Until then a successor explored it again: from
+  a new sample of vantages, and under keys that had changed as identities merged. Now a tree is marked when its search begins, and a successor takes up
+  only the interfaces that had flows under way.
+- **The census** uses one flow for each prefix. So `hops` now keeps both hop limits of a reply, and a successor's first probe of each kind is answered
+  from there. Only the first: a link's confirmation must be a fresh probe, or a route change could lie between its ends.
+
+A part of the saving is work that is lost, not kept. Spot checks and re-sorting that were waiting are not taken up. On nine other networks those crashes
+cost 0.4% in all, but sorting sent 1.5 points fewer probes, paths fell from 97.1 to 96.6%, and untrue silences rose from 10 to 24 in 10,000.
+
+Killing or pausing a quarter of the agents every 30 s costs under 1%. The simulator still starts a successor at the end of the term, ready at once.
