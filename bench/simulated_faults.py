@@ -8,6 +8,7 @@ import multiprocessing
 import os
 import sys
 import tempfile
+import warnings
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -18,6 +19,8 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.audit import audit
 from hopfleet.lab.emulator import SIZES, generate
 from hopfleet.lab.simulator import random_conditions, simulate
+
+warnings.filterwarnings("ignore", "coroutine .* was never awaited")  # as a crashed shard's are
 
 TINY = SIZES["small"].changed(
     ["agents=4", "prefixes=100", "routers=100", "core_routers=9", "transits=4", "origins=10"]
@@ -31,7 +34,7 @@ def stormy_round(seed, out_dir):
     return simulate(network, job, out_dir, seed=seed, conditions=conditions, limit_s=1800)
 
 
-def broken_promises(run):
+def broken_promises(run, promises_only):
     score = audit(run.network, run.map_dir, run.counters, pairs=200)
     reasons = set(pq.read_table(run.map_dir / "destinations.parquet")["reason"].to_pylist())
 
@@ -43,21 +46,23 @@ def broken_promises(run):
         "saved results were lost": run.lost_results == 0,
         f"overruns {shown('overrun')}": score.load.overruns == 0,
         "targets are missing": score.targets.accounted.share == 1,
-        f"targets are unfinished {reasons - {None}}": reasons == {None},
+        f"targets were given up {reasons - {None}}": reasons <= {None, "no_reply"},
         f"false links {shown('false')}": score.links.false == 0,
-        f"false silent hops {shown('false')}": score.false_silent_hops == 0,
     }
+    if not promises_only:
+        kept["some target drew no reply"] = "no_reply" not in reasons
+        kept[f"false silent hops {shown('false')}"] = score.false_silent_hops == 0
     return [promise for promise, held in kept.items() if not held]
 
 
-def check(seed, maps):
+def check(seed, maps, promises_only):
     with tempfile.TemporaryDirectory() as scratch:
         try:
             run = stormy_round(seed, (maps or Path(scratch)) / str(seed))
         except Exception as error:
             error.add_note(f"with seed {seed}")
             raise
-        return seed, broken_promises(run), run.failovers, run.round_s
+        return seed, broken_promises(run, promises_only), run.failovers, run.round_s
 
 
 def main():
@@ -66,13 +71,19 @@ def main():
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--keep", type=Path, metavar="DIR", help="for the maps")
+    parser.add_argument(
+        "--promises-only",
+        action="store_true",
+        help="allow a wrongly inferred silence, and a target that draws no reply",
+    )
     options = parser.parse_args()
     # The order of a set of addresses is part of a run, so the workers' hashes are seeded too.
     os.environ.update(PYTHONHASHSEED="0", OPENBLAS_NUM_THREADS="1")
     seeds = range(options.first, options.first + options.seeds)
     failed = failovers = longest_s = 0
+    one = partial(check, maps=options.keep, promises_only=options.promises_only)
     with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
-        for seed, broken, count, round_s in pool.map(partial(check, maps=options.keep), seeds):
+        for seed, broken, count, round_s in pool.map(one, seeds):
             failed += bool(broken)
             failovers, longest_s = failovers + count, max(longest_s, round_s)
             if broken:
