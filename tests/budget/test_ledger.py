@@ -340,29 +340,3 @@ def test_a_routers_cap_goes_by_what_all_shards_ask():
     assert ledger.can_spare(hot)
     hot.spared = 160
     assert not ledger.can_spare(hot)
-
-
-def test_the_last_rounds_busy_routers_need_not_earn_their_pace_again():
-    driver = Driver(familiar=[THIRD])
-    driver.ledger.remember({HOT: 5_000, COLD: 20})
-    for each in HOT, COLD:
-        driver.ledger.credit(each, 200)  # past the first allowance
-        driver.ask(each, 500)
-    driver.run(6)
-    assert driver.count(HOT, since_s=3.0) > 0.9 * 3 * USUAL_SLOTS
-    assert driver.count(COLD, since_s=3.0) < 0.5 * 3 * USUAL_SLOTS
-
-
-def test_a_host_earns_its_pace_by_its_pieces_replies_too():
-    rates = []
-    for has_host in False, True:
-        driver = Driver(familiar=())
-        driver.pool.trials = 100_000
-        driver.ledger.hosts = {COLD: HOT} if has_host else {}
-        driver.ledger.credit(HOT, 100)
-        driver.ask(COLD, 500)
-        driver.run(30)
-        driver.ask(HOT, 500)
-        driver.run(2)
-        rates.append(driver.count(HOT) / 2)
-    assert rates[0] < 0.7 * USUAL_SLOTS < 0.9 * USUAL_SLOTS < rates[1]

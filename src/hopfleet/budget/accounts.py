@@ -91,7 +91,6 @@ class Account(Gate):
         "part_until",
         "possible_at",
         "remembered",
-        "renown",
         "replies",
         "sharers",
         "spared",
@@ -113,7 +112,6 @@ class Account(Gate):
         self.absorbed = 0  # of the replies, those that came with an interface, less those that left
         self.hosted = 0  # replies from its pieces
         self.remembered = 0  # the last round's replies, as far as they still count as evidence
-        self.renown = 0.0  # its replies in the last round, over those that earned the full pace
         self.expected = 0  # replies that planners have chosen to ask it for
         self.spared = 0.0  # replies to optional probes
         self.charged = self.heard = 0.0  # recent replies: as booked, and as they came
@@ -189,8 +187,7 @@ class Account(Gate):
         return min(max(self.heard / self.charged, LEAST_CALIBRATION), 1.0)
 
     def _trust(self, trusted_from: float) -> float:
-        earned = max((self.replies + self.hosted) / trusted_from, self.renown)
-        return min(LEAST_TRUST + (1 - LEAST_TRUST) * earned, 1.0)
+        return min(LEAST_TRUST + (1 - LEAST_TRUST) * self.replies / trusted_from, 1.0)
 
     def _allowance(self, part: float, standing: float) -> float:
         first, gain = ALLOWANCE_ALONE if standing == 1 else ALLOWANCE_SHARED
@@ -218,8 +215,7 @@ class Account(Gate):
         self.free_at = max(self.free_at, now) + max(other.free_at - now, 0.0)
         other.cede(self, other.replies)
         self.remembered += other.remembered
-        self.renown += other.renown
         self.sharers = max(self.sharers, other.sharers)
         self.back_off = self.back_off or other.back_off
         self.known_since = min(self.known_since, other.known_since)
-        other.remembered, other.renown = 0, 0.0
+        other.remembered = 0

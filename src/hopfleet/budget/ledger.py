@@ -6,7 +6,7 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping
 
-from hopfleet.budget.accounts import LEAST_TRUST, LEAST_TRUSTED, Account, Gate
+from hopfleet.budget.accounts import LEAST_TRUST, Account, Gate
 from hopfleet.budget.claims import Claim
 from hopfleet.budget.odds import Context, Footprint, Pool
 from hopfleet.budget.pacing import overrun_chance, pace
@@ -41,7 +41,6 @@ LAST_QUEUE = 500  # once searching has ended, none waits in a longer one
 REFUSED = -math.inf
 
 TRUSTED_SHARE = 0.33  # of the hottest identity's replies, from which on one gets the full pace
-RENOWNED_SHARE = 0.002  # of all the last round's replies, likewise
 
 # The part of a piece's probes that is also booked at its host, and where it is its own.
 HOST_CHANCE, OWN_HOST_CHANCE = 0.9, 0.5
@@ -164,11 +163,8 @@ class Ledger:
 
     def remember(self, replies: Mapping[Address, int]) -> None:
         """Take a head start from the last round. It is small, because routes and aliases change."""
-        trusted_from = max(LEAST_TRUSTED, RENOWNED_SHARE * sum(replies.values()))
         for address, count in replies.items():
-            account = self.account(address)
-            account.remembered += min(count, MOST_REMEMBERED) // self.shards
-            account.renown += count / trusted_from
+            self.account(address).remembered += min(count, MOST_REMEMBERED) // self.shards
         self._remembered = min(sum(replies.values()), MOST_REMEMBERED_IN_ALL)
 
     def lease(self, parts: Mapping[Address, float], until: float) -> None:

@@ -52,7 +52,6 @@ class Coverage:
         self.askers: Counter[Address] = Counter()  # and for each that was sent to its router
         self.top_ups: Counter[Address] = Counter()  # flows sent only to look for its siblings
         self.under_way: Counter[Address] = Counter()  # those of them not yet answered
-        self.interrupted: set[Address] = set()  # an earlier owner had some under way
         self.followed: Counter[Address] = Counter()  # flows that were followed back from it
         self.followers: Counter[Address] = Counter()  # a bit for each vantage of those
         self.foreign: set[Address] = set()  # another shard found it, and explores around it

@@ -127,9 +127,7 @@ class Forest:
             self._group.start(self._review(tree))
         if not is_explored:
             tracer.tasks.spawn(self._go_on_after(tree, PATIENCE_S))
-            await Branches(tracer, tree, self.pairs.joins).enumerate(
-                resumed=Stage.SEARCHING in stages
-            )
+            await Branches(tracer, tree, self.pairs.joins).enumerate()
         self._go_on(tree)
         if not is_explored:
             await find_faces(tracer, tree)

@@ -7,7 +7,6 @@ from itertools import cycle, islice
 
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address, is_identity
-from hopfleet.core.findings import Stage
 from hopfleet.core.tasks import Group
 from hopfleet.planner.brackets import Bracket, ask_between
 from hopfleet.planner.coverage import Stretch
@@ -51,7 +50,7 @@ class Branches:
         onward = self._tree.onward.get(address)
         return onward is not None and not (onward.far and self._coverage.is_rare(onward.far))
 
-    async def enumerate(self, *, resumed: bool) -> None:
+    async def enumerate(self) -> None:
         """Top up what the tree's paths come by, and what that brings to light."""
         tracer, tree = self._tracer, self._tree
         sampled = min(tracer.vantages, PATHS_SAMPLED)
@@ -60,9 +59,6 @@ class Branches:
             tree.infer(vantage, path)
             for hop, far in path:
                 self._passers.setdefault(tracer.ledger.identity(far), []).append((vantage, hop))
-        if resumed:
-            tree.unexplored = [s for s in tree.unexplored if s.far in self._coverage.interrupted]
-        tracer.notebook.note("stages", tree.prefix, Stage.SEARCHING)
         self._begin()
         await self._group.finish()
         await unmask(tracer, tree)

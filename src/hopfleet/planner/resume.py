@@ -137,7 +137,6 @@ def _forget_unsent(tracer: Tracer) -> None:
     coverage = tracer.graph.coverage
     for far, flows in coverage.under_way.items():
         if flows:
-            coverage.interrupted.add(far)
             coverage.top_ups[far] -= flows
             coverage.under_way[far] = coverage.askers[tracer.ledger.identity(far)] = 0
 

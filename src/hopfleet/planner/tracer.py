@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Container
 from typing import TYPE_CHECKING
 
+from hopfleet.budget.accounts import Account
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Purpose
@@ -56,10 +57,14 @@ class Tracer:
         return self.ledger.losses > 1 + self.ledger.replies / 20_000
 
     def heat(self, address: Address) -> float:
-        """What all shards have asked of a router and its pieces so far, and are about to."""
+        """What all shards have asked of a router so far, and are about to. A piece is at least as
+        hot as its host."""
         account = self.ledger.account(address)
         if host := self.ledger.hosts.get(account.identity):
-            account = self.ledger.account(host)
+            return max(self._heat(account), self._heat(self.ledger.account(host)))
+        return self._heat(account)
+
+    def _heat(self, account: Account) -> float:
         asked = account.replies + account.hosted + len(account.queue) + account.expected
         return asked * account.sharers * self.ledger.dearness(account)
 
