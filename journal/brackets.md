@@ -25,7 +25,10 @@ The hop after names the egress, since it is the other end of that link. For a ro
 vantage's face is known, and a loopback is always the same. Nothing is published from such a guess: it only decides whether to ask.
 
 All but the last row together took 20 networks from 146 to 127 s, and the hottest router from 3,398 to 2,669 replies. Networks without such
-a hub became no faster, and several about a tenth slower.
+a hub became no faster, and one went from 117 to 208 s. Those runs also had the head start in trust that was [taken back](#a-head-start-in-trust).
+
+On real processes it is no clear gain. Three fresh `medium` networks (seeds 12301 to 12303) ran side by side on an idle 32 cores, three times at 13fdc06 and 686c17c in turn. Their mean
+was 264, 256 and 232 s before, and 239, 247 and 244 s after, with 5% more CPU.
 
 A test drawn for this found another fault. Ten routers that led only to the hub were one identity, and so shared one allowance
 for their searches: 77% of the links were found. Each now has its own unless the identity has other evidence, which gives 96%.
@@ -34,6 +37,12 @@ for their searches: 77% of the links were found. Each now has its own unless the
 
 Seed 9009 took 271 and 447 s. Routers behind a per-packet balancer were backed off again and again, down to 2 a second. Only a vantage that had itself
 seen a flow take two paths excused a miss. Now one that any vantage saw on the way to that block does. It takes 230 to 260 s, most of it in retries of last hops.
+
+## A head start in trust
+
+686c17c also let a host earn its pace by its pieces' replies, and the last round's busy routers start at theirs. Neither had shown a clear gain. Then 2 of about 50 real
+rounds overran a router of three interfaces: `medium` seed 12112, cold and without its inventory, by 3 replies at a peak of 93, and seed 12121, warm with silent hot spots, by 2 at a peak of 67.
+That does not prove them the cause, but 7e964f7 took both out. It also makes a piece at least as hot as its own account, where it had taken only its host's heat.
 
 ## What gave nothing
 

@@ -75,20 +75,25 @@ the batches of a `small` round 30% larger. Comparing snapshots was not built: it
 ## Two shards at once
 
 Losing two shards and the keeper every 30 s still cost simulated `medium` rounds 6.7% and 8.6%. On seven networks of 25,000 prefixes it cost 5.6%.
+Two changes took that to 2.2% (686c17c). Only the first was kept.
 
-| extra probes, in percent of the round | before | after |
-|---|--:|--:|
-| searches for branches | 2.3 | 0.7 |
-| the census's own probes | 0.4 | -0.2 |
-| all | 5.6 | 2.2 |
+| change | extra probes of that kind, in percent of the round |
+|---|--:|
+| **The census is answered from saved results** | 0.4 to -0.2 |
+| A successor takes up only the searches for branches that were under way | 2.3 to 0.7 |
 
-- **Branches.** A tree counted as explored only when its last flow had left a hot router's queue. Until then a successor explored it again: from
-  a new sample of vantages, and under keys that had changed as identities merged. Now a tree is marked when its search begins, and a successor takes up
-  only the interfaces that had flows under way.
-- **The census** uses one flow for each prefix. So `hops` now keeps both hop limits of a reply, and a successor's first probe of each kind is answered
-  from there. Only the first: a link's confirmation must be a fresh probe, or a route change could lie between its ends.
+The census uses one flow for each prefix. So `hops` now keeps both hop limits of a reply, and a successor's first probe at each hop is answered
+from there. Only the first: a link's confirmation must be a fresh probe, or a route change could lie between its ends.
 
-A part of the saving is work that is lost, not kept. Spot checks and re-sorting that were waiting are not taken up. On nine other networks those crashes
-cost 0.4% in all, but sorting sent 1.5 points fewer probes, paths fell from 97.1 to 96.6%, and untrue silences rose from 10 to 24 in 10,000.
+A tree counts as explored only when its last flow has left a hot router's queue. Until then a successor explores it again: from a new sample of vantages,
+and under keys that have changed as identities merged. The second change marked a tree when its search began. In the simulator that cost 0.04 points of recall.
+
+Real `medium` rounds with a fault every 30 s said otherwise. Six pairs still cost 0.7 to 12.6% more probes, and two missed the gate: seeds 12003 and 12004 had 98.94% and 98.72% of their
+links, against 99.46% and 99.42% without faults. Nearly all the further misses were pairs at routers that answer from their egress. So once more the repeats had been hiding a loss, and the change
+was taken out (7e964f7). There are two suspects, neither tested. A search for pairs counts its flows as they set out, so those lost in a crash still use up its allowance. And a successor whose trees are all grown
+may judge its searches dry before they have started again.
+
+Spot checks and second sortings that were waiting are not taken up either. On nine other networks the crashes made sorting send 1.5 points fewer probes, paths fell from 97.1 to 96.6%,
+and untrue silences rose from 10 to 24 in 10,000. The goal of 2% needs the work that waits to be saved, and not only the work that is done.
 
 Killing or pausing a quarter of the agents every 30 s costs under 1%. The simulator still starts a successor at the end of the term, ready at once.
