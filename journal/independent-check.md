@@ -2,10 +2,46 @@
 
 The checkers in `lab/faults` were written with the system, and may share its blind spots. So recorders
 and checkers were written apart from it, as black boxes around `hopfleet map`. They use only the
-emulator, its counters and its truth. 43ca9d0, 9a5cee1 and fc8f64b each got a new one. None is in the repository.
+emulator, its counters and its truth. 43ca9d0, 9a5cee1, fc8f64b and 686c17c each got a new one. None is in the repository.
 
-**All five promises held at 88fb2f6 (179 rounds, 5,931 faults) and at fc8f64b (163 rounds, 5,256 faults). 14 and 22 `small` maps missed a gate.**
+**At 686c17c all five promises and every gate held, in 74 rounds on one machine (1,532 faults) and 12 [on separate machines](separate-machines.md#the-batch-at-686c17c) (154 faults).**
+None of those networks was `small`. The promises also held at 88fb2f6 (179 rounds, 5,931 faults) and at fc8f64b (163 rounds, 5,256 faults), where 14 and 22 `small` maps missed a gate.
 At df61c2d, promise 2 had been broken in 1 of 76 rounds, which [hosts](hosts.md) answer. At 9a5cee1, all five had held in 102 rounds.
+
+## The batch at 686c17c
+
+**All five promises held in 74 rounds under 1,532 faults, and every map passed every gate.** No round was void or cut off.
+
+37 networks (seeds 11101 to 11134 and 11137 to 11139; later ones and the two between were not begun for lack of time) ran once each, cold and then
+warm on an evolved network. They were `medium` with `prefixes=25000 routers=2500 agents=40 origins=300 transits=40 core_routers=30 exchanges=4`.
+Each ran with four shards, in real time on loopback, alone in a 4-core virtual machine that it often saturated. 38 rounds used etcd and 36 the
+embedded store, 24 had five replicas, and 36 had no inventory. A model that had written none of the code wrote the recorder and the checker.
+
+From the first receipt to the end, a fault came every 8 to 15 s, and a builder's appearance set off up to two more. Each struck a minority of one
+role, or its only process, and **counts once here**; counted by process, as in the batches below, there were 3,643. They were 587 kills, 580 pauses of
+0.5 to 8 s, 125 lost disks, 142 old copies of disks and 98 kills of the whole command. Only a fixed minority of the replicas, and the embedded store, could
+lose a disk or get an old one. 80 faults came after the builder had appeared, and 25 struck it.
+
+| promise or gate | result in 74 rounds |
+|---|---|
+| 1 | Held: each of 40,752,124 receipts is a row of its map, as many times. |
+| 2 | Held: 32,830,334 requests, no drop, and no router, known or not, over 74% of its rate. The emulator was at most 126 ms behind. |
+| 3 | Held: 1,850,000 targets, all traced, each with its last hop's reply. |
+| 4 | Held: 110,003 manifests and 14,104 files read, none older or mixed. Each of 1,085,067 links was answered on one flow in its own round. Two answered rows without a receipt equal one of the round before, which is taken for chance. |
+| 5 | Held, all traced: 810 and 578 s at 25/5 (11107), with a peak of 72%. Other rounds took 139 to 452 s. |
+| last hops, link recall, paths | At worst 99.98% (11109 warm), 99.07% (11119 cold) and 93.8% (11123 cold). |
+| false links, false silent hops | None that the gates count. Apart, 16 maps had up to 46 links at per-packet balancers, and 73 had up to 69 silent hops in wrong paths. |
+| hangs, failed exits, processes that outlive a killed command | None; at most 18 s without a receipt. |
+
+**One replica stopped without being struck** (11131 cold), with `cannot read the fleet's state`, while etcd members were being killed. It was restarted, and the
+round kept every promise. The likely cause, read from the code and not reproduced: the leader tests that its view is fresh, `all_done` tests that again, and
+nothing catches the error if the view goes stale in between.
+
+Each network's record was falsified in 29 ways, and the checker caught all 1,073. It was corrected once, on a trial before the batch: it had taken
+the targets' own Port Unreachables for errors that the routers' counters must cover.
+
+Not covered: `small`, on which earlier batches missed gates, and `meridian`; full disks, clock drift, packet loss and link failures. Faults were about a
+third as frequent as on `small` below. Only 53 of the manifests were of a warm round's own new map, because `map` stops soon after publishing.
 
 ## The batch at 88fb2f6
 

@@ -22,6 +22,53 @@ five checkers of `lab/faults` and the audit. Receipts and counters ran on from r
 receipts were checked against all rounds' maps together. The scripts were specific to these machines, and
 are not in the repository.
 
+## The batch at 686c17c
+
+**All five promises held in 12 rounds under 154 faults, and every map passed every gate.** No round was void: the emulator was at most 184 ms behind.
+
+This batch had [a checker of its own](independent-check.md#the-batch-at-686c17c) in place of those of `lab/faults`, and counters for each round. It caught all 58
+falsified records. Five replicas on etcd stood at three sites, 30 to 60 ms apart, and 40 agents ran on three machines 30 to 60 ms from them. Two emulator hosts and the
+observer, with three readers on each replica, were never faulted. All eleven machines had two cores. There were 4 shards, and the network was `medium` with
+`prefixes=25000 routers=2500 agents=40 origins=300 transits=40 core_routers=30 exchanges=4`: seed 11001 with the inventory, and 11002 without.
+
+| fault, about one every 16 s, lasting 3 to 10 s | count |
+|---|--:|
+| one-way partition, among replicas or between them and agents | 27 |
+| partition of replicas, some with agents, some leaving no majority | 25 |
+| pause of one or two replicas, or of a third of the agents | 23 |
+| power cut of one or two replicas, or of a third of the agents | 22 |
+| power cut of a replica that came back with an empty disk | 10 |
+| a replica's or agents' clock stepped by an hour, and back | 16 |
+| one or two replicas' disks capped at 20 operations a second | 13 |
+| a replica's machine replaced by an empty one after about a minute, once the leader's | 2 |
+| the leader killed or paused between the seal and the map, up to five times in a round | 16 |
+| in all, each during probing or publishing; four more began between rounds | 154 |
+
+| seed | round | faults | time, s | probes | peak | link recall | path accuracy |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 11001 | 1 | 11 | 165 | 602,226 | 63% | 99.48% | 93.7% |
+| | 2 | 12 | 165 | 433,407 | 71% | 99.55% | 95.9% |
+| | 3 | 14 | 201 | 458,116 | 65% | 99.52% | 96.0% |
+| | 4 | 9 | 228 | 519,520 | 71% | 99.82% | 96.0% |
+| | 5 | 17 | 257 | 485,193 | 60% | 99.57% | 95.6% |
+| | 6 | 9 | 214 | 512,382 | 69% | 99.61% | 96.5% |
+| 11002 | 1 | 11 | 179 | 595,739 | 56% | 99.45% | 96.8% |
+| | 2 | 11 | 158 | 491,025 | 60% | 99.50% | 96.6% |
+| | 3 | 11 | 163 | 488,897 | 65% | 99.66% | 96.9% |
+| | 4 | 19 | 255 | 493,099 | 63% | 99.72% | 97.1% |
+| | 5 | 15 | 182 | 464,352 | 68% | 99.56% | 97.0% |
+| | 6 | 15 | 236 | 533,592 | 56% | 99.89% | 97.4% |
+
+Each of 5,546,357 receipts is a row of its round's map. No router dropped any of 4,448,790 requests. All 300,000 targets were traced, with at most one wrong last hop
+in a map, and there was no false link or false silent hop. Readers got 43,955 manifests and 7,315 files, none older or mixed, and 823 refusals with a 503. At the end
+all five replicas served the same bytes for every map. No replica stopped without being struck.
+
+In round 4 of 11002, kills of the leader overlapped a power cut and partitions, so that a majority was out at once. The etcd members compared their logs and went on, and the map
+came 49 s after the first of those kills.
+
+Not covered: a network that changes between rounds, tight budgets, old copies of disks, full disks, clock drift, packet loss, delay between an agent and its
+gateway, and `small`, on which the runs below missed gates.
+
 ## Faults on ten machines
 
 Five replicas on etcd stood at three sites, 30 to 60 ms apart. Twelve agents ran on three machines, one of
