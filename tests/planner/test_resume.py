@@ -8,6 +8,8 @@ from hopfleet.core.reports import Report
 from hopfleet.lab.emulator.tables import Hashed
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.planner.keeper import Keeper
+from hopfleet.planner.news import write_news
+from hopfleet.planner.notebook import to_findings
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -68,3 +70,22 @@ def test_a_census_that_starts_over_sends_no_saved_probe_again(tmp_path):
     whole, resumed = with_and_without_crash(script, tmp_path, 15)
     assert resumed.score.targets.last_hops.share == 1
     assert resumed.run.counters.probes < whole.run.counters.probes + 100
+
+
+def test_a_new_keeper_weighs_the_saved_evidence_while_news_keeps_coming():
+    def address(kind, n):
+        return parse(f"2001:db8:{kind}:{n:x}::1")
+
+    def links(nears, fars):
+        return {"links": [(near, far, 0, False) for near in nears for far in fars]}
+
+    ways_in = [address("a", n) for n in range(2)]
+    saved = to_findings(links(ways_in, [address("b", n) for n in range(4)]))
+    keeper, identities = Keeper(tiny(1).job(), 2, 0.0, [saved]), {}
+    for turn in range(10):
+        nears = [address("c", 2 * turn), address("c", 2 * turn + 1)]
+        news = list(write_news(links(nears, [address("d", turn)])))
+        report = Report(0, 1, 2, 0, 0, 0, news, {}, {}, False)
+        identities = keeper.exchange(report, turn, turn + 4).identities
+        keeper.tick(turn)
+    assert len({identities.get(each, each) for each in ways_in}) == 1

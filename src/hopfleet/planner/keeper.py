@@ -94,10 +94,11 @@ class Keeper:
 
     def tick(self, now: float) -> None:
         """Resolve identities. Call every REPORT_S."""
+        self._changes += self._identities.resolve().items()
+        # Only now can it be settled: while shards probe, news comes between any two ticks.
         if self._unweighed and self._identities.settled:
             for item in _as_news(self._unweighed.popleft()):
                 _weigh(self._identities, read_evidence(item))
-        self._changes += self._identities.resolve().items()
         self._host_changes += self._identities.find_hosts().items()
 
     def revise(self, job: Job) -> None:
