@@ -42,7 +42,7 @@ seen a flow take two paths excused a miss. Now one that any vantage saw on the w
 
 686c17c also let a host earn its pace by its pieces' replies, and the last round's busy routers start at theirs. Neither had shown a clear gain. Then 2 of about 50 real
 rounds overran a router of three interfaces: `medium` seed 12112, cold and without its inventory, by 3 replies at a peak of 93, and seed 12121, warm with silent hot spots, by 2 at a peak of 67.
-That does not prove them the cause, but 7e964f7 took both out. It also makes a piece at least as hot as its own account, where it had taken only its host's heat.
+Six simulated rounds of seed 12112 were begun, and the one that ended in time showed nothing. So the cause is not known, but 7e964f7 took both out. It also makes a piece at least as hot as its own account, where it had taken only its host's heat.
 
 ## What gave nothing
 

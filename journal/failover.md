@@ -88,12 +88,33 @@ from there. Only the first: a link's confirmation must be a fresh probe, or a ro
 A tree counts as explored only when its last flow has left a hot router's queue. Until then a successor explores it again: from a new sample of vantages,
 and under keys that have changed as identities merged. The second change marked a tree when its search began. In the simulator that cost 0.04 points of recall.
 
-Real `medium` rounds with a fault every 30 s said otherwise. Six pairs still cost 0.7 to 12.6% more probes, and two missed the gate: seeds 12003 and 12004 had 98.94% and 98.72% of their
-links, against 99.46% and 99.42% without faults. Nearly all the further misses were pairs at routers that answer from their egress. So once more the repeats had been hiding a loss, and the change
-was taken out (7e964f7). There are two suspects, neither tested. A search for pairs counts its flows as they set out, so those lost in a crash still use up its allowance. And a successor whose trees are all grown
-may judge its searches dry before they have started again.
+Real `medium` rounds with a fault every 30 s still cost 0.7 to 12.6% more probes in six pairs, and two missed the gate: seeds 12003 and 12004 had 98.94% and 98.72% of their
+links, against 99.46% and 99.42% without faults. I blamed the second change and took it out (7e964f7). That was wrong: see [below](#a-keeper-that-never-caught-up).
+Without it, five pairs cost 2.6 to 7.0%. It has not been tried again with the keeper mended.
 
 Spot checks and second sortings that were waiting are not taken up either. On nine other networks the crashes made sorting send 1.5 points fewer probes, paths fell from 97.1 to 96.6%,
 and untrue silences rose from 10 to 24 in 10,000. The goal of 2% needs the work that waits to be saved, and not only the work that is done.
 
 Killing or pausing a quarter of the agents every 30 s costs under 1%. The simulator still starts a successor at the end of the term, ready at once.
+
+## A keeper that never caught up
+
+Nearly all the links that those two rounds missed were pairs at routers that answer from their egress. One real round for each cell, with the same seeded faults:
+
+| link recall, % | 12003 | 12004 |
+|---|--:|--:|
+| 13fdc06, before any of this | 99.05 | 98.75 |
+| 7e964f7 | 98.66 | 98.69 |
+| a successor forgets what searches for pairs have spent | 98.86 | 98.68 |
+| searches are judged dry over 25 s, not 5 | 98.86 | 98.88 |
+| both | 98.83 | 98.70 |
+| no [brackets](brackets.md) | 99.10 | 98.84 |
+| a new keeper drops its predecessor's ties once it has weighed the evidence | 98.84, 98.88 | 98.68 |
+| **a new keeper weighs the evidence** (fb8e2b9; on a faster machine, so with 8 faults for 10) | 99.19 | 99.01 |
+
+Both seeds lose processes early, 12004 its keeper three times. In the simulator, three crashes of the keeper alone took eight networks from 99.42% to 99.06%. A new keeper took the
+next part of the saved evidence only if it was settled at the start of a tick, and while shards probe, news comes between any two ticks. So it worked without the old evidence
+until the round went quiet, and the seventh row changed nothing. It now looks after resolving.
+
+That wins back a third: 99.18% on those eight, and such rounds take 163 s against 143. The rest is not explained. The seventh row is worth trying again, and a new keeper
+still does not clear its predecessor's hosts.

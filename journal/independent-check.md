@@ -8,6 +8,17 @@ emulator, its counters and its truth. 43ca9d0, 9a5cee1, fc8f64b and 686c17c each
 None of those networks was `small`. The promises also held at 88fb2f6 (179 rounds, 5,931 faults) and at fc8f64b (163 rounds, 5,256 faults), where 14 and 22 `small` maps missed a gate.
 At df61c2d, promise 2 had been broken in 1 of 76 rounds, which [hosts](hosts.md) answer. At 9a5cee1, all five had held in 102 rounds.
 
+## The batch at 7e964f7
+
+**All five promises held in 22 rounds under 529 faults, and every map passed every gate.** A second model read the next section's checker, made it stricter and ran it on the same shape of
+network: seeds 12601 to 12608, 12610, 12611 and 12614, cold and warm, each on 4 cores of a busy machine. Twelve rounds used the embedded store, and 8 had no inventory. Seed 12605 ran at 25/5.
+
+The faults were 204 kills, 201 pauses, 61 lost disks, 32 old disks and 31 kills of the whole command. The evidence was 12,270,059 receipts, 9,924,819 requests at routers (no drop, and a peak of 68%),
+550,000 targets, and 37,948 manifests and 4,783 files read. Link recall was at least 99.24%, and paths 93.0%. The checker caught all 35 falsified records of each seed.
+
+One check that was added raised an alarm in every round: that a last hop's `hop` is a hop limit at which it answered. All 34,654 such rows ended in an Unreachable, whose distance comes from the
+quoted hop limit, and the emulator's truth bore each one out.
+
 ## The batch at 686c17c
 
 **All five promises held in 74 rounds under 1,532 faults, and every map passed every gate.** No round was void or cut off.
