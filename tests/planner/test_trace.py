@@ -7,6 +7,7 @@ import pytest
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Outcome, Result
 from hopfleet.core.tasks import Future
+from hopfleet.planner.brackets import Bracket, ask_between
 from hopfleet.planner.shard import Shard
 from hopfleet.planner.trace import Abandoned, Trace
 from tests.support.lab import tiny
@@ -66,3 +67,24 @@ def test_a_miss_is_not_blamed_on_a_router_that_others_found_behind_a_balancer(is
     trace.keep(3, Result(*sent, Outcome.TIME_EXCEEDED, router(3)))
     tracer.tasks.run(10)
     assert (tracer.ledger.account(router(3)).back_off is None) == is_scrambled
+
+
+@pytest.mark.parametrize(("hop", "hop_limits"), [(2, [3, 1]), (1, [1])])
+def test_a_router_at_the_first_hop_is_asked_itself(hop, hop_limits, monkeypatch):
+    tracer, sent = Shard(tiny().job(), 1, 0, 1, 0.0).tracer, []
+
+    def probe(flow, at, *_, **__):
+        answer, future = (Outcome.TIME_EXCEEDED, router(at - hop + 2)), Future()
+        if flow is not trace.flow:  # an alias probe
+            return future
+        sent.append(at)
+        tracer.tasks.resolve(future, Result(at, Method.UDP, flow.target, flow.flow, at, *answer))
+        return future
+
+    monkeypatch.setattr(Bracket, "pays", lambda *_: True)
+    tracer.prober.probe = probe
+    tracer.graph.confirm((router(2), router(3), 0))
+    trace, bracket = Trace(tracer, tracer.flow(0, 0, 0)), Bracket(*map(router, (1, 2, 3)))
+    task = tracer.tasks.spawn(ask_between(trace, hop, bracket, "pair", None, 1, lambda *_: True))
+    tracer.tasks.run(100)
+    assert (task.value, sent) == (router(2), hop_limits)

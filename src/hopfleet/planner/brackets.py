@@ -44,7 +44,7 @@ async def ask_between(
     tracer, (_, far, after) = trace.tracer, bracket
 
     def pays() -> bool:
-        return bracket.pays(tracer)
+        return hop > 1 and bracket.pays(tracer)
 
     if not pays() and await trace.probe_unless(pays, hop, pool, context, far, chance):
         return trace.routers.get(hop)
