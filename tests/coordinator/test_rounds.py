@@ -9,13 +9,17 @@ import pytest
 from hopfleet.control.tenure import ERA_KEY
 from hopfleet.coordinator import render
 from hopfleet.coordinator.chores import revised
+from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.forecast import forecast
 from hopfleet.coordinator.state import STATE_KEY, Phase, Round, State, read_state
 from hopfleet.coordinator.status import round_status
+from hopfleet.coordinator.view import View
 from hopfleet.core.job import Budget, Settings
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import FleetStatus
 from hopfleet.net import Unavailable
+from hopfleet.net.authority import make_credentials
+from tests.coordinator.test_config import EXAMPLE
 from tests.support.maps import Sketch
 
 PROBING = State(round=Round(3, Phase.PROBING, started=1000.0, shards=2))
@@ -94,3 +98,13 @@ def test_a_dry_run_follows_targets_and_budgets(tmp_path):
     assert (hottest.router, hottest.replies) == ("core", 16)
     assert hottest.needed_s == 16 / Settings().share
     assert answer.round_s == pytest.approx(120 + hottest.needed_s, abs=1)
+
+
+def test_a_view_that_has_gone_stale_does_not_end_a_round_or_its_leader(tmp_path):
+    make_credentials(tmp_path)
+    config = msgspec.structs.replace(read_config(EXAMPLE), credentials=tmp_path)
+
+    async def is_done():
+        return await View(config, "a").all_done()
+
+    assert asyncio.run(is_done()) is False

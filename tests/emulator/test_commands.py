@@ -19,7 +19,7 @@ from hopfleet.lab.emulator.service import latest_counters
 from hopfleet.lab.emulator.sockets import resolve
 from hopfleet.lab.emulator.tables import Fate, Fragments, Hashed
 from hopfleet.lab.emulator.truth import Flows
-from hopfleet.net.network import free_addresses
+from hopfleet.net import free_addresses
 from hopfleet.packets import probes
 from tests.support.lab import tiny
 
@@ -75,7 +75,7 @@ def test_generate_emulate_and_stop(tmp_path):
 
 def test_hosts_started_apart_work_as_one(tmp_path):
     NETWORK.save(tmp_path)
-    hosts = [address.replace(".1:", f".{n}:") for n, address in enumerate(free_addresses(2), 1)]
+    hosts = [address.replace(".1:", f".{n}:") for n, address in enumerate(free_addresses(2), 2)]
     (tmp_path / "hosts.toml").write_text(f"hosts = {json.dumps(hosts)}")
     path = NETWORK.path(0, NETWORK.target(0))
     with ExitStack() as stack:

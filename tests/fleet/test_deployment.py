@@ -1,6 +1,7 @@
 """Replicas and agents that are started one by one, and an operator's commands against them."""
 
 import json
+import os
 import random
 import shutil
 import signal
@@ -20,9 +21,10 @@ CONFIG = "--config=fleet.toml"
 
 
 def free_range(count):
-    """Below the ports that the kernel hands out."""
+    """Below the ports that the kernel hands out, and apart from other workers' ranges."""
+    lowest = 10_000 + 300 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     while True:
-        first = random.SystemRandom().randrange(10_000, 32_000)
+        first = random.SystemRandom().randrange(lowest, lowest + 300 - count)
         try:
             with ExitStack() as stack:
                 for port in range(first, first + count):

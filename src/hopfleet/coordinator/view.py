@@ -102,5 +102,7 @@ class View:
         )
 
     async def all_done(self) -> bool:
-        answers = await self.ask_shards(calls.DONE)
-        return bool(answers) and all(answers)
+        with suppress(Unavailable):  # a pause can make any view stale
+            answers = await self.ask_shards(calls.DONE)
+            return bool(answers) and all(answers)
+        return False

@@ -17,7 +17,6 @@ from hopfleet.coordinator import calls
 from hopfleet.coordinator.chores import saved_job
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mandate import Mandate
-from hopfleet.coordinator.ports import reserve
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Targets
@@ -33,6 +32,7 @@ from hopfleet.net import (
     join_address,
     split_address,
 )
+from hopfleet.net.ports import reserve
 from hopfleet.planner.keeper import FOLLOWED, Keeper
 from hopfleet.planner.memory import Memory
 from hopfleet.planner.shard import REPORT_S, TICK_S, Shard

@@ -5,9 +5,9 @@ from typing import NoReturn
 from hopfleet.control.daemon import find_etcd
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.logs import log_to_stderr
-from hopfleet.coordinator.ports import check_free
 from hopfleet.fleet.services import replica_services
 from hopfleet.fleet.supervisor import Supervisor, exclusive
+from hopfleet.net.ports import check_free
 
 
 def run_coordinator(config: Config, name: str) -> NoReturn:

@@ -15,7 +15,6 @@ from hopfleet.agent.process import check_gateway
 from hopfleet.control.daemon import Member, find_etcd
 from hopfleet.coordinator.config import Config, JobFiles, Replica
 from hopfleet.coordinator.logs import log_to_file
-from hopfleet.coordinator.ports import check_free, reserve
 from hopfleet.coordinator.processes import Process
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Vantage
@@ -23,9 +22,8 @@ from hopfleet.fleet.services import agent_service, control_dir, replica_services
 from hopfleet.fleet.supervisor import Service, Supervisor, exclusive
 from hopfleet.inputs import read_vantages
 from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
-from hopfleet.net import join_address
 from hopfleet.net.authority import make_credentials
-from hopfleet.net.network import LOOPBACK
+from hopfleet.net.ports import check_free, free_addresses
 
 PROCESSES = "processes.json"
 CREDENTIALS = "credentials"
@@ -64,7 +62,7 @@ def map_once(order: Order, watch: Callable[[Config], object] | None = None) -> M
         record_path = order.state / "fleet.json"
         record = _read_record(record_path, order.replicas)
         log_to_file(order.state / LOG)
-        config = _configure(order, record.delivered + 1, stack)
+        config = _configure(order, record.delivered + 1)
         make_credentials(config.credentials, [vantage.name for vantage in vantages])
         # Tenures died with the last run's processes, and rounds are recovered from the replicas.
         # So a new control store loses nothing, and nobody has to wait out an old term.
@@ -127,15 +125,13 @@ def _write_record(path: Path, record: _Record) -> None:
     partial.replace(path)
 
 
-def _configure(order: Order, round: int, stack: ExitStack) -> Config:
-    def free() -> str:
-        return join_address(*stack.enter_context(reserve(f"{LOOPBACK}:0")).getsockname())
-
+def _configure(order: Order, round: int) -> Config:
     replicas = []
     for index in range(order.replicas):
         name = f"coordinator-{index}"
-        member = Member(name, free(), free(), free())
-        replicas.append(Replica(name, free(), member, api=None if index else order.api))
+        address, *of_member = free_addresses(4)
+        member = Member(name, *of_member)
+        replicas.append(Replica(name, address, member, api=None if index else order.api))
     return Config(
         credentials=order.state / CREDENTIALS,
         data=order.state,

@@ -5,7 +5,6 @@ import asyncio.sslproto
 import socket
 import ssl
 from collections.abc import Callable
-from contextlib import ExitStack
 from functools import cached_property
 from pathlib import Path
 from typing import Protocol
@@ -33,13 +32,6 @@ def split_address(address: str) -> tuple[str, int]:
 
 def join_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-
-
-def free_addresses(count: int) -> list[str]:
-    """Distinct loopback addresses that were free a moment ago."""
-    with ExitStack() as stack:
-        sockets = [stack.enter_context(socket.create_server((LOOPBACK, 0))) for _ in range(count)]
-        return [join_address(*each.getsockname()) for each in sockets]
 
 
 def tls_context(credentials: Path, *, server: bool = False) -> ssl.SSLContext:

@@ -1,9 +1,10 @@
 """Holding a port ahead of its server."""
 
+import atexit
 import socket
 
 from hopfleet.core.errors import InputError
-from hopfleet.net import split_address
+from hopfleet.net.network import LOOPBACK, join_address, split_address
 
 
 def reserve(address: str) -> socket.socket:
@@ -20,6 +21,14 @@ def reserve(address: str) -> socket.socket:
         held.close()
         raise
     return held
+
+
+def free_addresses(count: int) -> list[str]:
+    """Loopback addresses for servers to come, reserved for as long as this process lives."""
+    held = [reserve(f"{LOOPBACK}:0") for _ in range(count)]
+    for each in held:
+        atexit.register(each.close)
+    return [join_address(*each.getsockname()) for each in held]
 
 
 def check_free(address: str, label: str) -> None:
