@@ -3,13 +3,9 @@
 import pytest
 
 from hopfleet.core.addresses import parse
-from hopfleet.core.job import Settings
-from hopfleet.core.reports import Report
 from hopfleet.lab.emulator.tables import Hashed
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.planner.keeper import Keeper
-from hopfleet.planner.news import write_news
-from hopfleet.planner.notebook import to_findings
+from hopfleet.planner.multipath import Branches
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -39,19 +35,6 @@ def test_ends_that_a_predecessor_found_get_their_second_look(tmp_path, left_s):
     assert resumed.score.targets.last_hops.share == 1
 
 
-def test_a_successor_that_reports_early_frees_nothing_that_its_predecessor_holds():
-    keeper, hot = Keeper(tiny(1).job(settings=Settings(shards=2)), 1, 0.0), bytes(16)
-
-    def part(shard, epoch, now, demand):
-        report = Report(shard, epoch, 1, 0, 0, 0, [], demand, {}, False)
-        return keeper.exchange(report, now, now + 4).shares.get(hot)
-
-    assert part(0, 1, 0.0, {hot: 1.0}) == 1
-    part(0, 2, 0.1, {})
-    assert part(1, 1, 0.2, {hot: 1.0}) == 0
-    assert part(1, 1, 3.1, {hot: 1.0}) == 1
-
-
 def test_a_site_whose_prefixes_follow_another_sites_trees_is_not_sorted_again(tmp_path):
     """With no tree to test them against, that would never end."""
     network = tiny(1)
@@ -72,20 +55,29 @@ def test_a_census_that_starts_over_sends_no_saved_probe_again(tmp_path):
     assert resumed.run.counters.probes < whole.run.counters.probes + 100
 
 
-def test_a_new_keeper_weighs_the_saved_evidence_while_news_keeps_coming():
-    def address(kind, n):
-        return parse(f"2001:db8:{kind}:{n:x}::1")
+def test_a_successor_takes_up_only_the_searches_that_were_under_way(tmp_path, monkeypatch):
+    network = tiny(1)
+    shard = Round(network, network.job(), tmp_path / "map").run.shards[0]
+    tracer, (tree, *_) = shard.tracer, shard.plan.forest.trees.values()
+    tree.forebear = tree.prefix  # so that its paths alone give it stretches
+    coverage = tracer.graph.coverage
+    assert not coverage.searches
+    monkeypatch.setattr(coverage, "wants", lambda _: True)
 
-    def links(nears, fars):
-        return {"links": [(near, far, 0, False) for near in nears for far in fars]}
+    def searched(resumed):
+        fars = set()
 
-    ways_in = [address("a", n) for n in range(2)]
-    saved = to_findings(links(ways_in, [address("b", n) for n in range(4)]))
-    keeper, identities = Keeper(tiny(1).job(), 2, 0.0, [saved]), {}
-    for turn in range(10):
-        nears = [address("c", 2 * turn), address("c", 2 * turn + 1)]
-        news = list(write_news(links(nears, [address("d", turn)])))
-        report = Report(0, 1, 2, 0, 0, 0, news, {}, {}, False)
-        identities = keeper.exchange(report, turn, turn + 4).identities
-        keeper.tick(turn)
-    assert len({identities.get(each, each) for each in ways_in}) == 1
+        async def top_up(_, stretch):
+            fars.add(stretch.far)
+
+        monkeypatch.setattr(Branches, "_top_up", top_up)
+        tracer.tasks.spawn(Branches(tracer, tree, None).enumerate(resumed=resumed))
+        tracer.tasks.run(10_000)
+        tree.sightings.clear()
+        return fars
+
+    unfinished, *finished = searched(resumed=False)
+    assert finished
+    for far in finished:
+        del coverage.searches[tree.prefix, far]
+    assert searched(resumed=True) == {unfinished}

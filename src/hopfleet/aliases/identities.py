@@ -115,6 +115,19 @@ class Identities:
                     groups.merge(b, a)
                     self._touched.add(pair[0])
 
+    def succeed(self, published: Mapping[Address, Address]) -> None:
+        """Make the next `resolve` return what differs from the identities that others hold."""
+        nodes = {self._node(address): self._node(other) for address, other in published.items()}
+        self._representative = [nodes.get(node, node) for node in range(len(self._kin))]
+        self._touched.update(range(len(self._kin)))
+
+    def settle(self) -> dict[Address, Address]:
+        """All of `resolve`'s work at once."""
+        changed = self.resolve()
+        while not self.settled:
+            changed |= self.resolve()
+        return changed
+
     @property
     def settled(self) -> bool:
         """No evidence is waiting for `resolve`."""

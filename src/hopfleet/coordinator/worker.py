@@ -167,7 +167,7 @@ class _KeeperWorker(_Worker):
     async def _resolve(self) -> NoReturn:
         while True:
             self.planner.tick(monotonic())
-            await asyncio.sleep(REPORT_S)
+            await asyncio.sleep(TICK_S if self.planner.busy else REPORT_S)
 
 
 class _ShardWorker(_Worker):

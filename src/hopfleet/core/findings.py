@@ -48,6 +48,7 @@ class Stage(IntEnum):
     EXPLORED = 0
     LOOPED = 1
     REVIEWED = 2
+    SEARCHING = 3  # for branches; EXPLORED follows
 
 
 def _schema(**columns: pa.DataType) -> pa.Schema:

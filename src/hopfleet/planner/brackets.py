@@ -1,10 +1,11 @@
-"""Sparing a hot router that hides its ingress, by asking the cooler hops on either side.
+"""Sparing a hot router, by asking the cooler hops on either side.
 
-Its links are pairs of a router before it and one of its addresses. They are very many, and most
-flows take one that is known. The hop after tells the address, and the hop before the other end.
+If it hides its ingress, its links are pairs of a router before it and one of its addresses. They
+are very many, and most flows take one that is known. The hop after tells the address, and the hop
+before the other end.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from hopfleet.budget.odds import Context
@@ -13,6 +14,7 @@ from hopfleet.planner.trace import Trace
 from hopfleet.planner.tracer import Tracer
 
 SIDE_CHANCE = 0.8  # that the expected router answers
+COOLER = 1.5  # times, for a router to be asked in place of the hot one before it
 
 
 class Bracket(NamedTuple):
@@ -65,6 +67,24 @@ async def ask_between(
     if hop in trace.routers:
         await trace.backward(hop, lambda at, _: at < hop)
     return trace.routers.get(hop)
+
+
+async def comes_through(
+    trace: Trace, hop: int, bracket: Bracket, fans: Mapping[Address | None, Context]
+) -> bool:
+    """Whether the cooler hop after a hot router that shows its ingress tells that a flow came
+    through it. `fans` has a context for the probes past each router."""
+    tracer, graph, (_, far, after) = trace.tracer, trace.tracer.graph, bracket
+    if not (after and tracer.is_hot(far)) or COOLER * tracer.heat(after) > tracer.heat(far):
+        return False
+    if graph.may_pair(after) or graph.may_pair(far) or not graph.joins(far, after, 0):
+        return False
+    await trace.probe(hop + 1, "branch", fans[tracer.ledger.identity(far)], after, SIDE_CHANCE)
+    answer = trace.routers.get(hop + 1)
+    if answer is None or not graph.joins(far, answer, 0):
+        return False
+    tracer.ledger.account(far).spared += 1  # so that its stretches stay within their cap
+    return True
 
 
 def _address_before(trace: Trace, hop: int, like: Address) -> Address | None:

@@ -52,6 +52,7 @@ class Coverage:
         self.askers: Counter[Address] = Counter()  # and for each that was sent to its router
         self.top_ups: Counter[Address] = Counter()  # flows sent only to look for its siblings
         self.under_way: Counter[Address] = Counter()  # those of them not yet answered
+        self.searches: Counter[tuple[int, Address]] = Counter()  # under way there, by tree
         self.followed: Counter[Address] = Counter()  # flows that were followed back from it
         self.followers: Counter[Address] = Counter()  # a bit for each vantage of those
         self.foreign: set[Address] = set()  # another shard found it, and explores around it

@@ -30,6 +30,9 @@ INDEXED_DEPTH = 3  # without origins, a base is tried for trees that meet it thi
 PATIENCE_S = 6.0  # for the search for branches, whose last flows may wait long at a hot router
 LATECOMERS_AT_ONCE = 1_000  # trees
 
+Gates = tuple[int, frozenset[Address]]  # a base's `grafts` and `inner`
+GATES: type[Gates] = tuple[int, frozenset[Address]]
+
 
 class Forest:
     def __init__(self, tracer: Tracer, group: Group, heritage: Heritage | None) -> None:
@@ -49,6 +52,11 @@ class Forest:
         self._looped: set[int] = set()  # trees whose loops have been explored
         self._bases: defaultdict[Block, list[Base]] = defaultdict(list)
         self._bases_at: defaultdict[Address, list[Base]] = defaultdict(list)
+        self._saved_gates = tracer.notebook.tallies.watch("gates", int, GATES, self._gates)
+
+    def _gates(self) -> dict[int, Gates]:
+        bases = (base for of_block in self._bases.values() for base in of_block if base.grafts)
+        return {base.tree.prefix: (base.grafts, base.inner) for base in bases}
 
     def plant(
         self, block: Block, tree: Tree, trace: Trace | None, end: End | None, start: int
@@ -127,7 +135,8 @@ class Forest:
             self._group.start(self._review(tree))
         if not is_explored:
             tracer.tasks.spawn(self._go_on_after(tree, PATIENCE_S))
-            await Branches(tracer, tree, self.pairs.joins).enumerate()
+            branches = Branches(tracer, tree, self.pairs.joins)
+            await branches.enumerate(resumed=Stage.SEARCHING in stages)
         self._go_on(tree)
         if not is_explored:
             await find_faces(tracer, tree)
@@ -152,6 +161,7 @@ class Forest:
         """Offer a tree that is, or is about to be, spanned as a base for others."""
         self.spanned.append(tree)
         base = Base(tree)
+        base.grafts, base.inner = self._saved_gates.get(tree.prefix, (0, frozenset()))
         self._bases[block].append(base)
         if not block.has_origin:
             for address, onward in tree.onward.items():

@@ -57,6 +57,7 @@ class Graph:
         self.doubters: dict[Link, set[int]] = {}  # vantages from which it did not hold
         self.repeats: defaultdict[int, Context] = defaultdict(partial(Context, one_router=True))
         self.checking: set[Link] = set()
+        self.unchecked: list[Link] = []  # that an earlier owner was checking
         self.nears: dict[Address, list[tuple[Address, int]]] = {}  # of each far address
         self.fars: dict[Address, list[Address]] = {}  # of each near address
         self.longest_gap: dict[Address, int] = {}  # after each address that has a successor

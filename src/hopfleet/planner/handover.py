@@ -11,9 +11,11 @@ from hopfleet.planner.tallies import Tallies
 from hopfleet.planner.tracer import Tracer
 
 MOST_FOLLOWED = 64  # flows, beyond which no interface is worth following back from
-SPARED_STEP = 10  # replies; fewer are not worth saving
+LEAST_SPENT = 10  # replies; fewer are not worth saving
 
 K = TypeVar("K")
+Spending = tuple[int, int, int, float]  # an account's spared, expected, hosted and sharers
+SPENDING: type[Spending] = tuple[int, int, int, float]
 LINK: type[Link] = tuple[Address, Address, int]
 
 
@@ -33,6 +35,7 @@ def _keep_evidence(tracer: Tracer) -> None:
     coverage.flows = tallies.counter("flows", int, max(FLOWS_BY_DEPTH))
     coverage.top_ups = tallies.counter("top_ups", Address)
     coverage.under_way = tallies.counter("under_way", Address)
+    coverage.searches = tallies.counter("searches", tuple[int, Address])
     coverage.askers = tallies.counter("askers", Address)
     coverage.doubts = tallies.counter("doubts", tuple[Address, Address])
     coverage.foreign = tallies.set("foreign", Address)
@@ -52,6 +55,11 @@ def _keep_doubts(tracer: Tracer) -> None:
     graph.sponsors = tallies.counter("sponsors", LINK)
     graph.sightings = tallies.counter("sightings", LINK)
     graph.seen_by = tallies.counter("seen_by", LINK)
+
+    def checking() -> dict[Link, bool]:
+        return dict.fromkeys(graph.checking, True)
+
+    graph.unchecked = list(tallies.watch("checking", LINK, bool, checking, closely=True))
     graph.doubters = _keep_sets(tallies, "doubters", LINK, lambda: graph.doubters)
     graph.scrambled_blocks = _keep_sets(tallies, "blocks", int, lambda: graph.scrambled_blocks)
 
@@ -70,20 +78,24 @@ def _keep_sets(
 
 
 def _keep_spending(tracer: Tracer) -> None:
-    """The pools' records, and what routers have spared for optional probes."""
+    """The pools' records, and what makes a router hot or spent besides its replies."""
     tallies, ledger, pools = tracer.notebook.tallies, tracer.ledger, tracer.prober.pools
 
     def records() -> dict[str, tuple[int, int]]:
         return {name: (pool.trials, pool.replies) for name, pool in pools.items()}
 
-    def spared() -> dict[Address, int]:
-        busy = (account for account in ledger.accounts() if abs(account.spared) >= SPARED_STEP)
-        return {account.identity: round(account.spared) for account in busy}
+    def spending() -> dict[Address, Spending]:
+        return {
+            each.identity: (round(each.spared), each.expected, each.hosted, each.sharers)
+            for each in ledger.accounts()
+            if abs(each.spared) + each.expected + each.hosted >= LEAST_SPENT or each.sharers > 1
+        }
 
     for name, record in tallies.watch("pools", str, tuple[int, int], records).items():
         pools[name].trials, pools[name].replies = record
-    for identity, replies in tallies.watch("spared", Address, int, spared).items():
-        ledger.account(identity).spared = replies
+    for identity, spent in tallies.watch("spending", Address, SPENDING, spending).items():
+        account = ledger.account(identity)
+        account.spared, account.expected, account.hosted, account.sharers = spent
 
 
 def keep_progress(survey: Survey, tracer: Tracer) -> None:

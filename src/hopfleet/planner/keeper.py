@@ -45,17 +45,15 @@ class Keeper:
         self._traced: set[int] = set()
         if previous is not None:
             self._recall(previous)
-        # Saved identities serve at once. The evidence for them is weighed again bit by bit, and
-        # the rest is read only for a shard that asks for it.
+        # Saved identities serve until the saved evidence has been weighed. They get no vote, for
+        # an early guess would then never be undone.
         tables = gather(saved)
-        self._identities.remember(dict(to_rows(tables["identities"])))
+        self._changes += (self._identities.settle() | dict(to_rows(tables["identities"]))).items()
         self._history = [{name: part} for name in TABLES for part in _parts(tables[name])]
         self._unweighed = deque(
             part for part in self._history if part.keys() & Evidence.__struct_fields__
         )
-        self._changes += self._identities.resolve().items()
-        while not self._identities.settled:
-            self._changes += self._identities.resolve().items()
+        self.busy = bool(self._unweighed)  # catching up
 
     def exchange(self, report: Report, now: float, authority_until: float) -> Advice:
         source = report.shard, report.epoch
@@ -88,18 +86,29 @@ class Keeper:
             hosts=dict(self._host_changes[host_cursor:]),
             shares=self._shares.grant(source, report.demand, report.held, now),
             term_s=min(TERM_S, 0.99 * (authority_until - now)),
-            current=cursor == history + len(self._news),
+            current=cursor == history + len(self._news) and not self.busy,
             all_traced=len(self._traced) == self._job.settings.shards,
         )
 
     def tick(self, now: float) -> None:
-        """Resolve identities. Call every REPORT_S."""
-        self._changes += self._identities.resolve().items()
-        # Only now can it be settled: while shards probe, news comes between any two ticks.
-        if self._unweighed and self._identities.settled:
+        """Resolve identities. Call every REPORT_S, or at once if `busy`."""
+        if self.busy:
+            self._catch_up()
+        else:
+            self._changes += self._identities.resolve().items()
+            self._host_changes += self._identities.find_hosts().items()
+
+    def _catch_up(self) -> None:
+        identities = self._identities
+        if self._unweighed:
             for item in _as_news(self._unweighed.popleft()):
-                _weigh(self._identities, read_evidence(item))
-        self._host_changes += self._identities.find_hosts().items()
+                _weigh(identities, read_evidence(item))
+            return
+        identities.resolve()
+        if identities.settled:
+            identities.succeed(dict(self._changes))
+            self._changes += identities.resolve().items()
+            self.busy = False
 
     def revise(self, job: Job) -> None:
         """A changed inventory needs nothing here: shards put it before any identity."""
@@ -110,10 +119,7 @@ class Keeper:
         last = Identities(self._job.inventory)
         for item in _as_news(previous.evidence):
             _weigh(last, read_evidence(item))
-        identities = last.resolve()
-        while not last.settled:
-            identities |= last.resolve()
-        self._identities.remember(identities)
+        self._identities.remember(last.settle())
 
     def _take(self, source: tuple[int, int], item: bytes) -> None:
         if self._job.settings.shards > 1:

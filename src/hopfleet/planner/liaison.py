@@ -69,12 +69,16 @@ class Liaison:
         for _ in range(self._posted):
             self._outbox.popleft()
         self._posted = 0
+        if advice.hosts and (advice.epoch != self._keeper_epoch or not self._host_cursor):
+            ledger.hosts.clear()  # an earlier keeper's serve until this one has found its own
         self._keeper_epoch = advice.epoch
         self._cursor, self._identity_cursor = advice.cursor, advice.identity_cursor
         self._host_cursor = advice.host_cursor
         ledger.identify(advice.identities)
         ledger.hosts |= advice.hosts
         tracer.tasks.resolve(tracer.identified, None)
+        if advice.current:
+            tracer.advised_at = tracer.prober.now
         if self._index == 0:
             tracer.notebook.rows["identities"] += advice.identities.items()
         returned = dict.fromkeys(self._held, 0.0)

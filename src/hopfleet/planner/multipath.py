@@ -7,11 +7,13 @@ from itertools import cycle, islice
 
 from hopfleet.budget.odds import Context
 from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.findings import Stage
 from hopfleet.core.tasks import Group
-from hopfleet.planner.brackets import Bracket, ask_between
+from hopfleet.planner.brackets import Bracket, ask_between, comes_through
 from hopfleet.planner.coverage import Stretch
 from hopfleet.planner.faces import unmask
 from hopfleet.planner.stitch import Shy, stitch
+from hopfleet.planner.tallies import count_down
 from hopfleet.planner.trace import Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
@@ -20,7 +22,6 @@ FLOWS_PER_GAP = 6
 MOST_WAVES = 3  # for an interface that few flows reach
 STEPS_BACK = 2  # to tell a new link from a flow that came by another router
 PATHS_SAMPLED = 40
-COOLER = 1.5  # times, for a router to be asked in place of the hot one before it
 BRANCH_CHANCE = 0.8  # that the expected router answers
 
 
@@ -50,8 +51,9 @@ class Branches:
         onward = self._tree.onward.get(address)
         return onward is not None and not (onward.far and self._coverage.is_rare(onward.far))
 
-    async def enumerate(self) -> None:
-        """Top up what the tree's paths come by, and what that brings to light."""
+    async def enumerate(self, *, resumed: bool) -> None:
+        """Top up what the tree's paths come by, and what that brings to light. If an earlier owner
+        began, only its unfinished searches are `resumed`."""
         tracer, tree = self._tracer, self._tree
         sampled = min(tracer.vantages, PATHS_SAMPLED)
         for vantage in tracer.rng.sample(range(tracer.vantages), sampled):
@@ -59,6 +61,12 @@ class Branches:
             tree.infer(vantage, path)
             for hop, far in path:
                 self._passers.setdefault(tracer.ledger.identity(far), []).append((vantage, hop))
+        if resumed:
+            searches = self._coverage.searches
+            tree.unexplored = [s for s in tree.unexplored if (tree.prefix, s.far) in searches]
+            for far in {stretch.far for stretch in tree.unexplored}:
+                del searches[tree.prefix, far]
+        tracer.notebook.note("stages", tree.prefix, Stage.SEARCHING)
         self._begin()
         await self._group.finish()
         await unmask(tracer, tree)
@@ -73,6 +81,7 @@ class Branches:
         for stretch in stretches:
             self._stretch_at.setdefault(stretch.far, stretch)
             if is_identity(stretch.far) and self._coverage.wants(stretch):
+                self._coverage.searches[tree.prefix, stretch.far] += 1
                 self._group.start(self._top_up(stretch))
         while tree.gaps:
             gap = tree.gaps.pop()
@@ -85,6 +94,7 @@ class Branches:
         self._topping.add(far)
         own = cycle(self._tree.sightings[stretch])
         for _ in range(MOST_WAVES):
+            await tracer.fresh_news()
             alone = is_first * coverage.due_at(far)
             flows = max(alone, coverage.due_along(stretch))
             wave = self._strangers(stretch, flows, by_link=True)
@@ -104,6 +114,7 @@ class Branches:
             coverage.under_way[far] -= len(wave)
             if not any(answers):
                 break
+        count_down(coverage.searches, (self._tree.prefix, far))
 
     def _strangers(self, stretch: Stretch, most: int, *, by_link: bool) -> list[Place]:
         """Vantages that have not been asked at the interface's router, but are inferred to pass
@@ -124,9 +135,7 @@ class Branches:
     def _count(self, stretch: Stretch, key: int, answer: Address | None) -> None:
         """A flow is evidence about the stretch that it took, whichever it was sent to."""
         coverage, identity = self._coverage, self._tracer.ledger.identity
-        coverage.promised[key] -= 1
-        if not coverage.promised[key]:
-            del coverage.promised[key]
+        count_down(coverage.promised, key)
         if answer is None:
             return
         same = identity(answer) == identity(stretch.far)
@@ -139,15 +148,15 @@ class Branches:
         """Who answers a new flow where the stretch's interface did. `key` is what the flow was
         counted under."""
         tracer, tree, (near, far, _) = self._tracer, self._tree, stretch
-        identity = tracer.ledger.identity
+        identity, fans = tracer.ledger.identity, self._fans
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
         trace.flow.optional = not is_needed
-        other, fan = None, self._fans[near and identity(near)]
+        other, fan = None, fans[near and identity(near)]
+        bracket = Bracket(near, far, next(iter(stretch.after), None))
         with suppress(Abandoned):
-            if key is not None and not is_needed and await self._passes(trace, stretch, hop):
+            if key is not None and not is_needed and await comes_through(trace, hop, bracket, fans):
                 self._count(stretch, key, far)
                 return far
-            bracket = Bracket(near, far, next(iter(stretch.after), None))
             other = await ask_between(
                 trace, hop, bracket, "branch", fan, BRANCH_CHANCE, self._joins
             )
@@ -183,21 +192,6 @@ class Branches:
         if isinstance(stop, End) or (last := trace.routers[stop]) in self._tree.onward:
             return False
         return last in self._tracer.graph.fars and not self._coverage.is_rare(last)
-
-    async def _passes(self, trace: Trace, stretch: Stretch, hop: int) -> bool:
-        """Whether the cooler router after the stretch's shows that a flow has come through it."""
-        tracer, graph, (_, far, after) = self._tracer, self._tracer.graph, stretch
-        if not (after and tracer.is_hot(far)) or COOLER * tracer.heat(after[0]) > tracer.heat(far):
-            return False
-        if graph.may_pair(after[0]) or graph.may_pair(far) or not graph.joins(far, after[0], 0):
-            return False
-        fan = self._fans[tracer.ledger.identity(far)]
-        await trace.probe(hop + 1, "branch", fan, after[0], BRANCH_CHANCE)
-        answer = trace.routers.get(hop + 1)
-        if answer is None or not graph.joins(far, answer, 0):
-            return False
-        tracer.ledger.account(far).spared += 1  # so that its stretches stay within their cap
-        return True
 
     def _is_parallel(self, stretch: Stretch, other: Address) -> bool:
         identity, (near, far, _) = self._tracer.ledger.identity, stretch

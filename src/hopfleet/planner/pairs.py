@@ -47,6 +47,7 @@ class Pairs:
         self._fans: dict[Address, set[Address]] = {}  # all that answered a full search for each
         # Flows, by their payer.
         self._idle = tracer.notebook.tallies.counter("idle", tuple[Address, bool])
+        self._strays = tracer.notebook.tallies.set("strays", Address)  # found outside any tree
         self._swept: set[tuple[int, Address]] = set()  # a tree, for the faces of an address
 
     def join(self, prefix: int, tree: Tree) -> None:
@@ -60,7 +61,7 @@ class Pairs:
 
     def notice_all(self) -> None:
         for _, far, _ in self._graph.passages:
-            if self._needs_search(far):
+            if self._graph.may_pair(far) or far in self._strays:
                 self.notice(far)
 
     def notice(self, far: Address) -> None:
@@ -80,6 +81,7 @@ class Pairs:
 
         with suppress(Abandoned):
             await trace.backward(hop, stops)
+        self._strays.update(new)
         for address in new:
             self.notice(address)
 
@@ -124,6 +126,7 @@ class Pairs:
         context, is_egress = Context(one_router=True), graph.is_egress(far)
         known = self._fans.get(far, set())
         answers, sent = {far} | known | self._parallels(far), 0
+        await self._tracer.fresh_news()
         while self._can_pay(near, far):
             paired = all(self.joins(near, a) for a in answers if graph.may_pair(a))
             if paired and len(known) > 1:
@@ -198,9 +201,9 @@ class Pairs:
         far, bracket = None, Bracket(near, guess, self._after(tree, guess))
         with suppress(Abandoned):
             far = await ask_between(trace, hop, bracket, pool, context, 1.0, self.joins)
-        if hop not in trace.routers:
+        if far is None or hop not in trace.routers:
             return far
-        if far and (graph.may_pair(far) or far not in graph.nears) and not self.joins(near, far):
+        if (graph.may_pair(far) or far not in graph.nears) and not self.joins(near, far):
             await self.follow(trace, hop)
             before = trace.routers.get(hop - 1)
             if before and not graph.joins(before, far, 0):

@@ -123,8 +123,9 @@ async def _resume_trees(
     sites.relate()
     await tracer.prober.sleep(NEWS_S)
     forest.pairs.notice_all()
-    for link, (vantage, prefix, hop, target, flow) in tracer.graph.passages.items():
-        if link not in tracer.graph.links and link not in tracer.graph.doubters:
+    for link in tracer.graph.unchecked:
+        if link not in tracer.graph.links:
+            vantage, prefix, hop, target, flow = tracer.graph.passages[link]
             trace = _retrace(tracer, block_of, vantage, prefix, target, flow)
             survey.group.start(_cross_again(survey, trace, hop, link[1], trees.get(prefix)))
     for address, hop, vantage, prefix, target, flow in _loose_ends(tracer, saved):
@@ -138,7 +139,7 @@ def _forget_unsent(tracer: Tracer) -> None:
     for far, flows in coverage.under_way.items():
         if flows:
             coverage.top_ups[far] -= flows
-            coverage.under_way[far] = coverage.askers[tracer.ledger.identity(far)] = 0
+            coverage.under_way[far] = 0
 
 
 def _loose_ends(tracer: Tracer, saved: Saved) -> list[Row]:

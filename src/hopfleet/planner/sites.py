@@ -144,6 +144,7 @@ class Sites:
             trees = list(site.trees)
             for tree in trees:
                 await tree.ready
+            await tracer.fresh_news()
             site.kinds = distinct(tracer, trees)
             kinds = self._related_kinds(site)
             is_trusted = len(site.placed) >= SITE_TRUST or tracer.closing

@@ -18,6 +18,13 @@ WATCH_EVERY = 8  # batches
 Changes = list[tuple[Any, Any]]  # a value of None removes its key
 
 
+def count_down(counter: Counter[K], key: K) -> None:
+    """Leave no entry at zero."""
+    counter[key] -= 1
+    if counter[key] <= 0:
+        del counter[key]
+
+
 class _Counter(Counter[K]):
     def __init__(self, saved: Mapping[K, int], most: float) -> None:
         dict.update(self, saved)

@@ -22,6 +22,10 @@ if TYPE_CHECKING:
 
 FIRST_START_HOP = 10
 
+# Without news for this long the keeper is away, and after this long it is no longer waited for.
+STALE_NEWS_S, MOST_NEWS_WAIT_S = 1.0, 10.0
+NEWS_POLL_S = 0.5, 1.5  # so that searches do not all go on at once
+
 # Routers that have answered this often, and this share of the most that any has, are spared.
 LEAST_HOT, HOT_SHARE = 300, 0.25
 MOST_CHOSEN, CHOSEN_SHARE = 300, 0.1  # times for one router, and more by the hottest one's replies
@@ -43,6 +47,7 @@ class Tracer:
         self.last_hops: dict[Address, int] = {}  # how many traces ended at each
         self.loops: set[Address] = set()  # interfaces that some path goes round
         self.identified: Future[None] = Future()  # the keeper has said which addresses are one
+        self.advised_at = prober.now  # when it last had all the news
         self.mature: Future[None] = Future()  # most trees are grown, so most links are known
         self.closing = False  # so little is left that what can wait for the next round should
         self.usual_length = float(FIRST_START_HOP)
@@ -104,6 +109,12 @@ class Tracer:
         flow = self.flow(vantage, prefix, priority)
         flow.optional = True
         return flow
+
+    async def fresh_news(self) -> None:
+        """Wait out a keeper's takeover. A search planned without new identities and other shards'
+        links would repeat much."""
+        while STALE_NEWS_S < self.prober.now - self.advised_at < MOST_NEWS_WAIT_S:
+            await self.prober.sleep(self.rng.uniform(*NEWS_POLL_S))
 
     async def any_vantage(self, shunned: Container[int] = ()) -> int | None:
         """One with a live agent, or None when the fleet has been without any for too long.

@@ -16,6 +16,7 @@ from hopfleet.planner.keeper import Keeper
 from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
 
 TAKE_OVER_S = TERM_S * (1 + MAX_DRIFT)  # after the last renewal
+KEEPER_STEP_S = 0.08  # about what one takes a real keeper that is catching up
 CALL_TIMEOUT_S = 1.0
 BUSY_TICK_S = 0.001
 SAVE_EVERY_S = 0.1
@@ -110,7 +111,7 @@ class KeeperProcess(Holder):
 
     def _tick(self) -> None:
         self.keeper.tick(self.clock())
-        self.after(REPORT_S, self._tick)
+        self.after(KEEPER_STEP_S if self.keeper.busy else REPORT_S, self._tick)
 
 
 class ShardProcess(Holder):
