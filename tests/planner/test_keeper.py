@@ -62,9 +62,9 @@ def test_a_predecessors_wrong_guess_serves_only_until_the_evidence_is_weighed():
     apart = links([a], addresses("e", 2)) + links([b], addresses("f", 2))
     keeper = Keeper(JOB, 2, 0.0, [to_findings({"links": apart, "identities": [(b, a)]})])
     assert advice(keeper).identities[b] == a
-    assert not advice(keeper).current
+    assert not advice(keeper).weighed
     assert caught_up(keeper)[b] == b
-    assert advice(keeper).current
+    assert advice(keeper).weighed
 
 
 def test_a_router_keeps_the_name_that_its_leases_and_tallies_go_by():

@@ -268,4 +268,6 @@ class _ShardWorker(_Worker):
                 log.debug("no advice: %s", error)
             else:
                 self.planner.follow(advice, monotonic())
+                if not advice.current:
+                    continue
             await asyncio.sleep(began + REPORT_S - monotonic())

@@ -33,6 +33,7 @@ class Advice(msgspec.Struct):
     shares: dict[Address, float]
     term_s: float  # of the shares, from when the Report was sent
     current: bool  # no more news is waiting
+    weighed: bool  # it has caught up with the saved evidence, so identities are fresh
     all_traced: bool
 
 

@@ -111,6 +111,7 @@ class Forest:
         self, block: Block, tree: Tree, trace: Trace | None, end: End | None, start: int
     ) -> None:
         tracer = self._tracer
+        await tracer.informed
         if self._heritage:
             await self._heritage.ready
         if trace is not None:
@@ -128,6 +129,7 @@ class Forest:
 
     async def _refine(self, tree: Tree, stages: Container[int], delay_s: float = 0) -> None:
         tracer, is_explored = self._tracer, Stage.EXPLORED in stages
+        await tracer.informed
         tracer.tasks.resolve(tree.ready, None)
         if delay_s and not is_explored:
             await tracer.prober.sleep(delay_s)

@@ -41,7 +41,7 @@ class Keeper:
         self._identities = Identities(job.inventory)
         self._changes: list[tuple[Address, Address]] = []
         self._host_changes: list[tuple[Address, Address | None]] = []
-        self._news: list[tuple[tuple[int, int], bytes]] = []  # by (shard, epoch)
+        self._news: list[tuple[int, bytes]] = []  # after the shard that saved each
         self._traced: set[int] = set()
         if previous is not None:
             self._recall(previous)
@@ -56,9 +56,8 @@ class Keeper:
         self.busy = bool(self._unweighed)  # catching up
 
     def exchange(self, report: Report, now: float, authority_until: float) -> Advice:
-        source = report.shard, report.epoch
         for item in report.news:
-            self._take(source, item)
+            self._take(report.shard, item)
         if report.traced:
             self._traced.add(report.shard)
         history = len(self._history)
@@ -73,7 +72,7 @@ class Keeper:
         while cursor < history + len(self._news) and sum(map(len, news)) < MOST_NEWS_BYTES:
             if cursor < history:
                 news += _as_news(self._history[cursor])
-            elif self._news[cursor - history][0] != source:
+            elif self._news[cursor - history][0] != report.shard:
                 news.append(self._news[cursor - history][1])
             cursor += 1
         return Advice(
@@ -84,9 +83,12 @@ class Keeper:
             identities=dict(self._changes[identity_cursor:]),
             host_cursor=len(self._host_changes),
             hosts=dict(self._host_changes[host_cursor:]),
-            shares=self._shares.grant(source, report.demand, report.held, now),
+            shares=self._shares.grant(
+                (report.shard, report.epoch), report.demand, report.held, now
+            ),
             term_s=min(TERM_S, 0.99 * (authority_until - now)),
-            current=cursor == history + len(self._news) and not self.busy,
+            current=cursor == history + len(self._news),
+            weighed=not self.busy,
             all_traced=len(self._traced) == self._job.settings.shards,
         )
 
@@ -121,9 +123,9 @@ class Keeper:
             _weigh(last, read_evidence(item))
         self._identities.remember(last.settle())
 
-    def _take(self, source: tuple[int, int], item: bytes) -> None:
+    def _take(self, shard: int, item: bytes) -> None:
         if self._job.settings.shards > 1:
-            self._news.append((source, item))
+            self._news.append((shard, item))
         _weigh(self._identities, read_evidence(item))
 
 

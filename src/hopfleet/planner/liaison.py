@@ -78,6 +78,8 @@ class Liaison:
         ledger.hosts |= advice.hosts
         tracer.tasks.resolve(tracer.identified, None)
         if advice.current:
+            tracer.tasks.resolve(tracer.informed, None)
+        if advice.current and advice.weighed:
             tracer.advised_at = tracer.prober.now
         if self._index == 0:
             tracer.notebook.rows["identities"] += advice.identities.items()

@@ -26,7 +26,7 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Onward, Place, Tree
 
 SPREAD_S = 1.5  # trees set out over this long, or no probe would leave until all had planned
-NEWS_S = 2.0  # for other shards' links to arrive
+LOOSE_ENDS_S = 2.0  # after the trees, many of which will tie them up
 
 ANSWER_COLUMNS = ["vantage", "prefix", "purpose", "target", "flow", "hop_limit", "responder"]
 RESULT_COLUMNS = list(takewhile(SCHEMAS["hops"].names.__contains__, Result.__struct_fields__))
@@ -120,8 +120,9 @@ async def _resume_trees(
             sites.place(site, prefix)
         else:
             sites.plant(site, Tree(tracer, prefix, site.block.priority), None, None)
+    await tracer.informed
     sites.relate()
-    await tracer.prober.sleep(NEWS_S)
+    await tracer.prober.sleep(LOOSE_ENDS_S)
     forest.pairs.notice_all()
     for link in tracer.graph.unchecked:
         if link not in tracer.graph.links:

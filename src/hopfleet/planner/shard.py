@@ -155,7 +155,8 @@ class Shard:
         self._saving = None
 
     def report(self, now: float) -> Report:
-        """For the keeper, every REPORT_S, one at a time. A lost Report or Advice is harmless."""
+        """For the keeper, every REPORT_S, or at once after Advice that is not `current`. A lost
+        Report or Advice is harmless."""
         return self._liaison.report(now, traced=self._tracing.done and self._is_saved)
 
     def follow(self, advice: Advice, now: float) -> None:

@@ -47,6 +47,8 @@ class Tracer:
         self.last_hops: dict[Address, int] = {}  # how many traces ended at each
         self.loops: set[Address] = set()  # interfaces that some path goes round
         self.identified: Future[None] = Future()  # the keeper has said which addresses are one
+        # It has had all the news once. Until then, paths that lean on other shards' are cut short.
+        self.informed: Future[None] = Future()
         self.advised_at = prober.now  # when it last had all the news
         self.mature: Future[None] = Future()  # most trees are grown, so most links are known
         self.closing = False  # so little is left that what can wait for the next round should

@@ -143,7 +143,7 @@ class ShardProcess(Holder):
         def follow(_: Report, advice: Advice | None) -> None:
             if advice is not None:
                 self.shard.follow(advice, self.clock())
-            self.at(now + REPORT_S, self._report)
+            self.at(now + (REPORT_S if advice is None or advice.current else TICK_S), self._report)
 
         report = _carried(self.shard.report(now))
         self.call(keeper, keeper.exchange, report, follow, CALL_TIMEOUT_S)
