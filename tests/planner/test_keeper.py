@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import parse
+from hopfleet.core.findings import Stage
 from hopfleet.core.job import Settings
 from hopfleet.core.reports import Report
 from hopfleet.planner.keeper import Keeper
@@ -10,6 +11,7 @@ from hopfleet.planner.news import write_news
 from hopfleet.planner.notebook import to_findings
 from hopfleet.planner.shard import Shard
 from hopfleet.planner.tracer import MOST_NEWS_WAIT_S
+from hopfleet.planner.tree import Tree
 from tests.support.lab import tiny
 
 JOB = tiny(1).job(settings=Settings(shards=2))
@@ -105,3 +107,22 @@ def test_searches_wait_for_a_new_keeper_but_not_for_ever():
 
     assert 5 <= waited_s(5) < 7
     assert MOST_NEWS_WAIT_S <= waited_s(60) < MOST_NEWS_WAIT_S + 2
+
+
+def test_no_tree_grows_before_its_shard_has_the_others_news():
+    shard, plain = Shard(JOB, 1, 0, 2, 0.0), advice(Keeper(JOB, 1, 0.0))
+    tree = Tree(shard.tracer, 0, 0)
+    shard.plan.forest.keep(shard.plan.blocks[0], tree, set(Stage), 0)
+    for current in False, True:
+        shard.follow(replace(plain, current=current), 0.0)
+        shard.tick(0.0, 0.0)
+        assert tree.ready.done == current
+
+
+def test_a_successor_is_told_only_the_news_of_other_shards():
+    keeper = Keeper(JOB, 1, 0.0)
+    news = list(write_news({"links": links(addresses("a", 1), addresses("b", 1))}))
+    advice(keeper, news)
+    for shard, told in (0, []), (1, news):
+        report = Report(shard, 2, 0, 0, 0, 0, [], {}, {}, False)
+        assert keeper.exchange(report, 0.0, 4.0).news == told

@@ -5,7 +5,9 @@ import pytest
 from hopfleet.core.addresses import parse
 from hopfleet.lab.emulator.tables import Hashed
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.planner import spanning
 from hopfleet.planner.multipath import Branches
+from hopfleet.planner.stitch import take_up
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -81,3 +83,20 @@ def test_a_successor_takes_up_only_the_searches_that_were_under_way(tmp_path, mo
     for far in finished:
         del coverage.searches[tree.prefix, far]
     assert searched(resumed=True) == {unfinished}
+
+
+def test_a_successor_goes_on_with_the_traces_that_were_under_way(tmp_path, monkeypatch):
+    first_ids = []
+
+    async def noting(tracer, tree, vantage):
+        if begun := await take_up(tracer, tree, vantage):
+            trace, hop = begun
+            first_ids.append(trace.results[hop].id)
+        return begun
+
+    monkeypatch.setattr(spanning, "take_up", noting)
+    network = tiny(1)
+    crash = Conditions(incidents=(Incident(8, Mishap.CRASH, "shard"),))
+    resumed = Round(network, network.job(), tmp_path / "map", conditions=crash).check_promises()
+    assert resumed.run.failovers == 1
+    assert {id >> 42 for id in first_ids} == {1}  # the epoch that sent them

@@ -2,6 +2,8 @@
 
 from collections import deque
 
+import msgspec
+
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe
 from hopfleet.planner.desk import Desk
@@ -79,12 +81,18 @@ class SweepShard:
         return self.desk.counters
 
 
+class IdleAdvice(msgspec.Struct):
+    current: bool = True
+
+
 class IdleKeeper:
+    busy = False
+
     def __init__(self, job, epoch, now, saved, previous):
         pass
 
     def exchange(self, report, now, authority_until):
-        return "advice"
+        return IdleAdvice()
 
     def tick(self, now):
         pass

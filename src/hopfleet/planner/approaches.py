@@ -27,6 +27,7 @@ class Approaches:
         self.checks: Counter[tuple[int, Address]] = Counter()  # of a vantage's interface
         self.errors: Counter[tuple[int, Address]] = Counter()
         self.branching: Counter[Address] = Counter()  # positive if a silent router has siblings
+        self.unsettled: Counter[tuple[int, Address]] = Counter()  # a tree's doubts about a router
         self.contexts: defaultdict[Address, Context] = defaultdict(Context)  # of checks, by router
         self._notebook = notebook
         self._seen_by = seen_by

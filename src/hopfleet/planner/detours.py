@@ -9,6 +9,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Stage
 from hopfleet.planner.approaches import Hop
 from hopfleet.planner.graph import anonymous
 from hopfleet.planner.stitch import stitch
@@ -73,9 +74,10 @@ async def check(tracer: Tracer, tree: Tree, doubt: Doubt) -> None:
         await _reroute(trace, tree, doubt.hop)
 
 
-async def review(tracer: Tracer, tree: Tree) -> None:
+async def review(tracer: Tracer, tree: Tree, *, resumed: bool) -> None:
     """Check a tree's paths where the grown map gives cause for doubt. One vantage is asked for all
-    that share a doubt, and the others only if it proves right."""
+    that share a doubt, and the others only if it proves right. If an earlier owner began, only its
+    unsettled doubts are `resumed`."""
     await tracer.mature
     doubts: defaultdict[Address, list[Doubt]] = defaultdict(list)
     reviewed = min(tracer.vantages, REVIEWED_PER_PREFIX * tree.weight)
@@ -83,7 +85,11 @@ async def review(tracer: Tracer, tree: Tree) -> None:
         _cut_short(tracer, tree, vantage)
         for doubt in _doubts(tracer, tree, vantage):
             doubts[tracer.ledger.identity(doubt.about)].append(doubt)
-    rerouted: set[int] = set()
+    unsettled, rerouted = tracer.approaches.unsettled, set[int]()
+    left = [about for about in doubts if not resumed or (tree.prefix, about) in unsettled]
+    for about in left:
+        unsettled[tree.prefix, about] = 1
+    tracer.notebook.note("stages", tree.prefix, Stage.REVIEWING)
 
     async def is_wrong(doubt: Doubt) -> bool:
         can_wait = tracer.closing and not doubt.is_silent
@@ -93,11 +99,13 @@ async def review(tracer: Tracer, tree: Tree) -> None:
             await _reroute(trace, tree, doubt.hop)
         return trace is not None
 
-    async def settle(first: Doubt, *others: Doubt) -> None:
+    async def settle(about: Address) -> None:
+        first, *others = dict.fromkeys(doubts[about])
         if await is_wrong(first):
             await tracer.tasks.gather(map(is_wrong, others))
+        del unsettled[tree.prefix, about]
 
-    await tracer.tasks.gather(settle(*dict.fromkeys(shared)) for shared in doubts.values())
+    await tracer.tasks.gather(map(settle, left))
 
 
 def _cut_short(tracer: Tracer, tree: Tree, vantage: int) -> None:

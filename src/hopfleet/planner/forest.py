@@ -134,7 +134,7 @@ class Forest:
         if delay_s and not is_explored:
             await tracer.prober.sleep(delay_s)
         if Stage.REVIEWED not in stages:
-            self._group.start(self._review(tree))
+            self._group.start(self._review(tree, resumed=Stage.REVIEWING in stages))
         if not is_explored:
             tracer.tasks.spawn(self._go_on_after(tree, PATIENCE_S))
             branches = Branches(tracer, tree, self.pairs.joins)
@@ -154,9 +154,9 @@ class Forest:
             self._tracer.tasks.resolve(tree.explored, None)
             self.explored += 1
 
-    async def _review(self, tree: Tree) -> None:
+    async def _review(self, tree: Tree, *, resumed: bool) -> None:
         await tree.explored
-        await review(self._tracer, tree)
+        await review(self._tracer, tree, resumed=resumed)
         self._tracer.notebook.note("stages", tree.prefix, Stage.REVIEWED)
 
     def _enrol(self, block: Block, tree: Tree) -> None:

@@ -12,7 +12,7 @@ from functools import partial
 
 from hopfleet.core.addresses import Address
 from hopfleet.planner.approaches import Hop
-from hopfleet.planner.stitch import stitch
+from hopfleet.planner.stitch import stitch, take_up
 from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
@@ -85,7 +85,8 @@ class Graft:
     async def takes(self, telling: Iterable[int]) -> bool:
         """`telling` vantages have told similar trees apart before."""
         tracer, base = self._tracer, self._base
-        wave = [v for v in telling if v in base.tree.crossings and v not in self._checked]
+        first = [*self._tree.begun, *telling]
+        wave = [v for v in first if v in base.tree.crossings and v not in self._checked]
         most_gates = min(max(12, tracer.vantages // 3), 48)
         few = 1 + tracer.vantages // VANTAGES_PER_DISSENTER
         while len(self.dissenters) <= few + self._passes // PASSES_PER_DISSENTER:
@@ -125,10 +126,9 @@ class Graft:
     async def _check(self, vantage: int) -> None:
         tracer, tree, base = self._tracer, self._tree, self._base
         shared = base.up_to_gate(vantage, self._inner)
-        hop, gate = shared[-1]
-        trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
         with suppress(Abandoned):
-            hop = await self._first_probe(trace, hop, gate)
+            begun = await take_up(tracer, tree, vantage)
+            trace, hop = begun or await self._begin(vantage, *shared[-1])
             hops = await stitch(trace, tree, hop, dict(shared))
             if not hops:
                 return
@@ -144,21 +144,22 @@ class Graft:
             common = set(shared)
             tree.extend(path[max((i for i, h in enumerate(path) if h in common), default=-1) :])
 
-    async def _first_probe(self, trace: Trace, hop: int, gate: Address) -> int:
+    async def _begin(self, vantage: int, hop: int, gate: Address) -> tuple[Trace, int]:
         """At the gate or, if that is hot, at the first router after it that is not. Where the tree
         does not say which come after it, the base's are the best guess."""
         tracer, tree = self._tracer, self._tree
+        trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
         if gate in tree.onward:
             rest = tree.rest(hop, gate)
         else:
-            rest = [each for each in self._base.tree.path(trace.flow.vantage) if each[0] > hop]
+            rest = [each for each in self._base.tree.path(vantage) if each[0] > hop]
         ahead = [(hop, gate), *rest]
         for at, guess in ahead:
             is_hot = bool if at == ahead[-1][0] else partial(tracer.is_hot, guess)
             chance = CHECK_CHANCE if at == hop or gate in tree.onward else BASE_CHANCE
             if not is_hot() and await trace.probe_unless(is_hot, at, "check", None, guess, chance):
                 break
-        return at
+        return trace, at
 
     async def _is_balanced(self, trace: Trace, hop: int, gate: Address) -> bool:
         """Whether a trace missed the gate only because its flow took another branch."""

@@ -44,6 +44,7 @@ def _keep_evidence(tracer: Tracer) -> None:
     graph.idle_sweeps = tallies.counter("idle_sweeps", tuple[Address, Address])
     approaches.checks = tallies.counter("checks", tuple[int, Address])
     approaches.errors = tallies.counter("errors", tuple[int, Address])
+    approaches.unsettled = tallies.counter("unsettled", tuple[int, Address])
     approaches.branching = tallies.counter("branching", Address)
 
 

@@ -112,8 +112,7 @@ class Prober:
         self.funnels: dict[int, Funnel] = {}  # of prefixes that many vantages probe at once
         self.refusers: dict[int, Address] = {}  # who answers probes past the end of each prefix
         self.seen_by: dict[Address, int] = {}  # a vantage for each router interface
-        # An earlier owner's results, by vantage, target, flow and hop limit. Each serves once.
-        self.inherited: dict[tuple[int, Address, int, int], Result] = {}
+        self._inherited: dict[tuple[int, Address, int, int], Result] = {}
         self._toward: defaultdict[int, Pool] = defaultdict(lambda: Pool(local=True))  # by priority
         # By vantage and hop limit.
         self._lanes: defaultdict[tuple[int, int], Funnel] = defaultdict(lambda: Funnel(LANE_WIDTH))
@@ -155,9 +154,9 @@ class Prober:
         if flow.stage is None:
             flow.stage = STAGES.get(pool, 0)
         future: Future[Result | None] = Future()
-        if self.inherited and not flow.roams:
+        if self._inherited and not flow.roams:
             key = flow.vantage, flow.target, flow.flow, hop_limit
-            if result := self.inherited.pop(key, None):
+            if result := self._inherited.pop(key, None):
                 self.tasks.resolve(future, result)
                 return future
         pools: tuple[Pool, ...] = self.pools[pool], self._toward[flow.priority]
@@ -192,6 +191,10 @@ class Prober:
             request.also = request.also + self._haunts.footprint((flow.priority // 2, hop_limit))
         self._submit(request)
         return future
+
+    def inherit(self, vantage: int, result: Result) -> None:
+        """Answer the first probe like this one from an earlier owner's result."""
+        self._inherited.setdefault((vantage, result.target, result.flow, result.hop_limit), result)
 
     def sleep(self, seconds: float) -> Future[None]:
         alarm: Future[None] = Future()

@@ -1,7 +1,7 @@
 """Taking up a shard from what its earlier owners saved."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from itertools import takewhile
 from typing import Any
@@ -23,7 +23,7 @@ from hopfleet.planner.stitch import stitch
 from hopfleet.planner.survey import Survey
 from hopfleet.planner.trace import Abandoned, End, Trace
 from hopfleet.planner.tracer import Tracer
-from hopfleet.planner.tree import Onward, Place, Tree
+from hopfleet.planner.tree import Begun, Onward, Place, Tree
 
 SPREAD_S = 1.5  # trees set out over this long, or no probe would leave until all had planned
 LOOSE_ENDS_S = 2.0  # after the trees, many of which will tie them up
@@ -67,12 +67,28 @@ def _inherit_census(tracer: Tracer, block_of: Mapping[int, Block], saved: Saved)
         ~pc.field("prefix").isin(saved["ends"]["prefix"].combine_chunks())
         & (pc.field("prefix") != NO_PREFIX)
     )
-    for vantage, prefix, *columns in to_rows(hops.select(["vantage", "prefix", *RESULT_COLUMNS])):
-        result = msgspec.convert(columns, Result)
+    for vantage, prefix, result in _results(hops):
         if result.flow == census_flow(result.target):
-            key = vantage, result.target, result.flow, result.hop_limit
-            tracer.prober.inherited.setdefault(key, result)
+            tracer.prober.inherit(vantage, result)
             block_of[prefix].begun[prefix] = vantage
+
+
+def _inherit_traces(tracer: Tracer, growing: Mapping[int, Tree], saved: Saved) -> None:
+    """The first flow toward each tree from each vantage that has no path yet."""
+
+    hops = saved["hops"].filter(pc.field("prefix").isin(pa.array(list(growing), pa.uint32())))
+    pairs = pc.add(pc.shift_left(hops["prefix"].cast(pa.int64()), 16), hops["vantage"])
+    crossed = [p << 16 | vantage for p, tree in growing.items() for vantage in tree.crossings]
+    has_path = pc.is_in(pairs, pa.array(crossed, pa.int64()))
+    for vantage, prefix, result in _results(hops.filter(pc.invert(has_path))):
+        begun = Begun(result.target, result.flow, result.hop_limit)
+        if growing[prefix].begun.setdefault(vantage, begun)[:2] == begun[:2]:
+            tracer.prober.inherit(vantage, result)
+
+
+def _results(hops: pa.Table) -> Iterator[tuple[int, int, Result]]:
+    for vantage, prefix, *columns in to_rows(hops.select(["vantage", "prefix", *RESULT_COLUMNS])):
+        yield vantage, prefix, msgspec.convert(columns, Result)
 
 
 async def _resume_trees(
@@ -96,6 +112,7 @@ async def _resume_trees(
     forest.pairs.resume(to_rows(saved["searches"]))
 
     bases: dict[int, int] = dict(to_rows(saved["trees"]))
+    _inherit_traces(tracer, {p: tree for p, tree in trees.items() if p not in bases}, saved)
     for prefix, tree in trees.items():
         block = block_of[prefix]
         site = sites.site(block, last_hops[prefix])
@@ -129,9 +146,12 @@ async def _resume_trees(
             vantage, prefix, hop, target, flow = tracer.graph.passages[link]
             trace = _retrace(tracer, block_of, vantage, prefix, target, flow)
             survey.group.start(_cross_again(survey, trace, hop, link[1], trees.get(prefix)))
+    retraced = tracer.notebook.tallies.set("retraced", Address)  # some stay loose for good
     for address, hop, vantage, prefix, target, flow in _loose_ends(tracer, saved):
-        trace = _retrace(tracer, block_of, vantage, prefix, target, flow)
-        survey.group.start(_cross_again(survey, trace, hop, address, trees.get(prefix)))
+        if address not in retraced:
+            retraced.add(address)
+            trace = _retrace(tracer, block_of, vantage, prefix, target, flow)
+            survey.group.start(_cross_again(survey, trace, hop, address, trees.get(prefix)))
 
 
 def _forget_unsent(tracer: Tracer) -> None:

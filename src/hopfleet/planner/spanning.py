@@ -11,7 +11,7 @@ from hopfleet.core.tasks import Group, Task, Turnstile
 from hopfleet.planner.approaches import Hop
 from hopfleet.planner.detours import check_approach
 from hopfleet.planner.heritage import Heritage, OldPath
-from hopfleet.planner.stitch import stitch
+from hopfleet.planner.stitch import stitch, take_up
 from hopfleet.planner.trace import Abandoned, Trace
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
@@ -82,6 +82,16 @@ class Spanner:
             self._group.start(check_approach(tracer, tree, vantage, crossing))
 
     async def _cross(self, tree: Tree, vantage: int) -> Hop | None:
+        trace, hop = await take_up(self._tracer, tree, vantage) or await self._begin(tree, vantage)
+        if crossing := self._junction_behind(tree, trace, hop):
+            tree.cross(vantage, crossing)
+            return crossing
+        if hops := await stitch(trace, tree, hop):
+            return hops[0]
+        tree.tried.add(vantage)
+        return None
+
+    async def _begin(self, tree: Tree, vantage: int) -> tuple[Trace, int]:
         tracer = self._tracer
         trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority))
         stale_at, better = 0.0, False
@@ -99,14 +109,7 @@ class Spanner:
             if await trace.probe_unless(
                 can_aim_better, aim.hop, pool, context, aim.guess, AIM_CHANCE
             ):
-                break
-        if crossing := self._junction_behind(tree, trace, aim.hop):
-            tree.cross(vantage, crossing)
-            return crossing
-        if hops := await stitch(trace, tree, aim.hop):
-            return hops[0]
-        tree.tried.add(vantage)
-        return None
+                return trace, aim.hop
 
     def _junctions(self, tree: Tree, vantage: int) -> list[tuple[float, int, Address]]:
         """The interfaces in both stop sets. The least is the likeliest: it makes the shortest path,

@@ -78,6 +78,16 @@ async def stitch(
     return hops
 
 
+async def take_up(tracer: Tracer, tree: Tree, vantage: int) -> tuple[Trace, int] | None:
+    """The vantage's `begun` trace and its first hop, which saved results answer."""
+    if (begun := tree.begun.pop(vantage, None)) is None:
+        return None
+    trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority, roam=False))
+    trace.flow.target, trace.flow.flow, hop = begun
+    await trace.probe(hop, "blind", tracer.blind[hop])
+    return trace, hop
+
+
 class Shy:
     """A stop set that also stops short of hot routers."""
 

@@ -24,6 +24,14 @@ class Onward(NamedTuple):
     depth: int  # hops from here to the last router
 
 
+class Begun(NamedTuple):
+    """A trace that an earlier owner left unfinished, and the hop that it asked first."""
+
+    target: Address
+    flow: int
+    hop: int
+
+
 def _keep(places: list[Place], place: Place) -> None:
     if len(places) < SIGHTINGS_KEPT:
         places.append(place)
@@ -39,6 +47,7 @@ class Tree:
         self.priority = priority
         self.onward: dict[Address, Onward] = {}
         self.crossings: dict[int, Hop] = {}
+        self.begun: dict[int, Begun] = {}  # by vantage
         self.tried: set[int] = set()  # vantages from which no router answers
         self.block_size = 1  # prefixes
         self.forebear: int | None = None  # the tree of the last round that its prefix was in
