@@ -49,7 +49,7 @@ class Stage(IntEnum):
     LOOPED = 1
     REVIEWED = 2
     SEARCHING = 3  # for branches; EXPLORED follows
-    REVIEWING = 4
+    REVIEWING = 4  # REVIEWED follows
 
 
 def _schema(**columns: pa.DataType) -> pa.Schema:

@@ -75,7 +75,6 @@ def _inherit_census(tracer: Tracer, block_of: Mapping[int, Block], saved: Saved)
 
 def _inherit_traces(tracer: Tracer, growing: Mapping[int, Tree], saved: Saved) -> None:
     """The first flow toward each tree from each vantage that has no path yet."""
-
     hops = saved["hops"].filter(pc.field("prefix").isin(pa.array(list(growing), pa.uint32())))
     pairs = pc.add(pc.shift_left(hops["prefix"].cast(pa.int64()), 16), hops["vantage"])
     crossed = [p << 16 | vantage for p, tree in growing.items() for vantage in tree.crossings]
