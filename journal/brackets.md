@@ -59,3 +59,9 @@ None of these was committed. All are from the simulator.
 
 So the ledger has little left to give. A bottleneck router gets 30 to 40 replies a second in most rounds, which is the safe
 Poisson rate less what shards and hosts waste. A warm round's 40 on every network would need a higher chance of an overrun.
+
+## Tails that remain
+
+Two of 14 real `medium` rounds without faults ended slowly. Seed 13102 took 185 s over its last 70,000 probes, probably in sorting; the log that would tell was not kept.
+Seed 13303 took 100 s over 9,000. There, spot checks stood at four pieces of one hub, each with a queue under the limit of 500 and 3 to 10 replies a second.
+That limit should be a time and not a length. It is unchanged, since it is not known how many of those checks were of silences, which must not be dropped.

@@ -90,10 +90,10 @@ and under keys that have changed as identities merged. The second change marked 
 
 Real `medium` rounds with a fault every 30 s still cost 0.7 to 12.6% more probes in six pairs, and two missed the gate: seeds 12003 and 12004 had 98.94% and 98.72% of their
 links, against 99.46% and 99.42% without faults. I blamed the second change and took it out (7e964f7). That was wrong: see [below](#a-keeper-that-never-caught-up).
-Without it, five pairs cost 2.6 to 7.0%. It has not been tried again with the keeper mended.
+Without it, five pairs cost 2.6 to 7.0%.
 
 Spot checks and second sortings that were waiting are not taken up either. On nine other networks the crashes made sorting send 1.5 points fewer probes, paths fell from 97.1 to 96.6%,
-and untrue silences rose from 10 to 24 in 10,000. The goal of 2% needs the work that waits to be saved, and not only the work that is done.
+and untrue silences rose from 10 to 24 in 10,000.
 
 Killing or pausing a quarter of the agents every 30 s costs under 1%. The simulator still starts a successor at the end of the term, ready at once.
 
@@ -116,5 +116,49 @@ Both seeds lose processes early, 12004 its keeper three times. In the simulator,
 next part of the saved evidence only if it was settled at the start of a tick, and while shards probe, news comes between any two ticks. So it worked without the old evidence
 until the round went quiet, and the seventh row changed nothing. It now looks after resolving.
 
-That wins back a third: 99.18% on those eight, and such rounds take 163 s against 143. The rest is not explained. The seventh row is worth trying again, and a new keeper
-still does not clear its predecessor's hosts.
+That wins back a third: 99.18% on those eight, and such rounds take 163 s against 143. The rest lay in the saved identities.
+
+## A keeper without its predecessor's guesses
+
+A new keeper took each saved identity as a vote, as a warm round does. But identities from a round's first minute are generous guesses, and with a vote they were never undone.
+A false merge also makes a pair look known, so its search is skipped. Six simulated networks of 25,000 prefixes (seeds 13001 to 13006) lost their keeper at 14, 29 and 44 s:
+
+| | seconds | more probes | link recall, % | paths, % |
+|---|--:|--:|--:|--:|
+| no crash | 110 | | 99.47 | 97.2 |
+| saved identities vote (b5b92ce) | 121 | 1.6% | 99.38 | 96.5 |
+| they vote until the evidence is weighed | 124 | 3.0% | 99.46 | 97.1 |
+| the same, and searches wait for the keeper | 111 | 2.1% | 99.46 | 97.3 |
+| they only serve, while the evidence is resolved afresh | 121 | 4.0% | 99.53 | 97.2 |
+| **the same, catching up without a pause, and searches wait** | 109 | 1.3% | 99.53 | 97.5 |
+
+Right identities cost more probes than wrong ones, which had hidden what the keeper's absence costs: for five seconds each shard explores what the others do, under keys that are about to merge.
+So searches and sortings wait, for at most 10 s. Stopping all probing was not built, since the rest does not need the keeper.
+
+The last row has a price. New addresses get no identity while the keeper catches up, and that took 32 s of CPU on a finished `meridian` round's evidence, in steps of at most 1 s.
+Early in a round, when new addresses matter most, there is little to weigh. Neither has been tried in a running `meridian` round. The third row's code was never committed.
+
+## Saving the work that waits
+
+Ten such networks lost two shards and the keeper every 30 s. One run each, and the mean moves by about half a point by chance.
+
+| | more probes | link recall, % | paths, % |
+|---|--:|--:|--:|
+| no crash | | 99.49 | 97.2 |
+| b5b92ce (nine of them) | 3.7% | 99.50 | 96.4 |
+| the new keeper, and each tree's unfinished searches are a tally | 1.6% | 99.53 | 96.6 |
+| **and the five below** | 0.2% | 99.47 | 96.9 |
+| and second sortings that were waiting are a tally (nine; against -0.3% without). Not kept | 1.0% | 99.48 | 96.8 |
+
+Counting probes by the task that asked for them showed that a successor did things that no other owner does. It forgot who had been asked at a whole router if one flow there was under way.
+It searched at every interface short of flows, checked again every link that had ever failed its check, learned grafts' gates anew, and took hot routers for cooler than they were.
+
+Real `medium` rounds did not follow: 3.8 to 7.3% on four seeds, on a slow machine that gave them 8 to 16 takeovers each. I guessed that more trees were spanned, and a count of their states showed too few for that.
+
+| cause | fix | real pairs after it |
+|---|---|---|
+| A successor planned while other shards' news was still arriving, so its paths were cut short. The smaller simulated networks have little news | Its trees wait for the news, which it asks for without a pause. It is no longer sent its own | 2.3 to 4.5% on those four |
+| A tree has up to 32 traces under way, and reviews wait long at hot routers. All were begun again | Traces go on along their saved flows. Unsettled doubts are a tally. A loose end is retraced once in a round | 2.2% and 0.7% on two of them |
+
+Six fresh seeds then had [-1.5 to 1.0%](../docs/promises.md#what-faults-cost). That is a balance, and not a takeover without loss: about 0.8% is probes that were not saved or not yet tallied,
+0.2% is counters read again, and dropped checks and sortings give back about 1%.
