@@ -63,5 +63,5 @@ Poisson rate less what shards and hosts waste. A warm round's 40 on every networ
 ## Tails that remain
 
 Two of 14 real `medium` rounds without faults ended slowly. Seed 13102 took 185 s over its last 70,000 probes, probably in sorting; the log that would tell was not kept.
-Seed 13303 took 100 s over 9,000. There, spot checks stood at four pieces of one hub, each with a queue under the limit of 500 and 3 to 10 replies a second.
+Seed 13303 took 100 s over 9,000. There, spot checks stood at five routers of one network, each with a queue under the limit of 500 and 3 to 16 replies a second. I first took them for pieces of a hub.
 That limit should be a time and not a length. It is unchanged, since it is not known how many of those checks were of silences, which must not be dropped.
