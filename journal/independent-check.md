@@ -4,9 +4,23 @@ The checkers in `lab/faults` were written with the system, and may share its bli
 and checkers were written apart from it, as black boxes around `hopfleet map`. They use only the
 emulator, its counters and its truth. 43ca9d0, 9a5cee1, fc8f64b and 686c17c each got a new one. None is in the repository.
 
-**At 686c17c all five promises and every gate held, in 74 rounds on one machine (1,532 faults) and 12 [on separate machines](separate-machines.md#the-batch-at-686c17c) (154 faults).**
-None of those networks was `small`. The promises also held at 88fb2f6 (179 rounds, 5,931 faults) and at fc8f64b (163 rounds, 5,256 faults), where 14 and 22 `small` maps missed a gate.
+**At fa9a796 all five promises and every gate held, in 21 rounds on one machine (716 faults).**
+At 686c17c they held in 74 rounds on one machine (1,532 faults) and 12 [on separate machines](separate-machines.md#the-batch-at-686c17c) (154 faults).
+Only one of those networks was `small`. The promises also held at 88fb2f6 (179 rounds, 5,931 faults) and at fc8f64b (163 rounds, 5,256 faults), where 14 and 22 `small` maps missed a gate.
 At df61c2d, promise 2 had been broken in 1 of 76 rounds, which [hosts](hosts.md) answer. At 9a5cee1, all five had held in 102 rounds.
+
+## The batch at fa9a796
+
+**All five promises held in 21 rounds under 716 faults, and every map passed every gate.** A third model took over the checker below, to test the [new takeover](failover.md#saving-the-work-that-waits).
+Seeds 13601 to 13604, 13606 to 13610, 13613, 13629 and 13630 ran once each, on 4 cores of a busy machine: 12 rounds cold and 9 warm, 12 on etcd, 10 without an inventory.
+Seed 13606 was `small` at a rate of 10, and the others had 25,000 prefixes. Its warm round was stopped unfinished after 712 s for lack of time, and is not counted or judged.
+
+The faults were 408 kills, 188 pauses, 48 lost disks, 41 old disks and 31 kills of the whole command. 207 struck shards and 165 the keeper, 121 of those in a round's first minute, and 69 killed a fresh successor.
+The evidence was 11,005,741 receipts, 8,711,439 requests at routers (no overrun; a peak of 70%, and 90% under overload), 503,000 targets, and 38,073 manifests and 4,849 files read.
+Link recall was at least 99.03% and paths 92.2%, both on seed 13608, which has per-packet balancers. No process ended unexplained. The checker caught all 444 falsified records.
+
+It also compared each last hop's distance with the truth, which no gate does, and found 163 too large. 146 were Unreachables from a vantage's first router, whose quote has the whole hop limit left.
+That was fixed after the batch. The other 17 were loops, apparently given at a later turn, and remain.
 
 ## The batch at 7e964f7
 

@@ -187,3 +187,8 @@ def test_per_packet_branches_of_unequal_length_end_no_path_early(tmp_path, seed)
     job = {"settings": Settings(seed=seed)}
     result = script.set("a", hashed=Hashed.PACKET).run(tmp_path, job=job)
     assert result.score.targets.last_hops.share == 1
+
+
+def test_a_refusal_from_a_vantages_first_router_is_one_hop_away(tmp_path):
+    script = Script("v a b c", vantages="v", prefixes={"c": 100, "v": 10}, fate=Fate.UNREACHABLE)
+    assert script.run(tmp_path).ends() == {("unreachable", "c", 4), ("unreachable", "v", 1)}

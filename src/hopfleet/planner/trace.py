@@ -42,7 +42,7 @@ class End(NamedTuple):
 def distance(result: Result) -> int:
     """How far away an error's sender is, by what was left of the hop limit. Only a hint."""
     left = result.quoted_hop_limit
-    return result.hop_limit - left + 1 if 0 < left < result.hop_limit else result.hop_limit
+    return result.hop_limit - left + 1 if 0 < left <= result.hop_limit else result.hop_limit
 
 
 def ending_of(result: Result) -> Ending:
