@@ -21,6 +21,7 @@ Link recall was at least 99.03% and paths 92.2%, both on seed 13608, which has p
 
 It also compared each last hop's distance with the truth, which no gate does, and found 163 too large. 146 were Unreachables from a vantage's first router, whose quote has the whole hop limit left.
 That was fixed after the batch. The other 17 were loops, apparently given at a later turn, and remain.
+The same checker then ran 7 rounds of the fix (593bdc2; seeds 13711 to 13716) under 161 faults. Every promise and gate held, and 4 distances were wrong, all of loops.
 
 ## The batch at 7e964f7
 
