@@ -31,8 +31,7 @@ class Follower:
             self.identities.add_step(near, far)
 
     def settle(self):
-        while not self.identities.settled:
-            self.known |= self.identities.resolve()
+        self.known |= self.identities.settle()
 
     def of(self, addresses):
         self.settle()

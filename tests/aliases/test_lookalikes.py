@@ -26,8 +26,7 @@ class Sketch:
 
     def booked(self, address):
         """The identities at which a probe for the address is booked."""
-        while not self.identities.settled:
-            self.known |= self.identities.resolve()
+        self.known |= self.identities.settle()
         for _ in range(50):
             self.hosts |= self.identities.find_hosts()
         identity = self.known.get(address, address)

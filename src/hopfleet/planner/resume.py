@@ -4,7 +4,6 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from itertools import takewhile
-from typing import Any
 
 import msgspec
 import pyarrow as pa
@@ -140,17 +139,22 @@ async def _resume_trees(
     sites.relate()
     await tracer.prober.sleep(LOOSE_ENDS_S)
     forest.pairs.notice_all()
+
+    def retrace(address: Address, at: Passage) -> None:
+        priority = block_of[at.prefix].priority
+        trace = Trace(
+            tracer, tracer.saved_flow(at.vantage, at.prefix, priority, at.target, at.flow)
+        )
+        survey.group.start(_cross_again(survey, trace, at.hop, address, trees.get(at.prefix)))
+
     for link in tracer.graph.unchecked:
         if link not in tracer.graph.links:
-            vantage, prefix, hop, target, flow = tracer.graph.passages[link]
-            trace = _retrace(tracer, block_of, vantage, prefix, target, flow)
-            survey.group.start(_cross_again(survey, trace, hop, link[1], trees.get(prefix)))
+            retrace(link[1], tracer.graph.passages[link])
     retraced = tracer.notebook.tallies.set("retraced", Address)  # some stay loose for good
-    for address, hop, vantage, prefix, target, flow in _loose_ends(tracer, saved):
+    for address, *passage in _loose_ends(tracer, saved):
         if address not in retraced:
             retraced.add(address)
-            trace = _retrace(tracer, block_of, vantage, prefix, target, flow)
-            survey.group.start(_cross_again(survey, trace, hop, address, trees.get(prefix)))
+            retrace(address, Passage(*passage))
 
 
 def _forget_unsent(tracer: Tracer) -> None:
@@ -176,16 +180,8 @@ def _loose_ends(tracer: Tracer, saved: Saved) -> list[Row]:
         & (pc.field("purpose") == int(Purpose.MAP))
         & (pc.field("hop_limit") > 1)
     )
-    columns = "hop_limit", "vantage", "prefix", "target", "flow"
+    columns = "vantage", "prefix", "hop_limit", "target", "flow"  # as a Passage has them
     return to_rows(_grouped(answers, ["responder"], *((column, "last") for column in columns)))
-
-
-def _retrace(
-    tracer: Tracer, block_of: Mapping[int, Block], vantage: int, prefix: int, *path: Any
-) -> Trace:
-    flow = tracer.flow(vantage, prefix, block_of[prefix].priority, roam=False)
-    flow.target, flow.flow = path
-    return Trace(tracer, flow)
 
 
 async def _cross_again(

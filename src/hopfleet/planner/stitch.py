@@ -82,8 +82,8 @@ async def take_up(tracer: Tracer, tree: Tree, vantage: int) -> tuple[Trace, int]
     """The vantage's `begun` trace and its first hop, which saved results answer."""
     if (begun := tree.begun.pop(vantage, None)) is None:
         return None
-    trace = Trace(tracer, tracer.flow(vantage, tree.prefix, tree.priority, roam=False))
-    trace.flow.target, trace.flow.flow, hop = begun
+    target, number, hop = begun
+    trace = Trace(tracer, tracer.saved_flow(vantage, tree.prefix, tree.priority, target, number))
     await trace.probe(hop, "blind", tracer.blind[hop])
     return trace, hop
 

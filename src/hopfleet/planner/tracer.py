@@ -107,6 +107,14 @@ class Tracer:
         flow.roams = roam
         return flow
 
+    def saved_flow(
+        self, vantage: int, prefix: int, priority: int, target: Address, number: int
+    ) -> Flow:
+        """One that an earlier owner sent, and has counted."""
+        flow = self.flow(vantage, prefix, priority, roam=False)
+        flow.target, flow.flow = target, number
+        return flow
+
     def optional_flow(self, vantage: int, prefix: int, priority: int) -> Flow:
         flow = self.flow(vantage, prefix, priority)
         flow.optional = True
