@@ -41,6 +41,12 @@ def map_(
     blocklist: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Prefixes that are never probed.")
     ] = None,
+    watch: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="CSV: vantage, prefix. Traced in full.")
+    ] = None,
+    origins: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="pfx2as or MRT, to give hops their AS.")
+    ] = None,
     rate: Annotated[
         float, typer.Option(help="ICMPv6 errors a second that other routers may be asked for.")
     ] = _DEFAULTS.budget.rate,
@@ -79,6 +85,7 @@ def map_(
     from hopfleet.maps.reader import Map
 
     files = {"targets": targets, "vantages": vantages, "routers": routers, "blocklist": blocklist}
+    files |= {"watch": watch, "origins": origins}
     for path in files.values():
         if path and path.exists() and not path.is_file():
             raise InputError(f"{path} is not a regular file, which a failover could read again")

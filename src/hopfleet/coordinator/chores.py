@@ -46,6 +46,7 @@ def revised(job: Job, wanted: Job) -> Job:
     return dataclasses.replace(
         wanted,
         targets=job.targets,
+        watched=job.watched,
         vantages=job.vantages + tuple(each for each in wanted.vantages if each.name not in names),
         settings=replace(job.settings, budget=wanted.settings.budget, share=wanted.settings.share),
     )

@@ -36,6 +36,8 @@ class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     vantages: Path
     routers: Path | None = None
     blocklist: Path | None = None
+    watch: Path | None = None
+    origins: Path | None = None
     rate: Annotated[float, Meta(gt=0, le=1e6)] = _DEFAULTS.budget.rate
     burst: Annotated[int, Meta(ge=1, le=10**6)] = _DEFAULTS.budget.burst
     share: Annotated[float, Meta(gt=0, le=1)] = _DEFAULTS.share
@@ -45,7 +47,8 @@ class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     def load(self) -> Job:
         budget = Budget(self.rate, self.burst)
         settings = Settings(budget=budget, share=self.share, protocol=self.protocol)
-        job = load_job(self.targets, self.vantages, self.routers, self.blocklist, settings)
+        files = self.targets, self.vantages, self.routers, self.blocklist
+        job = load_job(*files, settings, self.watch, self.origins)
         shards = self.shards or min(shard_count(job, len(os.sched_getaffinity(0))), MAX_SHARDS)
         return dataclasses.replace(job, settings=msgspec.structs.replace(settings, shards=shards))
 

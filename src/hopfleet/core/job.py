@@ -49,6 +49,13 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     started: float = 0.0  # Unix time at which the round began
 
 
+class Origins(msgspec.Struct, frozen=True):
+    """A routing table, which says whose each router's address is."""
+
+    keys: bytes = b""  # of its prefixes, in order, as in `prefix_table`
+    asns: bytes = b""  # 32 bits each, big-endian; 0 when unknown
+
+
 @dataclass(frozen=True)
 class Targets:
     """Distinct prefixes in address order. A prefix's row number is its id within a round."""
@@ -74,3 +81,5 @@ class Job:
     inventory: tuple[Router, ...] = ()
     blocklist: tuple[Prefix, ...] = ()
     settings: Settings = field(default_factory=Settings)
+    watched: tuple[tuple[int, int], ...] = ()  # (vantage id, prefix id), to be traced in full
+    origins: Origins = field(default_factory=Origins)

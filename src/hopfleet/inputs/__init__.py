@@ -5,10 +5,11 @@ What a reader skips, it counts in a warning on this package's logger.
 
 from pathlib import Path
 
-from hopfleet.core.job import Job, Settings
+from hopfleet.core.job import Job, Origins, Settings
 from hopfleet.inputs.fields import parse_prefix
 from hopfleet.inputs.network import read_inventory, read_pairs, read_vantages
-from hopfleet.inputs.targets import read_blocklist, read_targets
+from hopfleet.inputs.targets import read_blocklist, read_origins, read_targets
+from hopfleet.inputs.watch import read_watched
 
 __all__ = [
     "load_job",
@@ -27,10 +28,15 @@ def load_job(
     routers: Path | None = None,
     blocklist: Path | None = None,
     settings: Settings | None = None,
+    watch: Path | None = None,
+    origins: Path | None = None,
 ) -> Job:
     """Read the small files first, so that a mistake in one shows at once."""
     settings = settings or Settings()
     fleet = read_vantages(vantages)
     inventory = read_inventory(routers, settings.budget) if routers else ()
     blocked = read_blocklist(blocklist) if blocklist else ()
-    return Job(read_targets(targets, blocked), fleet, inventory, blocked, settings)
+    wanted = read_targets(targets, blocked)
+    watched = read_watched(watch, fleet, wanted) if watch else ()
+    routes = read_origins(origins) if origins else Origins()
+    return Job(wanted, fleet, inventory, blocked, settings, watched, routes)

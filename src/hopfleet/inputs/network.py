@@ -32,7 +32,7 @@ _INVENTORY = {
     "rate": ("rate limit", "pps"),
     "burst": ("burst size",),
 }
-_PAIRS = {"vantage": ("name", "agent"), "prefix": ("address", "target", "destination")}
+PAIRS = {"vantage": ("name", "agent"), "prefix": ("address", "target", "destination")}
 _GATEWAY = re.compile(r"(\[[0-9a-f:.]+\]|[\w.-]+):(\d{1,5})", re.ASCII | re.IGNORECASE)
 
 
@@ -126,7 +126,7 @@ def read_pairs(path: Path) -> list[tuple[str, Prefix]]:
     pairs = []
     name_of = cache(parse_name)
     with opened(path) as source:
-        for vantage, prefix in Table(source, _PAIRS, ("vantage", "prefix")).rows():
+        for vantage, prefix in Table(source, PAIRS, ("vantage", "prefix")).rows():
             pairs.append((name_of(vantage, "vantage"), parse_prefix(prefix)))
             if len(pairs) > MAX_PAIRS:
                 raise ValueError(f"more than {MAX_PAIRS:,} pairs")

@@ -12,15 +12,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.prefix_table import MASKS
 from hopfleet.inputs import mrt
 from hopfleet.inputs.fields import LENGTHS, IPv4Error, parse_asn, quote, split_prefix
 from hopfleet.inputs.source import Source
 from hopfleet.inputs.table import Table
 
 MAX_PREFIXES = 50_000_000
-
-# Row n is the mask of a /n.
-MASKS = np.packbits(np.arange(128) < np.arange(129)[:, None], axis=1)
 
 _COLUMNS = {
     "prefix": ("prefixes", "ipv6 prefix", "network", "cidr", "subnet", "target", "destination"),

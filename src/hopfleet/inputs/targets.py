@@ -11,9 +11,10 @@ from numpy.typing import NDArray
 
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
-from hopfleet.core.job import Prefix, Targets
+from hopfleet.core.job import Origins, Prefix, Targets
+from hopfleet.core.prefix_table import MASKS, prefix_keys
 from hopfleet.inputs.fields import parse_prefix
-from hopfleet.inputs.prefixes import MASKS, Listing, nonzero, read_listing
+from hopfleet.inputs.prefixes import Listing, nonzero, read_listing
 from hopfleet.inputs.source import opened
 
 MAX_FREE_BITS = 16
@@ -46,6 +47,17 @@ def read_targets(path: Path, blocklist: Sequence[Prefix] = ()) -> Targets:
     if not len(distinct.length):
         raise InputError(f"{path}: no IPv6 targets")
     return _aim(distinct, blocklist)
+
+
+def read_origins(path: Path) -> Origins:
+    """A default route is left out: it says nothing of whose an address is."""
+    with opened(path) as source:
+        listing = read_listing(source)
+        routes = _distinct(listing, np.flatnonzero(~UNROUTABLE.covers(listing.network)))
+    if not routes.asn.any():
+        raise InputError(f"{path}: no IPv6 prefix has an origin AS")
+    keys = prefix_keys(routes.network, routes.length)
+    return Origins(keys.tobytes(), routes.asn.astype(">u4").tobytes())
 
 
 def _address_order(network: NDArray[np.uint8], length: NDArray[np.uint8]) -> NDArray[np.intp]:
@@ -112,8 +124,7 @@ def _aim(targets: Listing, blocklist: Sequence[Prefix]) -> Targets:
 
 def _keys(network: NDArray[np.uint8], length: NDArray[np.uint8]) -> list[int]:
     """Each prefix as `network << 8 | length`, which sorts in address order."""
-    packed = np.column_stack((network, length)).view("V17").ravel()
-    return list(map(int.from_bytes, packed.tolist()))
+    return list(map(int.from_bytes, prefix_keys(network, length).view("V17").tolist()))
 
 
 class _Space:

@@ -48,7 +48,7 @@ def build(
         del found["hops"]
         index, labels, tally = _index(job, found, selection, book, out_dir, pool)
         del selection
-        fleet = ix.Fleet(job.vantages, job.inventory, job.settings)
+        fleet = ix.Fleet(job.vantages, job.inventory, job.settings, job.watched, job.origins)
         stored = pool.submit(ix.write_index, out_dir, index, fleet)
         tables = {
             "destinations": _destinations(index.prefixes, book, labels, cancelled),

@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 
 from hopfleet.core.findings import Ending
-from hopfleet.core.job import Router, Settings, Vantage
+from hopfleet.core.job import Origins, Router, Settings, Vantage
 from hopfleet.maps.arrays import Array, to_arrow, to_numpy
 
 INDEX = "index"
@@ -69,6 +69,8 @@ class Fleet(msgspec.Struct):
     vantages: tuple[Vantage, ...]
     inventory: tuple[Router, ...]
     settings: Settings
+    watched: tuple[tuple[int, int], ...] = ()
+    origins: Origins = Origins()
 
 
 @dataclass(frozen=True)

@@ -10,26 +10,14 @@ import pyarrow as pa
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Prefix
+from hopfleet.core.prefix_table import KEY, PrefixTable, keys_of, prefix_keys
 from hopfleet.inputs import parse_prefix
-from hopfleet.inputs.prefixes import MASKS
 from hopfleet.maps.answers import Interface, Link
-from hopfleet.maps.arrays import (
-    NONE,
-    Array,
-    distinct,
-    find,
-    first_rows,
-    octets,
-    search,
-    strings,
-    texts,
-)
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, octets, texts
 from hopfleet.maps.index import DOUBTS, pair_key, read_index
 from hopfleet.maps.labels import prefix_texts
 from hopfleet.maps.manifest import read_manifest
 from hopfleet.maps.restore import restore
-
-_MATCHES_PER_CHUNK = 10_000  # each is tried at every prefix length at once
 
 
 class Map:
@@ -43,7 +31,10 @@ class Map:
         except (OSError, pa.ArrowException, ValueError) as error:
             raise InputError(f"{directory}: the map's index is damaged: {error}") from None
         self.vantages, self.inventory = fleet.vantages, fleet.inventory
-        self.settings = fleet.settings
+        self.settings, self.watched = fleet.settings, fleet.watched
+        self._targets = PrefixTable(self.index.prefixes.key, self.index.prefixes.order)
+        routes = PrefixTable(np.frombuffer(fleet.origins.keys, KEY))
+        self._routes = routes, np.frombuffer(fleet.origins.asns, ">u4")
         self.vantage_ids = {vantage.name: n for n, vantage in enumerate(self.vantages)}
 
     def findings(self, name: str) -> pa.Table:
@@ -70,45 +61,16 @@ class Map:
             raise InputError(str(error)) from None
 
     def covering(self, wanted: Sequence[Prefix]) -> Array:
-        keys = np.array([prefix.network + prefix.length.to_bytes() for prefix in wanted], "S17")
-        ids = self.match(keys)
+        keys = keys_of(wanted)
+        ids = self._targets.longest(keys)
         if (ids == NONE).any():
             text = prefix_texts(keys[ids == NONE][:1])[0].removesuffix("/128")
             raise InputError(f"no target of map {self.manifest.version} covers {text}")
         return ids
 
-    def match(self, keys: Array) -> Array:
-        """The longest target that covers each prefix key, or NONE."""
-        ids = self.exact(keys)
-        missed = np.flatnonzero(ids == NONE)
-        for start in range(0, len(missed), _MATCHES_PER_CHUNK):
-            chunk = missed[start : start + _MATCHES_PER_CHUNK]
-            ids[chunk] = self._longest(octets(keys[chunk]))
-        return ids
-
     def exact(self, keys: Array) -> Array:
-        prefixes = self.index.prefixes
-        if not len(prefixes.key):
-            return np.full(len(keys), NONE)
-        places = search(prefixes.key, keys, prefixes.order)
-        ids = prefixes.order[np.minimum(places, len(prefixes.key) - 1)]
-        return np.where(prefixes.key[ids] == keys, ids, NONE)
-
-    def _longest(self, keys: Array) -> Array:
-        lengths = self._lengths
-        candidates = np.empty((len(keys), len(lengths), 17), np.uint8)
-        candidates[..., :16] = keys[:, None, :16] & MASKS[lengths]
-        candidates[..., 16] = lengths
-        ids = self.exact(strings(candidates.reshape(-1, 17))).reshape(len(keys), len(lengths))
-        ids[lengths > keys[:, 16:]] = NONE
-        return np.take_along_axis(ids, (ids != NONE).argmax(axis=1, keepdims=True), 1).ravel()
-
-    @cached_property
-    def _lengths(self) -> Array:
-        """The targets' prefix lengths, longest first, and 0 so that there is one."""
-        used = np.zeros(129, bool)
-        used[0] = used[octets(self.index.prefixes.key)[:, 16]] = True
-        return np.flatnonzero(used)[::-1]
+        """The target with each prefix key, or NONE."""
+        return self._targets.exact(keys)
 
     def prefix_texts(self, ids: Array) -> list[str]:
         return prefix_texts(self.index.prefixes.key[ids])
@@ -169,11 +131,13 @@ class Map:
         return list(map(Link, *ends, table.gap[rows].tolist(), doubts))
 
     def asns(self, ids: Array) -> Array:
-        """By longest match among the targets, and 0 when unknown."""
-        values = octets(self.index.addresses.address[ids])
-        owners = self.match(strings(np.column_stack([values, np.full(len(ids), 128, np.uint8)])))
+        """By longest match in the routing table, or else among the targets. 0 when unknown."""
+        keys = prefix_keys(octets(self.index.addresses.address[ids]), 128)
         asns = np.zeros(len(ids), np.uint32)
-        asns[owners != NONE] = self.index.prefixes.asn[owners[owners != NONE]]
+        for table, origins in self._routes, (self._targets, self.index.prefixes.asn):
+            unknown = np.flatnonzero(asns == 0)
+            rows = table.longest(keys[unknown])
+            asns[unknown[rows != NONE]] = origins[rows[rows != NONE]]
         return asns
 
     def interfaces(self, ids: Array) -> list[Interface]:
