@@ -16,7 +16,7 @@ LAYERS = [
     {"fleet"},
     {"api", "client"},
     {"coordinator"},
-    {"planner", "budget"},
+    {"planner", "plan", "budget"},
     {"aliases"},
     {"maps"},
     {"store"},
@@ -26,7 +26,7 @@ LAYERS = [
     {"core", "__init__"},
 ]
 DEPTH = {package: depth for depth, layer in enumerate(LAYERS) for package in layer}
-SANS_IO = {"planner", "budget", "aliases"}
+SANS_IO = {"planner", "plan", "budget", "aliases"}
 IO_MODULES = {"asyncio", "datetime", "select", "socket", "subprocess", "threading", "time"}
 
 MODULES = sorted(path.relative_to(ROOT) for path in ROOT.rglob("*.py"))

@@ -1,0 +1,1 @@
+"""What to probe next. No I/O and no clock: a shard or a test drives it through `probing.Prober`."""

@@ -1,0 +1,112 @@
+"""The seam between the planner and its shard: flows, footprints, and what each side offers."""
+
+from collections.abc import Hashable, Mapping, Sequence
+from dataclasses import dataclass, field
+from random import Random
+from typing import Any, NamedTuple, Protocol, TypeAlias
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.job import Job
+from hopfleet.core.probes import Method, Result
+from hopfleet.core.tasks import Future, Tasks
+
+Row: TypeAlias = tuple[Any, ...]
+
+# Who is expected to spend an error on a probe, and how likely. Any address of a router names it.
+# None stands for nobody, as past the end of a path. What is left of 1 is not foreseen.
+Footprint: TypeAlias = Sequence[tuple[Address | None, float]]
+
+
+@dataclass(slots=True, eq=False)
+class Flow:
+    """Probes that take one path."""
+
+    vantage: int
+    method: Method
+    target: Address
+    number: int
+    prefix: int = NO_PREFIX
+    purpose: Purpose | None = Purpose.MAP  # None keeps the results out of the findings
+    rank: int = 0  # the lowest goes first where probes queue
+    results: dict[int, Result] = field(default_factory=dict)  # the latest, by hop limit
+
+
+class Prober(Protocol):
+    """What a shard offers its planner."""
+
+    @property
+    def tasks(self) -> Tasks: ...
+
+    @property
+    def now(self) -> float: ...
+
+    @property
+    def alive(self) -> Sequence[int]:
+        """The vantages that have an agent."""
+
+    def probe(
+        self,
+        flow: Flow,
+        hop_limit: int,
+        footprint: Footprint,
+        like: Hashable,
+        wait_s: float = 0.0,
+    ) -> Future[Result | None]:
+        """Send one probe when every router that may answer can afford it, and save its result,
+        which also goes into `flow.results`. None means blocked, or that the agent stays away.
+
+        Probes with equal `like` tend to go astray together, so the budget learns from each where
+        the next may. It is a tuple that starts with the planner's step, such as ("census", 7).
+        `wait_s` asks to wait longer for the reply than round trips so far suggest.
+        """
+
+    def sleep(self, seconds: float) -> Future[None]: ...
+
+    def heat(self, address: Address) -> float:
+        """The time that a router needs for all that the fleet has asked of it, queued probes
+        included, as a share of the hottest router's. Pooled over what may be one router."""
+
+    def note(self, table: str, *row: object) -> None:
+        """Add a row to the next batch of findings."""
+
+
+class Progress(NamedTuple):
+    targets: int
+    targets_done: int
+    done: float  # of the whole work, from 0 to 1
+
+
+class Plan(Protocol):
+    """What a planner offers its shard."""
+
+    async def run(self) -> None: ...
+
+    def follow(self, table: str, rows: Sequence[Row]) -> None:
+        """Take rows that another shard has saved."""
+
+    def identify(self, identities: Mapping[Address, Address]) -> None:
+        """Take the keeper's changes to which addresses may be one router."""
+
+    def progress(self) -> Progress: ...
+
+
+class Flows:
+    """Draws flows toward a round's targets."""
+
+    def __init__(self, job: Job, random: Random) -> None:
+        self._random = random
+        self._method = Method[job.settings.protocol.upper()]
+        self._addresses = job.targets.address.tobytes()
+        self._free_bits = job.targets.free_bits.tobytes()
+
+    def draw(self, vantage: int, prefix: int, rank: int, *, roam: bool = True) -> Flow:
+        """A new flow. To `roam` among the prefix's addresses also moves balancers that hash only
+        the destination; otherwise it goes to the target's own address."""
+        target, bits = self._addresses[16 * prefix : 16 * prefix + 16], self._free_bits[prefix]
+        draw = self._random.getrandbits(32)
+        if roam and bits > 1:
+            mask = (1 << bits) - 1
+            low = int.from_bytes(target[14:]) & ~mask | (draw >> 16 & mask or 1)
+            target = target[:14] + low.to_bytes(2)
+        return Flow(vantage, self._method, target, draw & 0xFFFF, prefix, Purpose.MAP, rank)
