@@ -78,24 +78,56 @@ for _ in range(40):
     assert lab.drops("east") > 0
 
 
-def test_the_map_equals_the_wiring_and_no_router_drops_a_reply(lab, tmp_path):
-    last_hops = {
-        f"2001:db8:{block + n:x}::/48": address(router, "join")
-        for block, router in [(0x100, "north"), (0x200, "south")]
-        for n in range(60)
-    }
+def run_map(lab, tmp_path, last_hops, *more):
+    """Return a function that reads the map's tables."""
     (tmp_path / "targets").write_text("\n".join(last_hops))
     rows = (f"v{n},{source}\n" for n, source in enumerate(VANTAGES))
     (tmp_path / "vantages").write_text("name,address\n" + "".join(rows))
     options = [f"--{name}={tmp_path / name}" for name in ("targets", "vantages", "state", "out")]
-    lab.run_as_agent(
-        sys.executable, "-m", "hopfleet", "map", *options, "--real-network", timeout_s=300
-    )
+    command = sys.executable, "-m", "hopfleet", "map", *options, *more, "--real-network"
+    lab.run_as_agent(*command, timeout_s=300)
 
     def rows_of(name, *columns):
         table = pq.read_table(tmp_path / "out" / f"{name}.parquet").to_pydict()
         return set(zip(*(table[column] for column in columns), strict=True))
 
+    return rows_of
+
+
+def behind_each_edge(count):
+    return {
+        f"2001:db8:{block + n:x}::/48": address(router, "join")
+        for block, router in [(0x100, "north"), (0x200, "south")]
+        for n in range(count)
+    }
+
+
+def test_a_round_ends_though_the_kernel_refuses_some_probes_for_good(lab, tmp_path):
+    last_hops, refused = behind_each_edge(3), {"2001:db8:101::/48", "2001:db8:201::/48"}
+    changes = [f"link set to-{router} mtu 1280" for router in ("west", "east")]
+    changes.append("rule add to 2001:db8:201::/48 priority 1 unreachable")  # ENETUNREACH
+    changes += [f"route add unreachable 2001:db8:101::/48 table {n}" for n in (10, 11, 12)]
+    lab.run("agents", "ip", "-6", "-batch", "-", input="\n".join(changes))
+    rows_of = run_map(lab, tmp_path, last_hops)
+    assert rows_of("destinations", "prefix", "status", "last_hop") == {
+        (prefix, "unfinished", None) if prefix in refused else (prefix, "traced", last_hop)
+        for prefix, last_hop in last_hops.items()
+    }
+    probed = {target.split(":")[2] for (target,) in rows_of("hops", "target")}
+    assert "100" in probed
+    assert not probed & {"101", "201"}  # or they would pass for silence
+
+
+@pytest.mark.parametrize("allowed", [True, False])
+def test_packet_too_big_can_be_switched_off(lab, tmp_path, allowed):
+    run_map(lab, tmp_path, behind_each_edge(1), *["--no-packet-too-big"] * (not allowed))
+    counters = dict(map(str.split, lab.run("core", "cat", "/proc/net/snmp6").splitlines()))
+    assert (int(counters["Icmp6InPktTooBigs"]) > 0) == allowed
+
+
+def test_the_map_equals_the_wiring_and_no_router_drops_a_reply(lab, tmp_path):
+    last_hops = behind_each_edge(60)
+    rows_of = run_map(lab, tmp_path, last_hops)
     # Linux answers from the interface that the probe came in by.
     assert rows_of("links", "near", "far", "gap") == {
         (address(near, before), address(far, near), 0)

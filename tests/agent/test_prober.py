@@ -1,8 +1,9 @@
+import errno
 from random import Random
 
 import pytest
 
-from hopfleet.agent.prober import REMEMBER_S, Prober
+from hopfleet.agent.prober import FLAP_S, MENDED_S, REMEMBER_S, Prober
 from hopfleet.agent.session import Session
 from hopfleet.core.probes import SLOT_WIDTH_S, Method, Outcome, Probe
 from hopfleet.packets.probes import MAX_TAG, flow_port
@@ -120,3 +121,15 @@ def test_results_of_a_live_trace_say_so(bench):
     bench.answer(flights[0], at=0.1)
     bench.prober.expire(1.0)
     assert [result.live for result in bench.session.unsaved] == [True, True, False]
+
+
+@pytest.mark.parametrize(
+    ("error", "lasting"),
+    [(errno.EHOSTUNREACH, Outcome.UNSENDABLE), (errno.ENOBUFS, Outcome.NOT_SENT)],
+)
+def test_a_send_error_is_for_good_only_while_it_outlasts_a_flap(bench, error, lasting):
+    for id, at in enumerate([0, FLAP_S - 1, FLAP_S + 1, FLAP_S + MENDED_S + 2]):
+        bench.lease(id, slot=at)
+        bench.prober.failed(bench.prober.due(at), error, at)
+    outcomes = [outcome for _, outcome in bench.outcomes]
+    assert outcomes == [Outcome.NOT_SENT, Outcome.NOT_SENT, lasting, Outcome.NOT_SENT]

@@ -7,6 +7,7 @@ import psutil
 import pytest
 
 from hopfleet.core.errors import HopfleetError
+from hopfleet.fleet.one_round import running_processes
 from hopfleet.lab.emulator.cluster import Emulator
 from tests.support.lab import tiny
 
@@ -49,6 +50,15 @@ class Site:
                 outcome = error
             assert time.monotonic() < deadline, outcome
             time.sleep(0.05)
+
+    def pid_of(self, name):
+        """Of a process of `hopfleet map --state=state` whose name ends so, once there is one."""
+
+        def listed():
+            processes = running_processes(self.directory / "state")
+            return next((each.pid for each in processes if each.name.endswith(name)), None)
+
+        return self.eventually(listed)
 
     def wait_until_gone(self, processes):
         def gone(process):

@@ -54,6 +54,20 @@ def test_a_live_trace_to_a_blocked_address_is_refused(site):
     fleet.wait()
 
 
+def test_a_live_trace_fails_if_its_vantage_cannot_probe(site):
+    with socket.socket(type=socket.SOCK_DGRAM) as dead_gateway:
+        dead_gateway.bind(("127.0.0.1", 0))
+        with (site.directory / "vantages.csv").open("a") as file:
+            file.write(f"deaf,2001:db8:dead::1,127.0.0.1:{dead_gateway.getsockname()[1]}\n")
+        (api,) = free_addresses(1)
+        site.start(*MAP, *SLOW, f"--api={api}")
+        probing(site, api)
+        trace = "trace", addresses.text(site.network.target(0)), "--state=state"
+        assert "deaf hears no replies" in site.run(*trace, "--vantage=deaf", status=2)
+        psutil.Process(site.pid_of("v000")).suspend()
+        assert "the agent of v000 is down" in site.run(*trace, "--vantage=v000", status=2)
+
+
 def test_rounds_follow_one_another(site):
     (site.directory / "blocked.txt").write_text(site.network.prefix_text(0))
     out = site.directory / "out"
@@ -115,12 +129,8 @@ def test_an_interrupted_round_goes_on_under_the_new_budget(site):
     started = probing(site, api).round.started
     assert "in use" in site.run(*MAP, status=2)
 
-    def agent():
-        listed = running_processes(site.directory / "state")
-        return next((each.pid for each in listed if each.name == "v000"), None)
-
-    psutil.Process(killed := agent()).kill()
-    site.eventually(lambda: agent() not in (None, killed))
+    psutil.Process(killed := site.pid_of("v000")).kill()
+    site.eventually(lambda: site.pid_of("v000") != killed)
     assert "1, probing" in site.run("status", "--state=state")
     fleet.kill()
     fleet.wait()

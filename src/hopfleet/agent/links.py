@@ -72,13 +72,13 @@ def tunnel(gateway: str) -> Link:
     """One UDP datagram carries one IPv6 packet."""
     try:
         family, *_, to = socket.getaddrinfo(*split_address(gateway), type=socket.SOCK_DGRAM)[0]
-    except socket.gaierror as error:
+        # Listen only on the address that faces the gateway. The socket stays unconnected, because
+        # a reply may come from whichever machine holds the router.
+        with socket.socket(family, socket.SOCK_DGRAM) as scout:
+            scout.connect(to)
+            host, _, *scope = scout.getsockname()
+    except OSError as error:
         raise InputError(f"gateway {gateway}: {error.strerror}") from None
-    # Listen only on the address that faces the gateway. The socket stays unconnected, because
-    # a reply may come from whichever machine holds the router.
-    with socket.socket(family, socket.SOCK_DGRAM) as scout:
-        scout.connect(to)
-        host, _, *scope = scout.getsockname()
     sock = socket.socket(family, socket.SOCK_DGRAM)
     sock.bind((host, 0, *scope))
     return Link(sock, sock, lambda _: to)

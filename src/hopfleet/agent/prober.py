@@ -1,5 +1,6 @@
 """A probe's life in the agent: waiting for its slot, in flight, then remembered for a while."""
 
+import errno
 import itertools
 import math
 from collections import Counter, deque
@@ -18,7 +19,10 @@ from hopfleet.packets.replies import Reply
 REMEMBER_S = 20.0  # after its wait ends, so that a late error is still charged to its router
 MAX_PROBES = 200_000  # waiting, in flight and remembered; further leases are NOT_SENT
 GATHER_S = SLOT_WIDTH_S / 2  # waking up costs far more than sending
+# A send error that outlasts a link's flap is for good, until it has long not been seen.
+FLAP_S, MENDED_S = 3.0, 60.0
 
+_CONGESTION = errno.EAGAIN, errno.ENOBUFS, errno.ENOMEM
 _WINDOW_S = SLOT_WIDTH_S * (1 - MAX_DRIFT)
 
 
@@ -47,6 +51,7 @@ class Prober:
         self._remembered: deque[tuple[float, bytes]] = deque()
         self._flights: dict[bytes, Flight | None] = {}  # by `_key`; None once it is answered
         self._deaf_at = -math.inf
+        self._failing: dict[int, tuple[float, float]] = {}  # by errno: since when, and when last
 
     @property
     def send_at(self) -> float:
@@ -79,7 +84,7 @@ class Prober:
                 heappush(waiting, (start, next(self._order), flight))
 
     def due(self, now: float) -> Flight | None:
-        """The next probe to send. Call `sent` or `missed` with it before asking for another."""
+        """The next probe to send. Call `sent`, `missed` or `failed` before asking for another."""
         waiting = self._waiting
         while waiting and waiting[0][0] <= now:
             flight = heappop(waiting)[2]
@@ -99,6 +104,18 @@ class Prober:
         """A missed slot is lost. Catching up would bunch probes at the routers."""
         self.counters["missed"] += 1
         _report_silence(flight, Outcome.NOT_SENT)
+
+    def failed(self, flight: Flight, error: int, now: float) -> None:
+        """The kernel refused the packet, with this errno."""
+        self.counters["send_errors"] += 1
+        since, last = self._failing.get(error, (now, now))
+        since = now if now > last + MENDED_S else since
+        self._failing[error] = since, now
+        if error in _CONGESTION or now < since + FLAP_S:
+            self.missed(flight)
+        else:
+            self.counters["missed"] += 1
+            _report_silence(flight, Outcome.UNSENDABLE, error)
 
     def receive(self, reply: Reply, at: float) -> None:
         flight = self._flights.get(key := _key(reply.target, reply.tag))
@@ -164,9 +181,9 @@ def _key(target: Address, tag: int) -> bytes:
     return target + tag.to_bytes(2)
 
 
-def _report_silence(flight: Flight, outcome: Outcome) -> None:
+def _report_silence(flight: Flight, outcome: Outcome, code: int = 0) -> None:
     flight.reported = True
     probe = flight.probe
     result = Result(probe.id, probe.method, probe.target, probe.flow, probe.hop_limit, outcome)
-    result.live = probe.live
+    result.code, result.live = code, probe.live
     flight.session.unsaved.append(result)

@@ -74,10 +74,7 @@ class Sender:
         missed = self.prober.counters["missed"]
         while self._unread < SENDS_BETWEEN_READS and (flight := self.prober.due(clock())):
             self._unread += 1
-            if (sent_at := self._send(flight)) is None:
-                self.prober.missed(flight)
-            else:
-                self.prober.sent(flight, sent_at)
+            self._send(flight)
         if (
             self._unread >= SENDS_BETWEEN_READS
             or self.prober.counters["missed"] > missed
@@ -92,16 +89,19 @@ class Sender:
         self.courier.dispatch(clock())
         self.arm()
 
-    def _send(self, flight: Flight) -> float | None:
+    def _send(self, flight: Flight) -> None:
         packet = build(self._source, self._key, flight.probe, flight.tag)
         try:
-            return self._link.send(packet, flight.deadline)
+            sent_at = self._link.send(packet, flight.deadline)
         except OSError as error:
-            self.prober.counters["send_errors"] += 1
             if error.errno not in self._errors:
                 self._errors.add(error.errno)
                 log.warning("cannot send probes: %s", error)
-            return None
+            return self.prober.failed(flight, error.errno or 0, clock())
+        if sent_at is None:
+            self.prober.missed(flight)
+        else:
+            self.prober.sent(flight, sent_at)
 
     def _read(self) -> None:
         self._unread = 0

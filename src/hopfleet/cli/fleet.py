@@ -55,6 +55,9 @@ def map_(
         float, typer.Option(help="The part of each budget that the fleet may use.")
     ] = _DEFAULTS.share,
     protocol: Protocol = _DEFAULTS.protocol,
+    packet_too_big: Annotated[
+        bool, typer.Option(help="Find aliases by lowering routers' path MTU toward the vantages.")
+    ] = _DEFAULTS.packet_too_big,
     replicas: Annotated[int, typer.Option(min=1, max=7, help="Coordinator replicas.")] = 3,
     shards: Annotated[
         int | None, typer.Option(help="Planner processes.", show_default="by the job and the cores")
@@ -90,8 +93,9 @@ def map_(
         if path and path.exists() and not path.is_file():
             raise InputError(f"{path} is not a regular file, which a failover could read again")
     numbers = {"rate": rate, "burst": burst, "share": share, "shards": shards}
+    probing = {"protocol": protocol, "packet_too_big": packet_too_big}
     try:
-        job = msgspec.convert({**files, **numbers, "protocol": protocol}, JobFiles)
+        job = msgspec.convert({**files, **numbers, **probing}, JobFiles)
     except msgspec.ValidationError as error:
         cause, _, option = str(error).replace("`", "").partition(" - at $.")
         raise InputError(f"--{option}: {cause.lower()}") from None

@@ -48,7 +48,12 @@ def revised(job: Job, wanted: Job) -> Job:
         targets=job.targets,
         watched=job.watched,
         vantages=job.vantages + tuple(each for each in wanted.vantages if each.name not in names),
-        settings=replace(job.settings, budget=wanted.settings.budget, share=wanted.settings.share),
+        settings=replace(
+            job.settings,
+            budget=wanted.settings.budget,
+            share=wanted.settings.share,
+            packet_too_big=wanted.settings.packet_too_big,
+        ),
     )
 
 

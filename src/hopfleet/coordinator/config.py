@@ -42,11 +42,16 @@ class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     burst: Annotated[int, Meta(ge=1, le=10**6)] = _DEFAULTS.budget.burst
     share: Annotated[float, Meta(gt=0, le=1)] = _DEFAULTS.share
     protocol: Literal["udp", "icmp", "tcp"] = _DEFAULTS.protocol
+    packet_too_big: bool = _DEFAULTS.packet_too_big
     shards: Annotated[int, Meta(ge=1, le=MAX_SHARDS)] | None = None
 
     def load(self) -> Job:
-        budget = Budget(self.rate, self.burst)
-        settings = Settings(budget=budget, share=self.share, protocol=self.protocol)
+        settings = Settings(
+            budget=Budget(self.rate, self.burst),
+            share=self.share,
+            protocol=self.protocol,
+            packet_too_big=self.packet_too_big,
+        )
         files = self.targets, self.vantages, self.routers, self.blocklist
         job = load_job(*files, settings, self.watch, self.origins)
         shards = self.shards or min(shard_count(job, len(os.sched_getaffinity(0))), MAX_SHARDS)

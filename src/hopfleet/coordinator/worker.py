@@ -18,7 +18,7 @@ from hopfleet.coordinator.chores import saved_job
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mandate import Mandate
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
-from hopfleet.core.errors import InputError
+from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Job, Targets
 from hopfleet.core.probes import Ask, Grant, Result
 from hopfleet.core.reports import Advice, RouterLoad
@@ -222,6 +222,8 @@ class _ShardWorker(_Worker):
         self._traces -= 1
         if not results.done:
             raise Refused("the trace did not end in time")
+        if isinstance(results.value, HopfleetError):
+            raise Refused(str(results.value))
         return results.value
 
     async def _plan(self) -> NoReturn:

@@ -36,6 +36,7 @@ class Outcome(IntEnum):
     REACHED = 4  # Echo Reply, SYN-ACK or RST
     NOT_SENT = 5  # the slot was missed, or the agent may have dropped the reply
     LATE = 6  # an error for a probe already reported UNANSWERED: it cost budget but is no hop
+    UNSENDABLE = 7  # the agent's kernel keeps refusing it, with errno `code`; no retry, no silence
 
 
 class Probe(msgspec.Struct, array_like=True, gc=False):

@@ -106,7 +106,7 @@ class Prober:
         self.ledger = ledger
         self.notebook = notebook
         self.tasks = Tasks()
-        self.blocklist = Blocklist(job.blocklist)
+        self.revise(job)
         self.pools: defaultdict[str, Pool] = defaultdict(Pool)
         self.sent = 0
         self.funnels: dict[int, Funnel] = {}  # of prefixes that many vantages probe at once
@@ -130,6 +130,10 @@ class Prober:
         self._slowest_s = 0.0
         self._timed = 0
 
+    def revise(self, job: Job) -> None:
+        self.blocklist = Blocklist(job.blocklist)
+        self._barred = () if job.settings.packet_too_big else (Method.TOO_BIG, Method.BIG_ECHO)
+
     @property
     def wait_s(self) -> float:
         wait_s = min(max(1.5 * self._slowest_s + 0.05, LEAST_WAIT_S), MOST_WAIT_S)
@@ -147,7 +151,7 @@ class Prober:
         also: Footprint | None = None,
         moot: Callable[[], object] | None = None,
     ) -> Future[Result | None]:
-        """The result is None when the probe is blocked or refused, or the vantage has no agent.
+        """The result is None when the probe is blocked, refused or unsendable, or has no agent.
 
         A doubtful guess needs no `context`: it has its own, of who answered in its place.
         """
@@ -249,7 +253,7 @@ class Prober:
         for request, slot in self.ledger.book(start, until):
             assert isinstance(request, Request)
             flow = request.flow
-            if slot == REFUSED or flow.target in blocklist:
+            if slot == REFUSED or flow.target in blocklist or flow.method in self._barred:
                 self.tasks.resolve(request.result, None)
                 continue
             probe = Probe(
@@ -276,6 +280,10 @@ class Prober:
                 self.ledger.counters["missed_slots"] += 1
                 if request:
                     self._submit(request)
+            elif outcome is Outcome.UNSENDABLE:
+                self.ledger.counters["unsendable"] += 1
+                if request:
+                    self.tasks.resolve(request.result, None)
             elif request:
                 self._settle(request, result)
                 self._record(vantage, request.flow.prefix, request.flow.purpose, result)

@@ -7,8 +7,7 @@ from typing import Protocol
 
 from hopfleet.budget.ledger import Ledger
 from hopfleet.core.addresses import Address, text
-from hopfleet.core.blocklist import Blocklist
-from hopfleet.core.errors import InputError
+from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.probes import LATEST_SEND_S, Ask, Grant, Result
@@ -201,9 +200,9 @@ class Shard:
         """Apply a changed inventory, blocklist, default budget or share to the running round."""
         self._job = job
         self._ledger.revise(job)
-        self._prober.blocklist = Blocklist(job.blocklist)
+        self._prober.revise(job)
 
-    def trace(self, vantage: str, target: Address) -> Future[list[Result]]:
+    def trace(self, vantage: str, target: Address) -> Future[list[Result] | HopfleetError]:
         """A live traceroute, ahead of the round's work. It enters no findings. Poll `.done`."""
         names = [v.name for v in self.tracer.job.vantages]
         if vantage not in names:
