@@ -179,3 +179,13 @@ def test_a_silence_in_place_of_a_router_is_doubted_between_unstable_ends(tmp_pat
     sketch.build(tmp_path)
     links = pq.read_table(tmp_path / "links.parquet").to_pylist()
     assert ({"near": ip(11), "far": ip(13), "gap": 1} in links) == stands
+
+
+def test_a_targets_own_port_unreachable_is_reached_in_both_tables(tmp_path):
+    sketch = Sketch(1)
+    sketch.route(0, 0, [1, 2], Ending.REACHED)
+    sketch.hop(0, 0, 3, "2001:db8:1::1", outcome=Outcome.UNREACHABLE, code=4)
+    sketch.hop(0, 0, 4, 2, outcome=Outcome.UNREACHABLE, code=4)  # a firewall's
+    sketch.build(tmp_path)
+    assert rows(tmp_path, "hops", "outcome", "code")[2:] == [("reached", 4), ("unreachable", 4)]
+    assert rows(tmp_path, "destinations", "ending", "code") == [("reached", None)]

@@ -6,6 +6,7 @@ from typer.testing import CliRunner
 from hopfleet.cli import app
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
+from hopfleet.maps.explain import detailed_route
 from tests.support.maps import Sketch, ip, prefix
 
 
@@ -53,6 +54,31 @@ def test_one_path_reads_like_a_traceroute(run):
     ]
     explained = run("path", "--vantage", "v0", prefix(1), "--explain")
     assert f"answered v0 at hop 4 toward {prefix(0)}" in explained
+
+
+def test_a_silent_hop_is_explained_by_the_probes_that_met_it(run):
+    explained = run("path", "--vantage", "v0", prefix(1), "--explain")
+    assert f"did not answer v0 at hop 2 toward {prefix(0)}" in explained
+
+
+def test_a_silence_that_another_vantage_met_is_explained_at_its_distance(tmp_path):
+    sketch = Sketch()
+    sketch.route(0, 0, [1, 2, None, None, 5])
+    sketch.approach(1, [2])
+    sketch.add("crossings", 0, 1, 1, 2)
+    route = detailed_route(sketch.build(tmp_path), "v1", prefix(0), explain=True)
+    misses = [[(miss.vantage, miss.hop) for miss in hop.unanswered] for hop in route.hops]
+    assert misses == [[], [("v0", 3)], [("v0", 4)], []]
+
+
+def test_a_path_says_why_its_target_is_unreachable(tmp_path):
+    sketch = Sketch()
+    sketch.route(0, 0, [1, 2])
+    sketch.add("ends", 0, Ending.UNREACHABLE, 1, 0, 2, 2)
+    sketch.build(tmp_path)
+    line = ["path", f"--map={tmp_path}", "--vantage=v0", prefix(0)]
+    assert "(code 1, administratively prohibited)" in CliRunner().invoke(app, line).output
+    assert json.loads(CliRunner().invoke(app, [*line, "--json"]).output)["code"] == 1
 
 
 def test_mistakes_are_named(run, tmp_path):

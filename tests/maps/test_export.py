@@ -61,6 +61,7 @@ def test_scamper_traces_break_where_a_hop_was_not_probed(exported):
         (7, 7, "UNREACH", 1),
     ]
     assert [(hop["probe_ttl"], hop["icmp_type"]) for hop in traces[0]["hops"]] == [(2, 3), (4, 3)]
+    assert [(hop["icmp_type"], hop["icmp_code"]) for hop in traces[1]["hops"]] == [(1, 4)]
 
 
 def test_networkx_reads_the_router_graph(exported):

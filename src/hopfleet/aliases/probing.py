@@ -5,9 +5,8 @@ from typing import Protocol
 
 from hopfleet.aliases.counters import Reading
 from hopfleet.core.addresses import Address, is_identity
-from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome, Result
 
-PORT_UNREACHABLE = 4
 MAX_UNSENT = 4  # missed slots or absent agents, before a probe is given up
 
 

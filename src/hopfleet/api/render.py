@@ -3,18 +3,7 @@
 from collections.abc import Iterator
 
 from hopfleet.api.answers import LiveHop, LiveTrace
-from hopfleet.maps.render import milliseconds, table
-
-# Destination Unreachable, by code (RFC 4443, 3.1).
-_UNREACHABLE = {
-    0: "no route",
-    1: "administratively prohibited",
-    2: "beyond the source's scope",
-    3: "address unreachable",
-    4: "port unreachable",
-    5: "source address refused",
-    6: "reject route",
-}
+from hopfleet.maps.render import milliseconds, table, unreachable
 
 
 def live_trace(trace: LiveTrace) -> Iterator[str]:
@@ -36,5 +25,5 @@ def _remark(hop: LiveHop, target: str) -> str | None:
         return None
     if hop.outcome != "unreachable":
         return hop.outcome.replace("_", " ")
-    why = _UNREACHABLE.get(hop.code, f"unreachable, code {hop.code}")
+    why = unreachable(hop.code)
     return f"reached ({why})" if hop.address == target else why

@@ -8,6 +8,7 @@ from hopfleet.core.addresses import Address
 
 MAX_HOP_LIMIT = 64
 MAX_FLOW = 0xFFFF
+PORT_UNREACHABLE = 4  # the code with which a host answers a UDP probe
 
 # A probe leaves within this long after its slot, or not at all, by the agent's reading of the
 # shard's clock. That is off by half the difference between the two directions' delays, and so by

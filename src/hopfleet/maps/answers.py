@@ -25,7 +25,7 @@ class Interface(msgspec.Struct):
     address: str
     router: str  # its inventory name, or else its lowest address
     name: str | None  # in the inventory
-    asn: int | None  # the origin of the longest target prefix that holds the address
+    asn: int | None  # its origin in the round's routing table, or else among the targets
 
 
 class Measurement(msgspec.Struct):
@@ -38,6 +38,14 @@ class Measurement(msgspec.Struct):
     rtt_ms: float
 
 
+class Miss(msgspec.Struct):
+    """A hop at which this round's probes drew nothing."""
+
+    vantage: str
+    prefix: str
+    hop: int
+
+
 class DetailedHop(msgspec.Struct):
     hop: int
     addresses: tuple[str, ...]
@@ -46,6 +54,7 @@ class DetailedHop(msgspec.Struct):
     rtt_ms: float | None  # from this vantage to the first address, toward any prefix
     likely: list[str]  # other branches of the balancer, seen toward other prefixes
     because: list[Measurement]  # only when an explanation is asked for
+    unanswered: list[Miss]  # the same, for a silent hop
 
 
 class DetailedRoute(msgspec.Struct):
@@ -54,6 +63,7 @@ class DetailedRoute(msgspec.Struct):
     asn: int | None
     status: Literal["traced", "unfinished"]
     ending: str
+    code: int | None  # of the Destination Unreachable, when that is the ending
     like: str | None  # the prefix whose traces stand for this one
     hops: list[DetailedHop]
 

@@ -4,13 +4,15 @@ from itertools import pairwise
 
 import numpy as np
 
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement
+from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement, Miss
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.paths import Paths, hop_lists, infer, replies_of
 from hopfleet.maps.reader import Map
-from hopfleet.maps.walk import UNKNOWN
+from hopfleet.maps.walk import SILENT, UNKNOWN
 
 MAX_LIKELY = 16  # the widest common balancers
 MAX_REASONS = 3
@@ -32,6 +34,9 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         rows = support[replies.address[support] == cell]
         own = rows[replies.vantage(rows) == source]
         rows = rows[np.sort(first_rows(replies.key[rows]))]  # one for all flows of a pair and hop
+        misses = []
+        if explain and cell == SILENT:
+            misses = _misses(map_, source, prefix, cells, hop.hop, support)
         details.append(
             DetailedHop(
                 hop.hop,
@@ -40,17 +45,19 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
                 interfaces=[interfaces[address] for address in hop.addresses],
                 rtt_ms=round(float(replies.rtt_ms[own].min()), 3) if len(own) else None,
                 likely=map_.texts(likely[:MAX_LIKELY]),
-                because=_measurements(map_, rows[:MAX_REASONS]) if explain else [],
+                because=measurements(map_, rows[:MAX_REASONS]) if explain else [],
+                unanswered=misses,
             )
         )
     prefixes = index.prefixes
-    tree = prefixes.tree[prefix]
+    tree, ending = prefixes.tree[prefix], int(prefixes.ending[prefix])
     return DetailedRoute(
         vantage,
         prefix=map_.prefix_texts(np.array([prefix]))[0],
         asn=int(prefixes.asn[prefix]) or None,
         status="traced" if is_traced(prefixes.ending[prefix]) else "unfinished",
-        ending=ending_word(int(prefixes.ending[prefix]), map_.manifest.cancelled),
+        ending=ending_word(ending, map_.manifest.cancelled),
+        code=int(prefixes.code[prefix]) if ending == Ending.UNREACHABLE else None,
         like=None if tree in (prefix, NONE) else map_.prefix_texts(np.array([tree]))[0],
         hops=details,
     )
@@ -76,6 +83,35 @@ def _support(index: ix.Index, vantage: int, prefix: int, cells: Array) -> Array:
     start = ix.reply_key(related, 0, 0, 0)
     _, others = spans(replies.key.searchsorted(start), replies.key.searchsorted(start + (1 << 32)))
     return np.concatenate([own, others])
+
+
+def _misses(
+    map_: Map, vantage: int, prefix: int, cells: Array, hop: int, support: Array
+) -> list[Miss]:
+    """Who met the silence at `hop`, the most telling first.
+
+    That is the pair itself, a pair that met the answering hop on either side and the silence at the
+    same distance from it, or the flow that is kept for the link across it.
+    """
+    replies, passages = map_.index.replies, map_.index.passages
+    keys = [ix.reply_key(np.array([prefix]), vantage, hop, Outcome.UNANSWERED)]
+    answering = np.flatnonzero(cells >= 0) + 1
+    sides = [*answering[answering < hop][-1:], *answering[answering > hop][:1]]
+    for side in reversed(sides):
+        rows = support[replies.address[support] == cells[side - 1]]
+        toward, there = ix.high(replies.key[rows]), replies.hop(rows) + hop - side
+        keys.append(ix.reply_key(toward, replies.vantage(rows), there, Outcome.UNANSWERED))
+    if len(sides) == 2:
+        near, far = cells[np.array(sides) - 1]
+        rows = np.flatnonzero((passages.near == near) & (passages.far == far))
+        there = passages.hop[rows] + hop - sides[1]
+        crossed = passages.prefix[rows], passages.vantage[rows]
+        keys.append(ix.reply_key(*crossed, there, Outcome.UNANSWERED))
+    met = np.concatenate(keys)
+    met = met[find(map_.index.misses.key, met) != NONE]
+    met = met[np.sort(first_rows(met))[:MAX_REASONS]]
+    names = [map_.vantages[each].name for each in ix.vantage_of(met).tolist()]
+    return list(map(Miss, names, map_.prefix_texts(ix.high(met)), ix.hop_of(met).tolist()))
 
 
 def _likely(index: ix.Index, paths: Paths, cells: Array) -> list[Array]:
@@ -111,7 +147,7 @@ def _beside(keys: Array, values: Array, wanted: set[int]) -> set[int]:
     return found
 
 
-def _measurements(map_: Map, rows: Array) -> list[Measurement]:
+def measurements(map_: Map, rows: Array) -> list[Measurement]:
     replies = map_.index.replies
     return list(
         map(

@@ -11,9 +11,9 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Purpose
-from hopfleet.core.probes import HOP_METHODS, Method, Outcome
+from hopfleet.core.probes import HOP_METHODS, PORT_UNREACHABLE, Method, Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, run_starts, spans, to_numpy
+from hopfleet.maps.arrays import NONE, Array, find, octets, run_starts, spans, to_numpy
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.spelling import address_column
@@ -26,6 +26,7 @@ ROWS_PER_PART = 500_000
 LEAST_MISSES, LEAST_MISSED_SHARE = 2, 0.1
 LOSSY_SHARE = 2e-4  # of probes, that went unanswered where their own flow was answered
 
+_GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # Knuth's multiplicative hash
 _ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
 
 
@@ -152,6 +153,16 @@ def _misses(keys: Array, flows: Array, answered: Array) -> Array:
     return silent
 
 
+def _flow_ids(hops: pa.Table) -> Array:
+    """A hash of each probe's method, target and flow, which is the same in every round."""
+    mixed = to_numpy(hops["method"]).astype(np.uint64) << np.uint64(16) | to_numpy(hops["flow"])
+    for word in octets(to_numpy(hops["target"])).view("<u4").T:
+        mixed *= _GOLDEN
+        mixed ^= mixed >> np.uint64(32) ^ word
+    ids: Array = (mixed * _GOLDEN >> np.uint64(32)).astype(np.uint32)
+    return ids
+
+
 def _write_part(
     path: Path,
     hops: pa.Table,
@@ -173,6 +184,9 @@ def _write_part(
     prefixes = pa.array(prefix, mask=prefix == NO_PREFIX).dictionary_encode()
     purpose, rtt_ms = to_numpy(table["purpose"]), to_numpy(table["rtt_ms"])
     answered = responder != NONE
+    elsewhere = to_numpy(pc.not_equal(table["responder"], table["target"]).fill_null(False))
+    refused = (outcome == Outcome.UNREACHABLE) & (to_numpy(table["code"]) == PORT_UNREACHABLE)
+    shown = np.where(refused & ~elsewhere, np.uint8(Outcome.REACHED), outcome)
     # Parquet stores text as dictionaries, and is spared finding them. Readers get plain strings.
     coded = pa.DictionaryArray.from_arrays
     columns = {
@@ -185,7 +199,7 @@ def _write_part(
         "prefix": coded(prefixes.indices, labels.prefixes.take(prefixes.dictionary)),
         "purpose": coded(purpose, words(Purpose)),
         "method": coded(to_numpy(table["method"]), words(Method)),
-        "outcome": coded(outcome, words(Outcome)),
+        "outcome": coded(shown, words(Outcome)),
         "code": table["code"].cast(pa.int32()),
         "mpls_labels": table["mpls_labels"],
     }
@@ -199,7 +213,6 @@ def _write_part(
 
     error = answered & np.isin(outcome, _ERRORS)
     # A target's own Unreachable comes from a host, unless the target is a router's interface.
-    elsewhere = to_numpy(pc.not_equal(table["responder"], table["target"]).fill_null(False))
     routed = error & (elsewhere | (outcome == Outcome.TIME_EXCEEDED) | (purpose == Purpose.ALIAS))
     mapping = (purpose == Purpose.MAP) & (prefix != NO_PREFIX)
     mapped = routed & mapping
@@ -207,7 +220,9 @@ def _write_part(
     return _Part(
         routers=responder[routed],
         errors=responder[error],
-        replies=ix.Replies(key[mapped], responder[mapped], rtt_ms[mapped]),
+        replies=ix.Replies(
+            key[mapped], responder[mapped], rtt_ms[mapped], _flow_ids(table)[mapped]
+        ),
         misses=_misses(key[mapping], to_numpy(table["flow"])[mapping], answered[mapping]),
         approaches=find(approaches.result().key, wanted).astype(np.int32),
     )

@@ -3,7 +3,7 @@
 Addresses are named by their row in `Addresses`, prefixes and vantages by their position in the job.
 """
 
-from dataclasses import dataclass, fields
+from dataclasses import dataclass, field, fields
 from pathlib import Path
 from typing import Any, get_type_hints
 
@@ -37,6 +37,14 @@ def approach_key(vantage: Array, hop: Array, far: Array) -> Array:
 def reply_key(prefix: Array, vantage: Array | int, hop: Array | int, outcome: Array | int) -> Array:
     low = np.asarray(vantage, np.int64) << 16 | np.asarray(hop, np.int64) << 8 | outcome
     return pair_key(prefix, low)
+
+
+def vantage_of(reply_key: Array) -> Array:
+    return reply_key >> 16 & 0xFFFF
+
+
+def hop_of(reply_key: Array) -> Array:
+    return reply_key >> 8 & 0xFF
 
 
 def high(key: Array) -> Array:
@@ -139,12 +147,14 @@ class Replies:
     key: Array  # reply_key
     address: Array
     rtt_ms: Array
+    # Equal for a vantage's probes that must take one path. Empty in a map that does not say.
+    flow: Array = field(default_factory=lambda: np.zeros(0, np.uint32))
 
     def vantage(self, rows: Array) -> Array:
-        return self.key[rows] >> 16 & 0xFFFF
+        return vantage_of(self.key[rows])
 
     def hop(self, rows: Array) -> Array:
-        return self.key[rows] >> 8 & 0xFF
+        return hop_of(self.key[rows])
 
     def outcome(self, rows: Array) -> Array:
         return self.key[rows] & 0xFF
@@ -230,10 +240,10 @@ def write_index(map_dir: Path, index: Index, fleet: Fleet) -> None:
     folder = map_dir / INDEX
     folder.mkdir(exist_ok=True)
     (folder / FLEET).write_bytes(msgspec.msgpack.encode(fleet))
-    for field in fields(index):
-        columns = vars(getattr(index, field.name))
+    for part in fields(index):
+        columns = vars(getattr(index, part.name))
         batch = pa.record_batch({name: to_arrow(values) for name, values in columns.items()})
-        with pa.ipc.new_file(str(folder / f"{field.name}.arrow"), batch.schema) as writer:
+        with pa.ipc.new_file(str(folder / f"{part.name}.arrow"), batch.schema) as writer:
             writer.write_batch(batch)
 
 

@@ -19,6 +19,16 @@ _ENDINGS = {
     "cancelled": "the round was cancelled before its turn",
     "no_result": "the round ended before its turn",
 }
+# Destination Unreachable, by code (RFC 4443, 3.1).
+_UNREACHABLE = {
+    0: "no route",
+    1: "administratively prohibited",
+    2: "beyond the source's scope",
+    3: "address unreachable",
+    4: "port unreachable",
+    5: "source address refused",
+    6: "reject route",
+}
 
 
 def table(rows: Iterable[Sequence[object]], indent: str = "  ") -> Iterator[str]:
@@ -38,6 +48,10 @@ def milliseconds(rtt_ms: float | None) -> str | None:
     return None if rtt_ms is None else f"{rtt_ms:6.1f} ms"
 
 
+def unreachable(code: int) -> str:
+    return _UNREACHABLE.get(code, f"unreachable, code {code}")
+
+
 def _count(number: int, one: str, many: str = "") -> str:
     return f"{number:,} {one if number == 1 else many or one + 's'}"
 
@@ -52,7 +66,10 @@ def route(answer: answers.Route) -> Iterator[str]:
 
 def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str]:
     origin = f" ({_as(answer.asn)})" if answer.asn else ""
-    yield f"{answer.vantage} to {answer.prefix}{origin}: {answer.status}, {_ENDINGS[answer.ending]}"
+    ending = _ENDINGS[answer.ending]
+    if answer.code is not None:
+        ending += f" (code {answer.code}, {_UNREACHABLE.get(answer.code, 'of no known meaning')})"
+    yield f"{answer.vantage} to {answer.prefix}{origin}: {answer.status}, {ending}"
     if explain and answer.like:
         yield f"routed like {answer.like}"
     blocks = [list(_hop_rows(hop)) for hop in answer.hops]
@@ -79,6 +96,12 @@ def _reasons(hop: answers.DetailedHop) -> Iterator[str]:
         yield f"answered {reply.vantage} at hop {reply.hop} toward {reply.prefix}"
     if hop.evidence == "inferred" and not hop.because:
         yield "it answered only toward unrelated prefixes"
+    for miss in hop.unanswered:
+        yield f"did not answer {miss.vantage} at hop {miss.hop} toward {miss.prefix}"
+    if hop.evidence == "silent" and not hop.unanswered:
+        yield "it was found silent only toward unrelated prefixes"
+    if hop.evidence == "unknown":
+        yield "no result of this round settles it"
     if hop.likely:
         yield f"likely branches: {' '.join(hop.likely)}"
 

@@ -18,6 +18,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from hopfleet.core import addresses
+from hopfleet.core.probes import PORT_UNREACHABLE
 from hopfleet.maps.arrays import Array, run_starts, to_numpy
 from hopfleet.maps.export.pieces import (
     contents,
@@ -42,7 +43,6 @@ _RESULT = ("hop_limit", "responder", "rtt_ms", "outcome", "code", "mpls_labels")
 _ATLAS_FIRMWARE = 5080  # readers choose their parser by it
 _ATLAS_ERRORS = {0: "N", 1: "A", 2: "h", 3: "H"}
 _ATLAS_LEAST_MS = 0.001  # readers take 0 for no answer
-_PORT_UNREACHABLE = 4
 _SCAMPER_METHODS = {"udp": "udp-paris", "icmp": "icmp-echo-paris", "tcp": "tcp"}
 _ICMP_TYPES = {"unreachable": 1, "packet_too_big": 2, "time_exceeded": 3, "reached": 129}
 
@@ -96,7 +96,7 @@ def _atlas_step(before: int, hop: int) -> str:
 
 def _atlas_remarks(outcome: str, code: int, labels: str) -> str:
     remarks: dict[str, object] = {}
-    if outcome == "unreachable" and code != _PORT_UNREACHABLE:
+    if outcome == "unreachable" and code != PORT_UNREACHABLE:
         remarks["err"] = _ATLAS_ERRORS.get(code, code)
     if stack := [{"label": int(label)} for label in labels.split()]:
         remarks["icmpext"] = {"version": 2, "obj": [{"class": 1, "type": 1, "mpls": stack}]}
@@ -144,7 +144,8 @@ def _scamper_head(map_: Map, vantage: str, method: str) -> str:
 def _scamper_remarks(method: str, outcome: str, code: int, labels: str) -> str:
     remarks: dict[str, object] = {}
     if outcome in _ICMP_TYPES and (method, outcome) != ("tcp", "reached"):
-        remarks |= {"icmp_type": _ICMP_TYPES[outcome], "icmp_code": code}
+        sent = "unreachable" if (method, outcome) == ("udp", "reached") else outcome
+        remarks |= {"icmp_type": _ICMP_TYPES[sent], "icmp_code": code}
     if stack := [{"mpls_label": int(label)} for label in labels.split()]:
         extension = {"ie_cn": 1, "ie_ct": 1, "ie_dl": 4 * len(stack), "mpls_labels": stack}
         remarks["icmpext"] = [extension]
@@ -158,7 +159,7 @@ def _stop(outcome: str, code: int) -> str:
         "time_exceeded": ("GSS", 0),
         "packet_too_big": ("ICMP", _ICMP_TYPES["packet_too_big"]),
         "reached": ("COMPLETED", 0),
-        "unreachable": ("COMPLETED", 0) if code == _PORT_UNREACHABLE else ("UNREACH", code),
+        "unreachable": ("COMPLETED", 0) if code == PORT_UNREACHABLE else ("UNREACH", code),
     }[outcome]
     return members({"stop_reason": reason, "stop_data": data})
 
