@@ -30,6 +30,30 @@ def test_a_path_joins_an_approach_to_a_tree(sketch, tmp_path):
     assert path_of(map_, 1, 0) == "* 11 * * 5 * 6"
 
 
+def test_heads_reach_one_interface_in_several_ways(sketch, tmp_path):
+    sketch.onward(2, [3, 20])
+    sketch.add("members", 2, 2)
+    sketch.join(0, 2, [9, 5])
+    sketch.join(0, 2, [21, 22, 3])
+    sketch.join(2, 2, [None, 23, 3])
+    sketch.join(0, 1, [12, None, 4])
+    map_ = sketch.build(tmp_path)
+    assert path_of(map_, 2, 1) == "21 22 3 4 5 * 6"
+    assert path_of(map_, 2, 2) == "* 23 3 20"
+    assert path_of(map_, 1, 1) == "? ? 4 5 * 6"  # no link bears its silence out
+    assert path_of(map_, 0, 1) == "1 2 3 4 5 * 6"
+
+
+def test_a_stand_in_shows_what_its_router_answers_from(sketch, tmp_path):
+    for stand_in, shown in ("100::1", "fe80::1"), ("100::2", "fe80::1"), ("100::3", None):
+        sketch.add("stand_ins", stand_in, shown)
+    sketch.join(2, 0, [1, "100::1", 3])
+    sketch.onward(2, [3, None, "100::2", "100::3", 7])
+    sketch.link([3, None, "fe80::1"])
+    sketch.add("members", 3, 2)
+    assert path_of(sketch.build(tmp_path), 0, 3) == "1 fe80::1 3 * fe80::1 2001:db8:4::1 7"
+
+
 def test_a_silence_that_no_link_bears_out_is_unknown(sketch, tmp_path):
     sketch.approach(2, [21, None, 3])
     sketch.add("crossings", 0, 2, 3, 3)

@@ -86,6 +86,15 @@ class Sketch:
         for (before, near), (hop, far) in pairwise([(0, None), *_answering(path)]):
             self.add("approaches", vantage, hop, far, near, hop - before - 1)
 
+    def join(self, tree, vantage, path):
+        """The vantage's path in the tree begins so."""
+        parent, before = -1, 0
+        for hop, address in _answering(path):
+            head = next(self.ids) << 20
+            self.add("heads", head, parent, vantage, hop, address, hop - before - 1)
+            parent, before = head, hop
+        self.add("joins", tree, vantage, parent)
+
     def onward(self, tree, path, ends=True):
         for near, far, gap in _steps(path):
             self.add("onward", tree, near, far, gap)

@@ -7,7 +7,8 @@ Paths are held in three parts. A vantage's *approaches* lead back from an interf
 *tree* holds the `onward` steps toward one prefix, whose id it bears, and serves all its `members`.
 A *crossing* is the interface where one vantage passes from the first to the second. A tree with a
 `base` has crossings for a few vantages only: the others follow their path in the base up to its
-first interface that is in the tree.
+first interface that is in the tree. *Heads* and *joins* may take the place of approaches and
+crossings.
 """
 
 from enum import IntEnum
@@ -88,6 +89,17 @@ SCHEMAS: dict[str, pa.Schema] = {
     "onward": _schema(tree=_U32, near=ADDRESS, far=ADDRESS, gap=_U8),
     # The last row of a (tree, vantage) stands.
     "crossings": _schema(tree=_U32, vantage=_U16, hop=_U8, address=ADDRESS),
+    # A trie of the vantages' paths. `parent` is -1 at the vantage, and `gap` silent hops lie before
+    # `address`. Unlike in `approaches`, a (vantage, hop, address) may be reached in several ways.
+    "heads": _schema(
+        id=pa.int64(), parent=pa.int64(), vantage=_U16, hop=_U8, address=ADDRESS, gap=_U8
+    ),
+    # The vantage's path in the tree is this head, and then the tree's steps from its address.
+    # The last row of a (tree, vantage) stands, also over any crossing.
+    "joins": _schema(tree=_U32, vantage=_U16, head=pa.int64()),
+    # A made-up address in 100::/64, by which `heads` and `onward` name a router that answers from
+    # no address of its own. `shown` is null for one that answers from the probe's target.
+    "stand_ins": _schema(address=ADDRESS, shown=ADDRESS),
     # Trees that have a path for every vantage. `base` is null or a tree without a base.
     "trees": _schema(tree=_U32, base=_U32),
     # The last row of a prefix stands.

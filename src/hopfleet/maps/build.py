@@ -10,7 +10,7 @@ import pyarrow.parquet as pq
 
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
-from hopfleet.maps import compact, faces
+from hopfleet.maps import compact, faces, spines
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, distinct, gather
 from hopfleet.maps.compact import AddressBook
@@ -44,7 +44,7 @@ def build(
         # Taking rows from a chunked column would join its chunks anew each time.
         joined = pool.map(pa.ChunkedArray.combine_chunks, found["hops"].columns)
         selection = pool.submit(select, joined, len(job.targets))
-        book = AddressBook(found, job.inventory, pool)
+        book = AddressBook(found, job, pool)
         del found["hops"]
         index, labels, tally = _index(job, found, selection, book, out_dir, pool)
         del selection
@@ -90,9 +90,12 @@ def _index(
     aliases = compact.aliases(found["aliases"], book)
     router, inventory = compact.routers(job.inventory, aliases, book)
     links = compact.links(found["links"], book, router)
-    approaches = pool.submit(compact.approaches, found["approaches"], links, book)
-    onward = pool.submit(compact.onward, found["onward"], links, book)
-    crossings = pool.submit(compact.crossings, found["crossings"], book, approaches, onward)
+    stand_ins = spines.stand_ins(found["stand_ins"], book)
+    silences = spines.Silences(links, stand_ins)
+    begun = pool.submit(spines.beginnings, found, silences, book)
+    onward = pool.submit(spines.onward, found["onward"], silences, book)
+    approaches = pool.submit(lambda: begun.result().approaches)
+    crossings = pool.submit(spines.crossings, begun, onward)
     siblings = pool.submit(compact.siblings, found["siblings"], book)
     prefixes = compact.prefixes(job, found, book)
     labels = Labels(
@@ -119,6 +122,7 @@ def _index(
         faces=faces.complete(asked, tally.replies, links, siblings.result(), router),
         merges=merges,
         aliases=aliases,
+        stand_ins=stand_ins,
     )
     return index, labels, tally
 

@@ -1,7 +1,7 @@
 """From the planners' findings to the index: one row for each key, and ids for addresses."""
 
 from collections.abc import Iterable
-from concurrent.futures import Executor, Future
+from concurrent.futures import Executor
 
 import numpy as np
 import pyarrow as pa
@@ -53,14 +53,16 @@ def _listed(inventory: tuple[Router, ...]) -> pa.Array:
 class AddressBook:
     """Numbers the round's addresses in sorted order. Probes' targets are left out."""
 
-    def __init__(self, found: Findings, inventory: tuple[Router, ...], pool: Executor) -> None:
+    def __init__(self, found: Findings, job: Job, pool: Executor) -> None:
         columns = [
             table[field.name]
             for table in found.values()
             for field in table.schema
             if field.type == ADDRESS and field.name != "target"
         ]
-        listed = _listed(inventory)
+        if found["stand_ins"]["shown"].null_count:  # a path may then show any target
+            columns.append(to_arrow(strings(job.targets.address)))
+        listed = _listed(job.inventory)
         known = pa.chunked_array([listed, *pool.map(pc.unique, columns)]).unique().drop_null()
         self.address = np.sort(to_numpy(known))
         self.values = to_arrow(self.address)
@@ -78,49 +80,6 @@ class AddressBook:
             name: self.ids(column) if column.type == ADDRESS else to_numpy(column)
             for name, column in zip(table.column_names, table.columns, strict=True)
         }
-
-
-def _steps(table: pa.Table, links: ix.Links, book: AddressBook) -> dict[str, Array]:
-    """The steps, less those across a silence that no link bears out. Paths are unknown there."""
-    found, sure = book.columns(table), links.doubt != ix.PER_PACKET
-    gaps = distinct(ix.pair_key(links.gap[sure], links.far[sure]))
-    keep = (found["gap"] == 0) | (found["near"] == NONE)
-    keep[~keep] = find(gaps, ix.pair_key(found["gap"][~keep], found["far"][~keep])) != NONE
-    return {name: column[keep] for name, column in found.items()}
-
-
-def approaches(table: pa.Table, links: ix.Links, book: AddressBook) -> ix.Approaches:
-    found = _steps(table, links, book)
-    key = ix.approach_key(found["vantage"], found["hop"], found["far"])
-    rows = first_rows(key)
-    key, near, gap = key[rows], found["near"][rows], found["gap"][rows]
-    # A negative hop or a null `near` makes a negative key, which no row has.
-    hop_before = found["hop"][rows].astype(np.int16) - 1 - gap
-    previous = find(key, ix.approach_key(found["vantage"][rows], hop_before, near))
-    witness = np.full(len(key), NONE, np.int32)
-    return ix.Approaches(key, near, gap, previous.astype(np.int32), witness)
-
-
-def onward(table: pa.Table, links: ix.Links, book: AddressBook) -> ix.Onward:
-    found = _steps(table, links, book)
-    key = ix.pair_key(found["tree"], found["near"])
-    rows = first_rows(key)
-    key, far = key[rows], found["far"][rows]
-    following = find(key, ix.pair_key(ix.high(key), far))
-    return ix.Onward(key, far, found["gap"][rows], following.astype(np.int32))
-
-
-def crossings(
-    table: pa.Table, book: AddressBook, back: Future[ix.Approaches], on: Future[ix.Onward]
-) -> ix.Crossings:
-    found = book.columns(table)
-    key = ix.pair_key(found["tree"], found["vantage"])
-    rows = last_rows(key)
-    rows = rows[found["address"][rows] != NONE]
-    key, hop, address = key[rows], found["hop"][rows], found["address"][rows]
-    approach = find(back.result().key, ix.approach_key(ix.low(key), hop, address))
-    step = find(on.result().key, ix.pair_key(ix.high(key), address))
-    return ix.Crossings(key, hop, address, approach.astype(np.int32), step.astype(np.int32))
 
 
 def prefixes(job: Job, found: Findings, book: AddressBook) -> ix.Prefixes:

@@ -3,17 +3,18 @@
 Addresses are named by their row in `Addresses`, prefixes and vantages by their position in the job.
 """
 
-from dataclasses import dataclass, field, fields
+from dataclasses import MISSING, dataclass, field, fields
 from pathlib import Path
 from typing import Any, get_type_hints
 
 import msgspec
 import numpy as np
 import pyarrow as pa
+from msgspec.structs import replace
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Origins, Router, Settings, Vantage
-from hopfleet.maps.arrays import Array, to_arrow, to_numpy
+from hopfleet.maps.arrays import NONE, Array, find, to_arrow, to_numpy
 
 INDEX = "index"
 FLEET = "fleet.msgpack"
@@ -71,6 +72,10 @@ def joins(forward: Array, backward: Array, router: int, far: int) -> bool:
     return any(after.intersection(partners(forward, other)) for other in partners(backward, far))
 
 
+def _no_rows() -> Array:
+    return np.zeros(0, np.int32)
+
+
 class Fleet(msgspec.Struct):
     """The small parts of the round's job."""
 
@@ -79,6 +84,7 @@ class Fleet(msgspec.Struct):
     settings: Settings
     watched: tuple[tuple[int, int], ...] = ()
     origins: Origins = Origins()
+    tables: tuple[str, ...] = ()  # those of the index's optional tables that the map has
 
 
 @dataclass(frozen=True)
@@ -116,7 +122,7 @@ class Prefixes:
 
 @dataclass(frozen=True)
 class Approaches:
-    key: Array  # approach_key
+    key: Array  # approach_key; repeats for each way there
     near: Array
     gap: Array
     previous: Array  # the row that leads to `near`
@@ -138,6 +144,18 @@ class Crossings:
     address: Array
     approach: Array  # the row that leads to `address`
     step: Array  # the onward row that leads on from it
+
+
+@dataclass(frozen=True)
+class StandIns:
+    """Made-up addresses in the three tables above, for routers without one of their own."""
+
+    address: Array = field(default_factory=_no_rows)  # in order
+    shown: Array = field(default_factory=_no_rows)  # NONE for the probe's target
+
+    def show(self, ids: Array) -> Array:
+        rows = find(self.address, ids)
+        return np.where(rows == NONE, ids, np.append(self.shown, np.int32(NONE))[rows])
 
 
 @dataclass(frozen=True)
@@ -234,12 +252,17 @@ class Index:
     faces: Faces
     merges: Merges
     aliases: Aliases
+    # A map may lack the tables from here on.
+    stand_ins: StandIns = field(default_factory=StandIns)
+
+
+_OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is not MISSING)
 
 
 def write_index(map_dir: Path, index: Index, fleet: Fleet) -> None:
     folder = map_dir / INDEX
     folder.mkdir(exist_ok=True)
-    (folder / FLEET).write_bytes(msgspec.msgpack.encode(fleet))
+    (folder / FLEET).write_bytes(msgspec.msgpack.encode(replace(fleet, tables=_OPTIONAL)))
     for part in fields(index):
         columns = vars(getattr(index, part.name))
         batch = pa.record_batch({name: to_arrow(values) for name, values in columns.items()})
@@ -251,7 +274,10 @@ def read_index(map_dir: Path) -> tuple[Index, Fleet]:
     """What it returns stays readable after the directory is removed."""
     folder = map_dir / INDEX
     tables: dict[str, Any] = {}
+    fleet = msgspec.msgpack.decode((folder / FLEET).read_bytes(), type=Fleet)
     for name, table in get_type_hints(Index).items():
+        if name in _OPTIONAL and name not in fleet.tables:
+            continue
         batch = pa.ipc.open_file(pa.memory_map(str(folder / f"{name}.arrow"))).get_batch(0)
         tables[name] = table(**{column: to_numpy(batch[column]) for column in batch.schema.names})
-    return Index(**tables), msgspec.msgpack.decode((folder / FLEET).read_bytes(), type=Fleet)
+    return Index(**tables), fleet

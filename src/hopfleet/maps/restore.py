@@ -13,7 +13,7 @@ def restore(index: ix.Index, name: str) -> pa.Table:
     columns = [
         gather(addresses, values)
         if field.type == ADDRESS
-        else pa.array(values, mask=values == NONE).cast(field.type)
+        else pa.array(values, mask=(values == NONE) & (field.name != "parent")).cast(field.type)
         for field, values in zip(schema, _columns(index, name), strict=True)
     ]
     return pa.table(columns, schema=schema)
@@ -26,6 +26,15 @@ def _columns(index: ix.Index, name: str) -> list[Array]:
         case "approaches":
             key, near, gap = index.approaches.key, index.approaches.near, index.approaches.gap
             return [ix.high(key) >> 8, ix.high(key) & 0xFF, ix.low(key), near, gap]
+        case "heads":
+            key, previous = index.approaches.key, index.approaches.previous
+            place = ix.high(key) >> 8, ix.high(key) & 0xFF, ix.low(key)
+            return [np.arange(len(key)), previous, *place, index.approaches.gap]
+        case "joins":
+            key, head = index.crossings.key, index.crossings.approach
+            return [column[head != NONE] for column in (ix.high(key), ix.low(key), head)]
+        case "stand_ins":
+            return [index.stand_ins.address, index.stand_ins.shown]
         case "onward":
             key = index.onward.key
             return [ix.high(key), ix.low(key), index.onward.far, index.onward.gap]

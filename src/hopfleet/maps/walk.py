@@ -21,6 +21,8 @@ def walk(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
     cells = walk_steps(index, vantages, prefixes)
     if len(index.faces.key):
         _turn_faces(index.faces, cells, vantages)
+    if len(index.stand_ins.address):
+        _unmask(index, cells, prefixes)
     return cells
 
 
@@ -139,3 +141,12 @@ def _turn_faces(faces: ix.Faces, cells: Array, vantages: Array) -> None:
     rows = find(faces.key, ix.pair_key(vantages[paths], cells[paths, columns]))
     turned = rows != NONE
     cells[paths[turned], columns[turned]] = faces.face[rows[turned]]
+
+
+def _unmask(index: ix.Index, cells: Array, prefixes: Array) -> None:
+    """Put what a router answers from in the place of its stand-in."""
+    paths, columns = np.nonzero(cells >= 0)
+    shown = index.stand_ins.show(cells[paths, columns])
+    targets = index.prefixes.address[prefixes[paths[shown == NONE]]]
+    shown[shown == NONE] = find(index.addresses.address, targets)
+    cells[paths, columns] = shown

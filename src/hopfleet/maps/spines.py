@@ -1,0 +1,128 @@
+"""Each pair's spine, one flow's path, from the planners' findings to the index.
+
+A round's vantages begin their paths with `heads` and `joins`, or with `approaches` and
+`crossings`. Both become the same two tables.
+"""
+
+from concurrent.futures import Future
+from dataclasses import dataclass
+
+import numpy as np
+import pyarrow as pa
+
+from hopfleet.core.findings import Findings
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, last_rows
+from hopfleet.maps.compact import AddressBook
+
+Columns = dict[str, Array]
+
+
+@dataclass(frozen=True)
+class Beginnings:
+    approaches: ix.Approaches
+    joins: Columns  # key, hop, address and approach, as in `Crossings`
+
+
+class Silences:
+    """Tells whether a link bears out a step's silent hops. If none does, paths are unknown."""
+
+    def __init__(self, links: ix.Links, stand_ins: ix.StandIns) -> None:
+        sure = links.doubt != ix.PER_PACKET
+        self._gaps = distinct(ix.pair_key(links.gap[sure], links.far[sure]))
+        self._stand_ins = stand_ins
+
+    def proven(self, near: Array, far: Array, gap: Array) -> Array:
+        keep: Array = (gap == 0) | (near == NONE)
+        shown = self._stand_ins.show(far[~keep])
+        keep[~keep] = find(self._gaps, ix.pair_key(gap[~keep], shown)) != NONE
+        return keep
+
+    def steps(self, found: Columns) -> Columns:
+        return _take(found, self.proven(found["near"], found["far"], found["gap"]))
+
+
+def stand_ins(table: pa.Table, book: AddressBook) -> ix.StandIns:
+    found = book.columns(table)
+    return ix.StandIns(**_take(found, last_rows(found["address"])))
+
+
+def onward(table: pa.Table, silences: Silences, book: AddressBook) -> ix.Onward:
+    found = silences.steps(book.columns(table))
+    key = ix.pair_key(found["tree"], found["near"])
+    rows = first_rows(key)
+    key, far = key[rows], found["far"][rows]
+    following = find(key, ix.pair_key(ix.high(key), far))
+    return ix.Onward(key, far, found["gap"][rows], following.astype(np.int32))
+
+
+def beginnings(found: Findings, silences: Silences, book: AddressBook) -> Beginnings:
+    steps, joins = _from_approaches(found, silences, book)
+    heads, joined = _from_heads(found, silences, book)
+    for rows in heads["previous"], joined["approach"]:
+        rows[rows != NONE] += len(steps["key"])
+    steps, joins = _stack(steps, heads), _stack(joins, joined)
+
+    order = steps["key"].argsort(kind="stable")
+    moved = np.full(len(order) + 1, NONE, np.int32)  # the last is for NONE
+    moved[order] = np.arange(len(order))
+    steps, joins = _take(steps, order), _take(joins, last_rows(joins["key"]))
+    steps["previous"], joins["approach"] = moved[steps["previous"]], moved[joins["approach"]]
+    approaches = ix.Approaches(**steps, witness=np.full(len(order), NONE, np.int32))
+    return Beginnings(approaches, _take(joins, joins["address"] != NONE))
+
+
+def crossings(begun: Future[Beginnings], on: Future[ix.Onward]) -> ix.Crossings:
+    joins = begun.result().joins
+    step = find(on.result().key, ix.pair_key(ix.high(joins["key"]), joins["address"]))
+    return ix.Crossings(**joins, step=step.astype(np.int32))
+
+
+def _from_approaches(
+    found: Findings, silences: Silences, book: AddressBook
+) -> tuple[Columns, Columns]:
+    steps = silences.steps(book.columns(found["approaches"]))
+    key = ix.approach_key(steps["vantage"], steps["hop"], steps["far"])
+    rows = first_rows(key)
+    key, steps = key[rows], _take(steps, rows)
+    # A negative hop or a null `near` makes a negative key, which no row has.
+    hop_before = steps["hop"].astype(np.int16) - 1 - steps["gap"]
+    previous = find(key, ix.approach_key(steps["vantage"], hop_before, steps["near"]))
+    met = book.columns(found["crossings"])
+    return {"key": key, "near": steps["near"], "gap": steps["gap"], "previous": previous}, {
+        "key": ix.pair_key(met["tree"], met["vantage"]),
+        "hop": met["hop"],
+        "address": met["address"],
+        "approach": find(key, ix.approach_key(met["vantage"], met["hop"], met["address"])),
+    }
+
+
+def _from_heads(found: Findings, silences: Silences, book: AddressBook) -> tuple[Columns, Columns]:
+    heads = book.columns(found["heads"])
+    heads = _take(heads, first_rows(heads["id"]))
+    parent = find(heads["id"], heads["parent"])
+    address, hop = np.append(heads["address"], np.int32(NONE)), np.append(heads["hop"], np.uint8(0))
+    kept = silences.proven(address[parent], heads["address"], heads["gap"])
+    row = np.append(np.where(kept, kept.cumsum() - 1, NONE), NONE)
+    steps = {
+        "key": ix.approach_key(heads["vantage"], heads["hop"], heads["address"]),
+        "near": address[parent],
+        "gap": heads["gap"],
+        "previous": row[parent],
+    }
+    joins = book.columns(found["joins"])
+    head = find(heads["id"], joins["head"])
+    return _take(steps, kept), {
+        "key": ix.pair_key(joins["tree"], joins["vantage"]),
+        "hop": hop[head],
+        "address": address[head],
+        "approach": row[head],
+    }
+
+
+def _take(columns: Columns, rows: Array) -> Columns:
+    return {name: column[rows] for name, column in columns.items()}
+
+
+def _stack(first: Columns, second: Columns) -> Columns:
+    return {name: np.concatenate([first[name], second[name]]) for name in first}
