@@ -17,9 +17,9 @@ PATIENCE_S = 240
 class Site:
     """An emulated network, its input files, and `hopfleet` commands run in their directory."""
 
-    def __init__(self, directory, stack):
+    def __init__(self, directory, stack, network=None):
         self.directory, self._stack = directory, stack
-        self.network = tiny()
+        self.network = network or tiny()
         self.network.save(directory / "network")
         self.emulator = stack.enter_context(Emulator(directory / "network"))
         self.network.write_inputs(directory, self.emulator.gateways)
