@@ -19,6 +19,7 @@ LAYERS = [
     {"planner", "plan", "budget"},
     {"aliases"},
     {"maps"},
+    {"topology"},
     {"store"},
     {"agent", "packets"},
     {"control", "net"},
@@ -26,7 +27,7 @@ LAYERS = [
     {"core", "__init__"},
 ]
 DEPTH = {package: depth for depth, layer in enumerate(LAYERS) for package in layer}
-SANS_IO = {"planner", "plan", "budget", "aliases"}
+SANS_IO = {"topology", "planner", "plan", "budget", "aliases"}
 IO_MODULES = {"asyncio", "datetime", "select", "socket", "subprocess", "threading", "time"}
 
 MODULES = sorted(path.relative_to(ROOT) for path in ROOT.rglob("*.py"))

@@ -32,7 +32,14 @@ def share_a_link(a: Address, b: Address) -> bool:
     return a[:8] == b[:8] and (hosts[0] >> 2 == hosts[1] >> 2 or not in_pool)
 
 
+def is_unique_local(address: Address) -> bool:
+    return address[0] & 0xFE == 0xFC
+
+
 def is_identity(address: Address) -> bool:
     """Whether the address names one router. Unrelated routers answer from the others."""
+    if address[0] & 0xE0 == 0x20:  # global unicast
+        return True
     link_local = address[0] == 0xFE and address[1] & 0xC0 == 0x80
-    return not (link_local or address == _UNSPECIFIED or address.startswith(_IPV4_MAPPED))
+    unspecific = address == _UNSPECIFIED or address.startswith(_IPV4_MAPPED)
+    return not (link_local or unspecific or is_unique_local(address))

@@ -85,7 +85,7 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
             except IPv4Error:
                 source.notes["IPv4 lines skipped"] += 1
                 continue
-            if not addresses.is_identity(address):
+            if not (addresses.is_identity(address) or addresses.is_unique_local(address)):
                 source.notes["addresses skipped that name no single router"] += 1
             elif (owner := owners.setdefault(address, name)) != name:
                 raise ValueError(f"router {owner!r} already has {text.strip()}")

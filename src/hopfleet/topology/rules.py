@@ -1,0 +1,55 @@
+"""When two hops of one flow are a link, and when the hops between them are silent.
+
+Two answers can pose as a link if their probes took different paths, through a route change or a
+per-packet balancer. They cannot if one of the hops has the same answer on every path. So both
+are asked again, and each repeated answer halves the odds of an impostor.
+"""
+
+from typing import Any, TypeAlias
+
+from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
+
+Value: TypeAlias = Any  # one number or truth value, or a NumPy array of them
+
+# Most pairs are true, and most false ones become suspect through their neighbours. A suspect pair
+# is often false, and a large round has tens of thousands. See journal/proving-links.md.
+REPEATS, SUSPECT_REPEATS = 6, 18
+
+# Unanswered probes that make a hop silent. It is suspect where a router is known to answer.
+SILENCES, SUSPECT_SILENCES = 4, 10
+
+_TIME_EXCEEDED, _UNREACHABLE, _TOO_BIG = map(
+    int, (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
+)
+
+
+def is_hop(outcome: Value, code: Value, quoted_hop_limit: Value) -> Value:
+    """Whether a reply comes from the router at the probe's hop limit.
+
+    A router that refuses a probe does so for every higher hop limit too, and the quote tells how
+    much was left. Only a destination says that a port is unreachable, from whichever address.
+    """
+    refused = (outcome == _UNREACHABLE) & (code != PORT_UNREACHABLE) | (outcome == _TOO_BIG)
+    return (outcome == _TIME_EXCEEDED) | refused & (quoted_hop_limit == 1)
+
+
+def arrived_expired(outcome: Value, quoted_hop_limit: Value) -> Value:
+    """Whether the router before this one may have forwarded a packet that it should have answered.
+
+    If so, this one answers the next hop limit too, and that is its place.
+    """
+    return (outcome == _TIME_EXCEEDED) & (quoted_hop_limit == 0)
+
+
+def repeats(longest_run: Value, responders: Value) -> Value:
+    """What one end adds to the proof. Only an unbroken run of answers counts, since a probe that
+    goes unanswered may have met a silent router on another branch."""
+    return (longest_run - 1) * (responders == 1)
+
+
+def repeats_needed(suspect: Value) -> Value:
+    return REPEATS + (SUSPECT_REPEATS - REPEATS) * suspect
+
+
+def silences_needed(suspect: Value) -> Value:
+    return SILENCES + (SUSPECT_SILENCES - SILENCES) * suspect
