@@ -1,5 +1,6 @@
 """A map made from the truth scores full marks, and each kind of damage to it is found."""
 
+import json
 import shutil
 from dataclasses import replace
 from itertools import count
@@ -16,7 +17,7 @@ from hopfleet.core.probes import Method
 from hopfleet.lab.audit import audit
 from hopfleet.lab.audit.paths import judge
 from hopfleet.lab.emulator import Routers
-from hopfleet.lab.emulator.tables import Fate, Hashed
+from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.maps.answers import Hop
 from tests.support.lab import tiny
@@ -172,18 +173,54 @@ def test_a_map_of_another_network_is_refused(perfect):
         score(perfect, network=tiny(agents=2))
 
 
-def test_false_links_behind_per_packet_balancers_count_apart(tmp_path):
-    network = tiny(per_packet=1.0, per_destination=0)
+@pytest.mark.parametrize("per_packet", [0, 1])
+def test_a_doubtful_link_counts_only_if_real_and_behind_a_per_packet_balancer(tmp_path, per_packet):
+    network = tiny(per_packet=per_packet, per_destination=0, silent=0)
     flows = Flows(network)
-    prefix = next(p for p in range(120) if flows.balanced(flows.layers(0, p), Hashed.PACKET))
-    near, *_, far = filter(None, addresses(network, 0, prefix))
+    prefix = next(p for p in range(120) if flows.balanced(flows.layers(0, p)[:-1]))
+    path = addresses(network, 0, prefix)
+    skipping = [path[0], path[-1]]
     sketch = Sketch()
     sketch.job = network.job()
-    sketch.probe(0, prefix, [near, far], target=text(network.target(prefix)))
-    sketch.link([near, far])
+    for flow, hops in enumerate([path, skipping]):
+        sketch.probe(0, prefix, hops, target=text(network.target(prefix)), flow=flow)
     sketch.build(tmp_path)
+
+    def publish(name, pairs):
+        near, far = zip(*pairs, strict=True)
+        columns = {"near": near, "far": far, "gap": [0] * len(near), "why": [""] * len(near)}
+        pq.write_table(pa.table(columns), tmp_path / f"{name}.parquet")
+
+    publish("links", [skipping])
+    publish("doubtful_links", [path[-2:], skipping])
     links = score(tmp_path, network=network).links
-    assert (links.false, links.false_per_packet) == (0, 1)
+    assert (links.recall.part, links.doubtful, links.false) == (per_packet, 2, 1)
+
+
+def test_real_graphs_count_a_router_that_answers_from_its_egress_once(tmp_path):
+    network = tiny(from_egress_to_destination=0.5)
+    trace_everything(network, tmp_path)
+    fine = score(tmp_path, network=network).links
+    pooled = score(tmp_path, network=replace(network, real_graphs=True)).links
+    assert fine.recall == fine.recall_by_address == pooled.recall_by_address
+    assert pooled.recall.whole < fine.recall.whole
+
+
+@pytest.mark.parametrize(("low", "holds"), [(0.9, True), (0.0, False)])
+def test_the_maps_intervals_are_held_against_the_truth(map_dir, low, holds):
+    interval = {"value": low, "low": low, "high": low + 0.1}
+    manifest = json.loads((map_dir / "manifest.json").read_text())
+    manifest["estimate"] = {"pairs": 1, "path_accuracy": interval, "link_coverage": None}
+    (map_dir / "manifest.json").write_text(json.dumps(manifest))
+    honesty = score(map_dir).honesty
+    assert (honesty.path_accuracy.holds, honesty.link_coverage.holds) == (holds, False)
+
+
+def test_a_path_of_one_flow_holds_only_some_traceroutes(perfect, tmp_path):
+    network = tiny()
+    paths = score(trace_everything(network, tmp_path), network=network).paths
+    assert paths.traceroutes_held.share < 0.8 < paths.accuracy.share
+    assert score(perfect).paths.traceroutes_held.share > 0.8
 
 
 def listed(path):
@@ -226,6 +263,14 @@ def test_a_silent_hop_in_a_shifted_path_counts_apart():
     prefix = next(p for p in range(120) if addresses(NETWORK, 0, p) == path)
     verdict = judge(Flows(NETWORK), 0, prefix, listed([path[0], None, *path[1:3]]))
     assert (verdict.false_silent, verdict.misplaced_silent) == (0, 1)
+
+
+def test_a_measured_silence_is_false_wherever_it_stands():
+    path = whole_path()
+    prefix = next(p for p in range(120) if addresses(NETWORK, 0, p) == path)
+    shifted = listed([path[0], None, *path[1:3]])
+    assert judge(Flows(NETWORK), 0, prefix, shifted, unanswered={2}).false_silent == 1
+    assert judge(Flows(NETWORK), 0, prefix, listed([None, None, *path[2:]])).false_silent == 2
 
 
 def test_a_path_stitched_from_two_flows_is_wrong():

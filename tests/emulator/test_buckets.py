@@ -2,7 +2,7 @@ import random
 
 import pytest
 
-from hopfleet.lab.emulator.buckets import Bucket, DrainedBucket
+from hopfleet.lab.emulator.buckets import DrainedTokens, Meter, Tokens
 
 
 def drops_in_order(arrivals, rate, burst):
@@ -20,12 +20,12 @@ def peak(arrivals):
     return max(sum(at - 1 < other <= at for other in arrivals) for at in arrivals)
 
 
-def fed(arrivals, rate=100, burst=10):
-    bucket = Bucket(rate, burst)
+def fed(arrivals, rate=100, burst=10, tokens=None):
+    meter, tokens = Meter(rate), tokens or Tokens(rate, burst)
     for at in arrivals:
-        bucket.request(at)
-    bucket.tally(0)
-    return bucket
+        meter.record(at, tokens.take(at))
+    meter.tally(0)
+    return meter
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -54,8 +54,12 @@ def test_a_burst_on_top_of_the_rate_is_an_overrun_without_a_drop():
 
 
 def test_other_people_drain_a_bucket_without_being_counted():
-    bucket = DrainedBucket(100, 10, others_rate=60, rng=random.Random(0))
-    answered = sum(bucket.request(n / 70) for n in range(7000))
-    bucket.tally(0)
+    tokens = DrainedTokens(100, 10, others_rate=60, rng=random.Random(0))
+    bucket = fed((n / 70 for n in range(7000)), tokens=tokens)
     assert (bucket.requests, bucket.peak) == (7000, 70)
-    assert 4000 < answered < 6500
+    assert 4000 < bucket.requests - bucket.drops < 6500
+
+
+def test_drops_soon_after_the_first_are_told_from_later_ones():
+    bucket = fed([10, 10, 14.9, 14.9, 20, 20, 20], rate=1, burst=1)
+    assert (bucket.drops, bucket.later_drops) == (4, 2)

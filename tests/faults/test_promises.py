@@ -20,7 +20,7 @@ SAVED, BUDGETS, TARGETS, READERS, OVERLOAD = CHECKERS
 
 
 def counters(drops=0, first_overrun_s=math.inf, **changes):
-    tally = (7, 500, drops, 80, 0, first_overrun_s, first_overrun_s)
+    tally = (7, 500, drops, 80, 0, first_overrun_s, first_overrun_s, 0)
     return Counters(np.array([tally], TALLY), 500, **changes)
 
 

@@ -55,7 +55,7 @@ def test_a_per_packet_balancer_makes_its_links_uncertain(tmp_path):
     branches = [f"a b{n} c{n} d" for n in range(8)]
     script = Script("v a", *branches, "d e", vantages="v v", prefixes={"e": 40})
     result = script.set("a", hashed=Hashed.PACKET).run(tmp_path).check_promises()
-    assert result.score.links.false_per_packet == 0
+    assert result.score.links.false == 0
     assert {"v a", "d e"} <= result.links()
     assert any(link.startswith("b") for link in result.links("uncertain_links"))
     assert result.ends() == {("dark", "e", 6)}

@@ -1,22 +1,23 @@
-"""The whole audit, with the figures that need only a few lines: load and aliases."""
+"""The whole audit, with the figures that need only a few lines: honesty and aliases."""
 
 from collections import Counter
-from collections.abc import Hashable, Iterable
-from functools import reduce
+from collections.abc import Hashable, Iterable, Sequence
+from itertools import accumulate
 from pathlib import Path
 
 import numpy as np
 
-from hopfleet.budget.shares import TERM_S
 from hopfleet.core.errors import InputError
 from hopfleet.lab.audit.links import audit_links
-from hopfleet.lab.audit.paths import audit_paths
+from hopfleet.lab.audit.load import audit_load
+from hopfleet.lab.audit.paths import Pair, audit_paths
 from hopfleet.lab.audit.published import Published
-from hopfleet.lab.audit.score import Aliases, Examples, Load, Ratio, Score
+from hopfleet.lab.audit.score import Aliases, Claim, Examples, Honesty, Ratio, Score
 from hopfleet.lab.audit.targets import audit_targets
 from hopfleet.lab.emulator import Counters, Network
-from hopfleet.lab.emulator.tables import Fragments, PortReply, Table
+from hopfleet.lab.emulator.tables import Fragments, PortReply
 from hopfleet.lab.emulator.truth import Flows
+from hopfleet.maps.answers import Route
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 
@@ -40,56 +41,50 @@ def audit(
     reader, map_, examples = Map(map_dir), Published(map_dir, network), Examples()
     if not reader.vantage_ids.keys() <= map_.vantages.keys():
         raise InputError(f"{map_dir} was not made on this network: its vantages differ")
-    states = [Flows(network)]
-    if counters.failed_links:
-        states.append(Flows(reduce(Network.without_link, counters.failed_links, network)))
+    stages = accumulate(counters.failed_links, Network.without_link, initial=network)
+    states = [Flows(stage) for stage in stages]
 
-    known = network.routers["inventory"] & inventory
+    listed = network.routers["inventory"] & inventory
+    known = listed.copy()
     if previous:
         known[Published(previous, network).routers()] = True
 
+    def paths_of(wanted: Sequence[Pair]) -> Iterable[Route]:
+        if not wanted:
+            return ()
+        vantages = [reader.vantage_ids[network.vantage_name(vantage)] for vantage, _ in wanted]
+        prefixes = reader.prefix_ids([network.prefix_text(prefix) for _, prefix in wanted])
+        return routes(reader, np.array(vantages), prefixes)
+
     rng = np.random.default_rng(0)
-    vantages = rng.integers(0, len(reader.vantages), pairs)
-    prefixes = rng.integers(0, len(network.prefixes), pairs).tolist()
-    drawn = [map_.vantages[reader.vantages[vantage].name] for vantage in vantages]
-    paths = routes(reader, vantages, reader.prefix_ids([network.prefix_text(p) for p in prefixes]))
+    vantages = rng.choice([map_.vantages[each.name] for each in reader.vantages], pairs).tolist()
+    drawn = list(zip(vantages, rng.integers(0, len(network.prefixes), pairs).tolist(), strict=True))
+    load = audit_load(network, counters, listed, known, previous is None, examples)
+    targets = audit_targets(map_, states, examples)
+    links = audit_links(map_, states, examples)
+    paths = audit_paths(map_, states, drawn, paths_of, examples)
     return Score(
         round_s=reader.manifest.finished - reader.manifest.started if round_s is None else round_s,
         floor_s=network.floor_s,
-        troubled=network.shape.loss > 0 or len(states) > 1,
-        load=audit_load(network, counters, known, examples),
-        targets=audit_targets(map_, states, examples),
-        links=audit_links(map_, states, examples),
-        paths=audit_paths(states, list(zip(drawn, prefixes, strict=True)), paths, examples),
+        real_graphs=network.real_graphs,
+        load=load,
+        targets=targets,
+        links=links,
+        paths=paths,
         aliases=audit_aliases(map_, inventory, examples),
+        honesty=Honesty(
+            _claim(map_, "link_coverage", links.recall),
+            _claim(map_, "path_accuracy", paths.accuracy),
+        ),
         examples=dict(examples),
     )
 
 
-def audit_load(network: Network, counters: Counters, known: Table, examples: Examples) -> Load:
-    """A router also becomes known once it has been answering for a lease term."""
-    tallies, overruns = counters.tallies, counters.overruns
-    start_s = tallies["first_request_s"].min(initial=np.inf)
-    for router, requests, drops, peak, first_s, from_s, to_s in overruns.tolist():
-        examples.add(
-            "overruns",
-            f"router {router} ({network.routers['interfaces'][router]} interfaces), first asked at "
-            f"{first_s - start_s:.2f} s, overrun from {from_s - start_s:.2f} s to "
-            f"{to_s - start_s:.2f} s: peak {peak}, {drops} of {requests} requests dropped",
-        )
-    familiar = overruns["last_overrun_s"] > overruns["first_request_s"] + TERM_S
-    peaks = tallies["peak"] / network.routers["rate"][tallies["router"]]
-    return Load(
-        overruns=len(overruns),
-        overruns_known=int((known[overruns["router"]] | familiar).sum()),
-        drops=int(tallies["drops"].sum()),
-        probes=counters.probes,
-        hottest_requests=int(tallies["requests"].max(initial=0)),
-        highest_peak=float(peaks.max(initial=0)),
-        void=counters.void,
-        lag_s=counters.lag_s,
-        overflows=counters.overflows,
-    )
+def _claim(map_: Published, name: str, truth: Ratio) -> Claim:
+    if not (interval := (map_.manifest.get("estimate") or {}).get(name)):
+        return Claim(None, None, holds=False)
+    low, high = interval["low"], interval["high"]
+    return Claim(low, high, holds=low <= truth.share <= high)
 
 
 def audit_aliases(map_: Published, inventory: bool, examples: Examples) -> Aliases:

@@ -6,64 +6,77 @@ from functools import reduce
 
 import numpy as np
 
-from hopfleet.lab.audit.published import ANONYMOUS, Published
+from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import MAX_EXAMPLES, Examples, Links, Ratio
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.tables import Hashed, Source, Table, Tier
 from hopfleet.lab.emulator.truth import Flows, link_keys, visible_links
 
-# A few traces in which each of the given pairs of addresses answered so many hops apart.
+# A few traces in which each of the given pairs of addresses answered one after the other.
 _WITNESSES = """
-    WITH suspects AS (SELECT unnest($1) AS near, unnest($2) AS far, unnest($3) AS gap),
+    WITH pairs AS (SELECT unnest($1) AS near, unnest($2) AS far),
     involved AS (
-        SELECT * FROM hops
-        WHERE responder IN (SELECT near FROM suspects UNION SELECT far FROM suspects)
+        SELECT * FROM hops WHERE responder IN (SELECT near FROM pairs UNION SELECT far FROM pairs)
     )
-    SELECT near, far, gap, a.vantage, a.target FROM involved a
+    SELECT near, far, a.vantage, a.target, a.hop_limit FROM involved a
     JOIN involved b USING (vantage, target, flow)
-    JOIN suspects ON a.responder = near AND b.responder = far
-        AND b.hop_limit = a.hop_limit + gap + 1
-    QUALIFY row_number() OVER (PARTITION BY near, far, gap ORDER BY a.vantage, a.target) <= 5
+    JOIN pairs ON a.responder = near AND b.responder = far AND b.hop_limit = a.hop_limit + 1
+    QUALIFY row_number() OVER (PARTITION BY near, far ORDER BY hash(a.vantage, a.target)) <= 20
 """
 
 
 def audit_links(map_: Published, states: Sequence[Flows], examples: Examples) -> Links:
-    """Only a link that was visible in all of the round's `states` can be missed."""
+    """Only a link that was visible at both the start and the end of the round can be missed."""
     network = states[0].network
     joined = _adjacency(network)
-    answered = {address for (address,) in map_.rows("SELECT DISTINCT responder FROM hops")}
-    links = list(map_.rows("SELECT DISTINCT near, far, gap FROM links ORDER BY ALL"))
-    held, suspects = [], []
-    for near, far, gap in links:
-        ends = map_.router(near), map_.router(far)
-        if ANONYMOUS in ends:
-            continue
-        reached = joined[ends[0]]
+
+    def is_real(near: str, far: str, gap: int) -> bool:
+        reached = {after for router in map_.senders(near) for after in joined[router]}
         for _ in range(gap):
             reached = {after for r in reached if network.mute[r] for after in joined[r]}
-        if ends[1] not in reached:
-            suspects.append((near, far, gap))
-        elif gap == 0 and far in answered:
-            held.append((ends[0], map_.interface(far)))
+        return not reached.isdisjoint(map_.senders(far))
 
-    excused = _behind_per_packet(map_, states, suspects)
-    false = [suspect for suspect in suspects if suspect not in excused]
-    for near, far, gap in false:
+    links = list(map_.rows("SELECT DISTINCT near, far, gap FROM links ORDER BY ALL"))
+    false = {link for link in links if not is_real(*link)}
+    for near, far, gap in sorted(false):
         routers = f"routers {map_.router(near)} and {map_.router(far)}"
         why = f"no {gap} silent routers join {routers}" if gap else f"no link joins {routers}"
         examples.add("false gaps" if gap else "false links", f"{near} > {far}: {why}")
 
-    visible = reduce(np.intersect1d, (visible_links(state.network) for state in states))
-    found = link_keys(*np.array(held, np.int64).reshape(-1, 2).T)
-    missed = np.setdiff1d(visible, found)
-    _explain_missed(map_, missed, found, examples)
+    query = "SELECT DISTINCT near, far, gap FROM doubtful_links"
+    doubtful = list(map_.rows(query)) if map_.has_doubts else []
+    real_doubts = [link[:2] for link in doubtful if link[2] == 0 and is_real(*link)]
+    held = [link[:2] for link in links if link[2] == 0 and link not in false]
+    held += _behind_per_packet(map_, states, real_doubts)
+    answered = {address for (address,) in map_.rows("SELECT DISTINCT responder FROM hops")}
+    ends = [(map_.router(near), map_.interface(far)) for near, far in held if far in answered]
+    found = link_keys(*np.array([end for end in ends if min(end) >= 0], np.int64).reshape(-1, 2).T)
+
+    visible = reduce(np.intersect1d, (visible_links(s.network) for s in {states[0], states[-1]}))
+    by_address = _recall(visible, found)
+    if network.real_graphs:
+        visible, found = _pool_egresses(network, visible), _pool_egresses(network, found)
+    _explain_missed(map_, np.setdiff1d(visible, found), found, examples)
     return Links(
-        recall=Ratio.of(len(visible) - len(missed), len(visible)),
+        recall=_recall(visible, found),
+        recall_by_address=by_address,
         published=len(links),
+        doubtful=len(doubtful),
         false=sum(gap == 0 for _, _, gap in false),
-        false_per_packet=len(excused),
         false_gaps=sum(gap > 0 for _, _, gap in false),
     )
+
+
+def _recall(visible: Table, found: Table) -> Ratio:
+    return Ratio.of(np.isin(visible, found).sum(), len(visible))
+
+
+def _pool_egresses(network: Network, links: Table) -> Table:
+    """Count a router that answers from its egress once for each upstream router."""
+    interface = links & 0xFFFFFFFF
+    far = network.routers[network.owners[interface]]
+    pooled = np.where(far["source"] > Source.LOOPBACK, far["first_interface"], interface)
+    return np.unique(link_keys(links >> 32, pooled))
 
 
 def _adjacency(network: Network) -> dict[int, set[int]]:
@@ -75,21 +88,20 @@ def _adjacency(network: Network) -> dict[int, set[int]]:
 
 
 def _behind_per_packet(
-    map_: Published, states: Sequence[Flows], suspects: list[tuple[str, str, int]]
-) -> set[tuple[str, str, int]]:
-    """The false links that were seen only in traces through a per-packet balancer."""
-    if not suspects:
-        return set()
-    excused: dict[tuple[str, str, int], bool] = {}
-    for near, far, gap, vantage, target in map_.rows(
-        _WITNESSES, *map(list, zip(*suspects, strict=True))
-    ):
-        if (prefix := map_.prefix(target)) >= 0 and excused.get((near, far, gap), True):
-            excused[near, far, gap] = any(
-                state.balanced(state.layers(map_.vantages[vantage], prefix), Hashed.PACKET)
-                for state in states
-            )
-    return {suspect for suspect, is_excused in excused.items() if is_excused}
+    map_: Published, states: Sequence[Flows], pairs: list[tuple[str, str]]
+) -> set[tuple[str, str]]:
+    """Those that were seen in a trace which had passed a per-packet balancer."""
+    behind: set[tuple[str, str]] = set()
+    witnesses = map_.rows(_WITNESSES, *map(list, zip(*pairs, strict=True))) if pairs else ()
+    for near, far, vantage, target, hop in witnesses:
+        if (near, far) in behind or (prefix := map_.prefix(target)) < 0:
+            continue
+        if any(
+            state.balanced(state.layers(map_.vantages[vantage], prefix)[:hop], Hashed.PACKET)
+            for state in states
+        ):
+            behind.add((near, far))
+    return behind
 
 
 def _explain_missed(map_: Published, missed: Table, found: Table, examples: Examples) -> None:

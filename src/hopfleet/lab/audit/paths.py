@@ -1,13 +1,28 @@
-"""Path accuracy, on random (vantage, prefix) pairs."""
+"""Path accuracy and traceroutes held on random (vantage, prefix) pairs, and false silent hops."""
 
-from collections import Counter
-from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Sequence
+from itertools import islice
+from random import Random
+from typing import NamedTuple, TypeAlias
 
 from hopfleet.core.addresses import Address, parse, text
+from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import Examples, Paths, Ratio
+from hopfleet.lab.emulator.network import Network
+from hopfleet.lab.emulator.tables import Stop
 from hopfleet.lab.emulator.truth import Flows, Step, dark_ends
 from hopfleet.maps.answers import Hop, Route
+from hopfleet.packets.wire import UDP
+
+Pair: TypeAlias = tuple[int, int]  # a vantage and a prefix
+
+UNKNOWN = "unknown hop"  # the one mistake that says nothing false
+MOST_SUSPECTS = 100_000  # pairs with a probe unanswered by a router that answers
+_UNANSWERED = """
+    SELECT vantage, target, hop_limit FROM hops WHERE responder IS NULL
+    ORDER BY hash(vantage, target) LIMIT 2000000
+"""
 
 
 class Verdict(NamedTuple):
@@ -20,24 +35,40 @@ class Verdict(NamedTuple):
 
 
 def audit_paths(
+    map_: Published,
     states: Sequence[Flows],
-    pairs: Sequence[tuple[int, int]],
-    routes: Iterable[Route],
+    pairs: Sequence[Pair],
+    paths_of: Callable[[Sequence[Pair]], Iterable[Route]],
     examples: Examples,
 ) -> Paths:
     """A path is right if it was so in any of the round's `states`."""
-    network = states[0].network
-    verdicts, engineered = [], []
-    for (vantage, prefix), route in zip(pairs, routes, strict=True):
-        verdict = min(judge(state, vantage, prefix, route.hops) for state in states)
-        verdicts.append(verdict)
-        if network.routes["engineered"][network.prefixes["route"][prefix]]:
+    network, random = states[0].network, Random(0)
+    unanswered = _unanswered(map_)
+    false_silent: dict[Pair, int] = {}
+
+    def examine(pair: Pair, route: Route) -> Verdict:
+        verdict = _best(
+            judge(state, *pair, route.hops, unanswered.get(pair, ())) for state in states
+        )
+        if verdict.false_silent and pair not in false_silent:
+            false_silent[pair] = verdict.false_silent
+            examples.add("false silent hops in paths", _example(route, verdict))
+        return verdict
+
+    suspects = list(islice(unanswered, MOST_SUSPECTS))
+    for pair, route in zip(suspects, paths_of(suspects), strict=True):
+        if any(hop.evidence == "silent" and hop.hop in unanswered[pair] for hop in route.hops):
+            examine(pair, route)
+
+    verdicts, engineered, held = [], [], 0
+    for pair, route in zip(pairs, paths_of(pairs), strict=True):
+        verdicts.append(verdict := examine(pair, route))
+        if network.routes["engineered"][network.prefixes["route"][pair[1]]]:
             engineered.append(verdict)
-        example = f"{route.vantage} to {route.prefix}: {verdict.mistake}: {verdict.detail}"
         if verdict.mistake:
-            examples.add("wrong paths", example)
-        if verdict.false_silent:
-            examples.add("false silent hops in paths", example)
+            examples.add("wrong paths", _example(route, verdict))
+        flow = random.getrandbits(20), random.getrandbits(32)
+        held += any(_holds(state.network, pair, flow, route.hops) for state in states)
     for mistake, count in Counter(v.mistake for v in verdicts if v.mistake).most_common():
         examples.add("wrong paths by cause", f"{count:,}: {mistake}")
     return Paths(
@@ -46,34 +77,93 @@ def audit_paths(
         branch_recall=Ratio.of(
             sum(v.branches_listed for v in verdicts), sum(v.branches for v in verdicts)
         ),
-        false_silent=sum(v.false_silent for v in verdicts),
+        traceroutes_held=Ratio.of(held, len(verdicts)),
+        unknown=sum(v.mistake == UNKNOWN for v in verdicts),
+        false_silent=sum(false_silent.values()),
         misplaced_silent=sum(v.misplaced_silent for v in verdicts),
     )
 
 
-def judge(state: Flows, vantage: int, prefix: int, hops: Sequence[Hop]) -> Verdict:
-    layers = state.layers(vantage, prefix)
-    shown = [[_address(state, step) for step in layer] for layer in layers]
+def _example(route: Route, verdict: Verdict) -> str:
+    return f"{route.vantage} to {route.prefix}: {verdict.mistake}: {verdict.detail}"
+
+
+def _best(verdicts: Iterable[Verdict]) -> Verdict:
+    wrong = []
+    for verdict in verdicts:
+        if not verdict.mistake:
+            return verdict
+        wrong.append(verdict)
+    return min(wrong, key=lambda v: (v.false_silent, v.mistake != UNKNOWN, -v.branches_listed))
+
+
+def _unanswered(map_: Published) -> dict[Pair, set[int]]:
+    """The hops at which a probe drew no reply, though some flow meets a router that answers."""
+    network, mute = map_.network, map_.network.mute.tolist()
+    walk, locate, expired = network.forwarder.walk, network.forwarder.locate, int(Stop.EXPIRED)
+    hops = defaultdict(set)
+    for name, target, hop in map_.rows(_UNANSWERED):
+        vantage, address = map_.vantages[name], parse(target)
+        end = walk(vantage, address, UDP, 0, 0, hop, 0)
+        answers = end and end[0] == expired and end[3] == hop and not mute[end[1]]
+        if answers and (prefix := locate(address)[0]) >= 0:
+            hops[vantage, prefix].add(hop)
+    return dict(hops)
+
+
+def _listed(network: Network, prefix: int, hops: Sequence[Hop]) -> list[set[Address]]:
+    """Any address in the prefix stands for the target's own."""
+    locate, target = network.forwarder.locate, network.target(prefix)
+    return [
+        {target if locate(a)[0] == prefix else a for a in map(parse, hop.addresses)} for hop in hops
+    ]
+
+
+def _holds(network: Network, pair: Pair, flow: tuple[int, int], hops: Sequence[Hop]) -> bool:
+    """Whether the path lists every hop that answers one flow to the target's own address."""
+    listed = _listed(network, pair[1], hops)
+    return all(
+        hop.address is None or (n < len(listed) and hop.address in listed[n])
+        for n, hop in enumerate(network.path(pair[0], network.target(pair[1]), *flow))
+    )
+
+
+def judge(
+    state: Flows, vantage: int, prefix: int, hops: Sequence[Hop], unanswered: Collection[int] = ()
+) -> Verdict:
+    """`unanswered` are the hops whose silence this vantage measured toward this prefix."""
+    network, layers = state.network, state.layers(vantage, prefix)
+    target = network.target(prefix)
+    shown = [[_address(network, step, target) for step in layer] for layer in layers]
     true = [set(addresses) for addresses in shown]
-    listed = [{parse(address) for address in hop.addresses} for hop in hops]
+    listed = _listed(network, prefix, hops)
     mistake, detail = _first_mistake(layers, shown, hops, listed)
 
-    # A silent hop in a wrongly inferred path is that path's mistake. It counts as false when the
-    # hops on both sides show that the path is at the right place.
+    # A silent hop in a wrongly inferred path is that path's mistake. It counts as false when it was
+    # measured, or when the hops on both sides show that the path is at the right place.
     placed = [n < len(true) and bool(addresses & true[n]) for n, addresses in enumerate(listed)]
     untrue = [
         n
         for n, hop in enumerate(hops)
         if hop.evidence == "silent" and (n >= len(true) or None not in true[n])
     ]
-    false_silent = sum((n == 0 or placed[n - 1]) and any(placed[n + 1 : n + 2]) for n in untrue)
+    false_silent = sum(
+        (n < len(true) and n + 1 in unanswered) or _is_flanked(n, hops, placed) for n in untrue
+    )
     found = sum(len(ours & theirs) for ours, theirs in zip(listed, true, strict=False))
     branches = sum(len(addresses - {None}) for addresses in true)
     return Verdict(mistake, detail, false_silent, len(untrue) - false_silent, found, branches)
 
 
-def _address(state: Flows, step: Step) -> Address | None:
-    return None if step.interface is None else state.network.address(step.interface)
+def _is_flanked(n: int, hops: Sequence[Hop], placed: list[bool]) -> bool:
+    """Whether the run of silent hops around the nth lies between two right ones."""
+    others = [m for m, hop in enumerate(hops) if hop.evidence != "silent"]
+    before, after = [m for m in others if m < n], [m for m in others if m > n]
+    return (not before or placed[before[-1]]) and bool(after) and placed[after[0]]
+
+
+def _address(network: Network, step: Step, target: Address) -> Address | None:
+    return None if step.interface is None else network.source(step.router, step.interface, target)
 
 
 def _first_mistake(
@@ -83,15 +173,22 @@ def _first_mistake(
     listed: list[set[Address]],
 ) -> tuple[str, str]:
     live = {layers[0][0].edge}  # where the flows that fit the list so far go next
+    unknown = ""
     for n, hop in enumerate(hops):
         if n >= len(layers):
+            if all(later.evidence == "unknown" for later in hops[n:]):
+                return UNKNOWN, unknown or f"hop {n + 1} is past the end"
             return "too long", f"the longest flow has {len(layers)} hops, not {len(hops)}"
         true = sorted({text(address) if address else "*" for address in shown[n]})
         detail = f"hop {n + 1} of {len(hops)} is {' '.join(hop.addresses) or hop.evidence}"
         detail += f", truly {' '.join(true)}"
         fits = {None} if hop.evidence == "silent" else listed[n]
-        if hop.evidence == "unknown" or hop.hop != n + 1:
-            return "unknown hop", detail
+        if hop.hop != n + 1:
+            return "misnumbered hop", detail
+        if hop.evidence == "unknown":  # the rest may still be wrong
+            unknown = unknown or detail
+            live = {step.onward for step in layers[n] if step.edge in live}
+            continue
         if not fits <= set(shown[n]):
             return ("silent hop" if None in fits else "address") + " not at that hop", detail
         steps = zip(layers[n], shown[n], strict=True)
@@ -100,6 +197,6 @@ def _first_mistake(
             return "no one flow runs through", detail
     if hops and hops[-1].evidence == "silent":
         return "too long", "it ends with a silent hop"
-    if not live & dark_ends(layers):
+    if not live & dark_ends(layers) and not (hops and hops[-1].evidence == "unknown"):
         return "too short", f"routers answer after hop {len(hops)}"
-    return "", ""
+    return (UNKNOWN if unknown else ""), unknown

@@ -1,5 +1,7 @@
 """A map's public files, read without the fleet's own code and put in the network's terms."""
 
+import json
+from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -7,12 +9,11 @@ from typing import Any
 import duckdb
 import numpy as np
 
-from hopfleet.core.addresses import is_identity, parse, text
+from hopfleet.core.addresses import parse, text
 from hopfleet.core.errors import InputError
 from hopfleet.lab.emulator.network import Network
-from hopfleet.lab.emulator.tables import Table
+from hopfleet.lab.emulator.tables import Quirk, Table
 
-ANONYMOUS = -2  # in place of an interface; -1 is an address that the network lacks
 _ROWS_PER_FETCH = 100_000
 
 
@@ -22,7 +23,15 @@ class Published:
         self.vantages = {network.vantage_name(n): n for n in range(len(network.vantages))}
         self._database = duckdb.connect().execute("SET enable_progress_bar = false")
         self._interfaces: dict[str, int] = {}
-        for name in ("destinations", "links", "interfaces", "hops"):
+        self._anonymous: dict[bytes, set[int]] = defaultdict(set)
+        quirks, loopbacks = network.routers["quirks"], network.routers["first_interface"]
+        for router in np.flatnonzero(quirks & Quirk.ANONYMOUS).tolist():
+            self._anonymous[network.address(loopbacks[router])].add(router)
+        self._impostors = set(np.flatnonzero(quirks & Quirk.AS_DESTINATION).tolist())
+        self.manifest = json.loads((directory / "manifest.json").read_bytes())
+        self.has_doubts = (directory / "doubtful_links.parquet").exists()  # older maps have none
+        doubts = ["doubtful_links"] * self.has_doubts
+        for name in ("destinations", "links", "interfaces", "hops", *doubts):
             path = directory / f"{name}.parquet"
             files = sorted(path.rglob("*.parquet")) if path.is_dir() else [path]
             try:
@@ -36,15 +45,22 @@ class Published:
             yield from rows
 
     def interface(self, address: str) -> int:
+        """-1 unless the address is one router's own."""
         if address not in self._interfaces:
-            packed = parse(address)
-            found = self.network.forwarder.locate(packed)[1]
-            self._interfaces[address] = found if is_identity(packed) else ANONYMOUS
+            self._interfaces[address] = self.network.forwarder.locate(parse(address))[1]
         return self._interfaces[address]
 
     def router(self, address: str) -> int:
         interface = self.interface(address)
         return interface if interface < 0 else int(self.network.owners[interface])
+
+    def senders(self, address: str) -> set[int]:
+        """The routers that may answer from an address."""
+        if (router := self.router(address)) >= 0:
+            return {router}
+        if self.prefix(address) >= 0:
+            return self._impostors
+        return self._anonymous.get(parse(address), set())
 
     def prefix(self, address_or_prefix: str) -> int:
         return self.network.forwarder.locate(parse(address_or_prefix.partition("/")[0]))[0]

@@ -6,8 +6,7 @@ MAX_EXAMPLES = 20  # of each kind of mistake
 
 LEAST_LAST_HOPS = 0.999
 LEAST_LINK_RECALL = 0.99
-LEAST_PATH_ACCURACY = 0.9
-MOST_FALSE_UNDER_TROUBLE = 1e-4  # of the links, when packets are lost or links fail
+LEAST_PATH_ACCURACY, LEAST_ON_REAL_GRAPHS = 0.95, 0.92
 
 
 class Ratio(msgspec.Struct, frozen=True):
@@ -27,9 +26,13 @@ class Load(msgspec.Struct):
     overruns: int  # routers
     overruns_known: int
     drops: int
+    learning_drops: int  # of those, while a first round found a limit tighter than configured
+    tight_drops: Ratio  # of the requests at routers with such a limit
+    echo_overruns: int  # routers that got more Echo Requests in a second than their rate
     probes: int
     hottest_requests: int
-    highest_peak: float  # the most of its rate that any router was asked for in a second
+    hot_load: int  # the same, less one for each prefix whose last hop the router is
+    highest_peak: float  # the most of its configured rate that any router was asked for in a second
     void: bool
     lag_s: float
     overflows: int
@@ -37,21 +40,25 @@ class Load(msgspec.Struct):
 
 class Links(msgspec.Struct):
     recall: Ratio
+    recall_by_address: Ratio  # on real graphs, `recall` pools a router's egress addresses
     published: int
+    doubtful: int
     false: int
-    false_per_packet: int  # counted apart
     false_gaps: int
 
 
 class Targets(msgspec.Struct):
     accounted: Ratio
     last_hops: Ratio
+    false_last_hops: int  # of targets that are called traced
 
 
 class Paths(msgspec.Struct):
     accuracy: Ratio
     engineered: Ratio
     branch_recall: Ratio
+    traceroutes_held: Ratio
+    unknown: int  # wrong paths that admit it: all but their unknown hops are right
     false_silent: int
     misplaced_silent: int  # in paths that were inferred wrongly; they count against accuracy
 
@@ -60,6 +67,24 @@ class Aliases(msgspec.Struct):
     precision: Ratio
     recall: Ratio
     recall_with_signal: Ratio
+
+
+class Claim(msgspec.Struct):
+    """One of the map's own intervals, and whether the audit's figure lies in it."""
+
+    low: float | None  # None when the map gives none
+    high: float | None
+    holds: bool
+
+    def __str__(self) -> str:
+        if self.low is None or self.high is None:
+            return "none"
+        return f"{self.low:.2%} to {self.high:.2%}, which {'holds' if self.holds else 'MISSES'}"
+
+
+class Honesty(msgspec.Struct):
+    link_coverage: Claim
+    path_accuracy: Claim
 
 
 class Examples(dict[str, list[str]]):
@@ -73,12 +98,13 @@ class Examples(dict[str, list[str]]):
 class Score(msgspec.Struct):
     round_s: float
     floor_s: float
-    troubled: bool  # packets were lost or links failed
+    real_graphs: bool
     load: Load
     targets: Targets
     links: Links
     paths: Paths
     aliases: Aliases
+    honesty: Honesty
     examples: dict[str, list[str]]
 
     @property
@@ -87,16 +113,17 @@ class Score(msgspec.Struct):
 
     def failures(self) -> list[str]:
         """The gates that the round missed."""
-        allowed = self.troubled * MOST_FALSE_UNDER_TROUBLE * self.links.published
+        least_accuracy = LEAST_ON_REAL_GRAPHS if self.real_graphs else LEAST_PATH_ACCURACY
         gates = {
             "the emulator fell behind, so the run is void": not self.load.void,
             "overruns": self.load.overruns == 0,
+            "Echo Requests": self.load.echo_overruns == 0,
             "targets accounted for": self.targets.accounted.share == 1,
             "last hops": self.targets.last_hops.share >= LEAST_LAST_HOPS,
             "link recall": self.links.recall.share >= LEAST_LINK_RECALL,
-            "false links": self.links.false <= allowed,
-            "false silent hops": self.false_silent_hops <= allowed,
-            "path accuracy": self.paths.accuracy.share >= LEAST_PATH_ACCURACY,
+            "false links": self.links.false == 0,
+            "false silent hops": self.false_silent_hops == 0,
+            "path accuracy": self.paths.accuracy.share >= least_accuracy,
         }
         return [gate for gate, passed in gates.items() if not passed]
 
@@ -107,25 +134,34 @@ class Score(msgspec.Struct):
             "round time": f"{self.round_s:,.1f} s, {floors:,.1f} times the floor",
             "probes": f"{load.probes:,}",
             "hottest router": f"{load.hottest_requests:,} requests",
+            "hot load": f"{load.hot_load:,} requests",
             "highest peak": f"{load.highest_peak:.0%} of a router's rate",
             "overruns": f"{load.overruns:,} routers, {load.overruns_known:,} of them known",
+            "  drops at tight routers": load.tight_drops,
+            "  while learning, apart": f"{load.learning_drops:,}",
+            "  by Echo Requests": f"{load.echo_overruns:,} routers",
             "targets accounted for": self.targets.accounted,
             "last hops": self.targets.last_hops,
+            "  false": f"{self.targets.false_last_hops:,}",
             "link recall": links.recall,
+            **({"  by egress address": links.recall_by_address} if self.real_graphs else {}),
+            "  the map's coverage": self.honesty.link_coverage,
             "false links": f"{links.false:,}",
-            "  per-packet, apart": f"{links.false_per_packet:,}",
+            "doubtful links": f"{links.doubtful:,}",
             "false silent hops": f"{self.false_silent_hops:,}",
             "  in wrong paths, apart": f"{paths.misplaced_silent:,}",
             "path accuracy": paths.accuracy,
             "  engineered prefixes": paths.engineered,
-            "  branch recall": paths.branch_recall,
+            "  the map's accuracy": self.honesty.path_accuracy,
+            "branch recall": paths.branch_recall,
+            "traceroutes held": paths.traceroutes_held,
             "alias precision": aliases.precision,
             "alias recall": aliases.recall,
             "  with a signal": aliases.recall_with_signal,
             "emulator": f"{load.lag_s * 1000:.0f} ms behind at most, {load.overflows:,} overflows",
             "gates": "FAILED: " + ", ".join(self.failures()) if self.failures() else "all passed",
         }
-        lines = [f"{name:<25}{value}" for name, value in rows.items()]
+        lines = [f"{name:<26}{value}" for name, value in rows.items()]
         for kind, found in self.examples.items() if examples else ():
             lines += ["", f"{kind}:", *(f"  {example}" for example in found[:examples])]
         return "\n".join(lines)

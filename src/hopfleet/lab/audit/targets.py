@@ -4,8 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from hopfleet.core.addresses import parse
-from hopfleet.lab.audit.published import ANONYMOUS, Published
+from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import Examples, Ratio, Targets
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.emulator.truth import Flows, dark_ends
@@ -21,6 +20,7 @@ def audit_targets(map_: Published, states: Sequence[Flows], examples: Examples) 
     count = len(network.prefixes)
     rows, explained = [0] * count, [False] * count
     claims: dict[int, tuple[str, str]] = {}
+    false = 0
     query = "SELECT prefix, status, reason, last_hop, vantage FROM destinations"
     for name, status, reason, last_hop, vantage in map_.rows(query):
         if (prefix := map_.exact_prefix(name)) < 0:
@@ -30,6 +30,7 @@ def audit_targets(map_: Published, states: Sequence[Flows], examples: Examples) 
         if status == "traced" and last_hop and vantage in map_.vantages:
             claims[prefix] = last_hop, vantage
         else:
+            false += status == "traced"
             examples.add("wrong last hops", f"{name}: {status}, {reason}")
     accounted = (np.array(rows) == 1) & explained
     for prefix in np.flatnonzero(~accounted)[:1].tolist():
@@ -56,20 +57,20 @@ def audit_targets(map_: Published, states: Sequence[Flows], examples: Examples) 
             router, fate = network.prefixes[["router", "fate"]][prefix].item()
             why = f"the path ends at {'silent ' * int(network.mute[router])}router {router}"
             why += f" ({Fate(fate).name.lower()})"
+        false += 1
         claim = f"{last_hop} (router {map_.router(last_hop)}) from {vantage}"
         examples.add("wrong last hops", f"{network.prefix_text(prefix)}: {claim}, but {why}")
-    return Targets(Ratio.of(accounted.sum(), count), Ratio.of(right, count))
+    return Targets(Ratio.of(accounted.sum(), count), Ratio.of(right, count), false)
 
 
 def _ends_at(map_: Published, state: Flows, vantage: int, prefix: int, address: str) -> bool:
-    """Whether some flow's last answer comes from this address's router."""
+    """Whether some flow's last answer comes from this address's router.
+
+    A router that merely ends one vantage's view is no last hop.
+    """
     layers = state.layers(vantage, prefix)
-    dark, router = dark_ends(layers), map_.router(address)
-    return any(
-        map_.network.address(step.interface) == parse(address)
-        if router == ANONYMOUS
-        else step.router == router
-        for layer in layers
-        for step in layer
-        if step.interface is not None and step.onward in dark
-    )
+    steps = [step for layer in layers for step in layer]
+    if any(map_.network.blinding[step.router] for step in steps):
+        return False
+    dark, routers = dark_ends(layers), map_.senders(address)
+    return any(s.router in routers and s.interface is not None and s.onward in dark for s in steps)

@@ -9,7 +9,10 @@ enum { MAX_BRANCHES = 16, MAX_HOPS = 255, NO_GOAL = 0xFFFF, ICMPV6 = 58 };
 enum { HASH_SOURCE = 1, HASH_LABEL = 2, HASH_PORTS = 4, HASH_ICMP_HEADER = 8, HASH_PACKET = 16 };
 enum { INGRESS, LOOPBACK, TO_DESTINATION, TO_SOURCE };
 enum { FORWARDS_EXPIRED = 1, ZEROES_LABEL = 2 };
-enum { LOOP = 3 };
+enum { DROPS_PROBES = 1, DROPS_TIME_EXCEEDED = 2, RESETS_HOP_LIMIT = 4, LISTED_ONLY = 8,
+       REJECTS = 16, BLINDS = 7 };
+enum { UNREACHABLE = 2, LOOP = 3 };
+enum { LISTED_HOST = 1, RESET_HOP_LIMIT = 64 };
 enum { EXPIRED, DELIVERED, ARRIVED };
 
 typedef struct {
@@ -22,7 +25,7 @@ typedef struct {
     int32_t domain, first_edge, first_exit, end_edge, first_interface, interfaces;
     uint32_t salt;
     uint16_t quirks;
-    uint8_t hashed, source, unused[15];
+    uint8_t hashed, source, filters, unused[27];
 } Router;
 
 typedef struct {
@@ -165,6 +168,9 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
     }
     const Vantage *from = AT(Vantage, VANTAGES, vantage);
     uint64_t destination = mix(mix(big_endian(target)) + big_endian(target + 8));
+    int listed = probed >= 0 || (big_endian(target) == *AT(uint64_t, STARTS, prefix) &&
+                                 big_endian(target + 8) == LISTED_HOST);
+    int dropping = DROPS_PROBES | (listed ? 0 : LISTED_ONLY), passed = 0;
     double delay_s = 0;
     for (int hop = 1, e = from->edge; hop <= MAX_HOPS; hop++) {
         const Edge *edge = AT(Edge, EDGES, e);
@@ -187,16 +193,21 @@ static PyObject *walk(Forwarder *self, PyObject *args) {
             Py_XDECREF(step);
             if (failed) return NULL;
         }
-        int stop = -1;
-        if (edge->far == to.router && probed >= 0) stop = ARRIVED;
+        int stop = -1, last = edge->far == to.router, fate = last ? to.fate : 0, code = to.code;
+        if (last && probed >= 0) stop = ARRIVED;
         else if (hop >= hop_limit && !(router->quirks & FORWARDS_EXPIRED)) stop = EXPIRED;
-        else if (edge->far == to.router && !count) stop = DELIVERED;
+        else if (router->filters & dropping) {
+            if (!(router->filters & REJECTS)) break;
+            stop = DELIVERED, fate = UNREACHABLE, code = 0;
+        } else if (last && !count) stop = DELIVERED;
         if (stop >= 0) {
             int interface = stop == ARRIVED ? probed : answering(self, edge, next, from->region);
-            return Py_BuildValue("iiiidiiK", stop, edge->far, interface, hop, delay_s,
-                                 edge->far == to.router ? to.fate : 0, to.code, label);
+            return Py_BuildValue("iiiidiiKii", stop, edge->far, interface, hop, delay_s, fate, code,
+                                 label, hop_limit - hop + 1, passed);
         }
         if (!count) break;
+        passed |= router->filters;
+        if (router->filters & RESETS_HOP_LIMIT) hop_limit = hop + RESET_HOP_LIMIT;
         if (router->quirks & ZEROES_LABEL) label = 0;
         e = next;
     }
@@ -247,6 +258,7 @@ static PyObject *spread(Forwarder *self, PyObject *args) {
         if (!count) mark[answering(self, edge, -1, region) - router->first_interface] = 1;
         for (int b = 0; b < count; b++) {
             mark[answering(self, edge, found[b], region) - router->first_interface] = 1;
+            if (router->filters & BLINDS) continue;
             if (fresh && (valid = in_range(end, queue_buffer.len / 4))) queue[end++] = found[b];
         }
     }

@@ -13,12 +13,12 @@ class Forwarder:
         nonce: int,
         trail: list[tuple[int, int, int, float]] = ...,
         /,
-    ) -> tuple[int, int, int, int, float, int, int, int] | None:
+    ) -> tuple[int, int, int, int, float, int, int, int, int, int] | None:
         """Forward one packet. None means that it has no route.
 
         Gives the Stop, the router, its answering interface, the hop, the delay, the prefix's Fate
-        (at its last hop only) and code, and the flow label on arrival. Appends each hop's router,
-        answering interface, edge and delay to `trail`.
+        (at its last hop only) and code, the flow label and hop limit on arrival, and the Filters
+        that it passed. Appends each hop's router, answering interface, edge and delay to `trail`.
         """
 
     def steps(self, edge: int, prefix: int, region: int, /) -> list[tuple[int, int]]:

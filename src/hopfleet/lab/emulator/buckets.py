@@ -8,7 +8,7 @@ import math
 import random
 from bisect import bisect_left, bisect_right, insort
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import BinaryIO
 
@@ -19,7 +19,8 @@ from hopfleet.lab.emulator.tables import Table
 
 DISORDER_S = 2.0  # no request is made known later than this after a newer one
 MAX_LAG_S = 0.5  # an emulator that falls further behind voids the run
-FORMAT = 1
+FORMAT = 2
+LEARNING_S = 5.0  # after a router's first drop, in which a fleet may still be finding its limit
 _SLACK_S = 1e-6  # for rounding, so that a schedule exactly at the limit passes
 
 TALLY = np.dtype(
@@ -31,6 +32,7 @@ TALLY = np.dtype(
         ("first_request_s", "f8"),
         ("first_overrun_s", "f8"),  # infinite when there was none
         ("last_overrun_s", "f8"),
+        ("later_drops", "i8"),  # more than LEARNING_S after the first
     ]
 )
 
@@ -43,6 +45,7 @@ class Counters:
     overflows: int = 0  # datagrams that the emulator's sockets lost
     lag_s: float = 0.0  # the most that it fell behind
     failed_links: tuple[int, ...] = ()
+    echoes: Table = field(default_factory=lambda: np.zeros(0, TALLY))  # the same for Echo Requests
 
     @property
     def overruns(self) -> Table:
@@ -64,6 +67,7 @@ class Counters:
             sum(host.overflows for host in hosts),
             max(host.lag_s for host in hosts),
             max((host.failed_links for host in hosts), key=len),
+            np.sort(np.concatenate([host.echoes for host in hosts]), order="router"),
         )
 
     def save(self, file: Path | BinaryIO) -> None:
@@ -78,59 +82,35 @@ class Counters:
                 figures = {
                     n: saved[n].item() for n in ("probes", "malformed", "overflows", "lag_s")
                 }
-                return cls(
-                    saved["tallies"], failed_links=tuple(saved["failed_links"].tolist()), **figures
-                )
+                failed = tuple(saved["failed_links"].tolist())
+                return cls(saved["tallies"], failed_links=failed, echoes=saved["echoes"], **figures)
         except (OSError, ValueError, KeyError) as error:
             raise InputError(f"{file} holds no router counters: {error}") from None
 
 
-class Bucket:
+class Tokens:
     """A request gets a token only if every token handed out so far stays covered.
 
     So the bucket drops something exactly when one fed in arrival order would, though where two
     requests compete, the one made known first wins.
     """
 
-    __slots__ = (
-        *("_arrivals", "_counted", "_full_at", "_granted", "_interval_s", "_room", "_tolerance_s"),
-        *("drops", "first_overrun_s", "first_request_s", "last_overrun_s", "peak", "rate"),
-        "requests",
-    )
+    __slots__ = ("_full_at", "_granted", "_interval_s", "_room", "_tolerance_s")
 
     def __init__(self, rate: float, burst: int) -> None:
-        self.rate = rate
-        self.requests = self.drops = self.peak = 0
-        self.first_request_s = self.first_overrun_s = math.inf
-        self.last_overrun_s = -math.inf
         self._interval_s = 1 / rate
         self._tolerance_s = (burst - 1) / rate + _SLACK_S
-        self._arrivals: list[float] = []
-        self._counted = 0  # arrivals whose sliding second is complete and counted
         self._room = 16
         # When tokens were taken and, after each, when the bucket would be full again.
         self._granted = [-math.inf]
         self._full_at = [-math.inf]
 
-    def request(self, arrival_s: float) -> bool:
-        """Count a request for an error, and say whether the router sends it."""
-        self.requests += 1
-        insort(self._arrivals, arrival_s)
-        if len(self._arrivals) > self._room:
-            self._forget(arrival_s - DISORDER_S)
-        if self._take(arrival_s):
-            return True
-        self.drops += 1
-        self._overrun(arrival_s)
-        return False
-
-    def tally(self, router: int) -> tuple[float, ...]:
-        self._count(len(self._arrivals))
-        times = self.first_request_s, self.first_overrun_s, self.last_overrun_s
-        return router, self.requests, self.drops, self.peak, *times
-
-    def _take(self, at_s: float) -> bool:
+    def take(self, at_s: float) -> bool:
         granted, full_at = self._granted, self._full_at
+        if len(granted) > self._room:
+            old = bisect_left(granted, at_s - DISORDER_S, 1) - 1
+            del granted[:old], full_at[:old]
+            self._room = 2 * len(granted) + 16
         place = bisect_right(granted, at_s, 1)
         full, taken_s, end, updated = full_at[place - 1], at_s, place, []
         while True:  # push the later tokens back, until one is not affected
@@ -144,6 +124,60 @@ class Bucket:
         granted.insert(place, at_s)
         full_at[place:end] = updated
         return True
+
+
+class DrainedTokens(Tokens):
+    """A bucket that also serves other people's requests, which arrive at random."""
+
+    __slots__ = ("_next_s", "_others_rate", "_rng")
+
+    def __init__(self, rate: float, burst: int, others_rate: float, rng: random.Random) -> None:
+        super().__init__(rate, burst)
+        self._others_rate, self._rng = others_rate, rng
+        self._next_s = -math.inf
+
+    def take(self, at_s: float) -> bool:
+        idle_s = at_s - 2 * self._tolerance_s - self._interval_s
+        if self._next_s < idle_s:  # what came before has been refilled
+            self._next_s = idle_s + self._rng.expovariate(self._others_rate)
+        while self._next_s < at_s:
+            super().take(self._next_s)
+            self._next_s += self._rng.expovariate(self._others_rate)
+        return super().take(at_s)
+
+
+class Meter:
+    """Counts a router's requests and drops, and judges each sliding second against `rate`."""
+
+    __slots__ = (
+        *("_arrivals", "_counted", "_first_drop_s", "_room", "drops", "first_overrun_s"),
+        *("first_request_s", "last_overrun_s", "later_drops", "peak", "rate", "requests"),
+    )
+
+    def __init__(self, rate: float) -> None:
+        self.rate = rate
+        self.requests = self.drops = self.later_drops = self.peak = 0
+        self.first_request_s = self.first_overrun_s = self._first_drop_s = math.inf
+        self.last_overrun_s = -math.inf
+        self._arrivals: list[float] = []
+        self._counted = 0  # arrivals whose sliding second is complete and counted
+        self._room = 16
+
+    def record(self, arrival_s: float, answered: bool) -> None:
+        self.requests += 1
+        insort(self._arrivals, arrival_s)
+        if len(self._arrivals) > self._room:
+            self._forget(arrival_s - DISORDER_S)
+        if not answered:
+            self.drops += 1
+            self._first_drop_s = min(self._first_drop_s, arrival_s)
+            self.later_drops += arrival_s > self._first_drop_s + LEARNING_S
+            self._overrun(arrival_s)
+
+    def tally(self, router: int) -> tuple[float, ...]:
+        self._count(len(self._arrivals))
+        times = self.first_request_s, self.first_overrun_s, self.last_overrun_s
+        return router, self.requests, self.drops, self.peak, *times, self.later_drops
 
     def _overrun(self, at_s: float) -> None:
         self.first_overrun_s = min(self.first_overrun_s, at_s)
@@ -167,25 +201,18 @@ class Bucket:
         del arrivals[:old]
         self._counted = end - old
         self._room = 2 * len(arrivals) + 16
-        old = bisect_left(self._granted, settled_s, 1) - 1
-        del self._granted[:old], self._full_at[:old]
 
 
-class DrainedBucket(Bucket):
-    """A bucket that also serves other people's requests, which arrive at random."""
+class Bucket(Meter):
+    """One limit for all of a router's errors."""
 
-    __slots__ = ("_next_s", "_others_rate", "_rng")
+    __slots__ = ("_take",)
 
-    def __init__(self, rate: float, burst: int, others_rate: float, rng: random.Random) -> None:
-        super().__init__(rate, burst)
-        self._others_rate, self._rng = others_rate, rng
-        self._next_s = -math.inf
+    def __init__(self, rate: float, burst: int) -> None:
+        super().__init__(rate)
+        self._take = Tokens(rate, burst).take
 
     def request(self, arrival_s: float) -> bool:
-        idle_s = arrival_s - 2 * self._tolerance_s - self._interval_s
-        if self._next_s < idle_s:  # what came before has been refilled
-            self._next_s = idle_s + self._rng.expovariate(self._others_rate)
-        while self._next_s < arrival_s:
-            self._take(self._next_s)
-            self._next_s += self._rng.expovariate(self._others_rate)
-        return super().request(arrival_s)
+        """Count a request for an error, and say whether the router sends it."""
+        self.record(arrival_s, sent := self._take(arrival_s))
+        return sent

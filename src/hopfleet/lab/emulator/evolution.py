@@ -16,6 +16,8 @@ def evolve(network: Network) -> Network:
     others belong to classes whose origin now prefers another provider. Links that vanish or
     appear change further paths on top of that.
     """
+    if not (network.shape.changed_routes or network.shape.changed_links):
+        return replace(network, age=network.age + 1)
     rng = np.random.default_rng([network.seed, network.age + 1])
     each = round(len(network.prefixes) * network.shape.changed_routes / 2)
     edges = _flip_links(network, rng)

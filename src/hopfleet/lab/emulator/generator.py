@@ -14,6 +14,7 @@ from hopfleet.lab.emulator.routing import all_distances, choose_exits
 from hopfleet.lab.emulator.shape import Shape
 from hopfleet.lab.emulator.tables import (
     DOMAIN,
+    FAILURE,
     NEIGHBOUR,
     Fate,
     Fragments,
@@ -29,6 +30,7 @@ from hopfleet.lab.emulator.wiring import Wiring
 from hopfleet.packets.wire import UDP
 
 ANONYMOUS_ADDRESSES = ("::", "fe80::1", "::ffff:10.0.0.1")
+LINUX_RATE, LINUX_BURST, UNREACHABLE_RATE = 1, 6, 1
 PRIVATE_ASNS = 4_200_000_000
 LENGTH_SAMPLES = 300
 HOPS_TOLERANCE = 0.3
@@ -57,10 +59,15 @@ def finish(wiring: Wiring) -> Network:
     core = np.flatnonzero(domains["tier"][routers["domain"]] == Tier.CORE)
     owned = min(round(len(core) * shape.inventory), int(len(routers) * MAX_INVENTORY))
     routers["inventory"][rng.choice(core, owned, replace=False)] = True
+    announced.routes["asn"] = domains["asn"][announced.routes["domain"]]
+    _draw_unlisted_limits(routers, shape, rng.spawn(1)[0], core)
+    _draw_odd_sources(routers, announced.prefixes, shape, rng.spawn(1)[0])
     network = Network(
         shape,
         wiring.seed,
         age=0,
+        real_graphs=False,
+        failures=np.zeros(0, FAILURE),
         domains=domains,
         neighbours=neighbours,
         by_address=probeable[np.lexsort(numbered.addresses[probeable].T[::-1])].astype(np.int32),
@@ -73,7 +80,9 @@ def finish(wiring: Wiring) -> Network:
     if shape.silent_hot_spots:
         routers["silent"][(network.router_loads() * network.core).argmax()] = True
         routers["silent"][np.bincount(network.prefixes["router"]).argmax()] = True
-    return replace(network)  # without what it has cached
+    doomed = network.busiest_links(shape.link_failures) if shape.link_failures else []
+    failures = [(n * shape.failure_interval_s, link) for n, link in enumerate(doomed, 1)]
+    return replace(network, failures=np.array(failures, FAILURE))
 
 
 def _choose_vantages(network: Network, rng: np.random.Generator) -> Table:
@@ -168,13 +177,12 @@ def _draw_troubles(numbered: Numbered, shape: Shape, rng: np.random.Generator) -
     """Turn on what is off by default. Returns the interfaces that keep an address of their own."""
     routers, count = numbered.routers, len(numbered.routers)
     tight = _deal(count, rng, {True: shape.tight_budgets}).astype(bool)
-    routers["rate"][tight] = max(1, shape.rate / 10)
-    routers["burst"][tight] = max(1, shape.burst // 2)
+    _tighten(routers, tight, shape)
     routers["inventory"] |= tight & shape.tight_listed
     routers["drained"] = _deal(count, rng, {True: shape.drained})
     tunnels = rng.random(routers["domain"].max() + 1) < shape.mpls
     routers["mpls"] = tunnels[routers["domain"]] & (routers["first_exit"] == routers["end_edge"])
-    routers["quirks"] = _deal(count, rng, dict.fromkeys(Quirk, shape.odd_replies))
+    routers["quirks"] = _deal(count, rng, dict.fromkeys(~Quirk.AS_DESTINATION, shape.odd_replies))
     routers["mpls"] |= routers["quirks"] == Quirk.BAD_EXTENSION
 
     anonymous = routers["quirks"] == Quirk.ANONYMOUS
@@ -183,3 +191,31 @@ def _draw_troubles(numbered: Numbered, shape: Shape, rng: np.random.Generator) -
     choices = np.array([list(parse(address)) for address in ANONYMOUS_ADDRESSES])
     numbered.addresses[loopbacks] = np.resize(choices, (len(loopbacks), 16))
     return np.setdiff1d(np.arange(len(numbered.owners)), loopbacks)
+
+
+def _tighten(routers: Table, which: Table, shape: Shape) -> None:
+    routers["rate"][which] = max(1, shape.rate / 10)
+    routers["burst"][which] = max(1, shape.burst // 2)
+
+
+def _draw_unlisted_limits(
+    routers: Table, shape: Shape, rng: np.random.Generator, core: Table
+) -> None:
+    unlisted = np.setdiff1d(np.flatnonzero(~routers["inventory"]), core)
+    kinds = _deal(len(unlisted), rng, {1: shape.unlisted_tight, 2: shape.unlisted_per_source})
+    _tighten(routers, unlisted[kinds == 1], shape)
+    linux = unlisted[kinds == 2]
+    routers["per_source"][linux] = True
+    routers["rate"][linux], routers["burst"][linux] = LINUX_RATE, LINUX_BURST
+    limited = _deal(len(unlisted), rng, {UNREACHABLE_RATE: shape.unlisted_unreachables})
+    routers["unreachable_rate"][unlisted] = limited
+
+
+def _draw_odd_sources(
+    routers: Table, prefixes: Table, shape: Shape, rng: np.random.Generator
+) -> None:
+    plain = np.flatnonzero(routers["quirks"] == 0)
+    routers["quirks"][plain] = _deal(len(plain), rng, {Quirk.AS_DESTINATION: shape.odd_sources})
+    dark = np.flatnonzero(prefixes["fate"] == Fate.DARK)
+    odd = Fate.ANSWERS_AS_SIBLING, Fate.ANSWERS_AS_STRANGER
+    prefixes["fate"][dark] = _deal(len(dark), rng, dict.fromkeys(odd, shape.odd_sources), Fate.DARK)

@@ -1,5 +1,6 @@
 """Networks from real operators' graphs, in GraphML, GML or node-link JSON (as `topohub` ships)."""
 
+import dataclasses
 import json
 import math
 from collections.abc import Sequence
@@ -72,7 +73,7 @@ def from_graph(graph: nx.MultiGraph, shape: Shape, seed: int) -> Network:
     _copy(wiring, domain, graph, [_place(node) for node in graph.nodes.values()])
     spots = wiring.rng.sample(domain.routers, len(domain.routers))
     wiring.vantages = [spots[n % len(spots)] for n in range(shape.agents)]
-    return finish(wiring)
+    return dataclasses.replace(finish(wiring), real_graphs=True)
 
 
 def from_operators(graphs: Sequence[nx.MultiGraph], shape: Shape, seed: int) -> Network:
@@ -87,7 +88,7 @@ def from_operators(graphs: Sequence[nx.MultiGraph], shape: Shape, seed: int) -> 
         )
         _copy(wiring, domain, graph, [wiring.favourite(cities, 0.8) for _ in graph])
 
-    return generate(shape, seed, interior)
+    return dataclasses.replace(generate(shape, seed, interior), real_graphs=True)
 
 
 def _copy(wiring: Wiring, domain: Domain, graph: nx.MultiGraph, places: list[Place]) -> None:

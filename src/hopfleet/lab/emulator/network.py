@@ -17,10 +17,10 @@ from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.lab.emulator._forwarding import Forwarder
 from hopfleet.lab.emulator.routing import domain_distances
 from hopfleet.lab.emulator.shape import Shape
-from hopfleet.lab.emulator.tables import Quirk, Table, Tier
+from hopfleet.lab.emulator.tables import FAR, Filter, Quirk, Table, Tier
 from hopfleet.packets.wire import UDP
 
-FORMAT = 1
+FORMAT = 2
 LOAD_SAMPLES = 4000  # flows that estimate which routers and links are busy
 _MANIFEST = "network.json"
 
@@ -30,6 +30,7 @@ class _Manifest(msgspec.Struct):
     shape: Shape
     seed: int
     age: int
+    real_graphs: bool = False
 
 
 class Hop(NamedTuple):
@@ -46,6 +47,7 @@ class Network:
     shape: Shape
     seed: int
     age: int  # how often it has evolved
+    real_graphs: bool  # its routers and links are real operators'
     domains: Table
     neighbours: Table
     routers: Table
@@ -60,6 +62,7 @@ class Network:
     vantages: Table
     exits: Table  # (AS row, route, 2): the best goal, and an equally good one or NO_GOAL
     distances: Table
+    failures: Table
 
     @cached_property
     def forwarder(self) -> Forwarder:
@@ -75,6 +78,21 @@ class Network:
         return np.asarray(self.routers["silent"] | (useless != 0))
 
     @cached_property
+    def nameless(self) -> Table:
+        """By router: whether it answers from an address that is not its own alone."""
+        return np.asarray(self.routers["quirks"] & (Quirk.ANONYMOUS | Quirk.AS_DESTINATION) != 0)
+
+    @cached_property
+    def blinding(self) -> Table:
+        """By router: whether no trace sees past it."""
+        return np.asarray(self.routers["filters"] & Filter.BLINDS != 0)
+
+    @cached_property
+    def prefixes_behind(self) -> Table:
+        """By router: how many prefixes have it as their last hop."""
+        return np.bincount(self.prefixes["router"], minlength=len(self.routers))
+
+    @cached_property
     def core(self) -> Table:
         """By router: whether it belongs to a tier-1 AS."""
         return np.asarray(self.domains["tier"][self.routers["domain"]] == Tier.CORE)
@@ -82,8 +100,8 @@ class Network:
     @property
     def floor_s(self) -> float:
         """The least time in which any fleet can measure every prefix's last hop."""
-        behind = np.bincount(self.prefixes["router"], minlength=len(self.routers))
-        return float((behind / self.routers["rate"]).max())
+        buckets = np.where(self.routers["per_source"], len(self.vantages), 1)
+        return float((self.prefixes_behind / (self.routers["rate"] * buckets)).max())
 
     def save(self, directory: Path) -> None:
         directory.mkdir(parents=True, exist_ok=True)
@@ -91,7 +109,7 @@ class Network:
             # Truncating a file would crash the processes that have it mapped.
             (directory / f"{name}.npy").unlink(missing_ok=True)
             np.save(directory / f"{name}.npy", getattr(self, name))
-        manifest = _Manifest(FORMAT, self.shape, self.seed, self.age)
+        manifest = _Manifest(FORMAT, self.shape, self.seed, self.age, self.real_graphs)
         (directory / _MANIFEST).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
 
     @classmethod
@@ -99,11 +117,13 @@ class Network:
         try:
             manifest = msgspec.json.decode((directory / _MANIFEST).read_bytes(), type=_Manifest)
             if manifest.format != FORMAT:
-                raise ValueError(f"its format is {manifest.format}, not {FORMAT}")
+                raise ValueError(
+                    f"its format is {manifest.format}, not {FORMAT}; generate it again"
+                )
             arrays = {n: np.asarray(np.load(directory / f"{n}.npy", "r")) for n in _ARRAYS}
         except (OSError, ValueError, msgspec.DecodeError) as error:
             raise InputError(f"{directory} holds no usable network: {error}") from None
-        return cls(manifest.shape, manifest.seed, manifest.age, **arrays)
+        return cls(manifest.shape, manifest.seed, manifest.age, manifest.real_graphs, **arrays)
 
     def without_link(self, link: int) -> "Network":
         """The network after a redundant link has failed and routing has converged."""
@@ -115,6 +135,7 @@ class Network:
         for domain in self.domains[self.routers["domain"][edges["near"][ends]]]:
             rows = domain_distances(domain, self.routers, edges).ravel()
             distances[domain["first_distance"] :][: len(rows)] = rows
+        distances[self.distances == FAR] = FAR  # a failure opens no route
         return replace(self, edges=edges, distances=distances)
 
     def address(self, interface: int) -> Address:
@@ -138,16 +159,26 @@ class Network:
         return f"v{vantage:03}"
 
     def path(self, vantage: int, target: Address, label: int = 1, ports: int = 0) -> list[Hop]:
-        """The routers that one UDP flow crosses, up to the last one that is new to it."""
+        """The routers that one UDP flow crosses, up to the last new one that a trace can reach."""
         trail: list[tuple[int, int, int, float]] = []
         self.forwarder.walk(vantage, target, UDP, label, ports, MAX_HOP_LIMIT, 0, trail)
         hops: dict[int, Hop] = {}
         for router, interface, edge, delay_s in trail:
             if router in hops:
                 break
-            address = None if self.mute[router] else self.address(interface)
+            address = self.source(router, interface, target)
             hops[router] = Hop(router, address, edge, min(delay_s, self.shape.longest_delay_s))
+            if self.blinding[router]:
+                break
         return list(hops.values())
+
+    def source(self, router: int, interface: int, target: Address) -> Address | None:
+        """Of a router's Time Exceeded, if it gives a usable one."""
+        if self.mute[router]:
+            return None
+        if self.nameless[router] and self.routers["quirks"][router] & Quirk.AS_DESTINATION:
+            return target
+        return self.address(interface)
 
     @cached_property
     def sample_paths(self) -> list[list[Hop]]:
@@ -184,7 +215,7 @@ class Network:
         network[:, :8] = self.starts.astype(">u8").view(np.uint8).reshape(count, 8)
         probed = network.copy()
         probed[:, 15] = 1
-        asns = self.domains["asn"][self.routes["domain"][self.prefixes["route"]]]
+        asns = self.routes["asn"][self.prefixes["route"]]
         targets = Targets(
             network=network,
             length=self.prefixes["length"].copy(),
@@ -240,7 +271,7 @@ class Network:
         )
 
 
-_ARRAYS = [field.name for field in fields(Network)][3:]
+_ARRAYS = [field.name for field in fields(Network)][4:]
 
 
 def _write_csv(path: Path, header: list[str], rows: Iterable[Iterable[object]]) -> None:

@@ -25,7 +25,7 @@ class Announced:
 class _Routes:
     def __init__(self, wiring: Wiring) -> None:
         self.wiring = wiring
-        self.routes: list[tuple[int, int, bool]] = []
+        self.routes: list[tuple[int, int, bool, int]] = []
         self.announcements: list[tuple[int, int, int]] = []
 
     def add(self, domain: int, only: int | None = None, prepend: bool = False) -> int:
@@ -35,7 +35,7 @@ class _Routes:
             if only in (None, other) or relation == Relation.CUSTOMER:
                 prepends = rng.randrange(3) if prepend else 0
                 self.announcements.append((len(self.routes), other, prepends))
-        self.routes.append((domain, rng.getrandbits(32), only is not None))
+        self.routes.append((domain, rng.getrandbits(32), only is not None, 0))
         return len(self.routes) - 1
 
     def classify(self, domain: int, count: int, rng: np.random.Generator) -> Table:

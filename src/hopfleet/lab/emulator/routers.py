@@ -13,9 +13,9 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Method, Outcome
-from hopfleet.lab.emulator.buckets import TALLY, Bucket, Counters, DrainedBucket
+from hopfleet.lab.emulator.buckets import TALLY, Counters, DrainedTokens, Meter, Tokens
 from hopfleet.lab.emulator.network import Network
-from hopfleet.lab.emulator.tables import Fate, Fragments, PortReply, Quirk, Stop
+from hopfleet.lab.emulator.tables import Fate, Filter, Fragments, PortReply, Quirk, Stop
 from hopfleet.packets.wire import ICMPV6, TCP, UDP
 
 PROTOCOLS = (UDP, ICMPV6, TCP, ICMPV6, ICMPV6)  # by Method
@@ -24,14 +24,18 @@ LATE_S = 3.0  # neighbour discovery gives up
 SLOW_S = 1.2
 PATH_MTU_S = 600.0  # how long a router remembers a Packet Too Big
 HOST = -1
+SIBLING_HOST = bytes.fromhex("021122fffe334455")
+STRANGERS = bytes.fromhex("20010db8ffff")
 
 # What an answer needs from its router's state.
-NOTHING, TOKEN, FRAGMENT_ID, LOWER_MTU = range(4)
+NOTHING, TOKEN, UNREACHABLE_TOKEN, ECHO, FRAGMENT_ID, LOWER_MTU = range(6)
 DROPPED, WHOLE = -2, -1  # verdicts; the others are fragment ids
 
 # Plain integers, because looking up an enum member costs as much as forwarding over three hops.
 _EXPIRED, _DELIVERED, _ARRIVED = map(int, Stop)
-_DARK, _ANSWERS, _LOOP, _NO_ROUTE = map(int, (Fate.DARK, Fate.ANSWERS, Fate.LOOP, Fate.NO_ROUTE))
+_DARK, _LOOP, _NO_ROUTE = map(int, (Fate.DARK, Fate.LOOP, Fate.NO_ROUTE))
+_ANSWERING = frozenset((Fate.ANSWERS, Fate.ANSWERS_AS_SIBLING, Fate.ANSWERS_AS_STRANGER))
+_ALL_SOURCES, _UNREACHABLES = -1, -2  # a router's buckets, besides those for each vantage
 _TIME_EXCEEDED, _TOO_BIG = Outcome.TIME_EXCEEDED, Method.TOO_BIG
 
 
@@ -64,6 +68,10 @@ class _Traits(NamedTuple):
     rate: float
     burst: int
     drained: bool
+    per_source: bool
+    unreachable_rate: float
+    late_s: float
+    inventory: bool
 
 
 class Routers:
@@ -75,13 +83,15 @@ class Routers:
         self._traits = [_Traits(*row) for row in network.routers[list(_Traits._fields)].tolist()]
         self._rng = random.Random(seed)
         self._probes = 0
-        self._buckets: dict[int, Bucket] = {}
+        self._buckets: dict[tuple[int, int], Tokens] = {}
+        self._errors: dict[int, Meter] = {}
+        self._echoes: dict[int, Meter] = {}
         self._fragmented: dict[int | Address, int] = {}
         self._lowered_mtu: dict[tuple[int, int], float] = {}
         self._failed: tuple[int, ...] = ()
-        failures = self._shape.link_failures
-        self._doomed = network.busiest_links(failures) if failures else []
-        self._next_failure_s = -math.inf if self._doomed else math.inf
+        self._doomed: list[tuple[float, int]] = network.failures.tolist()
+        self._began_s = math.inf  # at the first probe
+        self._next_failure_s = -math.inf
 
     def probe(
         self,
@@ -101,7 +111,7 @@ class Routers:
         if verdict >= 0:
             answer.fragment_id = verdict
         quirks = self._traits[answer.router].quirks
-        useless = quirks and quirks & Quirk.USELESS_QUOTE and answer.need == TOKEN
+        useless = quirks and quirks & Quirk.USELESS_QUOTE and answer.need < ECHO
         return None if verdict == DROPPED or answer.lost or useless else answer
 
     def draft(
@@ -119,12 +129,17 @@ class Routers:
         if sent_s >= self._next_failure_s:
             self._fail_on_schedule(sent_s)
         shape, chance = self._shape, self._rng.random
+        if (
+            shape.blackout_s
+            and 0 <= sent_s - self._began_s - shape.blackout_at_s < shape.blackout_s
+        ):
+            return None
         end = self._walk(vantage, target, PROTOCOLS[method], label, ports, hop_limit, self._probes)
         if end is None or (shape.loss and chance() < shape.loss / 2):
             return None
-        stop, router, interface, hop, delay_s, fate, code, label = end
+        stop, router, interface, hop, delay_s, fate, code, label, hops_left, passed = end
         traits = self._traits[router]
-        by_host = stop != _EXPIRED and fate == _ANSWERS
+        by_host = stop != _EXPIRED and fate in _ANSWERING
         if not by_host and (traits.silent or (stop == _DELIVERED and fate in (_DARK, _LOOP))):
             return None
         if delay_s > shape.longest_delay_s:
@@ -137,7 +152,7 @@ class Routers:
             self._addresses[16 * interface : 16 * interface + 16],
             there_s + back_s,
             0,
-            hop_limit - hop + 1 if hop <= hop_limit else 0,
+            hops_left if hops_left > 0 else 0,
             max(1, (256 if traits.salt & 0x300 else 65) - hop - (traits.salt >> 10) % 3),
             router,
             sent_s + there_s,
@@ -146,15 +161,21 @@ class Routers:
             chance() < shape.loss / 2,
         )
         if by_host:
-            return _from_host(answer, method, target)
+            return _from_host(answer, method, target, fate)
         if stop == _ARRIVED:
             return self._from_router_itself(answer, method, traits)
         if method == _TOO_BIG:  # no error is sent about a Packet Too Big
             return None
         if stop != _EXPIRED or fate == _NO_ROUTE:
             _refuse(answer, fate, code)
-        elif traits.mpls:
-            answer.mpls_labels = (16 + (traits.salt ^ int.from_bytes(target[:6])) % 1_000_000,)
+        else:
+            if traits.mpls:
+                answer.mpls_labels = (16 + (traits.salt ^ int.from_bytes(target[:6])) % 1_000_000,)
+            if traits.quirks and traits.quirks & Quirk.AS_DESTINATION:
+                answer.responder = target
+            if passed and passed & Filter.DROPS_TIME_EXCEEDED:
+                answer.lost = True
+        answer.rtt_s += traits.late_s
         if traits.quirks:
             answer.copies += bool(traits.quirks & Quirk.DUPLICATES)
             answer.rtt_s += SLOW_S * chance() if traits.quirks & Quirk.SLOW else 0
@@ -164,13 +185,14 @@ class Routers:
         self, need: int, router: int, arrival_s: float, vantage: int, target: Address
     ) -> int:
         """Apply a drafted answer to its router's state: DROPPED, WHOLE or a fragment id."""
-        if need == TOKEN:
-            bucket = self._buckets.get(router) or self._new_bucket(router)
-            return WHOLE if bucket.request(arrival_s) else DROPPED
+        if need < ECHO:
+            return WHOLE if self._spend(need, router, arrival_s, vantage) else DROPPED
         if need == LOWER_MTU:
             self._lowered_mtu[router, vantage] = arrival_s
             return DROPPED
-        if not 0 <= arrival_s - self._lowered_mtu.get((router, vantage), math.inf) < PATH_MTU_S:
+        (self._echoes.get(router) or self._new_meter(self._echoes, router)).record(arrival_s, True)
+        lowered_s = self._lowered_mtu.get((router, vantage), math.inf)
+        if need == ECHO or not 0 <= arrival_s - lowered_s < PATH_MTU_S:
             return WHOLE
         traits = self._traits[router]
         if traits.fragments == Fragments.RANDOM:
@@ -189,49 +211,80 @@ class Routers:
         self._walk = self.network.forwarder.walk
 
     def counters(self) -> Counters:
-        tallies = [bucket.tally(router) for router, bucket in sorted(self._buckets.items())]
-        return Counters(np.array(tallies, TALLY), self._probes, failed_links=self._failed)
+        errors, echoes = (
+            np.array([meter.tally(router) for router, meter in sorted(meters.items())], TALLY)
+            for meters in (self._errors, self._echoes)
+        )
+        return Counters(errors, self._probes, failed_links=self._failed, echoes=echoes)
 
     def reset(self) -> None:
         """Start counting afresh, as for a new round."""
         self._probes = 0
         self._buckets.clear()
+        self._errors.clear()
+        self._echoes.clear()
 
-    def _new_bucket(self, router: int) -> Bucket:
+    def _spend(self, need: int, router: int, arrival_s: float, vantage: int) -> bool:
         traits = self._traits[router]
-        others_rate = traits.rate * self._shape.drain * traits.drained
-        self._buckets[router] = bucket = (
-            DrainedBucket(traits.rate, traits.burst, others_rate, self._rng)
-            if others_rate
-            else Bucket(traits.rate, traits.burst)
-        )
+        limited = need == UNREACHABLE_TOKEN and traits.unreachable_rate
+        sent = not limited or self._bucket(router, _UNREACHABLES).take(arrival_s)
+        source = vantage if traits.per_source else _ALL_SOURCES
+        sent = sent and self._bucket(router, source).take(arrival_s)
+        (self._errors.get(router) or self._new_meter(self._errors, router)).record(arrival_s, sent)
+        return sent
+
+    def _bucket(self, router: int, which: int) -> Tokens:
+        if (bucket := self._buckets.get((router, which))) is None:
+            traits = self._traits[router]
+            if which == _UNREACHABLES:
+                bucket = Tokens(traits.unreachable_rate, 1)
+            elif others_rate := traits.rate * self._shape.drain * traits.drained:
+                bucket = DrainedTokens(traits.rate, traits.burst, others_rate, self._rng)
+            else:
+                bucket = Tokens(traits.rate, traits.burst)
+            self._buckets[router, which] = bucket
         return bucket
+
+    def _new_meter(self, meters: dict[int, Meter], router: int) -> Meter:
+        traits = self._traits[router]
+        # A limit for each source says nothing about the sum, so the default budget holds for that.
+        by_default = traits.per_source and not traits.inventory
+        meters[router] = meter = Meter(self._shape.rate if by_default else traits.rate)
+        return meter
 
     def _from_router_itself(self, answer: Answer, method: Method, traits: _Traits) -> Answer | None:
         if method == Method.UDP:
             if traits.port_reply == PortReply.COMMON:
                 answer.responder = self.network.address(traits.first_interface)
-            answer.outcome, answer.code = Outcome.UNREACHABLE, PORT_UNREACHABLE
+            _refuse(answer, Fate.UNREACHABLE, PORT_UNREACHABLE)
             return None if traits.port_reply == PortReply.NONE else answer
-        answer.outcome, answer.need, answer.quoted_hop_limit = Outcome.REACHED, NOTHING, 0
+        answer.outcome, answer.need, answer.quoted_hop_limit = Outcome.REACHED, ECHO, 0
         if method == Method.TOO_BIG:
             answer.need = LOWER_MTU
+        elif method == Method.TCP:
+            answer.need = NOTHING
         elif method == Method.BIG_ECHO and traits.fragments != Fragments.NONE:
             answer.need = FRAGMENT_ID
-        return answer if traits.echoes else None
+        answer.lost |= not traits.echoes  # but the request counts
+        return answer
 
     def _fail_on_schedule(self, now_s: float) -> None:
-        if self._next_failure_s > -math.inf:
-            self.fail_link(self._doomed.pop(0))
-        self._next_failure_s = now_s + self._shape.failure_interval_s if self._doomed else math.inf
+        self._began_s = min(self._began_s, now_s)
+        while self._doomed and self._began_s + self._doomed[0][0] <= now_s:
+            self.fail_link(self._doomed.pop(0)[1])
+        self._next_failure_s = self._began_s + self._doomed[0][0] if self._doomed else math.inf
 
 
-def _from_host(answer: Answer, method: Method, target: Address) -> Answer | None:
+def _from_host(answer: Answer, method: Method, target: Address, fate: int) -> Answer | None:
     answer.responder, answer.router, answer.need = target, HOST, NOTHING
     answer.reply_hop_limit = max(1, answer.reply_hop_limit % 64 - 1)
     if method == Method.UDP:
         answer.outcome, answer.code = Outcome.UNREACHABLE, PORT_UNREACHABLE
         answer.quoted_hop_limit = max(0, answer.quoted_hop_limit - 1)
+        if fate == Fate.ANSWERS_AS_SIBLING:
+            answer.responder = target[:8] + SIBLING_HOST
+        elif fate == Fate.ANSWERS_AS_STRANGER:
+            answer.responder = STRANGERS + target[:8] + bytes(2)
     else:
         answer.outcome, answer.quoted_hop_limit = Outcome.REACHED, 0
     return None if method == Method.TOO_BIG else answer
@@ -240,5 +293,6 @@ def _from_host(answer: Answer, method: Method, target: Address) -> Answer | None
 def _refuse(answer: Answer, fate: int, code: int) -> None:
     too_big = fate == Fate.PACKET_TOO_BIG
     answer.outcome, answer.code = Outcome.PACKET_TOO_BIG if too_big else Outcome.UNREACHABLE, code
+    answer.need = TOKEN if too_big else UNREACHABLE_TOKEN
     if fate == Fate.LATE_UNREACHABLE:
         answer.rtt_s += LATE_S

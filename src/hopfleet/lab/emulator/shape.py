@@ -93,6 +93,13 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     drain: Share = 0.3  # of such a router's rate
     mpls: Share = 0.0  # ASes whose inner routers quote a label stack
     odd_replies: Share = 0.0  # routers with each of the quirks
+    odd_sources: Share = 0.0  # routers that answer as the target; targets that answer as another
+    blackout_at_s: Annotated[float, Meta(ge=0)] = 10.0  # counted from the first probe
+    blackout_s: Annotated[float, Meta(ge=0)] = 0.0  # in which every packet is lost
+    # Limits that no inventory lists, as shares of the routers outside the core
+    unlisted_tight: Share = 0.0  # a tenth of the rate and half the burst
+    unlisted_per_source: Share = 0.0  # 1 a second for each source with a burst of 6, as on Linux
+    unlisted_unreachables: Share = 0.0  # 1 Unreachable a second
 
     def rough(self) -> "Shape":
         """The same size with every trouble turned on."""

@@ -62,6 +62,18 @@ class Quirk(IntFlag):
     DUPLICATES = 64
     SLOW = 128
     STRAYS = 256  # adds messages that answer no probe
+    AS_DESTINATION = 512  # sends Time Exceeded from the probe's destination address
+
+
+class Filter(IntFlag):
+    """What a router does to the packets that it forwards."""
+
+    DROPS_PROBES = 1
+    DROPS_TIME_EXCEEDED = 2  # on their way back from the routers behind it
+    RESETS_HOP_LIMIT = 4  # to 64
+    LISTED_ONLY = 8  # drops probes to any address of a prefix but the listed one
+    REJECTS = 16  # sends an Unreachable for each probe that it drops
+    BLINDS = DROPS_PROBES | DROPS_TIME_EXCEEDED | RESETS_HOP_LIMIT  # no trace sees past it
 
 
 class Fragments(IntEnum):
@@ -91,6 +103,8 @@ class Fate(IntEnum):
     LATE_UNREACHABLE = 4
     NO_ROUTE = 5  # an Unreachable even in place of the last hop's own Time Exceeded
     PACKET_TOO_BIG = 6
+    ANSWERS_AS_SIBLING = 7  # a Port Unreachable from another address in the prefix
+    ANSWERS_AS_STRANGER = 8  # or from one outside it
 
 
 class Stop(IntEnum):
@@ -130,8 +144,12 @@ ROUTER = _record(
     quirks="u2",
     hashed="u1",
     source="u1",
+    filters="u1",
+    per_source="?",  # each vantage has a bucket of its own
     rate="f4",
     burst="i4",
+    unreachable_rate="f4",  # a further limit on Unreachables, with a burst of 1; 0 for none
+    late_s="f4",  # that its errors wait
     silent="?",
     echoes="?",
     fragments="u1",
@@ -154,7 +172,9 @@ EDGE = _record(
     redundant="?",  # everything stays connected without all such links
 )
 # A routing class: prefixes that are announced alike. Class n holds the routers of AS n.
-ROUTE = _record(domain="i4", salt="u4", engineered="?")
+ROUTE = _record(domain="i4", salt="u4", engineered="?", asn="u4")
 ANNOUNCEMENT = _record(route="i4", to="i4", prepends="u1")
 PREFIX = _record(router="i4", route="i4", length="u1", fate="u1", code="u1")
 VANTAGE = _record(edge="i4", region="i4", address="(16,)u1")
+# A link that goes down so long after the first probe. Sorted by time.
+FAILURE = _record(at_s="f8", link="i4")

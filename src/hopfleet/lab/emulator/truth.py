@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hopfleet.lab.emulator.network import Network
-from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Table
+from hopfleet.lab.emulator.tables import Fate, Hashed, Table
 
 END = -1
 
@@ -48,7 +48,7 @@ def visible_links(network: Network) -> Table:
     edge = np.searchsorted(slots, marked, "right") - 1
     near, far = edges["near"][edge], edges["far"][edge]
     interface = routers["first_interface"][far] + marked - slots[edge]
-    nameless = network.mute | (routers["quirks"] & Quirk.ANONYMOUS != 0)
+    nameless = network.mute | network.nameless
     seen = (near >= 0) & ~nameless[near] & ~nameless[far]
     return np.unique(link_keys(near[seen], interface[seen]))
 
@@ -69,9 +69,10 @@ class Flows:
         self.network = network
         self._far: list[int] = network.edges["far"].tolist()
         self._mute: list[bool] = network.mute.tolist()
+        self._blinding: list[bool] = network.blinding.tolist()
 
     def layers(self, vantage: int, prefix: int) -> list[list[Step]]:
-        """A loop is not followed past the last hop."""
+        """A loop is not followed past the last hop, nor any flow past a router that blinds."""
         network = self.network
         start, region = network.vantages[["edge", "region"]][vantage].item()
         last_hop = network.prefixes["router"][prefix]
@@ -81,7 +82,9 @@ class Flows:
                 Step(edge, router, None if mute else interface, END if last else onward)
                 for edge in edges
                 for router in [self._far[edge]]
-                for mute, last in [(self._mute[router], router == last_hop)]
+                for mute, last in [
+                    (self._mute[router], router == last_hop or self._blinding[router])
+                ]
                 for interface, onward in network.forwarder.steps(edge, prefix, region)
             ]
             layers.append(layer)

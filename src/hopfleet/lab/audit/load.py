@@ -1,0 +1,59 @@
+"""What the round asked of the routers."""
+
+import numpy as np
+
+from hopfleet.lab.audit.score import Examples, Load, Ratio
+from hopfleet.lab.emulator import Counters, Network
+from hopfleet.lab.emulator.tables import Table
+
+KNOWN_AFTER_S = 3.0  # a lease term: a router that has answered so long counts as known
+
+
+def audit_load(
+    network: Network,
+    counters: Counters,
+    listed: Table,
+    known: Table,
+    first_round: bool,
+    examples: Examples,
+) -> Load:
+    """`listed` marks the routers of the fleet's inventory, and `known` those it began with."""
+    routers, shape, tallies = network.routers, network.shape, counters.tallies
+    rate = np.where(listed, routers["rate"], np.float32(shape.rate))  # as configured
+    burst = np.where(listed, routers["burst"], shape.burst)
+    tighter = (routers["rate"] < rate) | (routers["burst"] < burst)
+    tighter |= (routers["unreachable_rate"] > 0) & (routers["unreachable_rate"] < rate)
+
+    asked = tallies["router"]
+    tight = tighter[asked]
+    excused = (tallies["drops"] - tallies["later_drops"]) * (tight & first_round)
+    overruns = tallies[(tallies["peak"] > rate[asked]) | (tallies["drops"] > excused)]
+    start_s = tallies["first_request_s"].min(initial=np.inf)
+    for router, requests, drops, peak, first_s, from_s, to_s, _ in overruns.tolist():
+        examples.add(
+            "overruns",
+            f"router {router} ({routers['interfaces'][router]} interfaces"
+            f"{', tighter than configured' * bool(tighter[router])}), first asked at "
+            f"{first_s - start_s:.2f} s, overrun from {from_s - start_s:.2f} s to "
+            f"{to_s - start_s:.2f} s: peak {peak}, {drops} of {requests} requests dropped",
+        )
+    flooded = counters.echoes[counters.echoes["peak"] > rate[counters.echoes["router"]]]
+    for router, peak in flooded[["router", "peak"]].tolist():
+        examples.add("Echo Requests", f"router {router} got {peak} in a second")
+
+    familiar = overruns["last_overrun_s"] > overruns["first_request_s"] + KNOWN_AFTER_S
+    return Load(
+        overruns=len(overruns),
+        overruns_known=int((known[overruns["router"]] | familiar).sum()),
+        drops=int(tallies["drops"].sum()),
+        learning_drops=int(excused.sum()),
+        tight_drops=Ratio.of(tallies["drops"][tight].sum(), tallies["requests"][tight].sum()),
+        echo_overruns=len(flooded),
+        probes=counters.probes,
+        hottest_requests=int(tallies["requests"].max(initial=0)),
+        hot_load=int((tallies["requests"] - network.prefixes_behind[asked]).max(initial=0)),
+        highest_peak=float((tallies["peak"] / rate[asked]).max(initial=0)),
+        void=counters.void,
+        lag_s=counters.lag_s,
+        overflows=counters.overflows,
+    )
