@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from hopfleet.cli import credentials, demo, fleet, lab, maps, operate, serve, simulate
+from hopfleet.cli import credentials, demo, fleet, lab, maps, operate, panel, serve, simulate
 from hopfleet.core.errors import HopfleetError, InputError
 
 app = typer.Typer(
@@ -50,5 +50,6 @@ def main() -> None:
         sys.exit(2 if isinstance(error, InputError) else 1)
 
 
-for family in demo, fleet, operate, credentials, maps, serve, simulate, lab:  # as --help lists them
+# In the order in which --help lists them
+for family in demo, fleet, operate, credentials, maps, serve, simulate, panel, lab:
     app.add_typer(family.app)

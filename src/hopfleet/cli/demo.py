@@ -15,11 +15,14 @@ from hopfleet.cli.scenario import (
     Asn,
     Changes,
     Inventory,
+    Kind,
     Rough,
     Rounds,
+    Saved,
     Size,
+    network_of,
+    profile_of,
     require_empty,
-    shape_of,
 )
 
 if TYPE_CHECKING:
@@ -33,8 +36,10 @@ def demo(
     context: typer.Context,
     size: Size = "small",
     seed: Annotated[int, typer.Option(min=0, help="Of the network.")] = 1,
+    kind: Kind = "plain",
     changes: Changes = None,
     rough: Rough = False,
+    saved: Saved = None,
     inventory: Inventory = True,
     asn: Asn = True,
     control: Control = "embedded",
@@ -56,19 +61,22 @@ def demo(
     from hopfleet.lab.demo import Scenario, run_demo
 
     require_empty(keep)
-    shape = shape_of(size, rough, changes)
+    profile = profile_of(size, kind, changes, rough)
+    network = network_of(profile, seed, saved)
+    shape, inventory, asn = network.shape, inventory and profile.inventory, asn and profile.asn
     options = f"--control={control}", *context.args
     scenario = Scenario(
-        shape=shape,
+        network=network,
         seed=seed,
         rounds=rounds,
         inventory=inventory,
         asn=asn,
+        address=bool(network.routers["filters"].any()),  # which may pass that address alone
         fault_every_s=fault_every if faults else None,
         options=options,
     )
     print(
-        f"Emulating {shape.routers:,} routers, with {shape.agents:,} agents "
+        f"Emulating {len(network.routers):,} routers, with {shape.agents:,} agents "
         f"and {shape.prefixes:,} prefixes.",
         file=sys.stderr,
     )

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from hopfleet.cli.options import AsJson, MapDir, show
-from hopfleet.cli.scenario import Changes, Rough, Size, shape_of
+from hopfleet.cli.scenario import Changes, Kind, Rough, Size, profile_of
 from hopfleet.core.errors import InputError
 
 if TYPE_CHECKING:
@@ -26,6 +26,7 @@ def generate(
     directory: Directory,
     size: Size = "small",
     seed: Annotated[int, typer.Option(min=0, max=2**63 - 1)] = 1,
+    kind: Kind = "plain",
     changes: Changes = None,
     rough: Rough = False,
     graph: Annotated[
@@ -38,18 +39,17 @@ def generate(
     as_json: AsJson = False,
 ) -> None:
     """Generate a network and print its properties."""
-    from hopfleet.lab import emulator
     from hopfleet.lab.emulator import graphs
 
-    shape = shape_of(size, rough, changes)
+    profile = profile_of(size, kind, changes, rough)
     if graph and operators:
         raise InputError("give --graph or --operators, not both")
     if graph:
-        network = graphs.from_graph(graphs.read_graph(graph), shape, seed)
+        network = graphs.from_graph(graphs.read_graph(graph), profile.shape, seed)
     elif operators:
-        network = graphs.from_operators(graphs.read_graphs(operators), shape, seed)
+        network = graphs.from_operators(graphs.read_graphs(operators), profile.shape, seed)
     else:
-        network = emulator.generate(shape, seed)
+        network = profile.network(seed)
     network.save(directory)
     describe(directory, as_json)
 

@@ -12,11 +12,14 @@ from hopfleet.cli.scenario import (
     Asn,
     Changes,
     Inventory,
+    Kind,
     Rough,
     Rounds,
+    Saved,
     Size,
+    network_of,
+    profile_of,
     require_empty,
-    shape_of,
 )
 
 if TYPE_CHECKING:
@@ -30,14 +33,19 @@ app = typer.Typer()
 def simulate(
     size: Size = "small",
     seed: Annotated[int, typer.Option(min=0, help="Of the network and of the run.")] = 1,
+    kind: Kind = "plain",
     changes: Changes = None,
     rough: Rough = False,
+    saved: Saved = None,
     inventory: Inventory = True,
     asn: Asn = True,
     protocol: Protocol = "udp",
     shards: Annotated[int, typer.Option(min=1, max=64)] = 1,
     rounds: Rounds = 1,
     faults: Annotated[bool, typer.Option(help="Crash, pause and cut off processes.")] = False,
+    limit: Annotated[
+        float, typer.Option(min=1, help="Virtual seconds after which a round is cancelled.")
+    ] = 6 * 3600,
     out: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Keep the maps, as DIR/1, DIR/2 and so on.")
     ] = None,
@@ -46,13 +54,15 @@ def simulate(
     """Run and audit rounds in virtual time, in one process. Exits 1 if a gate fails."""
     from hopfleet.core.job import Budget, Settings
     from hopfleet.lab import simulator
-    from hopfleet.lab.emulator import evolve, generate
+    from hopfleet.lab.emulator import evolve
 
     require_empty(out)
-    shape = shape_of(size, rough, changes)
+    profile = profile_of(size, kind, changes, rough)
+    network = network_of(profile, seed, saved)
+    shape, inventory, asn = network.shape, inventory and profile.inventory, asn and profile.asn
     budget = Budget(shape.rate, shape.burst)
     settings = Settings(budget=budget, protocol=protocol, shards=shards, seed=seed)
-    network, previous, passed = generate(shape, seed), None, True
+    previous, passed = None, True
     with tempfile.TemporaryDirectory(prefix="hopfleet-") as scratch:
         for round in range(1, rounds + 1):
             network = evolve(network) if previous else network
@@ -66,6 +76,7 @@ def simulate(
                 previous,
                 seed=seed,
                 conditions=conditions,
+                limit_s=limit,
                 progress=_show_progress if sys.stderr.isatty() else None,
             )
             passed &= _report(run, as_json)

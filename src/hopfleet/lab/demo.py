@@ -20,7 +20,7 @@ from hopfleet.core.errors import HopfleetError
 from hopfleet.core.status import FleetStatus
 from hopfleet.fleet.one_round import running_processes
 from hopfleet.lab.audit import Score, audit
-from hopfleet.lab.emulator import Counters, Network, Shape, evolve, generate
+from hopfleet.lab.emulator import Counters, Network, evolve
 from hopfleet.lab.emulator.cluster import Emulator
 from hopfleet.lab.faults import Evidence, Fault, Injector, Readers, Verdict, check
 from hopfleet.lab.usage import Meter, Usage
@@ -40,11 +40,12 @@ Progress = Callable[[str, FleetStatus], None]  # given the web page's address
 
 @dataclass(frozen=True, kw_only=True)
 class Scenario:
-    shape: Shape
-    seed: int
+    network: Network
+    seed: int = 0  # of the faults
     rounds: int = 1  # the network changes between them
     inventory: bool = True
     asn: bool = True
+    address: bool = False  # the targets list the address to probe
     fault_every_s: float | None = None
     options: tuple[str, ...] = ()  # for `hopfleet map`
 
@@ -61,15 +62,17 @@ class Outcome(msgspec.Struct):
 
 def run_demo(scenario: Scenario, directory: Path, progress: Progress) -> Iterator[Outcome]:
     """Leaves the input files, `state`, and `network-N` and `map-N` for each round."""
-    network, maps = generate(scenario.shape, scenario.seed), list[Path]()
-    agents, prefixes = scenario.shape.agents, min(scenario.shape.prefixes, BUSIEST_PREFIXES)
+    network, maps = scenario.network, list[Path]()
+    agents, prefixes = len(network.vantages), min(len(network.prefixes), BUSIEST_PREFIXES)
     hosts = math.ceil(max(agents / AGENTS_PER_HOST, prefixes / PREFIXES_PER_HOST))
     for version in range(1, scenario.rounds + 1):
         network = evolve(network) if maps else network
         network.save(network_dir := directory / f"network-{version}")
         run = _Run(scenario, directory, version)
         with Emulator(network_dir, hosts=hosts) as emulator:
-            network.write_inputs(directory, emulator.gateways, asn=scenario.asn)
+            network.write_inputs(
+                directory, emulator.gateways, asn=scenario.asn, address=scenario.address
+            )
             round_s = run.run(emulator, progress)
             counters = emulator.counters()
         previous = maps[-1] if maps else None
@@ -133,8 +136,8 @@ class _Run:
             "targets": self._directory / "targets.csv",
             "vantages": self._directory / "vantages.csv",
             "routers": self._directory / "routers.csv" if scenario.inventory else None,
-            "rate": scenario.shape.rate,
-            "burst": scenario.shape.burst,
+            "rate": scenario.network.shape.rate,
+            "burst": scenario.network.shape.burst,
             "api": self._api,
             "receipts": self._receipts if scenario.fault_every_s else None,
             "state": self._state,

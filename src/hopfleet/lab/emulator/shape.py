@@ -111,6 +111,19 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
             drained=0.05,
             mpls=0.3,
             odd_replies=0.004,
+            odd_sources=0.004,
+        )
+
+    def field(self) -> "Shape":
+        """The same size with limits, loss and replies as on the public internet."""
+        return replace(
+            self,
+            unlisted_tight=0.1,
+            unlisted_per_source=0.02,
+            unlisted_unreachables=0.2,
+            loss=0.01,
+            odd_replies=0.004,
+            odd_sources=0.004,
         )
 
     def changed(self, settings: Iterable[str]) -> "Shape":
