@@ -8,7 +8,7 @@ import numpy as np
 
 from hopfleet.core.probes import Method, Outcome
 from hopfleet.lab.emulator import Routers
-from hopfleet.lab.emulator.routers import TOKEN
+from hopfleet.lab.emulator.routers import TOKEN, UNREACHABLE_TOKEN
 from hopfleet.lab.emulator.truth import link_keys
 
 # What a probe returns, when it is not the number of the interface that said Time Exceeded.
@@ -86,7 +86,7 @@ class Wire:
             self.now += self._gap_s
         else:
             answer = self.routers.draft(vantage, _UDP, target, number, number, hop, 0.0)
-            costs = answer is not None and answer.need == TOKEN
+            costs = answer is not None and answer.need in (TOKEN, UNREACHABLE_TOKEN)
             self._asked.append(answer.router if costs else -1)
             self._delays_s.append(answer.arrival_s if costs else 0.0)
         if answer is None:

@@ -16,7 +16,7 @@ from hopfleet.packets import probes, replies
 from tests.support.lab import tiny
 
 PLAIN = tiny(silent=0, per_packet=0)
-ODD = tiny(silent=0, per_packet=0, odd_replies=0.07, mpls=0.5)
+ODD = tiny(silent=0, per_packet=0, odd_sources=0.1, odd_replies=0.07, mpls=0.5)
 KEY = b"test"
 
 

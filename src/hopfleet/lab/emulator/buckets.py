@@ -78,7 +78,9 @@ class Counters:
         try:
             with np.load(file) as saved:
                 if saved["format"] != FORMAT:
-                    raise ValueError(f"their format is {saved['format']}, not {FORMAT}")
+                    raise ValueError(
+                        f"their format is {saved['format']}, not {FORMAT}; emulate again"
+                    )
                 figures = {
                     n: saved[n].item() for n in ("probes", "malformed", "overflows", "lag_s")
                 }

@@ -80,9 +80,7 @@ def finish(wiring: Wiring) -> Network:
     if shape.silent_hot_spots:
         routers["silent"][(network.router_loads() * network.core).argmax()] = True
         routers["silent"][np.bincount(network.prefixes["router"]).argmax()] = True
-    doomed = network.busiest_links(shape.link_failures) if shape.link_failures else []
-    failures = [(n * shape.failure_interval_s, link) for n, link in enumerate(doomed, 1)]
-    return replace(network, failures=np.array(failures, FAILURE))
+    return network.with_failures_planned()  # and without what it has cached
 
 
 def _choose_vantages(network: Network, rng: np.random.Generator) -> Table:

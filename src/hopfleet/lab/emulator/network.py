@@ -5,10 +5,11 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, fields, replace
 from functools import cached_property
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
+from numpy.lib.recfunctions import require_fields
 
 from hopfleet.core.addresses import Address, text
 from hopfleet.core.errors import InputError
@@ -17,7 +18,7 @@ from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.lab.emulator._forwarding import Forwarder
 from hopfleet.lab.emulator.routing import domain_distances
 from hopfleet.lab.emulator.shape import Shape
-from hopfleet.lab.emulator.tables import FAR, Filter, Quirk, Table, Tier
+from hopfleet.lab.emulator.tables import FAILURE, FAR, ROUTE, ROUTER, Filter, Quirk, Table, Tier
 from hopfleet.packets.wire import UDP
 
 FORMAT = 2
@@ -116,14 +117,28 @@ class Network:
     def load(cls, directory: Path) -> "Network":
         try:
             manifest = msgspec.json.decode((directory / _MANIFEST).read_bytes(), type=_Manifest)
-            if manifest.format != FORMAT:
-                raise ValueError(
-                    f"its format is {manifest.format}, not {FORMAT}; generate it again"
-                )
-            arrays = {n: np.asarray(np.load(directory / f"{n}.npy", "r")) for n in _ARRAYS}
+            if not 1 <= manifest.format <= FORMAT:
+                raise ValueError(f"its format is {manifest.format}, not {FORMAT}")
+            names = [name for name in _ARRAYS if manifest.format > 1 or name != "failures"]
+            arrays: dict[str, Any] = {
+                n: np.asarray(np.load(directory / f"{n}.npy", "r")) for n in names
+            }
         except (OSError, ValueError, msgspec.DecodeError) as error:
             raise InputError(f"{directory} holds no usable network: {error}") from None
-        return cls(manifest.shape, manifest.seed, manifest.age, manifest.real_graphs, **arrays)
+        identity = manifest.shape, manifest.seed, manifest.age, manifest.real_graphs
+        if manifest.format > 1:
+            return cls(*identity, **arrays)
+        arrays["routers"] = require_fields(arrays["routers"], ROUTER)
+        arrays["routes"] = routes = require_fields(arrays["routes"], ROUTE)
+        routes["asn"] = arrays["domains"]["asn"][routes["domain"]]
+        return cls(*identity, failures=np.zeros(0, FAILURE), **arrays).with_failures_planned()
+
+    def with_failures_planned(self) -> "Network":
+        """The shape's `link_failures` strike the busiest links."""
+        count, every_s = self.shape.link_failures, self.shape.failure_interval_s
+        doomed = self.busiest_links(count) if count else []
+        failures = [(n * every_s, link) for n, link in enumerate(doomed, 1)]
+        return replace(self, failures=np.array(failures, FAILURE))
 
     def without_link(self, link: int) -> "Network":
         """The network after a redundant link has failed and routing has converged."""
