@@ -3,15 +3,18 @@
 import ipaddress
 import re
 import unicodedata
+from collections.abc import Sequence
 from socket import AF_INET6, inet_pton
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Prefix
+from hopfleet.inputs.source import Source
 
 MAX_NAME_BYTES = 200  # names become parts of file names
 MAX_ASN = 0xFFFFFFFF
 
 LENGTHS = {str(length): length for length in range(129)}
+IPV6 = re.compile(r"[0-9a-f:]{0,37}::|[0-9a-f]{1,4}(:[0-9a-f]{1,4}){7}", re.IGNORECASE)
 _NOTHING = {"", "-", "na", "n/a", "nan", "none", "null", "unknown"}
 _NUMBER = re.compile(r"\d+([.,]\d+)?(e[+-]?\d{1,2})?", re.IGNORECASE)
 _THOUSANDS = re.compile(r"[1-9]\d{0,2}[.,]\d{3}")
@@ -44,6 +47,12 @@ def _not_ipv6(text: str) -> ValueError:
     except ValueError:
         return ValueError(f"{quote(text)} is not an IPv6 address or prefix")
     return IPv4Error(f"{text} is IPv4, and only IPv6 is traced")
+
+
+def skip_ipv4(source: Source, cells: Sequence[str]) -> None:
+    if any(IPV6.match(cell.strip()) for cell in cells):
+        raise ValueError("IPv4 lines are skipped, but this one holds IPv6 too; give that a line")
+    source.notes["IPv4 lines skipped"] += 1
 
 
 def parse_prefix(text: str) -> Prefix:

@@ -14,6 +14,7 @@ from hopfleet.inputs.fields import (
     parse_number,
     parse_prefix,
     quote,
+    skip_ipv4,
     split_prefix,
 )
 from hopfleet.inputs.source import opened
@@ -27,12 +28,13 @@ MAX_BUDGET = 1e9
 _ADDRESS = ("ip", "ipv6", "addr", "ip address", "ipv6 address")
 _VANTAGES = {"name": ("vantage", "agent"), "address": _ADDRESS, "gateway": ()}
 _INVENTORY = {
-    "router": ("name", "hostname"),
+    "router": ("hostname", "router name", "host", "device"),
     "address": _ADDRESS,
     "rate": ("rate limit", "pps"),
     "burst": ("burst size",),
 }
 PAIRS = {"vantage": ("name", "agent"), "prefix": ("address", "target", "destination")}
+_LIMIT_WORD = re.compile(r"rate|pps|limit|burst")
 _GATEWAY = re.compile(r"(\[[0-9a-f:.]+\]|[\w.-]+):(\d{1,5})", re.ASCII | re.IGNORECASE)
 
 
@@ -73,17 +75,27 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
     default = default or Budget()
     owners: dict[Address, str] = {}
     limits: dict[tuple[str, str], float] = {}
+    spellings: dict[str, str] = {}
+    shifted: dict[tuple[str, str], int] = {}  # lines whose limit may be in the wrong column
     with opened(path) as source:
         table = Table(source, _INVENTORY, ("router", "address"))
+        # A limit under another heading would be replaced by the default, and then overrun.
+        for heading in table.ignored if -1 in table.places else ():
+            if _LIMIT_WORD.search(heading):
+                raise ValueError(f"name the column {heading!r} rate or burst, or unlike both")
+            source.notes[f"columns not read as rate or burst ({', '.join(table.ignored)})"] += 1
         for cell, text, rate, burst in table.rows():
             name = parse_name(cell, "router")
+            name = spellings.setdefault(" ".join(name.casefold().split()), name)
             for column, value in ("rate", _limit(rate, "rate")), ("burst", _burst(burst)):
                 if value and (earlier := limits.setdefault((name, column), value)) != value:
                     raise ValueError(f"router {name!r} already has the {column} {earlier:g}")
+                if not value and table.separator == "\t" and _number_follows(table, column):
+                    shifted.setdefault((name, column), source.position)
             try:
                 address = split_prefix(text)[0]
             except IPv4Error:
-                source.notes["IPv4 lines skipped"] += 1
+                skip_ipv4(source, table.cells)
                 continue
             if not (addresses.is_identity(address) or addresses.is_unique_local(address)):
                 source.notes["addresses skipped that name no single router"] += 1
@@ -93,9 +105,11 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
                 raise ValueError(f"more than {MAX_INTERFACES:,} interfaces")
         if not owners:
             source.notes["IPv6 interfaces listed"] = 0
-        # A limit under another heading would be replaced by the default, and then overrun.
-        if -1 in table.places and (ignored := table.ignored):
-            source.notes[f"columns not read as rate or burst ({', '.join(ignored)})"] = len(ignored)
+        for (name, column), source.position in shifted.items():
+            if (name, column) not in limits:
+                raise ValueError(
+                    f"the {column} is empty, or a tab too many precedes it; fill it in"
+                )
     interfaces: dict[str, list[Address]] = {}
     for address, name in owners.items():
         interfaces.setdefault(name, []).append(address)
@@ -105,6 +119,12 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
         return Budget(limits.get((name, "rate"), default.rate), int(burst))
 
     return tuple(Router(name, tuple(own), budget(name)) for name, own in interfaces.items())
+
+
+def _number_follows(table: Table, column: str) -> bool:
+    """People align columns with several tabs, which look like one."""
+    at = table.places[list(_INVENTORY).index(column)]
+    return " ".join(table.cells[at:]).lstrip()[:1].isdigit()
 
 
 def _limit(text: str, what: str) -> float | None:

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from hopfleet.core.addresses import Address
 from hopfleet.core.prefix_table import MASKS
 from hopfleet.inputs import mrt
-from hopfleet.inputs.fields import LENGTHS, IPv4Error, parse_asn, quote, split_prefix
+from hopfleet.inputs.fields import LENGTHS, IPv4Error, parse_asn, quote, skip_ipv4, split_prefix
 from hopfleet.inputs.source import Source
 from hopfleet.inputs.table import Table
 
@@ -27,9 +27,10 @@ _COLUMNS = {
     "asn": ("as", "origin", "origin as", "origin asn", "as number"),
 }
 _BGPDUMP = ("TABLE_DUMP", "BGP4MP")
+_COMMENT = re.compile(r'[\s"]*[#;]')
 _WORD = re.compile(r'[^\s,;|"]+')
 _LENGTH = re.compile(r"/?(\d+)(\.0*)?")  # a data frame saves 48 as 48.0
-_PREFIX = re.compile(r"[0-9a-f]*:[0-9a-f:]+/\d+", re.IGNORECASE)
+_PREFIX = re.compile(r":[0-9a-f]*:[0-9a-f]*/\d", re.IGNORECASE)
 _RANGE_MARKS = ("-", "\N{EN DASH}", "to")
 _NO_ADDRESS = bytes(16)
 _NOT_PUNCTUATION = bytes(set(range(256)) - set(b'\n,;\t| "#/'))
@@ -121,11 +122,11 @@ def read_listing(source: Source) -> Listing:
         for network, length, origin in mrt.routes(source):
             entries.add(network, length, _NO_ADDRESS, origin, source.position)
     else:
-        for cells in _rows(source, entries):
+        for cells, rest in _rows(source, entries):
             try:
                 entries.add_row(cells, source.position)
             except IPv4Error:
-                source.notes["IPv4 lines skipped"] += 1
+                skip_ipv4(source, rest)
 
     written = np.frombuffer(entries.networks, np.uint8).reshape(-1, 16)
     lengths = np.frombuffer(entries.lengths, np.uint8)
@@ -148,28 +149,34 @@ def nonzero(addresses: NDArray[np.uint8]) -> NDArray[np.bool_]:
     return np.asarray((halves[:, 0] | halves[:, 1]) != 0)
 
 
-def _rows(source: Source, entries: _Entries) -> Iterable[Sequence[str]]:
-    """Every text format, as the cells of `_COLUMNS`. Plain blocks go straight to `entries`."""
-    table = Table(source, _COLUMNS)
-    if table.found:
-        if table.places[0] < 0 and table.places[2] < 0:
-            raise ValueError("the header has no column named prefix or address")
-        source.shortcut = partial(entries.add_block, table.separator, table.width, table.places)
-        return table.rows()
-    first = "".join(islice(table.lines, 1))
-    lines = chain([first] if first else [], table.lines)
+def _rows(source: Source, entries: _Entries) -> Iterable[tuple[Sequence[str], Sequence[str]]]:
+    """Each line as the cells of `_COLUMNS`, and as words. Plain blocks go straight to `entries`."""
+    table = Table(source, _COLUMNS, ("prefix",), or_else=("address",))
+    if table.header:
+        layout = table.separator, len(table.header), table.places
+        source.shortcut = partial(entries.add_block, *layout) if all(table.header[1:]) else None
+        return ((cells, table.cells) for cells in table.rows())
+    rest: Iterator[str] = (line for line in table.lines if not _COMMENT.match(line))
+    first = "".join(islice(rest, 1))
+    lines = chain([first] if first else [], rest)
     if first.startswith(_BGPDUMP):
-        return _bgpdump(lines)
-    if "\t" in first and _list_line(first)[1]:
+        return ((cells, ()) for cells in _bgpdump(lines))
+    if first.lstrip('" ')[:1].isalpha() and ":" not in first:
+        raise ValueError(f"{quote(first.strip())} is no prefix, and has no column named prefix")
+    if "\t" in first and _list_line(first)[0][1]:
         source.shortcut = partial(entries.add_block, "\t", 3, (0, 1, -1, 2))
     else:
         source.shortcut = partial(entries.add_block, "\t", 1, (0, -1, -1, -1))
     return map(_list_line, lines)
 
 
-def _list_line(line: str) -> tuple[str, str, str, str]:
+def _list_line(line: str) -> tuple[Sequence[str], Sequence[str]]:
+    words = _WORD.findall(line.partition("#")[0]) or [line]
+    return _list_cells(*words), words
+
+
+def _list_cells(prefix: str, *rest: str) -> tuple[str, str, str, str]:
     """`PREFIX [ADDRESS] [ASN] [remarks]`, or pfx2as: `NETWORK LENGTH ORIGINS`."""
-    prefix, *rest = _WORD.findall(line.partition("#")[0]) or [line]
     if not rest:
         return prefix, "", "", ""
     if len(rest) > 1 and rest[0] in _RANGE_MARKS and "::" in rest[1]:
@@ -178,8 +185,8 @@ def _list_line(line: str) -> tuple[str, str, str, str]:
         # A comma within the first origin makes it an AS set, which names no single origin.
         is_set = len(rest) > 2 and "_" not in rest[1]
         return prefix, length[1], "", rest[1] if len(rest) > 1 and not is_set else ""
-    address = rest.pop(0) if rest[0].count(":") > 1 else ""
-    if any(map(_PREFIX.fullmatch, rest)):
+    address, rest = (rest[0], rest[1:]) if rest[0].count(":") > 1 else ("", rest)
+    if any(map(_PREFIX.search, rest)):
         raise ValueError("there are several prefixes; give each a line, or put # before a remark")
     is_asn = rest and rest[0].upper().removeprefix("AS").isdecimal()
     return prefix, "", address, rest[0] if is_asn else ""

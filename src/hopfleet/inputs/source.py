@@ -3,7 +3,6 @@
 import io
 import json
 import logging
-import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -15,9 +14,6 @@ from hopfleet.core.errors import HopfleetError, InputError
 
 BLOCK = 1 << 15  # characters read at a time, and then the rest of the line
 MAX_LINE = 1 << 16  # characters; bgpdump lines with many communities reach a few thousand
-
-# A whole line, or a tail that is set off by spaces and is not inside quotes.
-_COMMENT = re.compile(r'^\s*"?#.*|\s#(\s[^"]*)?$', re.DOTALL)
 
 log = logging.getLogger(__package__)
 
@@ -35,7 +31,7 @@ class Source:
         self.shortcut: Callable[[str, int], bool] | None = None
 
     def lines(self) -> Iterator[str]:
-        """The lines that are neither blank nor comments."""
+        """The lines that are not blank, each with a newline."""
         encoding = json.detect_encoding(self.stream.peek())
         with io.TextIOWrapper(self.stream, encoding, errors="replace") as text:
             done = 0
@@ -44,11 +40,9 @@ class Source:
                 if len(tail) == MAX_LINE:
                     self.position = done + block.count("\n") + 1
                     raise ValueError(f"the line is longer than {MAX_LINE:,} characters")
-                block += tail
+                block = (block + tail).removesuffix("\n") + "\n"
                 if not (self.shortcut and self.shortcut(block, done + 1)):
                     for self.position, line in enumerate(io.StringIO(block), done + 1):
-                        if "#" in line:
-                            line = _COMMENT.sub("", line)
                         if line.strip(' \t\n\xa0,;|"'):
                             yield line
                 done += block.count("\n")

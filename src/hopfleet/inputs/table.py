@@ -1,4 +1,7 @@
-"""Tables as people save them: any common separator, any column order, a title on top."""
+"""Tables as people save them: any common separator, any column order, a title on top.
+
+A row that can be read in two ways is refused.
+"""
 
 import csv
 import re
@@ -7,95 +10,140 @@ from itertools import chain
 from operator import itemgetter
 from typing import TypeAlias
 
-from hopfleet.inputs.source import Source
+from hopfleet.inputs.fields import IPV6, quote
+from hopfleet.inputs.source import MAX_LINE, Source
 
 MAX_TITLE_LINES = 50
 SEPARATORS = ",;\t| "
 
 Columns: TypeAlias = Mapping[str, Sequence[str]]  # each name, with the others that it goes by
 
-_ADDRESS = re.compile(r"::|(:[0-9a-f]+){7}|\d+(\.\d+){3}/", re.IGNORECASE)
+_NAMES = ("name", "router", "vantage")  # columns in which a # may be part of the value
+_COMMENT = re.compile(r'\s*("?#(?![,;|"])|; )')  # a header may begin with a column named #
+_REMARK = re.compile(r"(?<=\s)#(?=\s)")
 
 
 class Table:
-    """Finds the header, which is the first line to name all of `required` and some column.
+    """The header is the last line above the data to name all of `required`, or of `or_else`.
 
-    Without one, `found` is false and `lines` still holds the whole file.
+    Without one, `header` is empty and `lines` still holds the whole file.
     """
 
-    def __init__(self, source: Source, columns: Columns, required: Sequence[str] = ()) -> None:
-        self._source = source
-        self._columns = columns
-        self._required = required
+    def __init__(
+        self, source: Source, columns: Columns, required: Sequence[str], or_else: Sequence[str] = ()
+    ) -> None:
+        self._source, self._columns, self._required = source, columns, required
         self.separator = ","
-        self._header: list[str] = []
+        self.header: list[str] = []
+        self.cells: list[str] = []  # all of the latest row
         self.lines = source.lines()
-        above = []
+        below: list[tuple[int, str]] = []
+        header_at = 0
         for line in self.lines:
-            above.append((source.position, line))
+            is_comment = _COMMENT.match(line)
+            if is_comment and not self.header:
+                continue
+            below.append((source.position, line))
             # Nothing that looks like data is ever dropped as a title.
-            if _ADDRESS.search(line) or len(above) > MAX_TITLE_LINES:
+            if len(below) > MAX_TITLE_LINES or (not is_comment and IPV6.search(line)):
                 break
-            if self._take_header(line):
-                return
-        self.lines = chain(self._replay(above), self.lines)
-
-    @property
-    def found(self) -> bool:
-        return bool(self._header)
-
-    @property
-    def width(self) -> int:
-        return len(self._header)
-
-    @property
-    def places(self) -> list[int]:
-        """Where each of `columns` stands in a row, or -1."""
-        return [self._index(name) for name in self._columns]
+            if not is_comment and self._take_header(line, required, or_else):
+                below, header_at = [], source.position
+        self.lines = chain(self._replay(below), self.lines)
+        source.position = header_at
+        self.places = [self._place(name) for name in columns]  # -1 for an absent one
+        self._read = dict(zip(self.places, columns, strict=True))
 
     @property
     def ignored(self) -> list[str]:
-        """The header's other columns."""
-        places = self.places
-        return [name for place, name in enumerate(self._header) if name and place not in places]
+        return [name for at, name in enumerate(self.header) if name and at not in self._read]
 
     def rows(self) -> Iterator[Sequence[str]]:
         """Cells in the order of `columns`, not yet stripped; an absent one is empty."""
-        if not self.found:
-            self._source.position = 0
+        if not self.header:
             raise ValueError(f"no header with the columns {', '.join(self._required)}")
-        width, pick = self.width, itemgetter(*self.places)
-        try:
-            for cells in csv.reader(self.lines, delimiter=self.separator, skipinitialspace=True):
-                if len(cells) != width:
-                    if "".join(cells[width:]).strip():
-                        raise ValueError(f"{len(cells)} fields, but the header has {width}")
-                    cells = (cells + [""] * width)[:width]
-                cells.append("")  # at place -1
-                yield pick(cells)
-        except csv.Error as error:
-            raise ValueError(f"{error}; is a quote left open?") from None
+        width, pick = len(self.header), itemgetter(*self.places)
+        # Columns before the first name are a data frame's index.
+        unnamed = [at for at in range(width) if not self.header[at] and any(self.header[:at])]
+        comment_marks = ("#", '"#') if self.separator == ";" else ("#", '"#', ";")
+        for line in self.lines:
+            if line.lstrip().startswith(comment_marks) and self._is_comment(line.lstrip()):
+                continue
+            cells = self._split(self._without_remark(line) if "#" in line else line)
+            if cells[-1].endswith("\n"):
+                cells = self._join(line)
+            if "".join(cells[width:]).strip():
+                raise ValueError(f"{len(cells)} fields, but the header has {width}")
+            self.cells = cells = cells[:width] + [""] * (width + 1 - len(cells[:width]))
+            for at in unnamed:
+                cell = cells[at].strip()  # right of all that is read, it may be a note
+                if cell and (at < max(self.places) or cell[0].isdigit() or IPV6.match(cell)):
+                    raise ValueError(f"{quote(cell)} is in column {at + 1}, which has no name")
+            yield pick(cells)
 
-    def _take_header(self, line: str) -> bool:
+    def _split(self, line: str, separator: str = "") -> list[str]:
+        """The last cell ends in a newline if its quote is still open."""
+        reader = csv.reader([line], delimiter=separator or self.separator, skipinitialspace=True)
+        return next(reader) or [""]
+
+    def _join(self, row: str) -> list[str]:
+        """A quoted cell may hold line breaks, but nothing that could be a row."""
+        source = self._source
+        start, shortcut, source.shortcut = source.position, source.shortcut, None
+        for line in self.lines:
+            if IPV6.search(line) or len(row := row + line) > MAX_LINE:
+                break
+            if not (cells := self._split(row))[-1].endswith("\n"):
+                source.shortcut = shortcut
+                return cells
+        source.position = start
+        raise ValueError("a quote is left open; close it on this line")
+
+    def _is_comment(self, line: str) -> bool:
+        """Whether a line that begins like a comment is one, or else a row."""
+        cells = self._split(line)
+        if not any(IPV6.match(cells[at].strip()) for at in self._read if 0 < at < len(cells)):
+            return True
+        if line[0] == '"':
+            return False
+        first = self._read.get(0)
+        if line[0] == "#" and (first is None or (first in _NAMES and line[1].isdigit())):
+            raise ValueError(f"{quote(cells[0])} may begin a comment or a row; quote or delete it")
+        return True
+
+    def _without_remark(self, line: str) -> str:
+        """A remark begins at ` # `, unless that is in quotes or further columns follow."""
+        for mark in _REMARK.finditer(line):
+            head = line[: mark.start()]
+            *before, cell = self._split(head + "\n")
+            more = len(before) + 1 < len(self.header) and self.separator in line[mark.end() :]
+            if cell.endswith("\n") or (more and self.separator != " "):
+                continue
+            if cell.strip() and self._read.get(len(before)) in _NAMES:
+                raise ValueError(
+                    f"the # after {quote(cell.strip())} may begin a comment; quote the name"
+                )
+            return head
+        return line
+
+    def _take_header(self, line: str, *wanted: Sequence[str]) -> bool:
         for separator in SEPARATORS:
-            cells = next(csv.reader([line.rstrip()], delimiter=separator, skipinitialspace=True))
-            self._header = [re.sub(r"[\s_-]+", " ", cell).strip().lower() for cell in cells]
-            named = {name for name in self._columns if self._index(name) >= 0}
+            cells = self._split(line.rstrip(), separator)
+            header = [re.sub(r"[\s_-]+", " ", cell).strip().lower() for cell in cells]
+            named = {name for name, others in self._columns.items() if {name, *others} & {*header}}
             # A title has spaces too, so a header split at them must consist of columns alone.
             is_title = separator == " " and len(named) < len(cells)
-            if named and named.issuperset(self._required) and not is_title:
-                self.separator = separator
+            if not is_title and any(names and named.issuperset(names) for names in wanted):
+                self.separator, self.header = separator, header
                 return True
-        self._header = []
         return False
 
-    def _index(self, name: str) -> int:
-        for spelling in (name, *self._columns[name]):
-            if self._header.count(spelling) > 1:
-                raise ValueError(f"two columns are named {spelling!r}")
-            if spelling in self._header:
-                return self._header.index(spelling)
-        return -1
+    def _place(self, name: str) -> int:
+        spellings = (name,) if name in self.header else self._columns[name]
+        found = [cell for cell in self.header if cell in spellings]
+        if len(found) > 1:
+            raise ValueError(f"two columns, {found[0]!r} and {found[1]!r}, could be {name!r}")
+        return self.header.index(found[0]) if found else -1
 
     def _replay(self, lines: list[tuple[int, str]]) -> Iterator[str]:
         for self._source.position, line in lines:
