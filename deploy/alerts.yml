@@ -10,7 +10,20 @@ groups:
         expr: max by (replica) (hopfleet_replica_up) == 0
         for: 5m
         annotations:
-          summary: "Replica {{ $labels.replica }} is down or still catching up."
+          summary: "Replica {{ $labels.replica }} is down, catching up or out of disk."
+      - alert: HopfleetDiskIsFilling
+        # A round writes in bursts and prunes at its end, so the trend is taken over several.
+        expr: >-
+          min by (replica) (hopfleet_replica_disk_free_bytes / hopfleet_replica_disk_bytes) < 0.1
+          or min by (replica) (predict_linear(hopfleet_replica_disk_free_bytes[1d], 2 * 86400)) < 0
+        for: 30m
+        annotations:
+          summary: "The disk of {{ $labels.replica }} is nearly full, or will be in two days. Lower `keep_maps`."
+      - alert: HopfleetVantageHearsNothing
+        expr: max by (agent) (hopfleet_agent_deaf) == 1
+        for: 2m
+        annotations:
+          summary: "{{ $labels.agent }} sends probes and hears no replies. Check its gateway, source address and firewall."
       - alert: HopfleetAgentsDown
         expr: avg(max by (agent) (hopfleet_agent_up)) < 0.95
         for: 10m

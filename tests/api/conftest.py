@@ -51,8 +51,11 @@ class Fleet(SavedMaps):
                 number=3, phase="probing", started=1.7e9, progress=0.25, probes=77, hottest=[core]
             ),
             share=0.5,
-            agents=[AgentStatus("v0", True), AgentStatus("v1", False)],
-            replicas=[ReplicaStatus(name="c1", state="up"), ReplicaStatus(name="c2", state="down")],
+            agents=[AgentStatus("v0", True, deaf=True), AgentStatus("v1", False)],
+            replicas=[
+                ReplicaStatus(name="c1", state="up", disk_free_bytes=5, disk_bytes=9),
+                ReplicaStatus(name="c2", state="down"),
+            ],
         )
 
     async def trace(self, vantage, target):

@@ -173,7 +173,9 @@ def test_metrics_parse_and_keep_names_as_text(url):
     families = text_string_to_metric_families(fetch(url, "/metrics").body.decode())
     samples = {(s.name, *s.labels.values()): s.value for f in families for s in f.samples}
     assert samples["hopfleet_map_version",] == 2
-    assert samples["hopfleet_round_probes_total",] == 77
+    assert samples["hopfleet_round_probes_total", "3"] == 77
+    assert [samples["hopfleet_agent_deaf", name] for name in ("v0", "v1")] == [1, 0]
+    assert samples["hopfleet_replica_disk_free_bytes", "c1"] == 5
     assert samples["hopfleet_agent_up", "v1"] == 0
     assert samples["hopfleet_router_replies_per_second", '<b>"core'] == 42
 

@@ -25,7 +25,7 @@ def test_the_example_is_valid_as_an_editor_saves_it(tmp_path):
     [
         ("share = 0.5", "share = 50", "job.share"),
         ("share = 0.5", "shares = 0.5", "unknown field `shares`"),
-        ("rate = 100", "rate = ", "line 13"),
+        ("rate = 100", "rate = ", "line 15"),
         ('targets = "targets.csv"', "targets = 7", "job.targets"),
         ('name = "b"', 'name = "a"', "same name"),
         ('name = "b"', 'name = "../b"', "name"),

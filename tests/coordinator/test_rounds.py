@@ -8,11 +8,12 @@ import pytest
 
 from hopfleet.control.tenure import ERA_KEY
 from hopfleet.coordinator import render
-from hopfleet.coordinator.chores import revised
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.forecast import forecast
+from hopfleet.coordinator.loading import revised
 from hopfleet.coordinator.state import STATE_KEY, Phase, Round, State, read_state
 from hopfleet.coordinator.status import round_status
+from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import View
 from hopfleet.core.job import Budget, Settings
 from hopfleet.core.reports import RouterLoad, ShardStatus
@@ -29,8 +30,14 @@ def load(identity, replies_per_s, waiting=0, rate=100.0):
     return RouterLoad(identity, None, 1, rate, 10, replies_per_s, waiting, False, 5.0)
 
 
-def shard(progress, *hottest):
-    return ShardStatus(0, False, 100, 10, progress, 500, 50.0, 0, [], {"late": 1}, list(hottest))
+def shard(progress, *hottest, number=0, probes=500):
+    figures = 100, 10, progress, probes, 50.0, 0, [], {"late": 1}, list(hottest)
+    return ShardStatus(number, False, *figures)
+
+
+def status_from(shards, now, state=PROBING, tallies=None):
+    (tallies := tallies or Tallies()).note(state.round.number, shards)
+    return round_status(state, shards, tallies, now, every_s=300)
 
 
 def test_a_state_from_an_earlier_era_is_not_believed():
@@ -55,21 +62,33 @@ def test_workers_of_one_phase_never_serve_another(tmp_path):
 
 
 def test_status_says_how_late_a_round_is_and_why():
-    shards = [shard(0.2, load("a", 20), load("b", 4, 70, rate=10.0)), shard(0.3, load("a", 15))]
-    status = round_status(PROBING, shards, now=1100.0, every_s=300)
+    shards = [shard(0.2, load("a", 20), load("b", 4, 70, rate=10.0))]
+    status = status_from([*shards, shard(0.3, load("a", 15), number=1)], now=1100.0)
     assert (status.expected_end, status.late_s) == (1400.0, 100.0)
     assert [(each.identity, each.replies_per_s) for each in status.hottest] == [("b", 4), ("a", 35)]
     assert status.counters == {"late": 2}
     assert "by 0:01:40, held up by b" in "".join(render.status(FleetStatus(time=1, round=status)))
 
 
+def test_totals_never_fall_within_a_round_and_start_afresh_with_the_next():
+    tallies, both = Tallies(), [shard(0.2), shard(0.2, number=1)]
+    successor = shard(0.1, number=1, probes=450)
+    for answers in both, both[:1], [successor], []:
+        status = status_from(answers, 1100.0, tallies=tallies)
+        assert (status.targets, status.probes, status.counters) == (200, 1000, {"late": 2})
+    recorded = msgspec.json.decode(msgspec.json.encode(tallies.entered(PROBING)), type=State)
+    assert status_from([], 1100.0, recorded.sealed()).probes == 1000  # in another process
+    later = State(round=Round(4, Phase.PROBING, started=1300.0, shards=2))
+    assert status_from([shard(0.0, probes=7)], 1400.0, later, tallies).probes == 7
+
+
 def test_a_long_queue_puts_a_router_before_a_busier_one():
-    status = round_status(PROBING, [shard(0.2, load("a", 30), load("b", 28, 900))], 1100.0, 300)
+    status = status_from([shard(0.2, load("a", 30), load("b", 28, 900))], now=1100.0)
     assert [each.identity for each in status.hottest] == ["b", "a"]
 
 
 def test_a_round_that_has_got_nowhere_is_late_once_the_next_is_due():
-    status = round_status(PROBING, [], now=1350.0, every_s=300)
+    status = status_from([], now=1350.0)
     assert (status.expected_end, status.late_s) == (None, 50.0)
 
 

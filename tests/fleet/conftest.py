@@ -1,7 +1,7 @@
 import subprocess
 import sys
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import psutil
 import pytest
@@ -32,12 +32,27 @@ class Site:
         return process
 
     def run(self, *arguments, status=0):
-        """What it printed, or its complaint if it is meant to fail."""
+        """What it printed, or its complaint unless it is meant to succeed. None is any status."""
         process = self.start(*arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         out, err = process.communicate(timeout=PATIENCE_S)
-        assert process.returncode == status, err
+        assert status in (None, process.returncode), err
         assert "Traceback" not in err
-        return err if status else out
+        return out if status == 0 else err
+
+    def small_disk(self, name, megabytes):
+        """Mount one. Return a file that, once `fill`ed, leaves it no room."""
+        (path := self.directory / name).mkdir(parents=True)
+        if subprocess.run(
+            ["mount", "-t", "tmpfs", f"-osize={megabytes}m", "none", path]
+        ).returncode:
+            pytest.skip("needs the right to mount")
+        self._stack.callback(subprocess.run, ["umount", "--lazy", path])
+        return path / "ballast"
+
+    def fill(self, ballast):
+        with suppress(OSError), ballast.open("ab", buffering=0) as file:
+            while True:
+                file.write(bytes(1 << 20))
 
     def eventually(self, attempt):
         """The first outcome of `attempt()` that is true, and no refusal."""

@@ -1,68 +1,16 @@
 """Replicas and agents that are started one by one, and an operator's commands against them."""
 
 import json
-import os
-import random
 import shutil
 import signal
-import socket
-from contextlib import ExitStack
 
 import pyarrow.parquet as pq
 import pytest
 
 from hopfleet.client import Client, Unavailable
 from hopfleet.core import addresses
-from hopfleet.net import free_addresses
+from tests.support.deployment import CONFIG, Deployment
 from tests.support.etcd import needs_etcd
-
-PORTS = 8  # that a replica needs for two shards
-CONFIG = "--config=fleet.toml"
-
-
-def free_range(count):
-    """Below the ports that the kernel hands out, and apart from other workers' ranges."""
-    lowest = 10_000 + 300 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    while True:
-        first = random.SystemRandom().randrange(lowest, lowest + 300 - count)
-        try:
-            with ExitStack() as stack:
-                for port in range(first, first + count):
-                    stack.enter_context(socket.create_server(("127.0.0.1", port)))
-        except OSError:
-            continue
-        return first
-
-
-class Deployment:
-    def __init__(self, site, names, control, every_hours):
-        self.site, self._names = site, names
-        self._head = f'control = "{control}"\nevery_hours = {every_hours}\nkeep_maps = 2\n'
-        self._port = free_range(PORTS * len(names))
-        self.apis = dict(zip(names, free_addresses(len(names)), strict=True))
-        self.configure()
-        site.run("credentials", "credentials", "--vantages=vantages.csv")
-        self.replicas = {name: self.start_replica(name) for name in names}
-        for name in "v000", "v001", "v002":
-            site.start("agent", CONFIG, f"--name={name}")
-        self.client = Client(list(self.apis.values()), site.directory / "credentials")
-
-    def configure(self, vantages="vantages.csv", rate=100):
-        text = f'credentials = "credentials"\ndata = "data"\n{self._head}'
-        text += f'[job]\ntargets = "targets.csv"\nvantages = "{vantages}"\nrate = {rate}\n'
-        for index, name in enumerate(self._names):
-            text += f'[[replica]]\nname = "{name}"\nhost = "127.0.0.1"\n'
-            text += f'port = {self._port + PORTS * index}\napi = "{self.apis[name]}"\n'
-        (self.site.directory / "fleet.toml").write_text(text)
-
-    def start_replica(self, name):
-        return self.site.start("coordinator", CONFIG, f"--name={name}")
-
-    def round(self, *arguments, status=0):
-        return self.site.run("round", *arguments, CONFIG, status=status)
-
-    def until(self, holds):
-        return self.site.eventually(lambda: holds(status := self.client.status()) and status)
 
 
 def test_an_operators_day(site):

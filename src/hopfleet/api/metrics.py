@@ -34,14 +34,8 @@ def _gauge(name: str, meaning: str, value: float) -> Metric:
     return GaugeMetricFamily(f"hopfleet_{name}", meaning, value)
 
 
-def _family(
-    name: str,
-    meaning: str,
-    label: str,
-    values: Mapping[str, float],
-    kind: type[GaugeMetricFamily | CounterMetricFamily] = GaugeMetricFamily,
-) -> Metric:
-    family = kind(f"hopfleet_{name}", meaning, labels=[label])
+def _family(name: str, meaning: str, label: str, values: Mapping[str, float]) -> Metric:
+    family = GaugeMetricFamily(f"hopfleet_{name}", meaning, labels=[label])
     for key, value in values.items():
         family.add_metric([key], value)
     return family
@@ -66,6 +60,11 @@ def _fleet(status: FleetStatus) -> Iterator[Metric]:
     replicas = {replica.name: replica.state == "up" for replica in status.replicas}
     yield _family("agent_up", "Whether the agent is asking for work.", "agent", agents)
     yield _family("replica_up", "Whether the replica is serving.", "replica", replicas)
+    deaf = {agent.name: agent.deaf for agent in status.agents}
+    yield _family("agent_deaf", "Whether its probes draw no replies at all.", "agent", deaf)
+    for name, meaning in ("disk_free_bytes", "Room on its disk."), ("disk_bytes", "Its size."):
+        sizes = {each.name: getattr(each, name) for each in status.replicas if each.disk_bytes}
+        yield _family(f"replica_{name}", meaning, "replica", sizes)
     yield _gauge("budget_share_ratio", "The most of a budget that may be used.", status.share)
     yield _gauge("paused", "Whether probing is paused.", status.paused)
     yield _gauge("round_refused", "Whether a due round could not start.", bool(status.problem))
@@ -78,8 +77,14 @@ def _round(round_: RoundStatus) -> Iterator[Metric]:
     yield _gauge("round_progress_ratio", "How much of its work is done.", round_.progress)
     yield _gauge("round_late_seconds", "Its expected overrun of the schedule.", round_.late_s)
     yield _gauge("round_waiting_probes", "Probes deferred for want of budget.", round_.waiting)
-    yield CounterMetricFamily("hopfleet_round_probes", "Probes that it has sent.", round_.probes)
-    yield _family("round_events", "Its counters.", "event", round_.counters, CounterMetricFamily)
+    # Each round has series of its own, so that no counter ever falls.
+    number = str(round_.number)
+    probes = CounterMetricFamily("hopfleet_round_probes", "Probes sent in it.", labels=["round"])
+    probes.add_metric([number], round_.probes)
+    events = CounterMetricFamily("hopfleet_round_events", "Its events.", labels=["round", "event"])
+    for event, count in round_.counters.items():
+        events.add_metric([number, event], count)
+    yield from (probes, events)
 
 
 def _routers(round_: RoundStatus) -> Iterator[Metric]:

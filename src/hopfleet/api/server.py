@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing
 from functools import partial
 from pathlib import Path
 
@@ -16,11 +16,13 @@ from hopfleet.api.access import Access
 from hopfleet.api.answers import VERSION_HEADER, Problem
 from hopfleet.api.backend import Backend
 from hopfleet.api.calls import Call, Route
+from hopfleet.api.connections import IDLE_S, IdleConnections
 from hopfleet.api.history import SAMPLE_S, Recorder
 from hopfleet.api.library import LOOKUP_TIMEOUT_S, Library
 from hopfleet.api.routes import ROUTES
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.net import join_address, split_address
+from hopfleet.net.network import listen_host
 
 MAX_BODY_BYTES = 4096
 SHUTDOWN_S = 0.25  # for requests in flight
@@ -43,12 +45,23 @@ async def serving(
     host, port = split_address(listen)
     access = Access(host, credentials)
     server = _Server(backend, access)
-    runner = web.AppRunner(server.app(), access_log=None, shutdown_timeout=SHUTDOWN_S)
+    runner = web.AppRunner(
+        server.app(), access_log=None, shutdown_timeout=SHUTDOWN_S, keepalive_timeout=IDLE_S
+    )
     await runner.setup()
+    assert runner.server
     recording = asyncio.create_task(server.record())
     try:
-        await web.TCPSite(runner, host, port, ssl_context=access.tls).start()
-        yield f"{'https' if access.tls else 'http'}://{join_address(*runner.addresses[0][:2])}"
+        listener = await asyncio.get_running_loop().create_server(
+            partial(server.idle.accept, runner.server),
+            listen_host(host),
+            port,
+            ssl=access.tls,
+            ssl_handshake_timeout=IDLE_S if access.tls else None,
+        )
+        with closing(listener):
+            address = join_address(*listener.sockets[0].getsockname()[:2])
+            yield f"{'https' if access.tls else 'http'}://{address}"
     finally:
         recording.cancel()
         await runner.cleanup()
@@ -59,6 +72,7 @@ class _Server:
     def __init__(self, backend: Backend, access: Access) -> None:
         self.backend, self.access = backend, access
         self.library, self.recorder = Library(backend), Recorder()
+        self.idle = IdleConnections()
 
     def app(self) -> web.Application:
         app = web.Application(middlewares=[self._guard], client_max_size=MAX_BODY_BYTES)
@@ -84,6 +98,7 @@ class _Server:
 
     @web.middleware
     async def _guard(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        self.idle.answering(request)
         try:
             self.access.check(request)
             return await handler(request)

@@ -96,8 +96,9 @@ def round_(
 ) -> None:
     """Start, pause, resume or cancel a round, or reload its files.
 
-    A cancelled round publishes what it has saved. A reload applies budgets, the blocklist and new
-    vantages to the running round, and targets to the next.
+    A cancelled round publishes what it has saved. A reload takes the files of the replica where
+    they were edited. Budgets, the blocklist and new vantages apply at once, and targets from the
+    next round.
     """
     from hopfleet.control.tenure import TERM_S
     from hopfleet.coordinator import calls, render
@@ -107,18 +108,23 @@ def round_(
     fleet = _operator(config, state, coordinator, credentials)
     if dry_run:
         return show([fleet.ask(calls.FORECAST, None)], as_json, render.forecast)
-    number = fleet.ask(calls.COMMAND, calls.Command(action))
+    obeyed = fleet.ask(calls.COMMAND, calls.Command(action))
+    number, source = obeyed.round, obeyed.source
     said = {
         "start": f"Round {number} has started.",
         "pause": f"Paused. The last probe leaves within {TERM_S:g} seconds.",
         "resume": "Resumed.",
         "cancel": f"Round {number} is cancelled, and will publish what it has saved.",
-        "reload": f"Reloaded. Budgets and the blocklist apply within {TERM_S:g} seconds.",
+        "reload": f"Reloaded the files on {source}. "
+        f"Budgets and the blocklist apply within {TERM_S:g} seconds."
+        if source
+        else "Nothing to reload: no replica's files have been edited.",
     }[action]
     if wait:
         fleet.wait_for_map(number)
         said += f" Map {number} is published."
-    show([{"action": action, "round": number, "published": wait}], as_json, lambda _: [said])
+    answer = {"action": action, "round": number, "published": wait, "source": source}
+    show([answer], as_json, lambda _: [said])
 
 
 @app.command()

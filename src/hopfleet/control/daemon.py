@@ -17,6 +17,7 @@ import msgspec
 from hopfleet.core.errors import InputError
 from hopfleet.net import join_address, split_address
 from hopfleet.net.identity import etcd_file, etcd_trust_file
+from hopfleet.net.network import listen_host
 
 log = logging.getLogger(__name__)
 
@@ -31,7 +32,6 @@ _SETTINGS = {
     "auto-compaction-mode": "periodic",
     "auto-compaction-retention": "1m",
     "snapshot-count": "10000",
-    "max-snapshots": "2",
     "max-wals": "2",
     "logger": "zap",
     "log-level": "error",
@@ -118,5 +118,6 @@ async def run_etcd(
 async def _listen_url(address: str) -> str:
     """etcd listens on addresses only, not on names."""
     host, port = split_address(address)
+    host = await asyncio.to_thread(listen_host, host) or "0.0.0.0"  # to Go, that is IPv6 too
     found = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
     return f"https://{join_address(str(found[0][4][0]), port)}"

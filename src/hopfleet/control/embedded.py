@@ -10,7 +10,7 @@ import msgspec
 from hopfleet.control.store import TIMEOUT_S, Values, check_swap
 from hopfleet.control.tenure import ERA_KEY
 from hopfleet.core.errors import InputError
-from hopfleet.net import Client, Method, Network, Server
+from hopfleet.net import Client, Method, Network, Server, Unavailable
 
 FORMAT_VERSION = 1
 MAX_LISTING_BYTES = 64 << 20
@@ -96,12 +96,15 @@ class _Database:
     def swap(self, expect: Values, write: Values) -> bool:
         if any(self.get(key) != ([] if old is None else [old]) for key, old in expect.items()):
             return False
-        with self._sql:
-            for key, value in write.items():
-                if value is None:
-                    self._sql.execute("DELETE FROM entries WHERE key = ?", (key,))
-                else:
-                    self._sql.execute("REPLACE INTO entries VALUES (?, ?)", (key, value))
+        try:
+            with self._sql:
+                for key, value in write.items():
+                    if value is None:
+                        self._sql.execute("DELETE FROM entries WHERE key = ?", (key,))
+                    else:
+                        self._sql.execute("REPLACE INTO entries VALUES (?, ?)", (key, value))
+        except sqlite3.OperationalError as error:  # such as a full disk
+            raise Unavailable(f"the control store cannot write: {error}") from None
         return True
 
     def close(self) -> None:

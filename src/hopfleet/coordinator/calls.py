@@ -30,6 +30,17 @@ class Trace(msgspec.Struct):
     target: Address
 
 
+class Obeyed(msgspec.Struct):
+    round: int  # the latest
+    source: str | None = None  # the replica whose files a reload has read, if any were edited
+
+
+class Health(msgspec.Struct):
+    state: str  # as in `ReplicaStatus`
+    disk_free_bytes: int | None = None
+    disk_bytes: int | None = None
+
+
 class RoundReport(msgspec.Struct):
     round: int
     report: Report
@@ -41,15 +52,17 @@ class WorkerStatus(msgspec.Struct):
     share: float
 
 
-# Replicas. A command returns the number of the latest round, and only the leader takes one.
-COMMAND = Method("replica.command", Command, int, callers=_STAFF)
+# Replicas. Only the leader takes a command.
+COMMAND = Method("replica.command", Command, Obeyed, callers=_STAFF)
 FLEET_STATUS = Method("replica.status", type(None), FleetStatus, callers=_STAFF)
 FORECAST = Method("replica.forecast", type(None), Forecast, callers=_STAFF)
 IDENTITIES = Method(
     "replica.identities", type(None), list[RouterLoad], callers=_STAFF, max_bytes=MAX_LISTING_BYTES
 )
 LEADS = Method("replica.leads", type(None), bool, callers=_STAFF)
-SERVING = Method("replica.serving", type(None), bool)
+HEALTH = Method("replica.health", type(None), Health)
+FINGERPRINT = Method("replica.fingerprint", type(None), str)
+STAGE = Method("replica.stage", int, str)
 
 # Workers. The number is the round that the caller means.
 REPORT = Method("keeper.report", RoundReport, Advice, max_bytes=MAX_NEWS_BYTES)

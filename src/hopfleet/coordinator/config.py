@@ -12,7 +12,7 @@ from hopfleet.control.daemon import Member
 from hopfleet.control.embedded import EmbeddedStore
 from hopfleet.control.store import ControlStore
 from hopfleet.core.errors import InputError
-from hopfleet.core.job import Budget, Job, Settings, Vantage
+from hopfleet.core.job import Budget, Job, Schedule, Settings, Vantage
 from hopfleet.inputs import load_job, read_vantages
 from hopfleet.net import TlsNetwork, coordinator_file, join_address, split_address
 from hopfleet.net.identity import etcd_file
@@ -116,9 +116,12 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     def store_dir(self, name: str) -> Path:
         return self.data / name / "store"
 
-    def current_job(self) -> Job:
-        """Read the files as they are now."""
-        return (read_config(self.source) if self.source else self).job.load()
+    @property
+    def schedule(self) -> Schedule:
+        return Schedule(self.every_s, self.keep_maps)
+
+    def reread(self) -> "Config":
+        return read_config(self.source) if self.source else self
 
 
 class _ReplicaTable(msgspec.Struct, forbid_unknown_fields=True):

@@ -13,18 +13,21 @@ import msgspec
 from msgspec.structs import replace
 
 from hopfleet.control.tenure import Tenure, TenureLost
-from hopfleet.coordinator import chores
-from hopfleet.coordinator.calls import Command
+from hopfleet.coordinator import chores, loading
+from hopfleet.coordinator.calls import Command, Obeyed
 from hopfleet.coordinator.processes import ForkServer
 from hopfleet.coordinator.state import STATE_KEY, Phase, Round, State, read_record
+from hopfleet.coordinator.status import ask_workers
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.job import Schedule
 from hopfleet.maps.manifest import read_manifest
 from hopfleet.net import Refused, Unavailable
 from hopfleet.store import Fenced
 
 STEP_S = 0.1
 RETRY_S = 1.0  # after a chore has failed
+TALLY_S = 2.0
 REREAD_S = 60.0  # after the operator's files could not be used
 
 T = TypeVar("T")
@@ -46,9 +49,30 @@ class Leader:
         self._reread_at = 0.0
         self.ready = False
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
         await self._take_office()
         self.ready = True
+        tasks = asyncio.create_task(self._lead()), asyncio.create_task(self._keep_tally())
+        try:
+            await next(asyncio.as_completed(tasks))
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    @property
+    def _schedule(self) -> Schedule:
+        return self._state.schedule or self._config.schedule
+
+    async def _keep_tally(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(TALLY_S)
+            if self._state.phase is Phase.PROBING:
+                with suppress(Unavailable):
+                    await ask_workers(self._view)
+                async with self._changing:
+                    await self._record(self._view.tallies.entered(self._state))
+
+    async def _lead(self) -> NoReturn:
         while True:
             if self._state.phase is Phase.SEALED:
                 await self._publish()
@@ -56,9 +80,9 @@ class Leader:
                 await self._step()
             await asyncio.sleep(STEP_S)
 
-    async def command(self, command: Command) -> int:
+    async def command(self, command: Command) -> Obeyed:
         async with self._changing:
-            state = self._state
+            state, source = self._state, None
             if command is Command.START:
                 if state.phase is not Phase.PUBLISHED:
                     raise Refused(f"round {state.version + 1} is still running")
@@ -68,11 +92,12 @@ class Leader:
                     raise Refused("no round is probing")
                 await self._record(state.sealed(cancelled=True))
             elif command is Command.RELOAD:
-                await self._record(await self._revised(state))
+                state, source = await self._revised(state)
+                await self._record(state)
             else:
                 await self._record(replace(state, paused=command is Command.PAUSE))
             log.info("the operator asked to %s", command)
-            return self._state.round.number if self._state.round else 0
+            return Obeyed(self._state.latest_round, source)
 
     async def _step(self) -> None:
         state = self._state
@@ -93,26 +118,27 @@ class Leader:
             return False
         if self._config.only_round is not None:
             return self._state.version < self._config.only_round
-        start = self._state.next_start(self._config.every_s)
+        start = self._state.next_start(self._schedule.every_s)
         return start is not None and time.time() >= start
 
     async def _open_round(self) -> None:
-        round = await self._chore("loader", chores.prepare, self._state.version + 1)
-        await self._record(replace(self._state, round=round, problem=None))
+        round, schedule, _ = await self._chore("loader", loading.prepare, self._state)
+        assert round
+        await self._record(replace(self._state, round=round, schedule=schedule, problem=None))
         log.info("round %d has started, with %d shards", round.number, round.shards)
 
-    async def _revised(self, state: State) -> State:
-        if state.round:
-            await self._chore("loader", chores.revise, state.round.number)
+    async def _revised(self, state: State) -> tuple[State, str | None]:
+        _, schedule, source = await self._chore("loader", loading.revise, state)
         self._reread_at = 0.0
-        return replace(state, revision=secrets.randbits(63), problem=None)
+        revision = secrets.randbits(63)
+        return replace(state, revision=revision, schedule=schedule, problem=None), source
 
     async def _publish(self) -> None:
         assert self._state.round
         log.info("round %d is sealed", self._state.round.number)
         manifest = await self._chore("builder", chores.publish, self._state.round)
         async with self._changing:
-            await self._record(self._state.published(manifest, self._config.keep_maps))
+            await self._record(self._state.published(manifest, self._schedule.keep_maps))
         log.info("map %d is published", manifest.version)
         await self._store.prune(manifest.version, self._state.oldest)
 
@@ -123,7 +149,7 @@ class Leader:
             state = await self._recovered(state)
         if record is None and self._config.only_round and state.phase is Phase.PROBING:
             try:  # an interrupted round goes on under this run's budgets and blocklist
-                state = await self._revised(state)
+                state, _ = await self._revised(state)
             except InputError as error:
                 state = replace(state, paused=True, problem=str(error))
         await self._record(state)
@@ -131,10 +157,14 @@ class Leader:
     async def _recovered(self, state: State) -> State:
         """Bring a lost or old record up to what a majority of the result store holds."""
         highest = await self._store.highest()
+        matters = highest.round > highest.version or self._config.only_round is None
+        if job := await self._store.load_job(highest.round) if matters else None:
+            state = replace(state, schedule=job.schedule)
         if highest.version > state.version:
+            keep_maps = (state.schedule or self._config.schedule).keep_maps
             async with self._store.open_map(highest.version) as directory:
-                state = state.published(read_manifest(directory), self._config.keep_maps)
-        if highest.round > state.version and (job := await self._store.load_job(highest.round)):
+                state = state.published(read_manifest(directory), keep_maps)
+        if highest.round > state.version and job:
             if state.round is None or state.round.number != highest.round:
                 round = Round(
                     highest.round, Phase.PROBING, job.settings.started, job.settings.shards

@@ -2,6 +2,7 @@
 
 import logging
 import multiprocessing
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -30,11 +31,8 @@ class _SharedFile(logging.Handler):
         self._path = path
 
     def emit(self, record: logging.LogRecord) -> None:
-        try:
-            with self._path.open("ab", buffering=0) as file:
-                file.write(self.format(record).encode() + b"\n")
-        except OSError:
-            self.handleError(record)
+        with suppress(OSError), self._path.open("ab", buffering=0) as file:  # as on a full disk
+            file.write(self.format(record).encode() + b"\n")
 
 
 def log_to_stderr(process: str) -> None:

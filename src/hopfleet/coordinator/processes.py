@@ -8,6 +8,7 @@ import os
 import pickle
 import signal
 import socket
+import threading
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
@@ -17,15 +18,19 @@ from pathlib import Path
 from typing import NoReturn, TypeVar
 
 import msgspec
+import psutil
 
 from hopfleet.core.errors import HopfleetError, InputError
 
 MAX_ORDER_BYTES = 1 << 16
 MAX_FAILURES = 5  # in a row, not counting kills, before a process is held to be broken
 STABLE_S = 30.0  # a process that lived this long was not failing in a row
+BEAT_S = 0.5
+FROZEN_BEATS = 8  # that a child has missed while it did no work
 
 T = TypeVar("T")
 
+_BEAT = b"."  # no pickle begins with it
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _prctl = ctypes.CDLL(None).prctl
@@ -59,7 +64,7 @@ def fork(name: str, target: Callable[[], object], keep: tuple[int, ...] = ()) ->
             _detach(keep)
             _run(name, target)
             code = 0
-    except HopfleetError as error:
+    except (HopfleetError, OSError) as error:
         log.error("%s stopped: %s", name, error)
     except BaseException:
         log.exception("%s failed", name)
@@ -117,7 +122,7 @@ class ForkServer:
         self._orders, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._orders.setblocking(False)
         with theirs:
-            pid = fork(name, partial(_serve, theirs), keep=(theirs.fileno(),))
+            self._pid = pid = fork(name, partial(_serve, theirs), keep=(theirs.fileno(),))
         self.failing: str | None = None  # why a child keeps failing
         self._children = {pid: Process("forkserver", name, pid)}
         self._failures: Counter[str] = Counter()
@@ -130,7 +135,10 @@ class ForkServer:
         raise Died("the fork server died")
 
     async def run(self, role: str, name: str, work: Callable[[], Awaitable[T]]) -> T:
-        """Await a picklable `work` in a new process. Cancelling kills the process."""
+        """Await a picklable `work` in a new process. Cancelling kills the process.
+
+        Raise Died if the process dies or freezes.
+        """
         began = time.monotonic()
         answer = await self._run(role, name, work)
         if not answer:
@@ -154,10 +162,13 @@ class ForkServer:
         reader, writer = await asyncio.open_connection(sock=ours)
         pid, ended = 0, False
         try:
-            if pid := int(await reader.readline() or 0):
+            if pid := int(await _unless_frozen("the fork server", self._pid, reader.readline) or 0):
                 self._children[pid] = Process(role, name, pid)
                 writer.write(b"\n")  # it starts only once we are able to kill it
-            answer = await reader.read()
+            answer = b""
+            read = partial(reader.read, MAX_ORDER_BYTES)
+            while pid and (part := await _unless_frozen(name, pid, read)):
+                answer = (answer + part).lstrip(_BEAT)
             ended = True
         except ConnectionError:
             answer = b""
@@ -168,6 +179,30 @@ class ForkServer:
         return answer
 
 
+async def _unless_frozen(name: str, pid: int, read: Callable[[], Awaitable[bytes]]) -> bytes:
+    """What the process sends next.
+
+    Silence alone is no proof: a long call into a library holds up its beats too.
+    """
+    missed, effort = 0, None
+    while missed < FROZEN_BEATS:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(BEAT_S):
+                return await read()
+        before, effort = effort, _effort(pid)
+        missed = missed + 1 if effort is not None and effort == before else 0
+    kill(pid)
+    raise Died(f"{name} was frozen, and has been killed")
+
+
+def _effort(pid: int) -> object:
+    """Changes whenever the process has run. None while it is running or waits for a core."""
+    with suppress(psutil.Error):
+        if (process := psutil.Process(pid)).status() != psutil.STATUS_RUNNING:
+            return process.cpu_times()
+    return None
+
+
 def _serve(orders: socket.socket) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel reaps
     while True:
@@ -175,18 +210,31 @@ def _serve(orders: socket.socket) -> None:
         if not order:
             return
         name, work = pickle.loads(order)
-        with socket.socket(fileno=files[0]) as line:
-            fork(name, partial(_answer, name, line, work), keep=(files[0],))
+        with socket.socket(fileno=files[0]) as line, suppress(ConnectionError):
+            pid = fork(name, partial(_answer, name, line, work), keep=(files[0],))
+            line.sendall(b"%d\n" % pid)
 
 
 async def _answer(name: str, line: socket.socket, work: Callable[[], Awaitable[object]]) -> None:
-    line.sendall(b"%d\n" % os.getpid())
     if line.recv(1):
+        turn = threading.Lock()
+        threading.Thread(target=_beat, args=(line, turn), daemon=True).start()
         try:
             outcome = await work()
         except HopfleetError as error:
             outcome = error
+        except OSError as error:
+            outcome = HopfleetError(f"{name} failed: {error}")
         except Exception as error:
             log.exception("%s failed", name)
             outcome = HopfleetError(f"{name} failed: {error!r}")
+        turn.acquire()
         line.sendall(pickle.dumps(outcome))
+
+
+def _beat(line: socket.socket, turn: threading.Lock) -> None:
+    with suppress(OSError):
+        while True:
+            time.sleep(BEAT_S)
+            with turn:
+                line.sendall(_BEAT)

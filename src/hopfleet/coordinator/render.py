@@ -4,7 +4,7 @@ from collections.abc import Iterator, Sequence
 from datetime import datetime, timedelta
 
 from hopfleet.core.reports import RouterLoad
-from hopfleet.core.status import FleetStatus, Forecast, RoundStatus
+from hopfleet.core.status import FleetStatus, Forecast, ReplicaStatus, RoundStatus
 from hopfleet.maps.render import table
 
 MAX_ROWS = 10
@@ -14,7 +14,9 @@ def status(fleet: FleetStatus) -> Iterator[str]:
     missing = [agent.name for agent in fleet.agents if not agent.alive]
     agents = f"{len(fleet.agents) - len(missing)} of {len(fleet.agents)} alive"
     if missing:
-        agents += f"; missing {', '.join(missing[:MAX_ROWS])}{', ...' * (len(missing) > MAX_ROWS)}"
+        agents += f"; missing {_some(missing)}"
+    if deaf := [agent.name for agent in fleet.agents if agent.deaf]:
+        agents += f"; no replies reach {_some(deaf)}"
     upcoming = _moment(fleet.next_round) if fleet.next_round else "on request"
     rows = [
         ("latest map", fleet.version or "none"),
@@ -26,7 +28,7 @@ def status(fleet: FleetStatus) -> Iterator[str]:
     yield from table(rows, indent="")
     yield "\nreplicas"
     yield from table(
-        (each.name, each.state, "leader" * each.leader, _shards(each.shards))
+        (each.name, each.state, _room(each), "leader" * each.leader, _shards(each.shards))
         for each in fleet.replicas
     )
     if fleet.round and fleet.round.hottest:
@@ -84,6 +86,14 @@ def _round(round: RoundStatus) -> Iterator[tuple[str, str]]:
         held = sorted((each for each in round.hottest if each.waiting), key=lambda r: -r.waiting)
         names = ", ".join(each.name or each.identity for each in held[:3])
         yield "late", f"by {_span(round.late_s)}" + (f", held up by {names}" if names else "")
+
+
+def _some(names: Sequence[str]) -> str:
+    return ", ".join(names[:MAX_ROWS]) + ", ..." * (len(names) > MAX_ROWS)
+
+
+def _room(replica: ReplicaStatus) -> str:
+    return "" if replica.disk_free_bytes is None else f"{replica.disk_free_bytes / 1e9:.1f} GB free"
 
 
 def _shards(numbers: Sequence[int]) -> str:

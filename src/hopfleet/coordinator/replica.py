@@ -2,18 +2,21 @@
 
 import asyncio
 import logging
+import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import closing, suppress
 from functools import partial
-from typing import NoReturn
+from typing import NoReturn, TypeVar
 
 import msgspec
 
 from hopfleet.agent.process import LOOK_UP
 from hopfleet.control.tenure import TERM_S, TenureLost, Vacancy, claim, wait_for_vacancy
-from hopfleet.coordinator import calls, chores
+from hopfleet.coordinator import calls, loading
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.copies import fingerprint
+from hopfleet.coordinator.disks import is_full
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import Died, ForkServer, Process
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
@@ -21,7 +24,7 @@ from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.coordinator.worker import run_worker
 from hopfleet.core.directory import Directory, Lookup
-from hopfleet.core.errors import HopfleetError
+from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.status import Forecast
 from hopfleet.net import Peer, Refused, Server, Unavailable
 from hopfleet.store import Fenced, StoreServer
@@ -31,6 +34,8 @@ STAGGER_S = 0.4  # between one replica's turn to take a vacant role and the next
 GLANCE_S = 0.05  # between looks at what this process already knows
 HOLD_S = 0.6  # less than an agent waits for a directory
 REPEAT_S = 1.0  # an unchanged note
+
+T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
@@ -69,7 +74,9 @@ class _Replica:
         server = Server(view.network)
         store.mount(server)
         server.handle(LOOK_UP, self._look_up)
-        server.handle(calls.SERVING, lambda *_: self._is_serving())
+        server.handle(calls.HEALTH, lambda *_: self._health())
+        server.handle(calls.FINGERPRINT, lambda *_: asyncio.to_thread(self._fingerprint))
+        server.handle(calls.STAGE, lambda round, _: self._aside("stager", loading.stage, round))
         server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
         server.handle(calls.IDENTITIES, lambda *_: gather_identities(view))
         server.handle(calls.FORECAST, self._forecast)
@@ -87,6 +94,24 @@ class _Replica:
                 self._keep_telling(tell),
             )
 
+    async def _health(self) -> calls.Health:
+        directory, serving = self._config.store_dir(self._name), await self._is_serving()
+        # etcd needs room for a whole log segment, and stops well before the disk is quite full.
+        cramped = not serving and directory.exists() and not self._store.has_room
+        if cramped or await asyncio.to_thread(is_full, directory):
+            health = calls.Health("disk full")
+        else:
+            health = calls.Health("up" if serving else "catching up")
+        with suppress(OSError):
+            health.disk_bytes, _, health.disk_free_bytes = shutil.disk_usage(directory)
+        return health
+
+    def _fingerprint(self) -> str:
+        try:
+            return fingerprint(self._config.reread())
+        except InputError as error:
+            raise Refused(str(error)) from None
+
     async def _is_serving(self) -> bool:
         """Both of its stores count toward a majority, so another replica may be taken down."""
         with suppress(Unavailable, TimeoutError):
@@ -101,7 +126,7 @@ class _Replica:
                 await asyncio.wait_for(self._view.staffed.wait(), HOLD_S)
         return self._view.directory()
 
-    async def _command(self, command: calls.Command, _: Peer) -> int:
+    async def _command(self, command: calls.Command, _: Peer) -> calls.Obeyed:
         if self._leader is None or not self._leader.ready:
             raise Unavailable(f"{self._name} is not the leader")
         try:
@@ -110,11 +135,15 @@ class _Replica:
             raise Refused(str(error)) from None
 
     async def _forecast(self, _request: None, _peer: Peer) -> Forecast:
-        if not (version := self._view.state.version):
+        if not self._view.state.version:
             raise Refused("a dry run needs a map to go by, and there is none yet")
-        work = partial(chores.dry_run, self._config, self._name, version)
+        return await self._aside("dry-run", loading.dry_run, self._view.state)
+
+    async def _aside(self, name: str, chore: Callable[..., Awaitable[T]], subject: object) -> T:
+        """Answer a call from a loader, so that this process stays responsive."""
+        work = partial(chore, self._config, self._name, subject)
         try:
-            return await self._children.run("loader", f"{self._name}.dry-run", work)
+            return await self._children.run("loader", f"{self._name}.{name}", work)
         except HopfleetError as error:
             raise Refused(str(error)) from None
 

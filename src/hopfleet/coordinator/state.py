@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from hopfleet.control.store import ControlStore
 from hopfleet.control.tenure import ERA_KEY, holders
+from hopfleet.core.job import Schedule
 from hopfleet.maps.manifest import Manifest
 from hopfleet.net import Unavailable
 
@@ -31,12 +32,22 @@ class Phase(StrEnum):
     PUBLISHED = "published"
 
 
+class Tally(msgspec.Struct, frozen=True, array_like=True):
+    """The most that a shard is known to have done."""
+
+    targets: int = 0
+    targets_done: int = 0
+    probes: int = 0
+    progress: float = 0.0
+
+
 class Round(msgspec.Struct, frozen=True):
     number: int
     phase: Phase
     started: float  # Unix time
     shards: int = 1
     cancelled: bool = False
+    tallies: dict[int, Tally] = {}  # by shard; they stand in for one that is slow or being replaced
 
 
 class Duty(NamedTuple):
@@ -62,10 +73,15 @@ class State(msgspec.Struct, frozen=True):
     revision: int = 0  # changes when workers have to read the job again
     paused: bool = False
     problem: str | None = None  # why the last round that was due did not start
+    schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
 
     @property
     def version(self) -> int:
         return self.manifest.version if self.manifest else 0
+
+    @property
+    def latest_round(self) -> int:
+        return self.round.number if self.round else 0
 
     @property
     def phase(self) -> Phase:

@@ -2,13 +2,13 @@
 
 import asyncio
 import time
-from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from hopfleet.coordinator import calls
-from hopfleet.coordinator.state import LEADER, Phase, State
+from hopfleet.coordinator.state import LEADER, STANDBY, Phase, State
+from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import View
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus
@@ -19,37 +19,54 @@ STATUS_TIMEOUT_S = 2.0
 LISTING_TIMEOUT_S = 20.0
 MIN_PROGRESS = 0.02  # below this, the pace so far says little about the end
 
-_REPLICA_STATES = {True: "up", False: "catching up", None: "down"}
+_DOWN = calls.Health("down")
+
+
+async def ask_workers(view: View) -> list[calls.WorkerStatus]:
+    """The shards that answer in time. The view's tallies take note of them."""
+    round = view.directory().round
+    answers = await view.ask_shards(calls.SHARD_STATUS, STATUS_TIMEOUT_S)
+    workers = [answer for answer in answers if answer]
+    if round < STANDBY:
+        view.tallies.note(round, [worker.shard for worker in workers])
+    return workers
 
 
 async def gather_status(view: View) -> FleetStatus:
     await view.refresh()
     config, state, seats, leader = view.config, view.state, view.shards(), view.seats.get(LEADER)
-    answers, serving = await asyncio.gather(
-        view.ask_shards(calls.SHARD_STATUS, STATUS_TIMEOUT_S),
-        asyncio.gather(*(view.ask(each.address, calls.SERVING, None) for each in config.replicas)),
+    workers, answers = await asyncio.gather(
+        ask_workers(view),
+        asyncio.gather(*(view.ask(each.address, calls.HEALTH, None) for each in config.replicas)),
     )
-    workers = [answer for answer in answers if answer]
+    healths = [answer or _DOWN for answer in answers]
     shards = [worker.shard for worker in workers]
     alive = {name for shard in shards for name in shard.agents}
-    now = time.time()
+    deaf = {name for shard in shards for name in shard.deaf}
+    now, every_s = time.time(), (state.schedule or config.schedule).every_s
     return FleetStatus(
         time=now,
         version=state.version or None,
-        round=round_status(state, shards, now, config.every_s),
-        next_round=state.next_start(config.every_s) or None,
+        round=round_status(state, shards, view.tallies, now, every_s),
+        next_round=state.next_start(every_s) or None,
         paused=state.paused,
         problem=state.problem,
         share=workers[0].share if workers else config.job.share,
-        agents=[AgentStatus(name, name in alive) for each in workers[:1] for name in each.vantages],
+        agents=[
+            AgentStatus(name, name in alive, name in deaf)
+            for each in workers[:1]
+            for name in each.vantages
+        ],
         replicas=[
             ReplicaStatus(
                 name=replica.name,
-                state=_REPLICA_STATES[answer],
+                state=health.state,
                 leader=bool(leader and leader.replica == replica.name),
                 shards=[n for n, seat in enumerate(seats) if seat and seat.replica == replica.name],
+                disk_free_bytes=health.disk_free_bytes,
+                disk_bytes=health.disk_bytes,
             )
-            for replica, answer in zip(config.replicas, serving, strict=True)
+            for replica, health in zip(config.replicas, healths, strict=True)
         ],
     )
 
@@ -62,21 +79,19 @@ async def gather_identities(view: View) -> list[RouterLoad]:
 
 
 def round_status(
-    state: State, shards: Sequence[ShardStatus], now: float, every_s: float
+    state: State, shards: Sequence[ShardStatus], tallies: Tallies, now: float, every_s: float
 ) -> RoundStatus | None:
-    """`shards` are those that answered. The sums leave out the others."""
+    """`shards` are those that answered. The others count with what they had done before."""
     if (round := state.round) is None or round.phase is Phase.PUBLISHED:
         return None
+    done = tallies.of(round).values()
     if round.phase is Phase.SEALED:
         phase, progress = "publishing", 1.0
     else:
         phase = "paused" if state.paused else "probing"
-        progress = sum(shard.progress for shard in shards) / max(1, len(shards))
+        progress = sum(tally.progress for tally in done) / round.shards
     end = round.started + (now - round.started) / progress if progress >= MIN_PROGRESS else None
     due = state.next_start(every_s)
-    counters: Counter[str] = Counter()
-    for shard in shards:
-        counters.update(shard.counters)
     return RoundStatus(
         number=round.number,
         phase=phase,
@@ -84,12 +99,12 @@ def round_status(
         expected_end=end,
         late_s=max(0.0, (end or now) - due) if due else 0.0,
         progress=progress,
-        targets=sum(shard.targets for shard in shards),
-        targets_done=sum(shard.targets_done for shard in shards),
-        probes=sum(shard.probes for shard in shards),
+        targets=sum(tally.targets for tally in done),
+        targets_done=sum(tally.targets_done for tally in done),
+        probes=sum(tally.probes for tally in done),
         probes_per_s=sum(shard.probes_per_s for shard in shards),
         waiting=sum(shard.waiting for shard in shards),
-        counters=dict(counters),
+        counters=tallies.counters(round),
         hottest=summed(load for shard in shards for load in shard.hottest)[:MAX_HOTTEST],
     )
 

@@ -10,6 +10,7 @@ from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mirror import Mirror
 from hopfleet.coordinator.state import Duty, Seat, State, read_seats, read_state, shard_role
+from hopfleet.coordinator.tallies import Tallies
 from hopfleet.core.directory import Directory
 from hopfleet.net import Client, Method, RpcError, Unavailable
 from hopfleet.net.wire import Reply, Request
@@ -31,6 +32,7 @@ class View:
         self.network = config.network()
         self.state = State()
         self.seats: dict[str, Seat] = {}
+        self.tallies = Tallies()
         self.staffed = asyncio.Event()  # set while every shard has an owner
         self._read_at = -math.inf
         self._clients: dict[str, Client] = {}

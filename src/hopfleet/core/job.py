@@ -57,6 +57,20 @@ class Origins(msgspec.Struct, frozen=True):
     asns: bytes = b""  # 32 bits each, big-endian; 0 when unknown
 
 
+class Schedule(msgspec.Struct, frozen=True):
+    every_s: float  # between the starts of rounds; 0 for only on request
+    keep_maps: int
+
+
+class Standing(msgspec.Struct, frozen=True):
+    """What makes a job the inputs of the following rounds too, until the files are edited."""
+
+    fingerprint: str  # of the files that it was read from
+    schedule: Schedule
+    copies: dict[str, str] = {}  # by replica: the fingerprint of its files when last looked at
+    whole: str | None = None  # names the staged job, if its round could take only a part of it
+
+
 @dataclass(frozen=True)
 class Targets:
     """Distinct prefixes in address order. A prefix's row number is its id within a round."""
@@ -84,3 +98,8 @@ class Job:
     settings: Settings = field(default_factory=Settings)
     watched: tuple[tuple[int, int], ...] = ()  # (vantage id, prefix id), to be traced in full
     origins: Origins = field(default_factory=Origins)
+    standing: Standing | None = None
+
+    @property
+    def schedule(self) -> Schedule | None:
+        return self.standing.schedule if self.standing else None

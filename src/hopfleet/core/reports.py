@@ -68,3 +68,4 @@ class ShardStatus(msgspec.Struct):
     agents: list[str]  # that are alive
     counters: dict[str, int]
     hottest: list[RouterLoad]
+    deaf: list[str] = []  # vantages that send probes, and hear no replies

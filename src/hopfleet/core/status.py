@@ -7,14 +7,17 @@ from hopfleet.core.reports import RouterLoad
 
 class ReplicaStatus(msgspec.Struct, kw_only=True):
     name: str
-    state: str  # "up", "catching up" or "down"
+    state: str  # "up", "catching up", "disk full" or "down"
     leader: bool = False
     shards: list[int] = []  # that it runs
+    disk_free_bytes: int | None = None
+    disk_bytes: int | None = None
 
 
 class AgentStatus(msgspec.Struct):
     name: str
     alive: bool
+    deaf: bool = False  # it sends probes, and hears no replies
 
 
 class RoundStatus(msgspec.Struct, kw_only=True):

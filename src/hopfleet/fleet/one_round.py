@@ -145,6 +145,7 @@ def _configure(order: Order, round: int) -> Config:
 
 def _deliver(supervisor: Supervisor, out: Path) -> Manifest:
     while True:
+        supervisor.check_room()
         for note in supervisor.step():
             if note.bad_input:
                 raise InputError(note.bad_input)

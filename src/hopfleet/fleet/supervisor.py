@@ -21,6 +21,7 @@ from typing import Self
 
 import msgspec
 
+from hopfleet.coordinator.disks import is_full
 from hopfleet.coordinator.processes import (
     MAX_FAILURES,
     STABLE_S,
@@ -36,6 +37,7 @@ POLL_S = 0.1
 STOP_POLL_S = 0.005
 RESTART_S = 0.1  # doubled for each failure in a row
 MAX_RESTART_S = 5.0
+ROOM_CHECK_S = 2.0
 GRACE_S = 1.0  # between SIGTERM and SIGKILL
 MAX_NOTE_BYTES = 1 << 16
 
@@ -86,6 +88,7 @@ class Supervisor:
         self._running: dict[int, Service] = {}
         self._notes: dict[str, Note] = {}
         self._signals: list[int] = []
+        self._room_checked = 0.0
 
     def __enter__(self) -> Self:
         adopt_orphans()
@@ -124,6 +127,16 @@ class Supervisor:
         self._list()
         return notes
 
+    def check_room(self) -> None:
+        """For a whole fleet: raise if full disks keep it from saving anything more."""
+        if time.monotonic() < self._room_checked + ROOM_CHECK_S:
+            return
+        self._room_checked = time.monotonic()
+        services = [*self._running.values(), *self._waiting]
+        replicas = [s.data_dir for s in services if s.role == "coordinator" and s.data_dir]
+        if is_full(home := self._listing.parent) or 2 * sum(map(is_full, replicas)) > len(replicas):
+            raise HopfleetError(f"{home}: the disk is full; make room, and run again to go on")
+
     def _start(self) -> None:
         now = time.monotonic()
         due = [service for service in self._waiting if service.due <= now]
@@ -132,7 +145,8 @@ class Supervisor:
             self._waiting = [service for service in self._waiting if service.due > now]
         for service in due:
             if service.data_dir:
-                service.data_dir.mkdir(parents=True, exist_ok=True)
+                with suppress(OSError):  # then the service fails, and says why
+                    service.data_dir.mkdir(parents=True, exist_ok=True)
             service.starts += 1
             service.started = now
             pid = fork(service.name, service.target, keep=(self._outbox.fileno(),))
@@ -146,7 +160,9 @@ class Supervisor:
             failed = code > 0 and now - service.started < STABLE_S
             service.failures = service.failures + 1 if failed else 0
             if service.failures >= MAX_FAILURES:
-                raise HopfleetError(f"{service.role} {service.name} keeps failing")
+                if not any(map(is_full, filter(None, (self._listing.parent, service.data_dir)))):
+                    raise HopfleetError(f"{service.role} {service.name} keeps failing")
+                service.failures = MAX_FAILURES  # it is tried again until there is room
             log.warning(
                 "%s %s ended with status %d; restarting it", service.role, service.name, code
             )
@@ -175,9 +191,17 @@ class Supervisor:
         ]
         if processes != self._listed:
             partial = self._listing.with_suffix(".partial")
-            partial.write_bytes(msgspec.json.encode(processes))
-            partial.replace(self._listing)
-            self._listed = processes
+            try:
+                partial.write_bytes(msgspec.json.encode(processes))
+                partial.replace(self._listing)
+            except OSError as error:
+                # None is better than one whose process ids may since have gone to others.
+                with suppress(OSError):
+                    self._listing.unlink()
+                    log.warning("%s cannot be written: %s", self._listing, error.strerror)
+                self._listed = None
+            else:
+                self._listed = processes
 
     def _stop(self) -> None:
         for pid in self._running:

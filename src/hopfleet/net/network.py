@@ -2,9 +2,11 @@
 
 import asyncio
 import asyncio.sslproto
+import ipaddress
 import socket
 import ssl
 from collections.abc import Callable
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Protocol
@@ -32,6 +34,18 @@ def split_address(address: str) -> tuple[str, int]:
 
 def join_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def listen_host(host: str) -> str:
+    """What to bind so as to be reached as `host`. Empty for every address.
+
+    Debian and others map a machine's own name to loopback, which is not what it means elsewhere.
+    """
+    with suppress(ValueError):
+        return str(ipaddress.ip_address(host))
+    found = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
+    is_local = all(ipaddress.ip_address(place[0]).is_loopback for *_, place in found)
+    return "" if is_local and host.rpartition(".")[2] != "localhost" else host
 
 
 def tls_context(credentials: Path, *, server: bool = False) -> ssl.SSLContext:
@@ -88,7 +102,7 @@ class TlsNetwork:
         host, port = split_address(address)
         server = await asyncio.get_running_loop().create_server(
             accept,
-            host,
+            await asyncio.to_thread(listen_host, host),
             port,
             backlog=BACKLOG,
             ssl=self._server_context,

@@ -67,18 +67,25 @@ class Store:
 
     async def save_job(self, round: int, job: Job, epoch: int) -> None:
         """Begin a round, or revise its job. Raise Fenced if a later leader has done either."""
+        name = await self.stage_job(round, job)
+        _, writer = await self._logs.take_over(Log(JOB, round), epoch)
+        await writer.append(name.encode())
+
+    async def stage_job(self, round: int, job: Job) -> str:
+        """Copy a job to a majority, for as long as the round is kept. Return a name for it."""
         scratch = files.Scratch(self._shelf.scratch)
         await to_thread(write_job, job, scratch.path / JOB)
-        bundle = await self._replicate(JOB, round, scratch.path / JOB)
-        _, writer = await self._logs.take_over(Log(JOB, round), epoch)
-        await writer.append(bundle.name.encode())
+        return (await self._replicate(JOB, round, scratch.path / JOB)).name
 
     async def load_job(self, round: int) -> Job | None:
         """The latest revision, or None if none was saved."""
         snapshot = await self._logs.read(round, lambda log: log.kind == JOB, Marks())
         if not snapshot.records:
             return None
-        async with self._open(Bundle.parse(snapshot.records[-1].read().decode())) as directory:
+        return await self.staged_job(snapshot.records[-1].read().decode())
+
+    async def staged_job(self, name: str) -> Job:
+        async with self._open(Bundle.parse(name)) as directory:
             return await to_thread(read_job, directory)
 
     async def take_over(self, round: int, shard: int, epoch: int) -> ShardLog:

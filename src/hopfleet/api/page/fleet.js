@@ -67,7 +67,7 @@ function agents(all) {
 }
 
 function replica({ name, state, leader, shards }) {
-  const mood = { up: "good", down: "bad" }[state] ?? "warn";
+  const mood = { up: "good", down: "bad", "disk full": "bad" }[state] ?? "warn";
   const title = shards.length ? `runs shards ${shards.join(", ")}` : "runs no shard";
   return html("span", { class: `chip ${mood}`, title }, `${name} ${leader && state === "up" ? "leads" : state}`);
 }

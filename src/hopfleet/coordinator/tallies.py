@@ -1,0 +1,43 @@
+"""A round's totals, which never fall, though shards are slow to answer or start again."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+
+from msgspec.structs import astuple, replace
+
+from hopfleet.coordinator.state import Round, State, Tally
+from hopfleet.core.reports import ShardStatus
+
+
+class Tallies:
+    """The highest figures that this process has seen of each shard in the latest round."""
+
+    def __init__(self) -> None:
+        self._round = 0
+        self._tallies: dict[int, Tally] = {}
+        self._counters: defaultdict[int, Counter[str]] = defaultdict(Counter)
+
+    def note(self, round: int, shards: Iterable[ShardStatus]) -> None:
+        if round > self._round:
+            self._round, self._tallies, self._counters = round, {}, defaultdict(Counter)
+        for each in shards if round == self._round else ():
+            tally = Tally(each.targets, each.targets_done, each.probes, each.progress)
+            self._tallies[each.shard] = _higher(tally, self._tallies.get(each.shard, tally))
+            self._counters[each.shard] |= Counter(each.counters)
+
+    def of(self, round: Round) -> dict[int, Tally]:
+        """By shard, with what the leader has recorded."""
+        ours = self._tallies if round.number == self._round else {}
+        return round.tallies | {n: _higher(t, round.tallies.get(n, t)) for n, t in ours.items()}
+
+    def counters(self, round: Round) -> dict[str, int]:
+        return dict(sum(self._counters.values(), Counter())) if round.number == self._round else {}
+
+    def entered(self, state: State) -> State:
+        if state.round is None:
+            return state
+        return replace(state, round=replace(state.round, tallies=self.of(state.round)))
+
+
+def _higher(one: Tally, other: Tally) -> Tally:
+    return Tally(*map(max, astuple(one), astuple(other)))
