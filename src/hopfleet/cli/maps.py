@@ -40,7 +40,7 @@ def path(
     from hopfleet.maps.reader import Map
 
     if pairs and not (vantage or target or explain):
-        map_, wanted = Map(map_dir), read_pairs(pairs)
+        map_, wanted = Map(map_dir, lazy=True), read_pairs(pairs)
         try:
             vantages = [map_.vantage_id(name) for name, _ in wanted]
             prefixes = map_.covering([prefix for _, prefix in wanted])
@@ -49,7 +49,7 @@ def path(
         del wanted  # or the garbage collector would walk it again and again
         show(routes(map_, vantages, prefixes), as_json, render.route)
     elif vantage and target and not pairs:
-        answer = detailed_route(Map(map_dir), vantage, target, explain)
+        answer = detailed_route(Map(map_dir, lazy=True), vantage, target, explain)
         show([answer], as_json, lambda route: render.detailed_route(route, explain))
     else:
         raise InputError("give either --vantage NAME ADDRESS [--explain], or --pairs FILE")

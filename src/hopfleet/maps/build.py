@@ -13,6 +13,7 @@ from hopfleet.core.job import Job
 from hopfleet.maps import compact, faces, spines
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, distinct, gather
+from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.estimate import estimate
 from hopfleet.maps.hops import Selection, Tally, add_up, select, write_hops
@@ -38,6 +39,7 @@ def build(
 
     Each shard's batches must come in the order in which they were saved.
     """
+    out_dir = out_dir.absolute()  # Arrow takes `a:b` for a URI
     out_dir.mkdir(parents=True, exist_ok=True)
     found = compact.collect(batches)
     with ThreadPoolExecutor(min(MAX_THREADS, pa.cpu_count())) as pool:
@@ -59,6 +61,7 @@ def build(
             pq.write_table(table, out_dir / f"{name}.parquet", compression="zstd")
         quality = estimate(index, len(job.vantages), found["checks"], tally.sample, book)
         stored.result()
+        checksum = write_checksums(out_dir, pool)
     manifest = Manifest(
         format=FORMAT,
         version=version,
@@ -74,6 +77,7 @@ def build(
         interfaces=len(tables["interfaces"]),
         routers=len(distinct(index.addresses.router[index.addresses.seen])),
         estimate=quality,
+        checksum=checksum,
     )
     write_manifest(out_dir, manifest)
     return manifest

@@ -15,11 +15,13 @@ from msgspec.structs import replace
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Origins, Router, Settings, Vantage
 from hopfleet.maps.arrays import NONE, Array, find, to_arrow, to_numpy
+from hopfleet.maps.checksums import CheckedColumn, MapFiles, MappedFile
 
 INDEX = "index"
 FLEET = "fleet.msgpack"
 
 NO_ENDING = 255
+_METADATA_BYTES = 4096  # at most, at either end of a table's file; a column takes about 100
 
 # Why a link is kept out of links.parquet, by its value in `Links.doubt`.
 DOUBTS = (None, "per_packet", "shared_address", "same_router")
@@ -270,14 +272,31 @@ def write_index(map_dir: Path, index: Index, fleet: Fleet) -> None:
             writer.write_batch(batch)
 
 
-def read_index(map_dir: Path) -> tuple[Index, Fleet]:
+def read_index(files: MapFiles, lazy: bool) -> tuple[Index, Fleet]:
     """What it returns stays readable after the directory is removed."""
-    folder = map_dir / INDEX
-    tables: dict[str, Any] = {}
-    fleet = msgspec.msgpack.decode((folder / FLEET).read_bytes(), type=Fleet)
-    for name, table in get_type_hints(Index).items():
-        if name in _OPTIONAL and name not in fleet.tables:
-            continue
-        batch = pa.ipc.open_file(pa.memory_map(str(folder / f"{name}.arrow"))).get_batch(0)
-        tables[name] = table(**{column: to_numpy(batch[column]) for column in batch.schema.names})
+    (file := files.open(f"{INDEX}/{FLEET}")).check()
+    fleet = msgspec.msgpack.decode(file.content, type=Fleet)
+    tables: dict[str, Any] = {
+        name: table(**_columns(files.open(f"{INDEX}/{name}.arrow"), lazy))
+        for name, table in get_type_hints(Index).items()
+        if name in fleet.tables or name not in _OPTIONAL
+    }
     return Index(**tables), fleet
+
+
+def _columns(file: MappedFile, lazy: bool) -> dict[str, Array | CheckedColumn]:
+    file.check(0, _METADATA_BYTES if lazy else None)  # the schema and the batch's layout
+    file.check(len(file.content) - _METADATA_BYTES)  # the footer
+    content = pa.py_buffer(file.content)
+    batch = pa.ipc.open_file(content).get_batch(0)
+    columns: dict[str, Array | CheckedColumn] = {}
+    for name, column in zip(batch.schema.names, batch.columns, strict=True):
+        columns[name] = values = to_numpy(column)
+        if lazy and len(values):
+            data = column.buffers()[1]
+            offset = data.address - content.address
+            if values.dtype == bool:  # a copy, unpacked from bits
+                file.check(offset, offset + data.size)
+            else:
+                columns[name] = CheckedColumn(values, file, offset)
+    return columns

@@ -41,6 +41,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     interfaces: int
     routers: int
     estimate: Estimate | None = None
+    checksum: int | None = None  # of the list of the other files' checksums, if there is one
 
 
 class _Stamp(msgspec.Struct):

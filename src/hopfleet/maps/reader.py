@@ -14,6 +14,7 @@ from hopfleet.core.prefix_table import KEY, PrefixTable, keys_of, prefix_keys
 from hopfleet.inputs import parse_prefix
 from hopfleet.maps.answers import Interface, Link
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, octets, texts
+from hopfleet.maps.checksums import Damaged, MapFiles
 from hopfleet.maps.index import DOUBTS, pair_key, read_index
 from hopfleet.maps.labels import prefix_texts
 from hopfleet.maps.manifest import read_manifest
@@ -21,15 +22,20 @@ from hopfleet.maps.restore import restore
 
 
 class Map:
-    """Opening is quick whatever the size. Safe to share between threads."""
+    """Safe to share between threads.
 
-    def __init__(self, directory: Path) -> None:
+    Opening checks the whole index for damage. A `lazy` map opens at once, whatever its size, and
+    checks each block when it is first read: that suits one question that reads little.
+    """
+
+    def __init__(self, directory: Path, *, lazy: bool = False) -> None:
         self.directory = directory
         self.manifest = read_manifest(directory)
         try:
-            self.index, fleet = read_index(directory)
-        except (OSError, pa.ArrowException, ValueError) as error:
-            raise InputError(f"{directory}: the map's index is damaged: {error}") from None
+            self.files = MapFiles(directory, self.manifest.checksum)
+            self.index, fleet = read_index(self.files, lazy)
+        except (OSError, pa.ArrowException, ValueError, TypeError) as error:
+            raise Damaged(directory, error) from None
         self.vantages, self.inventory = fleet.vantages, fleet.inventory
         self.settings, self.watched = fleet.settings, fleet.watched
         self._targets = PrefixTable(self.index.prefixes.key, self.index.prefixes.order)

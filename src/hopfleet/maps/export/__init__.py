@@ -3,9 +3,11 @@
 from collections.abc import Iterable
 from pathlib import Path
 
+import pyarrow as pa
 from xopen import xopen
 
 from hopfleet.core.errors import InputError
+from hopfleet.maps.checksums import Damaged
 from hopfleet.maps.export import graphs, tables, traces
 from hopfleet.maps.reader import Map
 
@@ -18,6 +20,13 @@ def export(map_: Map, format: str, out: Path, table: str = "links") -> None:
         raise InputError("itdk is several files, so it needs a directory")
     if out != STDOUT and out.resolve().is_relative_to(map_.directory.resolve()):
         raise InputError(f"{out} is inside the map, which must not change")
+    try:
+        _export(map_, format, out, table)
+    except pa.ArrowInvalid as error:  # in a map without checksums
+        raise Damaged(map_.directory, error) from None
+
+
+def _export(map_: Map, format: str, out: Path, table: str) -> None:
     match format:
         case "atlas":
             _write(out, traces.atlas(map_))

@@ -14,7 +14,7 @@ _USERS_TEXT = ("vantage", "router")
 
 
 def csv(map_: Map, table: str) -> Iterator[bytes]:
-    dataset = pa.dataset.dataset(map_.directory / f"{table}.parquet")
+    dataset = pa.dataset.dataset(map_.files.table(f"{table}.parquet"))
     yield (",".join(dataset.schema.names) + "\n").encode()
     options = pa.csv.WriteOptions(include_header=False)
     for batch in dataset.to_batches(fragment_readahead=1):

@@ -172,7 +172,7 @@ def _in_parts(
     def text(part: Path) -> list[memoryview]:
         return [records(map_, rows, opens) for rows, opens in _flows(part)]
 
-    parts = sorted((map_.directory / HOPS).iterdir())
+    parts = map_.files.table(HOPS)
     with ThreadPoolExecutor(PARTS_AT_ONCE) as pool:
         for start in range(0, len(parts), PARTS_AT_ONCE):
             yield from chain.from_iterable(pool.map(text, parts[start : start + PARTS_AT_ONCE]))

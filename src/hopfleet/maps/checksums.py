@@ -1,0 +1,152 @@
+"""Checksums for every block of a map's files, so that a reader checks only what it reads."""
+
+import mmap
+import zlib
+from concurrent.futures import Executor
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.lib.mixins import NDArrayOperatorsMixin
+
+from hopfleet.core.errors import InputError
+from hopfleet.maps.arrays import Array
+
+CHECKSUMS = "checksums.msgpack"
+BLOCK = 1 << 16  # bytes
+
+
+class Damaged(InputError):
+    def __init__(self, path: Path, cause: object) -> None:
+        super().__init__(f"{path} is damaged ({cause}); fetch or copy the map again")
+
+
+class _Sums(msgspec.Struct, array_like=True):
+    size: int
+    blocks: bytes  # a little-endian CRC-32 for each
+
+
+def write_checksums(map_dir: Path, pool: Executor) -> int:
+    """For all files that are there. Returns the list's own checksum, for the manifest."""
+    paths = sorted(path for path in map_dir.rglob("*") if path.is_file())
+    names = [path.relative_to(map_dir).as_posix() for path in paths]
+    content = msgspec.msgpack.encode(dict(zip(names, pool.map(_sums, paths), strict=True)))
+    (map_dir / CHECKSUMS).write_bytes(content)
+    return zlib.crc32(content)
+
+
+def _sums(path: Path) -> _Sums:
+    with path.open("rb") as file:
+        blocks = [zlib.crc32(block) for block in iter(partial(file.read, BLOCK), b"")]
+        return _Sums(file.tell(), np.array(blocks, "<u4").tobytes())
+
+
+class MapFiles:
+    """The way to a map's files. `checksum` is None for a map that was written without any."""
+
+    def __init__(self, directory: Path, checksum: int | None) -> None:
+        self._directory = directory
+        self.listed: dict[str, _Sums] = {}
+        if checksum is not None:
+            content = (path := directory / CHECKSUMS).read_bytes()
+            if zlib.crc32(content) != checksum:
+                raise Damaged(path, "it does not match the manifest")
+            self.listed = msgspec.msgpack.decode(content, type=dict[str, _Sums])
+
+    def open(self, name: str) -> "MappedFile":
+        return MappedFile(self._directory / name, self.listed.get(name))
+
+    def table(self, name: str) -> list[Path]:
+        """The checked files of a Parquet table, which is one file or a folder of them."""
+        directory = self._directory.absolute()  # Arrow takes `a:b` for a URI
+        if not self.listed:
+            return sorted(directory.glob(f"{name}/*.parquet")) or [directory / name]
+        parts = [each for each in self.listed if each.partition("/")[0] == name]
+        for part in parts:
+            self.open(part).check()
+        return [directory / part for part in parts]
+
+
+class MappedFile:
+    """It stays readable after it is removed."""
+
+    def __init__(self, path: Path, sums: _Sums | None) -> None:
+        self.path = path
+        with path.open("rb") as file:
+            if not (size := file.seek(0, 2)) or (sums and size != sums.size):
+                raise Damaged(path, f"it has {size:,} bytes")
+            self.content = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+        self._expected = np.frombuffer(sums.blocks if sums else b"", "<u4")
+        self._unchecked = np.full(-(-size // BLOCK), bool(sums))
+
+    def check(self, start: int = 0, stop: int | None = None) -> None:
+        """These bytes, or all."""
+        size = len(self.content)
+        last = min(size if stop is None else stop, size) - 1
+        if self.check_blocks(np.arange(max(start, 0) // BLOCK, last // BLOCK + 1)):
+            self.content.madvise(mmap.MADV_DONTNEED)  # or they would count as this process's memory
+
+    def check_blocks(self, blocks: Array) -> bool:
+        """Whether any was new."""
+        fresh = set(blocks[self._unchecked[blocks]].tolist())
+        for block in sorted(fresh):
+            start = block * BLOCK
+            if zlib.crc32(memoryview(self.content)[start : start + BLOCK]) != self._expected[block]:
+                raise Damaged(self.path, f"wrong checksum after byte {start:,}")
+            self._unchecked[block] = False
+        return bool(fresh)
+
+
+class CheckedColumn(NDArrayOperatorsMixin):
+    """Stands in for an array that lies in a file, and checks its blocks as they are read.
+
+    Taking rows and searching check a few blocks. Any other use checks the whole column.
+    """
+
+    def __init__(self, values: Array, file: MappedFile, offset: int) -> None:
+        self._values, self._file, self._offset = values, file, offset
+        self.dtype = values.dtype
+
+    def __len__(self) -> int:
+        return len(self._values)
+
+    def __getitem__(self, rows: Any) -> Any:
+        if isinstance(rows, slice):
+            self._check(np.arange(*rows.indices(len(self))))
+        elif isinstance(rows, int | np.integer | np.ndarray) and np.asarray(rows).dtype.kind == "i":
+            self._check(np.asarray(rows))
+        else:
+            return self._whole()[rows]
+        return self._values[rows]
+
+    def searchsorted(self, wanted: Any, side: Any = "left", sorter: Any = None) -> Any:
+        """Damage may lead the search astray, but a place between two sound rows is right."""
+        if sorter is not None or not len(self):
+            return self._whole().searchsorted(wanted, side, sorter)
+        places = self._values.searchsorted(wanted, side)
+        self._check(np.clip([places - 1, places], 0, len(self) - 1))
+        return places
+
+    def __array__(self, dtype: Any = None, copy: bool | None = None) -> Array:
+        return np.asarray(self._whole(), dtype, copy=copy)
+
+    def __array_ufunc__(self, ufunc: Any, method: str, *inputs: Any, **options: Any) -> Any:
+        plain = (np.asarray(each) if isinstance(each, CheckedColumn) else each for each in inputs)
+        return getattr(ufunc, method)(*plain, **options)
+
+    def take(self, rows: Any) -> Any:
+        return self[np.asarray(rows)]
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._whole(), name)
+
+    def _whole(self) -> Array:
+        self._file.check(self._offset, self._offset + self._values.nbytes)
+        return self._values
+
+    def _check(self, rows: Array) -> None:
+        size = self.dtype.itemsize
+        starts = self._offset + rows.astype(np.int64).ravel() % max(len(self), 1) * size
+        self._file.check_blocks(np.concatenate([starts, starts + size - 1]) // BLOCK)
