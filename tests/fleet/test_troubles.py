@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+from pathlib import Path
 
 import psutil
 
@@ -58,6 +59,20 @@ def test_a_map_stops_in_one_line_on_a_full_disk_and_goes_on_afterwards(site):
     ballast.unlink()
     site.run(*MAP)
     assert read_manifest(site.directory / "out").started == started
+
+
+def test_receipts_on_a_full_disk_give_no_traceback(site):
+    site.fill(site.small_disk("receipts", 1))
+    complaint = site.run(*MAP, *SLOW, "--receipts=receipts", status=1)
+    assert ".jsonl: No space left on device" in complaint
+
+
+def test_output_to_a_full_disk_gets_one_line(site, monkeypatch):
+    monkeypatch.delenv("PYTHONUNBUFFERED", raising=False)
+    with Path("/dev/full").open("w") as full:
+        command = site.start("--version", stdout=full, stderr=subprocess.PIPE)
+    (line,) = command.communicate()[1].splitlines()
+    assert (command.returncode, "No space left" in line) == (1, True)
 
 
 @needs_etcd

@@ -1,5 +1,6 @@
 """An agent's own record of the hop results that it was told are saved."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -55,8 +56,12 @@ class ReceiptFile:
         self._file.truncate(start + self._file.read().rfind(b"\n") + 1)
 
     def append(self, results: list[Result]) -> None:
-        self._file.write(_encode_lines(_receipts(self._vantage, results)))
-        self._file.flush()
+        try:
+            self._file.write(_encode_lines(_receipts(self._vantage, results)))
+            self._file.flush()
+        except OSError as error:
+            raise OSError(error.errno, error.strerror, self._file.name) from None
 
     def close(self) -> None:
-        self._file.close()
+        with suppress(OSError):  # only what `append` has failed to write
+            self._file.close()

@@ -2,12 +2,13 @@
 
 import os
 import sys
+from contextlib import suppress
 from typing import Annotated
 
 import typer
 
 from hopfleet.cli import credentials, demo, fleet, lab, maps, operate, panel, serve, simulate
-from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.errors import InputError, complaint
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -34,19 +35,20 @@ def _options(
     """Map IPv6 paths from many vantages, within every router's ICMPv6 error budget."""
 
 
-def _cause(error: Exception) -> str:
-    if isinstance(error, OSError) and error.filename:
-        return f"{error.filename}: {error.strerror}"
-    return str(error)
-
-
 def main() -> None:
     # numpy would start an idle thread per core in each of hundreds of processes.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
-        app(prog_name="hopfleet")
-    except (HopfleetError, OSError) as error:
-        print(f"hopfleet: {_cause(error)}", file=sys.stderr)
+        try:
+            app(prog_name="hopfleet")
+        finally:
+            sys.stdout.flush()
+    except Exception as error:
+        if (line := complaint(error)) is None:
+            raise
+        print(f"hopfleet: {line}", file=sys.stderr)
+        with suppress(OSError):
+            sys.stdout.close()  # or what it could not write would fail again at exit
         sys.exit(2 if isinstance(error, InputError) else 1)
 
 

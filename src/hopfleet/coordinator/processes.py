@@ -20,7 +20,7 @@ from typing import NoReturn, TypeVar
 import msgspec
 import psutil
 
-from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.errors import HopfleetError, InputError, complaint
 
 MAX_ORDER_BYTES = 1 << 16
 MAX_FAILURES = 5  # in a row, not counting kills, before a process is held to be broken
@@ -64,10 +64,11 @@ def fork(name: str, target: Callable[[], object], keep: tuple[int, ...] = ()) ->
             _detach(keep)
             _run(name, target)
             code = 0
-    except (HopfleetError, OSError) as error:
-        log.error("%s stopped: %s", name, error)
-    except BaseException:
-        log.exception("%s failed", name)
+    except BaseException as error:
+        if line := complaint(error):
+            log.error("%s stopped: %s", name, line)
+        else:
+            log.exception("%s failed", name)
     finally:
         os._exit(code)
 
@@ -223,11 +224,10 @@ async def _answer(name: str, line: socket.socket, work: Callable[[], Awaitable[o
             outcome = await work()
         except HopfleetError as error:
             outcome = error
-        except OSError as error:
-            outcome = HopfleetError(f"{name} failed: {error}")
         except Exception as error:
-            log.exception("%s failed", name)
-            outcome = HopfleetError(f"{name} failed: {error!r}")
+            if (cause := complaint(error)) is None:
+                log.exception("%s failed", name)
+            outcome = HopfleetError(f"{name} failed: {cause or repr(error)}")
         turn.acquire()
         line.sendall(pickle.dumps(outcome))
 

@@ -7,3 +7,13 @@ class HopfleetError(Exception):
 
 class InputError(HopfleetError):
     """A file or option that cannot be used. The message names the place and the cause."""
+
+
+def complaint(error: BaseException) -> str | None:
+    """One line for a failure that is no bug, such as a full disk. None for any other."""
+    if isinstance(error, BaseExceptionGroup):
+        lines = [complaint(each) for each in error.exceptions]
+        return lines[0] if all(lines) else None
+    if isinstance(error, OSError) and error.filename:
+        return f"{error.filename}: {error.strerror}"
+    return str(error) or repr(error) if isinstance(error, HopfleetError | OSError) else None
