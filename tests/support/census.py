@@ -1,0 +1,135 @@
+"""A census by itself on an emulated network, in virtual time and without agents."""
+
+import heapq
+import itertools
+from collections import Counter, defaultdict
+from random import Random
+
+import numpy as np
+
+from hopfleet.core.blocklist import Blocklist
+from hopfleet.core.findings import SCHEMAS, Ending
+from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.tasks import Future, Tasks
+from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator.routers import HOST
+from hopfleet.lab.emulator.truth import Flows as TrueFlows
+from hopfleet.lab.emulator.truth import dark_ends
+from hopfleet.plan.census import Census
+from hopfleet.plan.probing import Flows
+
+WAIT_S = 0.6
+RATE = 45.0  # at each address of a footprint, and of each kind of probe's unforeseen replies
+
+
+class TimedProber:
+    """Paces by footprints alone: it learns no limits and knows no aliases."""
+
+    def __init__(self, network, job, seed):
+        self.tasks, self.now, self.alive = Tasks(), 0.0, list(range(len(job.vantages)))
+        self.routers, self.rows = Routers(network, seed), defaultdict(list)
+        self.kinds, self.unforeseen = Counter(), Counter()
+        self.router_of, self.replied = {}, defaultdict(set)
+        self._blocklist = Blocklist(job.blocklist)
+        self._events, self._order, self._free_at = [], itertools.count(), defaultdict(float)
+
+    def at(self, time, call, *args):
+        heapq.heappush(self._events, (time, next(self._order), call, args))
+
+    def probe(self, flow, hop_limit, footprint, like, wait_s=0.0):
+        slot = self.now + 0.05
+        for key, chance in [*footprint, (like, 1 - sum(chance for _, chance in footprint))]:
+            if key is not None and chance > 0:
+                self._free_at[key] = max(self._free_at[key], self.now) + chance / RATE
+                slot = max(slot, self._free_at[key])
+        future = Future()
+        self.at(slot, self._send, future, flow, hop_limit, footprint, like, wait_s)
+        return future
+
+    def _send(self, future, flow, hop_limit, footprint, like, wait_s):
+        if flow.vantage not in self.alive or flow.target in self._blocklist:
+            return self.tasks.resolve(future, None)
+        self.kinds[like[-1]] += 1
+        asked = 0, flow.method, flow.target, flow.number, hop_limit
+        answer = self.routers.probe(flow.vantage, *asked[1:4], flow.number, hop_limit, self.now)
+        result, took_s = Result(*asked, Outcome.UNANSWERED), max(wait_s, WAIT_S)
+        if answer and answer.router != HOST:
+            self.unforeseen[like[-1]] += answer.responder not in dict(footprint)
+        if answer and answer.rtt_s < took_s:
+            took_s, self.router_of[flow.prefix, answer.responder] = answer.rtt_s, answer.router
+            reply = answer.outcome, answer.responder, 1000 * took_s, answer.code
+            result = Result(*asked, *reply, answer.quoted_hop_limit, answer.reply_hop_limit)
+        self.at(self.now + took_s, self._answer, future, flow, result)
+
+    def _answer(self, future, flow, result):
+        flow.results[result.hop_limit] = result
+        self.tasks.resolve(future, result)
+
+    def sleep(self, seconds):
+        self.at(self.now + seconds, self.tasks.resolve, future := Future(), None)
+        return future
+
+    def heat(self, address):
+        return 0.0
+
+    def note(self, table, *row):
+        assert len(row) == len(SCHEMAS[table])
+        self.rows[table].append(row)
+
+    def run(self, work, limit_s=3600):
+        task = self.tasks.spawn(work)
+        self.tasks.run(-1)
+        while not task.done:
+            self.now, _, call, args = heapq.heappop(self._events)
+            assert self.now < limit_s
+            call(*args)
+            self.tasks.run(-1)
+
+
+class Count:
+    """Runs the census with a block for each origin. `prepare` gets this object before that."""
+
+    def __init__(self, network, job=None, seed=0, saved=None, previous=None, prepare=None):
+        self.network, self.job = network, (job := job or network.job())
+        self.prober = prober = TimedProber(network, job, seed)
+        random = Random(seed)
+        self.census = Census(prober, job, Flows(job, random), random, saved or {}, previous)
+        self.ends, self.heard_at, self.revisions = {}, {}, 0
+        if prepare:
+            prepare(self)
+        asn = job.targets.asn
+        self.blocks = [np.flatnonzero(asn == origin).tolist() for origin in np.unique(asn)]
+        runs = (self.census.run(block, 0, self._on_end) for block in self.blocks)
+        prober.run(prober.tasks.gather(runs))
+
+    def _on_end(self, prefix, end):
+        self.revisions += prefix in self.ends
+        self.ends[prefix] = end
+        self.heard_at.setdefault(prefix, self.prober.now)
+
+    @property
+    def probes(self):
+        return self.prober.kinds.total()
+
+    def unfinished(self):
+        return {p: end.ending for p, end in self.ends.items() if end.ending >= Ending.NO_REPLY}
+
+    def wrong(self):
+        """The prefixes that are traced to a router which is not their last to answer."""
+        truths = [TrueFlows(self.network), TrueFlows(self.prober.routers.network)]
+        return [
+            prefix
+            for prefix, end in self.ends.items()
+            if end.ending < Ending.NO_REPLY and not any(self._is_last(t, prefix) for t in truths)
+        ]
+
+    def _is_last(self, truth, prefix):
+        end, network = self.ends[prefix], self.network
+        router = self.prober.router_of.get((prefix, end.last_hop))
+        if router == network.prefixes["router"][prefix]:
+            return True
+        layers = truth.layers(end.vantage, prefix)
+        steps, dark = [step for layer in layers for step in layer], dark_ends(layers)
+        if any(network.blinding[step.router] for step in steps):
+            return False
+        return any(step.router == router and step.onward in dark for step in steps)
