@@ -6,6 +6,7 @@ import shutil
 import threading
 from contextlib import closing
 from http.client import HTTPConnection
+from pathlib import Path
 from urllib.parse import urlencode
 
 import jsonschema
@@ -167,6 +168,13 @@ def test_a_full_queue_refuses_at_once():
         assert await lane.run(int) == 0
 
     asyncio.run(scenario())
+
+
+def test_every_sample_alert_rests_on_metrics_that_are_served(url):
+    rules = (Path(__file__).parents[2] / "deploy" / "alerts.yml").read_text()
+    families = text_string_to_metric_families(fetch(url, "/metrics").body.decode())
+    served = {sample.name for family in families for sample in family.samples}
+    assert {"hopfleet_agent_deaf"} < set(re.findall(r"hopfleet_\w+", rules)) <= served
 
 
 def test_metrics_parse_and_keep_names_as_text(url):
