@@ -100,7 +100,7 @@ class MappedFile:
 
 
 class CheckedColumn(NDArrayOperatorsMixin):
-    """Stands in for an array that lies in a file, and checks its blocks as they are read.
+    """Stands in for a file's array of one row or more, and checks its blocks as they are read.
 
     Taking rows and searching check a few blocks. Any other use checks the whole column.
     """
@@ -123,8 +123,8 @@ class CheckedColumn(NDArrayOperatorsMixin):
 
     def searchsorted(self, wanted: Any, side: Any = "left", sorter: Any = None) -> Any:
         """Damage may lead the search astray, but a place between two sound rows is right."""
-        if sorter is not None or not len(self):
-            return self._whole().searchsorted(wanted, side, sorter)
+        if sorter is not None:
+            return self._whole().searchsorted(wanted, side, np.asarray(sorter))
         places = self._values.searchsorted(wanted, side)
         self._check(np.clip([places - 1, places], 0, len(self) - 1))
         return places
@@ -148,5 +148,5 @@ class CheckedColumn(NDArrayOperatorsMixin):
 
     def _check(self, rows: Array) -> None:
         size = self.dtype.itemsize
-        starts = self._offset + rows.astype(np.int64).ravel() % max(len(self), 1) * size
+        starts = self._offset + rows.astype(np.int64).ravel() % len(self) * size
         self._file.check_blocks(np.concatenate([starts, starts + size - 1]) // BLOCK)
