@@ -63,15 +63,17 @@ def _cpu_s(emulator: Emulator) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", choices=SIZES, default="meridian")
+    parser.add_argument("--keep", type=Path, help="keeps the network here between runs")
     parser.add_argument("--hosts", type=int, default=8)
     parser.add_argument("--senders", type=int, default=3)
     parser.add_argument("--rate", type=float, default=100_000)
     parser.add_argument("--seconds", type=float, default=10)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch, ProcessPoolExecutor(options.senders) as pool:
-        directory, started = Path(scratch), time.monotonic()
+        directory, started = options.keep or Path(scratch), time.monotonic()
         # With budgets lifted, nearly every probe costs a reply too.
-        generate(SIZES[options.size].changed(["rate=100000", "burst=10000"]), 1).save(directory)
+        if not (options.keep and options.keep.exists()):
+            generate(SIZES[options.size].changed(["rate=100000", "burst=10000"]), 1).save(directory)
         build_s = time.monotonic() - started
         with Emulator(directory, options.hosts) as emulator:
             idle_s = _cpu_s(emulator)
@@ -85,6 +87,7 @@ def main() -> None:
         "probes_per_s": counters.probes / options.seconds,
         "replies_per_s": replies / options.seconds,
         "cores": cpu_s / options.seconds,
+        "us_per_probe": 1e6 * cpu_s / counters.probes,
         "lag_s": counters.lag_s,
         "overflows": counters.overflows,
     }

@@ -75,7 +75,7 @@ class Round:
 
     def __init__(self, network, job, out_dir, names=None, limit_s=1800, **options):
         self.run = simulate(network, job, out_dir, limit_s=limit_s, **options)
-        self.score = audit(network, out_dir, self.run.counters, pairs=300)
+        self.score = audit(network, out_dir, self.run.counters, self.run.previous_map, pairs=300)
         self._names = names or range(len(network.routers))
 
     def rows(self, table):

@@ -65,10 +65,14 @@ class Drawing:
         """By router."""
         return list(dict.fromkeys(name for step in self._widths for name in step))
 
-    def link(self, chain: str, width: int = 1) -> Self:
-        """Add links for all destinations, `width` parallel ones at each step."""
-        self._shared += (steps := self._add(chain))
-        self._widths.update(dict.fromkeys(steps, width))
+    def link(self, chain: str) -> Self:
+        """Add links that serve all destinations."""
+        self._shared += self._add(chain)
+        return self
+
+    def widen(self, chain: str, width: int) -> Self:
+        """Make each of these links a bundle of parallel ones."""
+        self._widths.update(dict.fromkeys(_steps(chain), width))
         return self
 
     def sites(
@@ -79,9 +83,10 @@ class Drawing:
         fates: Sequence[Fate] = (Fate.ANSWERS, Fate.DARK),
     ) -> Self:
         """Add origin ASes, whose targets lie behind the chain's end and take the fates in turn."""
+        turns = cycle(fates)
         for n in range(len(self._sites), len(self._sites) + count):
             own = _numbered(chain, n)
-            self._sites.append((self._add(own), own.split()[-1], [*islice(cycle(fates), targets)]))
+            self._sites.append((self._add(own), own.split()[-1], list(islice(turns, targets))))
         return self
 
     def reroute(self, old: str, new: str, at_s: float) -> Self:

@@ -1,0 +1,90 @@
+"""Each case is one simulated round on a drawn network, judged on three claims apart.
+
+To try another planner, set HOPFLEET_SHARD=module:name to a `make_shard` for `simulate`.
+"""
+
+import os
+import pkgutil
+from fnmatch import fnmatch
+
+import pytest
+
+from tests.cases.expected import FAILING
+from tests.support.scripted import Round
+
+LIMIT_S = 600
+SHARD = os.environ.get("HOPFLEET_SHARD")
+
+
+def nothing_false(result, also):
+    score = result.score
+    assert result.run.finished, "the round did not end"
+    assert result.run.lost_results == 0
+    assert score.targets.accounted.share == 1
+    assert score.targets.false_last_hops == score.links.false == score.false_silent_hops == 0
+    assert score.paths.accuracy.part + score.paths.unknown == score.paths.accuracy.whole
+
+
+def right_answer(result, also):
+    nothing_false(result, also)
+    score = result.score
+    assert score.targets.last_hops.share == score.links.recall.share == 1
+    assert score.paths.branch_recall.share == 1 or result.run.counters.failed_links
+    assert score.paths.accuracy.share == 1 or result.run.network.blinding.any()
+    also(result)
+
+
+def within_budget(result, also):
+    assert result.score.load.overruns == result.score.load.echo_overruns == 0
+
+
+@pytest.hookimpl(trylast=True)  # so that a round's claims run one after the other
+def pytest_generate_tests(metafunc):
+    if "claim" in metafunc.fixturenames:
+        claims = [
+            pytest.param(claim, marks=[pytest.mark.xfail] * _fails(metafunc.function, claim))
+            for claim in (nothing_false, right_answer, within_budget)
+        ]
+        metafunc.parametrize("claim", claims)
+
+
+def _fails(test, claim):
+    return any(
+        fnmatch(test.__name__, f"test_{name}") and claim.__name__ in claims.split()
+        for name, claims in FAILING.items()
+    )
+
+
+@pytest.fixture(scope="session")
+def play(tmp_path_factory):
+    """Runs a round on a drawing."""
+
+    def run(drawing, **options):
+        if SHARD:
+            options["make_shard"] = pkgutil.resolve_name(SHARD)
+        network, out = drawing.network(), tmp_path_factory.mktemp("map")
+        return Round(
+            network, network.job(), out, drawing.names, LIMIT_S, seed=network.seed, **options
+        )
+
+    return run
+
+
+@pytest.fixture(scope="session")
+def latest():
+    return {}
+
+
+@pytest.fixture
+def judge(request, claim, play, latest):
+    """Takes a drawing and, as `also`, what else the right answer must show."""
+
+    def run(drawing, also=lambda result: None):
+        case = request.node.name.replace(claim.__name__, "")
+        if case not in latest:
+            latest.clear()
+            latest[case] = play(drawing)
+        print(latest[case].score.render(examples=3))
+        claim(latest[case], also)
+
+    return run
