@@ -5,6 +5,8 @@ To try another planner, set HOPFLEET_SHARD=module:name to a `make_shard` for `si
 
 import os
 import pkgutil
+import signal
+from contextlib import contextmanager
 from fnmatch import fnmatch
 
 import pytest
@@ -12,7 +14,8 @@ import pytest
 from tests.cases.expected import FAILING
 from tests.support.scripted import Round
 
-LIMIT_S = 600
+LIMIT_S = 600  # of virtual time
+CPU_LIMIT_S = 60  # for a planner that spins while virtual time stands still
 SHARD = os.environ.get("HOPFLEET_SHARD")
 
 
@@ -55,6 +58,17 @@ def _fails(test, claim):
     )
 
 
+@contextmanager
+def _cpu_limit():
+    before = signal.signal(signal.SIGPROF, lambda *_: pytest.fail("the round spins"))
+    signal.setitimer(signal.ITIMER_PROF, CPU_LIMIT_S)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_PROF, 0)
+        signal.signal(signal.SIGPROF, before)
+
+
 @pytest.fixture(scope="session")
 def play(tmp_path_factory):
     """Runs a round on a drawing."""
@@ -63,9 +77,9 @@ def play(tmp_path_factory):
         if SHARD:
             options["make_shard"] = pkgutil.resolve_name(SHARD)
         network, out = drawing.network(), tmp_path_factory.mktemp("map")
-        return Round(
-            network, network.job(), out, drawing.names, LIMIT_S, seed=network.seed, **options
-        )
+        options |= {"limit_s": LIMIT_S, "seed": network.seed}
+        with _cpu_limit():
+            return Round(network, network.job(), out, drawing.names, **options)
 
     return run
 

@@ -129,7 +129,7 @@ def exchange(routers, packet, now_s=0.0):
     if not (answer := routers.draft(0, *request[1:6], now_s)):
         return None, []
     style = routers.network.routers[["quirks", "salt"]][answer.router].item()
-    return answer, write_replies(request, answer, *(style if answer.router >= 0 else (0, 0)))
+    return answer, write_replies(packet, answer, *(style if answer.router >= 0 else (0, 0)))
 
 
 @pytest.mark.parametrize("transport", [UDP(dport=33434), TCP(seq=41), ICMPv6EchoRequest(data="x")])
@@ -157,7 +157,7 @@ def test_fragments_reassemble():
     request = read_probe(bytes(echo))
     answer = Routers(PLAIN).draft(0, *request[1:6], 0.0)
     answer.fragment_id = 9
-    pieces = write_replies(request, answer, 0, 0)
+    pieces = write_replies(bytes(echo), answer, 0, 0)
     assert len(pieces) == 2 and max(map(len, pieces)) <= 1280
     assert defragment6([IPv6(piece) for piece in pieces])[ICMPv6EchoReply].data == b"x" * 1252
 

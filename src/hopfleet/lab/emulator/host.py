@@ -4,7 +4,6 @@ The gateway that receives a probe forwards it all the way and drafts the answer.
 owner of the answering router for a token, so each bucket and counter lives in one process.
 """
 
-import heapq
 import math
 import threading
 import time
@@ -17,10 +16,10 @@ import msgspec
 
 from hopfleet.core.addresses import Address
 from hopfleet.lab.emulator.buckets import Counters
-from hopfleet.lab.emulator.codec import Request, read_probe, write_replies
+from hopfleet.lab.emulator.codec import read_probe, write_replies
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.routers import DROPPED, HOST, WHOLE, Answer, Routers
-from hopfleet.lab.emulator.sockets import Endpoint, Sockets
+from hopfleet.lab.emulator.sockets import Endpoint, Sockets, peer
 
 TICK_S = 0.002  # work gathers this long, so that hosts exchange batches
 IDLE_S = 0.1
@@ -29,7 +28,7 @@ CLAIMS_PER_DATAGRAM = 256
 CLOCK_WINDOW_S = 10.0
 
 Claim = tuple[int, int, float, int, Address]  # the arguments of `Routers.settle`
-Draft = tuple[Request, Answer, Endpoint, float]  # and when the reply is due
+Draft = tuple[bytes, Answer, int, float]  # the probe, its answer, its peer, and when that is due
 
 
 class Claims(msgspec.Struct, array_like=True, tag=0):
@@ -63,24 +62,22 @@ class ClockOffset:
 
 class Host:
     def __init__(self, network: Network, sockets: Sockets, hosts: Sequence[Endpoint]) -> None:
-        self._sockets, self._hosts = sockets, hosts
-        self._peers = set(hosts)
+        self._sockets, self._outbox = sockets, sockets.outbox
+        self._hosts = [peer(host) for host in hosts]
+        self._peers = set(self._hosts)
         self._index = hosts.index(sockets.endpoint)
         self._routers = Routers(network, seed=self._index)
         self._vantages = {bytes(a): n for n, a in enumerate(network.vantages["address"])}
         self._styles = network.routers[["quirks", "salt"]].tolist()
-        self._clocks: dict[str, ClockOffset] = defaultdict(ClockOffset)
+        self._clocks: dict[int, ClockOffset] = defaultdict(ClockOffset)  # by IPv4 address
         self._serials = count()
         self._claimed: dict[int, tuple[float, list[Draft]]] = {}  # by serial, oldest first
-        self._outbox: list[tuple[float, int, bytes, Endpoint]] = []
         self._lock = threading.Lock()  # control requests come from another thread
         self.reset()
 
     def run(self, stop: threading.Event) -> None:
         while not stop.is_set():
-            self._sockets.wait(
-                max(0, min(IDLE_S, self._outbox[0][0] - time.time())) if self._outbox else IDLE_S
-            )
+            self._sockets.wait(max(0, min(IDLE_S, self._outbox.due_s - time.time())))
             started_s = time.monotonic()
             with self._lock:
                 self._receive()
@@ -111,7 +108,8 @@ class Host:
 
     def _receive(self) -> None:
         drafts: dict[int, list[tuple[Claim, Draft]]] = defaultdict(list)
-        oldest_s = math.inf
+        oldest_s, hosts = math.inf, len(self._hosts)
+        draft_answer, settle = self._routers.draft, self._routers.settle
         for data, sender, received_s in self._sockets.receive():
             if received_s < oldest_s:
                 oldest_s = received_s
@@ -119,18 +117,19 @@ class Host:
                 self._from_peer(_decode(data), sender, received_s)
                 continue
             request = read_probe(data)
-            if request is None or (vantage := self._vantages.get(request.source)) is None:
+            if request is None or (vantage := self._vantages.get(request[0])) is None:
                 self._malformed += 1
                 continue
-            answer = self._routers.draft(vantage, *request[1:6], received_s)
+            _, method, target, label, ports, hop_limit = request
+            answer = draft_answer(vantage, method, target, label, ports, hop_limit, received_s)
             if answer is None:
                 continue
-            draft = request, answer, sender, received_s + answer.rtt_s
-            claim = answer.need, answer.router, answer.arrival_s, vantage, request.target
+            draft = data, answer, sender, received_s + answer.rtt_s
+            claim = answer.need, answer.router, answer.arrival_s, vantage, target
             if not answer.need:
                 self._reply(draft, WHOLE)
-            elif (owner := answer.router % len(self._hosts)) == self._index:
-                self._reply(draft, self._routers.settle(*claim))
+            elif (owner := answer.router % hosts) == self._index:
+                self._reply(draft, settle(*claim))
             else:
                 drafts[owner].append((claim, draft))
         for owner, owned in drafts.items():
@@ -138,31 +137,33 @@ class Host:
                 self._claim(self._hosts[owner], owned[start : start + CLAIMS_PER_DATAGRAM])
         self._lag_s = max(self._lag_s, time.time() - oldest_s)
 
-    def _claim(self, owner: Endpoint, drafts: list[tuple[Claim, Draft]]) -> None:
+    def _claim(self, owner: int, drafts: list[tuple[Claim, Draft]]) -> None:
         if len(self._claimed) >= MAX_WAITING:
             self._overflows += len(drafts)
             return
         serial, now_s = next(self._serials), time.time()
         self._claimed[serial] = now_s, [draft for _, draft in drafts]
-        self._sockets.send(_encode(Claims(serial, now_s, [claim for claim, _ in drafts])), owner)
+        self._outbox.put(
+            now_s, _encode(Claims(serial, now_s, [claim for claim, _ in drafts])), owner
+        )
 
-    def _from_peer(self, message: Claims | Verdicts, sender: Endpoint, received_s: float) -> None:
+    def _from_peer(self, message: Claims | Verdicts, sender: int, received_s: float) -> None:
         if isinstance(message, Verdicts):
             _, drafts = self._claimed.pop(message.serial, (0, []))  # gone after a reset
             for draft, verdict in zip(drafts, message.verdicts, strict=False):
                 self._reply(draft, verdict)
             return
         offset_s = 0.0
-        if sender[0] != self._sockets.endpoint[0]:
-            offset_s = self._clocks[sender[0]].update(message.sent_s, received_s)
+        if (machine := sender >> 16) != self._hosts[self._index] >> 16:
+            offset_s = self._clocks[machine].update(message.sent_s, received_s)
         verdicts = [
             self._routers.settle(need, router, arrival_s + offset_s, vantage, target)
             for need, router, arrival_s, vantage, target in message.claims
         ]
-        self._sockets.send(_encode(Verdicts(message.serial, verdicts)), sender)
+        self._outbox.put(received_s, _encode(Verdicts(message.serial, verdicts)), sender)
 
     def _reply(self, draft: Draft, verdict: int) -> None:
-        request, answer, sender, due_s = draft
+        probe, answer, sender, due_s = draft
         if verdict == DROPPED or answer.lost:
             return
         if len(self._outbox) >= MAX_WAITING:
@@ -171,13 +172,10 @@ class Host:
         if verdict >= 0:
             answer.fragment_id = verdict
         quirks, salt = (0, 0) if answer.router == HOST else self._styles[answer.router]
-        for packet in write_replies(request, answer, quirks, salt):
-            heapq.heappush(self._outbox, (due_s, next(self._serials), packet, sender))
+        for packet in write_replies(probe, answer, quirks, salt):
+            self._outbox.put(due_s, packet, sender)
 
     def _send_due(self) -> None:
-        outbox, now_s = self._outbox, time.time()
-        if outbox:
-            self._lag_s = max(self._lag_s, now_s - outbox[0][0])
-        while outbox and outbox[0][0] <= now_s:
-            _, _, packet, sender = heapq.heappop(outbox)
-            self._sockets.send(packet, sender)
+        now_s = time.time()
+        self._lag_s = max(self._lag_s, now_s - self._outbox.due_s)
+        self._overflows += self._outbox.send_due(now_s)

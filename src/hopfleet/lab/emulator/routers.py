@@ -117,7 +117,7 @@ class Routers:
     def draft(
         self,
         vantage: int,
-        method: Method,
+        method: int,
         target: Address,
         label: int,
         ports: int,
@@ -252,7 +252,7 @@ class Routers:
         meters[router] = meter = Meter(self._shape.rate if by_default else traits.rate)
         return meter
 
-    def _from_router_itself(self, answer: Answer, method: Method, traits: _Traits) -> Answer | None:
+    def _from_router_itself(self, answer: Answer, method: int, traits: _Traits) -> Answer | None:
         if method == Method.UDP:
             if traits.port_reply == PortReply.COMMON:
                 answer.responder = self.network.address(traits.first_interface)
@@ -275,7 +275,7 @@ class Routers:
         self._next_failure_s = self._began_s + self._doomed[0][0] if self._doomed else math.inf
 
 
-def _from_host(answer: Answer, method: Method, target: Address, fate: int) -> Answer | None:
+def _from_host(answer: Answer, method: int, target: Address, fate: int) -> Answer | None:
     answer.responder, answer.router, answer.need = target, HOST, NOTHING
     answer.reply_hop_limit = max(1, answer.reply_hop_limit % 64 - 1)
     if method == Method.UDP:

@@ -4,10 +4,10 @@ import errno
 import select
 import socket
 import struct
-from collections.abc import Iterator
 from contextlib import ExitStack
 
 from hopfleet.core.errors import InputError
+from hopfleet.lab.emulator._datagrams import Outbox, receive
 from hopfleet.net.network import split_address
 
 Endpoint = tuple[str, int]
@@ -16,13 +16,10 @@ Endpoint = tuple[str, int]
 # spread over this many sockets on one port, so that a stalled host loses nothing.
 SOCKETS = 32
 BUFFER_BYTES = 8 << 20
-DATAGRAMS_PER_TURN = 64  # from each socket, so that a flood cannot hold up the replies
 PORT_TRIES = 20
 
 _SO_TIMESTAMPNS, _SO_MEMINFO = 35, 55
-_TIMESPEC = struct.Struct("ll")
 _MEMINFO = struct.Struct("32xI")  # its ninth field counts drops
-_CONTROL_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
 
 
 def resolve(address: str) -> Endpoint:
@@ -31,6 +28,11 @@ def resolve(address: str) -> Endpoint:
         return socket.gethostbyname(host), port
     except OSError as error:
         raise InputError(f"{host!r} has no IPv4 address: {error.strerror}") from None
+
+
+def peer(endpoint: Endpoint) -> int:
+    """An endpoint as `_datagrams` gives and takes it."""
+    return int.from_bytes(socket.inet_aton(endpoint[0])) << 16 | endpoint[1]
 
 
 class Sockets:
@@ -46,7 +48,7 @@ class Sockets:
         self._poll = select.epoll()
         for descriptor in self._udp:
             self._poll.register(descriptor, select.EPOLLIN)
-        self.send = next(iter(self._udp.values())).sendto
+        self.outbox = Outbox(next(iter(self._udp)))
 
     def _bind(self, endpoint: Endpoint) -> None:
         with ExitStack() as opened:
@@ -66,18 +68,8 @@ class Sockets:
     def wait(self, timeout_s: float) -> None:
         self._poll.poll(timeout_s, 1)
 
-    def receive(self) -> Iterator[tuple[bytes, Endpoint, float]]:
-        """Waiting datagrams, with their senders and the Unix time when the kernel got them."""
-        flags = int(socket.MSG_DONTWAIT)
-        for descriptor, _ in self._poll.poll(0):
-            receive = self._udp[descriptor].recvmsg
-            try:
-                for _ in range(DATAGRAMS_PER_TURN):
-                    data, control, _, sender = receive(0xFFFF, _CONTROL_BYTES, flags)
-                    seconds, nanoseconds = _TIMESPEC.unpack(control[0][2])
-                    yield data, sender, seconds + nanoseconds * 1e-9
-            except BlockingIOError:
-                continue
+    def receive(self) -> list[tuple[bytes, int, float]]:
+        return receive(self._poll.fileno())
 
     def overflows(self) -> int:
         infos = (
