@@ -17,6 +17,7 @@ from hopfleet.core.probes import Method
 from hopfleet.lab.audit import audit
 from hopfleet.lab.audit.paths import judge
 from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator.routers import TOKEN
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.maps.answers import Hop
@@ -160,6 +161,39 @@ def test_overruns_tell_known_routers_from_new_ones(perfect):
     for _ in range(11):
         routers.probe(0, Method.UDP, NETWORK.target(0), 1, 0, 1, 60.0)
     assert score(perfect, routers).load.overruns_known == 1
+
+
+def test_drops_at_a_tight_router_count_apart_only_while_a_first_round_learns(perfect):
+    network = replace(NETWORK, routers=NETWORK.routers.copy())
+    network.routers["burst"][NETWORK.path(0, NETWORK.target(0))[0].router] = 1
+    routers = Routers(network)
+
+    def load_after_a_burst(at_s, **options):
+        for _ in range(3):
+            routers.probe(0, Method.UDP, NETWORK.target(0), 1, 0, 1, at_s)
+        load = score(perfect, routers, network, **options).load
+        return load.overruns, load.learning_drops
+
+    assert load_after_a_burst(0) == (0, 2)
+    assert load_after_a_burst(1, previous=perfect) == (1, 0)
+    assert load_after_a_burst(6) == (1, 4)
+
+
+def test_echo_requests_are_held_to_the_rate(perfect):
+    routers, address = Routers(NETWORK), NETWORK.path(0, NETWORK.target(0))[0].address
+    for n in range(100):
+        routers.probe(0, Method.ICMP, address, 1, 0, 64, n / 200)
+    assert score(perfect, routers).failures() == []
+    routers.probe(0, Method.BIG_ECHO, address, 1, 0, 64, 0.6)
+    assert score(perfect, routers).failures() == ["Echo Requests"]
+
+
+def test_hot_load_leaves_out_what_a_last_hop_owes(perfect):
+    routers, last = Routers(NETWORK), (NETWORK.prefixes_behind * ~NETWORK.mute).argmax()
+    address = next(iter(NETWORK.addresses_of(last)))
+    for n in range(50):
+        routers.settle(TOKEN, last, n, 0, address)
+    assert score(perfect, routers).load.hot_load == 50 - NETWORK.prefixes_behind[last]
 
 
 @pytest.mark.parametrize("trouble", [{"lag_s": 1.0}, {"overflows": 1}])

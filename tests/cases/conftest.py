@@ -7,7 +7,6 @@ import os
 import pkgutil
 import signal
 from contextlib import contextmanager
-from fnmatch import fnmatch
 
 import pytest
 
@@ -15,7 +14,7 @@ from tests.cases.expected import FAILING
 from tests.support.scripted import Round
 
 LIMIT_S = 600  # of virtual time
-CPU_LIMIT_S = 60  # for a planner that spins while virtual time stands still
+CPU_LIMIT_S = 20  # for a planner that spins while virtual time stands still
 SHARD = os.environ.get("HOPFLEET_SHARD")
 
 
@@ -52,10 +51,7 @@ def pytest_generate_tests(metafunc):
 
 
 def _fails(test, claim):
-    return any(
-        fnmatch(test.__name__, f"test_{name}") and claim.__name__ in claims.split()
-        for name, claims in FAILING.items()
-    )
+    return claim.__name__ in FAILING.get(test.__name__.removeprefix("test_"), "").split()
 
 
 @contextmanager
@@ -97,7 +93,9 @@ def judge(request, claim, play, latest):
         case = request.node.name.replace(claim.__name__, "")
         if case not in latest:
             latest.clear()
+            latest[case] = None
             latest[case] = play(drawing)
+        assert latest[case], "the round broke off"
         print(latest[case].score.render(examples=3))
         claim(latest[case], also)
 

@@ -47,7 +47,7 @@ def test_slow_listed_router_is_on_no_path(judge, play, shape):
 )
 def test_hub_with_a_shared_fragment_counter(judge, shape):
     chain, sites, width = shape
-    drawing = Drawing().sites(chain, sites, targets=4)
+    drawing = Drawing().sites(chain, sites)
     for site in range(sites):
         drawing.widen(f"agg{site} hub", width)
     judge(drawing.set("hub", echoes=True, fragments=Fragments.SHARED_COUNTER))

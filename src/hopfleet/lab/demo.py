@@ -31,8 +31,8 @@ from hopfleet.net import free_addresses
 
 SAMPLE_S = 0.1
 PROGRESS_S = 1.0
-AGENTS_PER_HOST, PREFIXES_PER_HOST = 60, 40_000  # an emulator process for each
-BUSIEST_PREFIXES = 160_000  # with more, a round is longer but no busier
+AGENTS_PER_HOST, PREFIXES_PER_HOST = 150, 50_000  # an emulator process for each
+BUSIEST_PREFIXES = 200_000  # with more, a round is longer but no busier
 NICENESS = 10  # of the fleet: real routers do not wait for its CPU, so emulated ones must not
 
 Progress = Callable[[str, FleetStatus], None]  # given the web page's address

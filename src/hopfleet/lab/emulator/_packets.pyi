@@ -10,4 +10,4 @@ def quote(probe: bytes, label: int, hop_limit: int, /) -> bytes:
 def icmpv6(
     source: bytes, probe: bytes, hop_limit: int, kind: int, code: int, body: bytes, /
 ) -> bytes:
-    """A whole packet to the probe's sender. `body` starts with the four bytes after the checksum."""
+    """A whole packet to the probe's sender. `body` starts right after the checksum."""

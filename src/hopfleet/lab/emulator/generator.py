@@ -30,6 +30,7 @@ from hopfleet.lab.emulator.wiring import Wiring
 from hopfleet.packets.wire import UDP
 
 ANONYMOUS_ADDRESSES = ("::", "fe80::1", "::ffff:10.0.0.1")
+UNIQUE_LOCAL = "fd00::1"
 LINUX_RATE, LINUX_BURST, UNREACHABLE_RATE = 1, 6, 1
 PRIVATE_ASNS = 4_200_000_000
 LENGTH_SAMPLES = 300
@@ -186,7 +187,8 @@ def _draw_troubles(numbered: Numbered, shape: Shape, rng: np.random.Generator) -
     anonymous = routers["quirks"] == Quirk.ANONYMOUS
     routers["source"][anonymous] = Source.LOOPBACK
     loopbacks = routers["first_interface"][anonymous]
-    choices = np.array([list(parse(address)) for address in ANONYMOUS_ADDRESSES])
+    shared = (UNIQUE_LOCAL,) * bool(shape.odd_sources) + ANONYMOUS_ADDRESSES
+    choices = np.array([list(parse(address)) for address in shared])
     numbered.addresses[loopbacks] = np.resize(choices, (len(loopbacks), 16))
     return np.setdiff1d(np.arange(len(numbered.owners)), loopbacks)
 

@@ -21,7 +21,7 @@ from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.routers import DROPPED, HOST, WHOLE, Answer, Routers
 from hopfleet.lab.emulator.sockets import Endpoint, Sockets, peer
 
-TICK_S = 0.002  # work gathers this long, so that hosts exchange batches
+TICK_S = 0.005  # work gathers this long: a wake-up costs as much as ten probes
 IDLE_S = 0.1
 MAX_WAITING = 1_000_000  # replies, and apart from them batches of claims; more are overflows
 CLAIMS_PER_DATAGRAM = 256

@@ -1,0 +1,58 @@
+"""The profiles, and the command that runs them side by side."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from hopfleet.lab.emulator import SIZES
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.profiles import Profile
+
+
+def hopfleet(*arguments):
+    command = [sys.executable, "-m", "hopfleet", *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def test_the_profiles_at_medium():
+    crowded, operators, narrow = (
+        Profile.named(name, SIZES["medium"]) for name in ("crowded", "operators", "narrow")
+    )
+    assert (crowded.shape.agents, crowded.asn) == (300, False)
+    assert (operators.shape.tier1s, operators.shape.core_routers) == (5, 1200)
+    assert (narrow.shape.core_routers, narrow.inventory) == (12, False)
+
+
+def test_limits_in_the_field_are_unlisted():
+    network = Profile.named("field", SIZES["small"]).network(1)
+    routers = network.routers
+    kinds = routers["rate"] == 10, routers["per_source"], routers["unreachable_rate"] == 1
+    shares = [kind[~network.core].mean() for kind in kinds]
+    assert shares == pytest.approx([0.1, 0.02, 0.2], abs=0.003)
+    assert not (np.any(kinds, axis=0) & (network.core | routers["inventory"])).any()
+
+
+def test_one_table_holds_every_run():
+    tiny = [f"--set={each}" for each in ("agents=2", "prefixes=20", "routers=200", "origins=10")]
+    profiles = "--profile=plain", "--profile=narrow"
+    done = hopfleet("panel", *profiles, *tiny, "--seed=4", "--rounds=2", "--", "--limit=2")
+    rows = done.stdout.splitlines()[2:]
+    assert [row.split()[:3] for row in rows] == [
+        [profile, "4", round] for profile in ("plain", "narrow") for round in "12"
+    ]
+    assert all("had not ended" in row for row in rows)
+    assert done.returncode == 1
+
+
+def test_a_run_that_breaks_off_is_a_row_with_its_cause():
+    done = hopfleet("panel", "--profile=plain", "--", "--shards=0")
+    assert (done.returncode, "--shards" in done.stdout) == (1, True)
+    assert hopfleet("panel", "--profile=nosuch").returncode == 2
+
+
+def test_a_drawing_runs_on_real_processes(tmp_path):
+    Drawing().sites("core agg# edge#", 2, targets=4).network().save(tmp_path)
+    done = hopfleet("demo", f"--network={tmp_path}")
+    assert done.returncode == 0, done.stdout + done.stderr
