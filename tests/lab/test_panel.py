@@ -35,7 +35,7 @@ def test_limits_in_the_field_are_unlisted():
 
 
 def test_one_table_holds_every_run():
-    tiny = [f"--set={each}" for each in ("agents=2", "prefixes=20", "routers=200", "origins=10")]
+    tiny = [f"--set={each}" for each in ("agents=3", "prefixes=100", "routers=100", "origins=10")]
     profiles = "--profile=plain", "--profile=narrow"
     done = hopfleet("panel", *profiles, *tiny, "--seed=4", "--rounds=2", "--", "--limit=2")
     rows = done.stdout.splitlines()[2:]
