@@ -16,6 +16,7 @@ LAYERS = [
     {"fleet"},
     {"api", "client"},
     {"coordinator"},
+    {"shard"},
     {"planner", "plan", "budget"},
     {"aliases"},
     {"maps"},
@@ -27,7 +28,7 @@ LAYERS = [
     {"core", "__init__"},
 ]
 DEPTH = {package: depth for depth, layer in enumerate(LAYERS) for package in layer}
-SANS_IO = {"topology", "planner", "plan", "budget", "aliases"}
+SANS_IO = {"shard", "topology", "planner", "plan", "budget", "aliases"}
 IO_MODULES = {"asyncio", "datetime", "select", "socket", "subprocess", "threading", "time"}
 
 MODULES = sorted(path.relative_to(ROOT) for path in ROOT.rglob("*.py"))

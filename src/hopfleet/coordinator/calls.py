@@ -5,10 +5,12 @@ from enum import StrEnum
 import msgspec
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.probes import Result
 from hopfleet.core.reports import Advice, Report, RouterLoad, ShardStatus
 from hopfleet.core.status import FleetStatus, Forecast
 from hopfleet.net import Method, Role
+from hopfleet.shard import reports
 
 MAX_NEWS_BYTES = 256 << 20
 MAX_LISTING_BYTES = 256 << 20
@@ -46,6 +48,16 @@ class RoundReport(msgspec.Struct):
     report: Report
 
 
+class RoundBooking(msgspec.Struct, array_like=True):
+    round: int
+    booking: Booking
+
+
+class Consultation(msgspec.Struct):
+    round: int
+    report: reports.Report
+
+
 class WorkerStatus(msgspec.Struct):
     shard: ShardStatus
     vantages: list[str]
@@ -66,6 +78,8 @@ STAGE = Method("replica.stage", int, str)
 
 # Workers. The number is the round that the caller means.
 REPORT = Method("keeper.report", RoundReport, Advice, max_bytes=MAX_NEWS_BYTES)
+BOOK = Method("keeper.book", RoundBooking, Slots, max_bytes=MAX_NEWS_BYTES)
+CONSULT = Method("keeper.consult", Consultation, reports.Advice, max_bytes=MAX_NEWS_BYTES)
 DONE = Method("shard.done", int, bool)
 SHARD_STATUS = Method("shard.status", int, WorkerStatus)
 SHARD_IDENTITIES = Method("shard.identities", int, list[RouterLoad], max_bytes=MAX_LISTING_BYTES)

@@ -1,15 +1,12 @@
 """The processes that give a planner shard or the keeper a clock, a port and a disk."""
 
 import asyncio
-import dataclasses
 import gc
 import logging
 from collections.abc import Callable, Coroutine
 from contextlib import closing
 from time import monotonic
 from typing import Any, NoReturn
-
-import msgspec
 
 from hopfleet.agent.process import EXCHANGE
 from hopfleet.control.tenure import Vacancy
@@ -19,7 +16,7 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mandate import Mandate
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
 from hopfleet.core.errors import HopfleetError, InputError
-from hopfleet.core.job import Job, Targets
+from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Result
 from hopfleet.core.reports import Advice, RouterLoad
 from hopfleet.net import (
@@ -36,6 +33,7 @@ from hopfleet.net.ports import reserve
 from hopfleet.planner.keeper import FOLLOWED, Keeper
 from hopfleet.planner.memory import Memory
 from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
+from hopfleet.shard import switch
 from hopfleet.store import Fenced
 
 # Between the starts of two batches. Reading costs by the batch, so a long round saves less often.
@@ -52,7 +50,11 @@ async def run_worker(config: Config, replica: str, duty: Duty, vacancy: Vacancy)
     """Hold one role until the round is over or another takes it."""
     if not duty.standby:
         gc.disable()  # see _Worker._collect
-    kind = _KeeperWorker if vacancy.role == KEEPER else _ShardWorker
+    kind: type[_Worker] = _KeeperWorker if vacancy.role == KEEPER else _ShardWorker
+    if switch.IS_ON:
+        from hopfleet.coordinator.next_worker import KeeperWorker, ShardWorker
+
+        kind = KeeperWorker if vacancy.role == KEEPER else ShardWorker
     try:
         await kind(config, replica, duty, vacancy).run()
     except Fenced as error:
@@ -100,14 +102,7 @@ class _Worker:
 
     async def _load_job(self) -> Job:
         job = await saved_job(self.store, self.duty.round % STANDBY)
-        if not self.duty.standby:
-            return job
-        columns = (getattr(job.targets, each.name) for each in dataclasses.fields(Targets))
-        return dataclasses.replace(
-            job,
-            targets=Targets(*(column[:0].copy() for column in columns)),
-            settings=msgspec.structs.replace(job.settings, shards=1),
-        )
+        return job.without_targets() if self.duty.standby else job
 
     async def _recall(self) -> Memory | None:
         if not (version := self.mandate.state.version):

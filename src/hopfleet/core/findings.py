@@ -43,6 +43,17 @@ class Ending(IntEnum):
     INCONCLUSIVE = 9
 
 
+class LimitKind(IntEnum):
+    """What a router's learned limit applies to."""
+
+    TOTAL = 0
+    SOURCE = 1
+    UNREACHABLES = 2
+
+
+LimitRow: TypeAlias = tuple[bytes, int, float | None, int]
+
+
 class Stage(IntEnum):
     """Work on a tree that follows its spanning or grafting."""
 
@@ -130,6 +141,9 @@ SCHEMAS: dict[str, pa.Schema] = {
     "searches": _schema(near=ADDRESS, far=ADDRESS),
     # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.
     "identities": _schema(address=ADDRESS, identity=ADDRESS),
+    # Limits that were learned: `kind` is a LimitKind, and `rate` is null for none.
+    # The last row of an (address, kind) stands.
+    "limits": _schema(address=ADDRESS, kind=_U8, rate=pa.float32(), patience=_U16),
     # What alias probes showed. `alias` is a confirmed alias, or null.
     "aliases": _schema(address=ADDRESS, signals=_U8, alias=ADDRESS),
 }

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields, replace
 from typing import TYPE_CHECKING, Literal
 
 import msgspec
@@ -99,6 +99,12 @@ class Job:
     watched: tuple[tuple[int, int], ...] = ()  # (vantage id, prefix id), to be traced in full
     origins: Origins = field(default_factory=Origins)
     standing: Standing | None = None
+
+    def without_targets(self) -> Job:
+        """For one shard that only serves others' needs, such as live traces."""
+        none = Targets(*(getattr(self.targets, each.name)[:0].copy() for each in fields(Targets)))
+        settings = msgspec.structs.replace(self.settings, shards=1)
+        return replace(self, targets=none, settings=settings, watched=())
 
     @property
     def schedule(self) -> Schedule | None:

@@ -49,6 +49,8 @@ class RouterLoad(msgspec.Struct):
     waiting: int  # probes deferred for it
     backed_off: bool  # it seems tighter than configured
     known_s: float  # how long it has been known
+    source_rate: float | None = None  # the limit that it seems to have for each vantage
+    unreachable_rate: float | None = None  # and for Destination Unreachables
 
     @property
     def pressure(self) -> float:

@@ -18,6 +18,7 @@ from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.estimate import estimate
 from hopfleet.maps.hops import Selection, Tally, add_up, select, write_hops
 from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage
+from hopfleet.maps.limits import write_limits
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
 from hopfleet.maps.merges import find_merges
 from hopfleet.maps.spelling import prefix_column
@@ -60,6 +61,7 @@ def build(
         for name, table in tables.items():
             pq.write_table(table, out_dir / f"{name}.parquet", compression="zstd")
         quality = estimate(index, len(job.vantages), found["checks"], tally.sample, book)
+        write_limits(out_dir, found["limits"])
         stored.result()
         checksum = write_checksums(out_dir, pool)
     manifest = Manifest(

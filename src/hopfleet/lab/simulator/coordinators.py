@@ -2,11 +2,12 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import msgspec
 
 from hopfleet.control.tenure import MAX_DRIFT, RENEW_S, TERM_S
+from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant
@@ -14,6 +15,8 @@ from hopfleet.core.reports import Advice, Report
 from hopfleet.lab.simulator.world import Process, World
 from hopfleet.planner.keeper import Keeper
 from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
+from hopfleet.shard import keeper as next_keeper
+from hopfleet.shard import shard as next_shard
 
 TAKE_OVER_S = TERM_S * (1 + MAX_DRIFT)  # after the last renewal
 KEEPER_STEP_S = 0.08  # about what one takes a real keeper that is catching up
@@ -22,7 +25,7 @@ BUSY_TICK_S = 0.001
 SAVE_EVERY_S = 0.1
 SAVE_S = 0.02  # until a majority has fsynced
 
-Message = TypeVar("Message", Report, Advice)
+Message = TypeVar("Message")
 H = TypeVar("H", bound="Holder")
 
 
@@ -37,6 +40,7 @@ class Fleet:
         previous: object,
         make_shard: Callable[..., Shard],
         make_keeper: Callable[..., Keeper],
+        books: bool = False,
     ) -> None:
         self.world, self.job, self.round, self.previous = world, job, round, previous
         self.make_shard, self.make_keeper = make_shard, make_keeper
@@ -44,8 +48,10 @@ class Fleet:
         indices = range(job.settings.shards)
         self.saved: list[list[Findings]] = [[] for _ in indices]
         self.unfinished = set(indices)
-        self.keeper = Post(self, KeeperProcess)
-        self.shards = [Post(self, partial(ShardProcess, index=index)) for index in indices]
+        keeper: type[KeeperProcess] = NextKeeperProcess if books else KeeperProcess
+        shard: type[ShardProcess] = NextShardProcess if books else ShardProcess
+        self.keeper = Post(self, keeper)
+        self.shards = [Post(self, partial(shard, index=index)) for index in indices]
 
     @property
     def batches(self) -> list[Findings]:
@@ -171,6 +177,58 @@ class ShardProcess(Holder):
         elif stored:
             self.after(SAVE_S, self.shard.mark_saved)
             self.after(SAVE_EVERY_S, self._take_batch)
+
+
+class NextKeeperProcess(KeeperProcess):
+    keeper: next_keeper.Keeper  # type: ignore[assignment]
+
+    def book(self, booking: Booking) -> Slots:
+        return self.keeper.book(_carried(booking), self.clock(), self.authority_until)
+
+    def exchange(self, report: Any) -> Any:
+        return _carried(self.keeper.exchange(report, self.clock()))
+
+    def _tick(self) -> None:
+        self.keeper.tick(self.clock())
+        self.after(next_keeper.RESOLVE_S, self._tick)
+
+
+class NextShardProcess(ShardProcess):
+    shard: next_shard.Shard  # type: ignore[assignment]
+    _is_booking = False
+
+    def _tick(self) -> None:
+        self.shard.tick(now := self.clock())
+        if not self._is_booking and (booking := self.shard.booking(now, self.authority_until)):
+            keeper: Any = self.fleet.keeper.holder
+            self._is_booking = True
+            self.call(keeper, keeper.book, booking, self._lease, CALL_TIMEOUT_S)
+        self._dispatch()
+        if self.shard.done and self.epoch == self._post.epoch:
+            self.fleet.unfinished.discard(self._index)
+        self.after(BUSY_TICK_S if self.shard.busy else next_shard.TICK_S, self._tick)
+
+    def _lease(self, _: Booking, slots: Slots | None) -> None:
+        self._is_booking = False
+        if slots is not None:
+            self.shard.lease(slots, self.clock(), self.authority_until)
+            self._dispatch()
+
+    def _dispatch(self) -> None:
+        if (now := self.clock()) < self.authority_until:
+            self.shard.dispatch(now)
+
+    def _report(self) -> None:
+        keeper, now = self.fleet.keeper.holder, self.clock()
+
+        def follow(_: Any, advice: Any) -> None:
+            if advice is not None:
+                self.shard.follow(advice, self.clock())
+            is_current = advice is None or advice.current
+            self.at(now + (next_shard.REPORT_S if is_current else BUSY_TICK_S), self._report)
+
+        report: Any = _carried(self.shard.report(now))
+        self.call(keeper, keeper.exchange, report, follow, CALL_TIMEOUT_S)
 
 
 def _carried(message: Message) -> Message:

@@ -1,0 +1,536 @@
+/* The booking loop: timelines, queues and tallies. _calendar.pyi documents the types, and the
+ * Python around it decides every rate. In Python the same loop would need several cores. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <math.h>
+#include <structmember.h>
+
+#define GRAIN_S 0.01   /* a booking's time may begin this much early, and end this much late */
+#define WINDOW_S 0.1   /* how far beyond its earliest slot a claim may book */
+#define MOST_DEBT_S 3.0
+#define UNLIKELY 0.25  /* such claims cost a router little, and so go first there */
+#define ROUNDING_S 1e-7
+enum { MOST_NAMED = 16, MOST_POOLS = 4, MOST_ENTRIES = 128, MOST_WINDOWS = 5, MOVES_PER_TURN = 256 };
+enum { LIVE = 1, ALIAS = 2 };
+
+typedef struct { double start, end; } Span;
+typedef struct Claim Claim;
+typedef struct { int tier; Claim *claim; } Waiter;
+
+typedef struct {
+    PyObject_HEAD
+    Span *spans; /* taken time: disjoint and in order */
+    Waiter *queue; /* a heap */
+    int taken, span_room, waiting, queue_room;
+    double slot_s, token_s, theta, opens_at, turn_at;
+    double replies, queued, review_replies, review_load, booked, heard; /* of a router */
+    double trials, recent, tried_at, left_out; /* of a pool */
+    PyObject *host, *likely;
+    char limited, listed_to_serve;
+} Account;
+
+typedef struct { PyObject_HEAD PyObject *address; Account *router; double replies, queued; } Interface;
+typedef struct { PyObject_HEAD PyObject *slots; double lead_s, queue_lead_s; char gone; } Client;
+
+typedef struct {
+    PyObject_HEAD
+    PyObject *interfaces, *pools, *gates, *to_serve, *to_review, *strays, *watched;
+    Account *fleet;
+    double unseen, memory_s, least_doubt, until;
+    long long serial;
+} Clerk;
+
+/* Who may answer a probe, as its planner sees it. */
+typedef struct {
+    Account *pools[MOST_POOLS];
+    int pooled, named;
+    double doubt;
+    struct { Interface *interface; double chance; } footprint[MOST_NAMED];
+} Outlook;
+
+struct Claim {
+    PyObject *wish;
+    Client *client;
+    long long serial;
+    double rank, not_before, delay_s;
+    int flags, moves;
+    Outlook outlook;
+};
+
+typedef struct { Account *account; double chance, level_chance, cost_s; int tier; } Entry;
+typedef struct { Entry at[MOST_ENTRIES]; int count; } Entries;
+
+static PyTypeObject AccountType, InterfaceType, ClientType, ClerkType;
+
+static void *grown(void *items, int *room, size_t size) {
+    *room = 2 * *room + 2;
+    if (!(items = PyMem_Realloc(items, *room * size))) Py_FatalError("out of memory");
+    return items;
+}
+
+/* Timelines */
+
+static double grain(double at) { return floor(at / GRAIN_S) * GRAIN_S; }
+
+static int first_span_after(const Account *a, double at) {
+    int i = a->taken;
+    while (i && a->spans[i - 1].end >= at) i--;
+    return i;
+}
+
+/* When `cost_s` of free time from `at` on would be used up. */
+static double finish(const Account *a, double at, double cost_s) {
+    for (int i = first_span_after(a, at); i < a->taken && a->spans[i].start < at + cost_s; i++) {
+        cost_s -= fmax(a->spans[i].start - at, 0);
+        at = a->spans[i].end;
+    }
+    return at + cost_s;
+}
+
+static double earliest(const Account *a, double at, double cost_s) {
+    at = fmax(at, a->opens_at);
+    for (double late_s; (late_s = finish(a, grain(at), cost_s) - (at + cost_s + GRAIN_S)) > ROUNDING_S;)
+        at += late_s;
+    return at;
+}
+
+/* Take the first `cost_s` of free time from `at` on, and return where it ends. */
+static double take(Account *a, double at, double cost_s, double now) {
+    Span span = {at, finish(a, at, cost_s)};
+    double end = span.end;
+    int old = first_span_after(a, fmin(now - GRAIN_S, at)), first = first_span_after(a, at), last = first;
+    for (; last < a->taken && a->spans[last].start <= end; last++) {
+        span.start = fmin(span.start, a->spans[last].start);
+        span.end = fmax(span.end, a->spans[last].end);
+    }
+    if (a->taken == a->span_room) a->spans = grown(a->spans, &a->span_room, sizeof(Span));
+    memmove(a->spans, a->spans + old, (first - old) * sizeof(Span));
+    memmove(a->spans + first - old + 1, a->spans + last, (a->taken - last) * sizeof(Span));
+    a->spans[first - old] = span;
+    a->taken += first - old + 1 - last;
+    return end;
+}
+
+static double owed_s(const Account *a, double now) {
+    double sum = 0;
+    for (int i = first_span_after(a, now); i < a->taken; i++)
+        sum += a->spans[i].end - fmax(a->spans[i].start, now);
+    return sum;
+}
+
+static void owe(Account *a, double cost_s, double now) {
+    if (cost_s > 0 && owed_s(a, now) < MOST_DEBT_S) take(a, now, cost_s, now);
+}
+
+/* The larger of a probe's part of the share, and its effective bandwidth at the bucket. */
+static double cost_s(const Account *a, double chance) {
+    double cost = chance * a->slot_s;
+    if (a->theta && chance < 1)
+        cost = fmax(cost, log1p(chance * expm1(a->theta)) / a->theta * a->token_s);
+    return a->heard > a->booked ? cost * a->heard / a->booked : cost;
+}
+
+/* Queues */
+
+static int precedes(Waiter a, Waiter b) {
+    if (a.tier != b.tier) return a.tier < b.tier;
+    if (a.claim->rank != b.claim->rank) return a.claim->rank < b.claim->rank;
+    return a.claim->serial < b.claim->serial;
+}
+
+static int enqueue(Clerk *clerk, Account *a, Waiter waiter) {
+    if (a->waiting == a->queue_room) a->queue = grown(a->queue, &a->queue_room, sizeof(Waiter));
+    int i = a->waiting++;
+    for (; i && precedes(waiter, a->queue[(i - 1) / 2]); i = (i - 1) / 2) a->queue[i] = a->queue[(i - 1) / 2];
+    a->queue[i] = waiter;
+    if (!i) a->turn_at = -INFINITY;
+    if (a->listed_to_serve) return 0;
+    a->listed_to_serve = 1;
+    return PyList_Append(clerk->to_serve, (PyObject *)a);
+}
+
+static Claim *dequeue(Account *a) {
+    Claim *first = a->queue[0].claim;
+    Waiter last = a->queue[--a->waiting];
+    int i = 0;
+    for (int child; (child = 2 * i + 1) < a->waiting; i = child) {
+        child += child + 1 < a->waiting && precedes(a->queue[child + 1], a->queue[child]);
+        if (!precedes(a->queue[child], last)) break;
+        a->queue[i] = a->queue[child];
+    }
+    a->queue[i] = last;
+    return first;
+}
+
+/* Claims */
+
+static PyObject *look_up(PyObject *table, PyObject *key) {
+    PyObject *value = PyDict_GetItemWithError(table, key);
+    return value ? Py_NewRef(value) : PyObject_GetItem(table, key);
+}
+
+static void release(Outlook *o) {
+    while (o->pooled) { o->pooled--; Py_DECREF(o->pools[o->pooled]); }
+    while (o->named) { o->named--; Py_DECREF(o->footprint[o->named].interface); }
+}
+
+static int read_outlook(Clerk *clerk, PyObject *keys, PyObject *footprint, Outlook *o) {
+    double surest = 0, chance;
+    PyObject *address, *found;
+    o->pooled = o->named = 0;
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(keys) && i < MOST_POOLS; i++) {
+        if (!(found = look_up(clerk->pools, PyTuple_GET_ITEM(keys, i)))) return -1;
+        o->pools[o->pooled++] = (Account *)found;
+    }
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(footprint) && o->named < MOST_NAMED; i++) {
+        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(footprint, i), "Od", &address, &chance)) return -1;
+        if (address == Py_None || !(chance > 0)) continue;
+        if (!(found = look_up(clerk->interfaces, address))) return -1;
+        o->footprint[o->named].interface = (Interface *)found;
+        o->footprint[o->named++].chance = fmin(chance, 1);
+    }
+    for (int i = 0; i < o->named; i++) {
+        chance = 0;
+        for (int j = i; j < o->named; j++)
+            if (o->footprint[j].interface->router == o->footprint[i].interface->router)
+                chance += o->footprint[j].chance;
+        surest = fmax(surest, chance);
+    }
+    o->doubt = fmax(1 - surest, clerk->least_doubt);
+    return 0;
+}
+
+static int review_if_due(Clerk *clerk, Account *router) {
+    if (router->replies < router->review_replies && router->replies + router->queued < router->review_load) return 0;
+    router->review_replies = router->review_load = INFINITY;
+    return PyList_Append(clerk->to_review, (PyObject *)router);
+}
+
+static int count_queued(Clerk *clerk, const Outlook *o, int sign) {
+    for (int i = 0; i < o->named; i++) {
+        Interface *interface = o->footprint[i].interface;
+        interface->queued += sign * o->footprint[i].chance;
+        interface->router->queued += sign * o->footprint[i].chance;
+        if (sign > 0 && review_if_due(clerk, interface->router)) return -1;
+    }
+    return 0;
+}
+
+static void discard(Claim *claim) {
+    count_queued(NULL, &claim->outlook, -1);
+    release(&claim->outlook);
+    Py_DECREF(claim->wish);
+    Py_DECREF(claim->client);
+    PyMem_Free(claim);
+}
+
+static Entry *entry_of(Entries *entries, Account *account) {
+    for (int i = 0; i < entries->count; i++)
+        if (entries->at[i].account == account) return &entries->at[i];
+    if (entries->count == MOST_ENTRIES) Py_FatalError("a probe has too many accounts");
+    entries->at[entries->count] = (Entry){account, 0, 0, 0, 2};
+    return &entries->at[entries->count++];
+}
+
+/* One witness's chances add up over a router's interfaces. Of several, the highest counts. */
+static void foresee(Entries *entries, Interface *interface, double chance) {
+    Entry *entry = entry_of(entries, interface->router);
+    entry->level_chance += chance;
+    entry->chance = fmax(entry->chance, fmin(entry->level_chance, 1));
+}
+
+static void foresee_by_pool(Entries *entries, const Account *pool, double doubt) {
+    if (!pool->likely) return;
+    for (int i = 0; i < entries->count; i++) entries->at[i].level_chance = 0;
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(pool->likely); i++) {
+        PyObject *pair = PyTuple_GET_ITEM(pool->likely, i);
+        double share = PyFloat_AS_DOUBLE(PyTuple_GET_ITEM(pair, 1)) / pool->trials;
+        foresee(entries, (Interface *)PyTuple_GET_ITEM(pair, 0), doubt * share);
+    }
+}
+
+static void foresee_by_planner(Entries *entries, const Outlook *o) {
+    entries->count = 0;
+    for (int i = 0; i < o->named; i++) foresee(entries, o->footprint[i].interface, o->footprint[i].chance);
+}
+
+static double recent_trials(const Clerk *clerk, const Account *pool, double now) {
+    return pool->recent ? pool->recent * exp((pool->tried_at - now) / clerk->memory_s) : 0;
+}
+
+/* Every account that a claim needs now, and what it costs there. The routers keep them alive. */
+static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries) {
+    const Outlook *o = &claim->outlook;
+    foresee_by_planner(entries, o);
+    for (int i = 0; i < o->pooled; i++) foresee_by_pool(entries, o->pools[i], o->doubt);
+    int routers = entries->count;
+    for (int i = 0; i < routers; i++) {
+        Entry *entry = &entries->at[i], *other;
+        Account *router = entry->account;
+        entry->tier = entry->chance < UNLIKELY ? 1 : 2;
+        if (router->limited || claim->flags & ALIAS) {
+            PyObject *gates = PyObject_CallFunction(clerk->gates, "OO", router, claim->wish);
+            if (!gates) return -1;
+            for (Py_ssize_t j = 0; j < PyList_GET_SIZE(gates); j++) {
+                other = entry_of(entries, (Account *)PyList_GET_ITEM(gates, j));
+                other->chance = entry->chance, other->tier = entry->tier;
+            }
+            Py_DECREF(gates);
+            if (claim->flags & ALIAS && !o->pooled) entry->chance = 0; /* it draws no error */
+        }
+        if (router->host && entry->chance) {
+            other = entry_of(entries, (Account *)router->host);
+            other->chance = fmin(other->chance + entry->chance, 1), other->tier = 1;
+        }
+    }
+    for (int i = 0; i < o->pooled; i++) {
+        Account *pool = o->pools[i];
+        double share = clerk->unseen / (recent_trials(clerk, pool, now) + clerk->unseen);
+        if (pool->left_out) share += pool->left_out / pool->trials;
+        entry_of(entries, pool)->chance = o->doubt * fmin(share, 1 / o->doubt);
+    }
+    if (o->pooled) entry_of(entries, clerk->fleet)->chance = 1;
+    for (int i = 0; i < entries->count; i++) {
+        Entry *entry = &entries->at[i];
+        entry->cost_s = cost_s(entry->account, entry->chance);
+        if (claim->flags & LIVE) entry->tier = 0;
+    }
+    return 0;
+}
+
+static void tally(Account *router, double booked, double heard) {
+    double kept = 1 - booked / 100; /* so about the last hundred replies count */
+    router->booked = router->booked * kept + booked;
+    router->heard = router->heard * kept + heard;
+}
+
+static int commit(Claim *claim, const Entries *entries, double arrival, double now) {
+    for (int i = 0; i < entries->count; i++) {
+        const Entry *entry = &entries->at[i];
+        if (!entry->cost_s) continue;
+        /* The invariant: every booking has time of its own, right where it arrives. */
+        double end = take(entry->account, grain(arrival), entry->cost_s, now);
+        if (end > arrival + entry->cost_s + GRAIN_S + 2 * ROUNDING_S) {
+            PyErr_SetString(PyExc_AssertionError, "a calendar was overbooked");
+            return -1;
+        }
+        tally(entry->account, entry->chance, 0);
+    }
+    PyObject *slot = Py_BuildValue("Od", PyTuple_GET_ITEM(claim->wish, 0), arrival - claim->delay_s);
+    int failed = !slot || PyList_Append(claim->client->slots, slot);
+    Py_XDECREF(slot);
+    discard(claim);
+    return -failed;
+}
+
+typedef enum { FAILED = -1, BOOKED, MOVED, STAYS } Fate;
+
+/* Book a claim, or queue it at the account that holds it up. `turn` is the one that it waited at. */
+static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
+    Entries entries;
+    if (price(clerk, claim, now, &entries)) return FAILED;
+    Client *client = claim->client;
+    double from = fmax(claim->not_before, now + client->lead_s) + claim->delay_s;
+    if (turn) from = fmax(from, now + client->queue_lead_s);
+    /* One that two busy routers pass back and forth looks ever further ahead. */
+    double limit = fmin(from + WINDOW_S * fmin(claim->moves + 1, MOST_WINDOWS), clerk->until);
+    double arrival = from;
+    Entry *blocking = NULL;
+    for (int i = 0; i < entries.count; i++) {
+        Entry *entry = &entries.at[i];
+        Account *a = entry->account;
+        if (!entry->cost_s) continue;
+        if (a == turn && (arrival = earliest(a, from, entry->cost_s)) > from + WINDOW_S) {
+            enqueue(clerk, a, (Waiter){entry->tier, claim});
+            a->turn_at = now + fmin(arrival - from - WINDOW_S, WINDOW_S);
+            return STAYS;
+        }
+        if (a != turn && a->waiting && precedes(a->queue[0], (Waiter){entry->tier, claim}))
+            if (!blocking || a->waiting > blocking->account->waiting) blocking = entry;
+    }
+    for (int i = 0, agreed = 0; !blocking && agreed < entries.count; i = (i + 1) % entries.count) {
+        Entry *entry = &entries.at[i];
+        double at = entry->cost_s ? earliest(entry->account, arrival, entry->cost_s) : arrival;
+        agreed = at > arrival ? 1 : agreed + 1;
+        if (entry->cost_s && (arrival = at) > limit) blocking = entry, claim->moves += turn != NULL;
+    }
+    if (!blocking) return commit(claim, &entries, arrival, now) ? FAILED : BOOKED;
+    if (enqueue(clerk, blocking->account, (Waiter){blocking->tier, claim})) return FAILED;
+    return blocking->account == turn ? STAYS : MOVED;
+}
+
+/* The clerk's methods */
+
+static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
+    Client *client;
+    PyObject *wishes, *id, *vantage, *keys, *footprint;
+    double now, hold_s;
+    if (!PyArg_ParseTuple(args, "O!O!d", &ClientType, &client, &PyList_Type, &wishes, &now)) return NULL;
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(wishes); i++) {
+        Claim claim = {PyList_GET_ITEM(wishes, i), client, clerk->serial++};
+        if (!PyArg_ParseTuple(claim.wish, "OOidddO!O!", &id, &vantage, &claim.flags, &claim.rank, &hold_s,
+                              &claim.delay_s, &PyTuple_Type, &keys, &PyTuple_Type, &footprint) ||
+            read_outlook(clerk, keys, footprint, &claim.outlook) || count_queued(clerk, &claim.outlook, 1))
+            return NULL;
+        claim.not_before = now + client->lead_s + hold_s;
+        size_t size = (char *)&claim.outlook.footprint[claim.outlook.named] - (char *)&claim;
+        Claim *kept = PyMem_Malloc(size);
+        if (!kept) return PyErr_NoMemory();
+        Py_INCREF(claim.wish);
+        Py_INCREF(client);
+        if (attempt(clerk, memcpy(kept, &claim, size), NULL, now) == FAILED) return NULL;
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *clerk_serve(Clerk *clerk, PyObject *arg) {
+    double now = PyFloat_AsDouble(arg);
+    PyObject *accounts = clerk->to_serve;
+    if (PyErr_Occurred()) return NULL;
+    for (Py_ssize_t i = PyList_GET_SIZE(accounts) - 1; i >= 0; i--) {
+        Account *a = (Account *)PyList_GET_ITEM(accounts, i);
+        for (int moves = 0; a->waiting && a->turn_at <= now && moves < MOVES_PER_TURN;) {
+            Claim *claim = dequeue(a);
+            Fate fate = claim->client->gone ? discard(claim), BOOKED : attempt(clerk, claim, a, now);
+            if (fate == FAILED) return NULL;
+            moves += fate == STAYS ? MOVES_PER_TURN : fate == MOVED;
+        }
+        if (a->waiting) continue;
+        a->listed_to_serve = 0;
+        Py_ssize_t last = PyList_GET_SIZE(accounts) - 1;
+        PyList_SetItem(accounts, i, Py_NewRef(PyList_GET_ITEM(accounts, last)));
+        if (PyList_SetSlice(accounts, last, last + 1, NULL)) return NULL;
+    }
+    Py_RETURN_NONE;
+}
+
+static int hear(Clerk *clerk, const Outlook *o, Interface *interface, PyObject *answer, double now) {
+    Account *router = interface->router;
+    Entries entries;
+    foresee_by_planner(&entries, o);
+    Entry *entry = entry_of(&entries, router);
+    double weight = 1 - 2 * entry->chance;
+    /* The narrowest pool corrects the planner. A wider one learns only what none before it named. */
+    for (int i = 0; i < o->pooled && weight > 0 && !(i && entry->chance); i++) {
+        PyObject *stray = Py_BuildValue("OOd", o->pools[i], interface, weight);
+        if (!stray || PyList_Append(clerk->strays, stray)) return -1;
+        Py_DECREF(stray);
+        foresee_by_pool(&entries, o->pools[i], o->doubt);
+    }
+    if (!entry->chance) { /* a surprise, for which the router's booked probes make way */
+        owe(router, cost_s(router, 1), now);
+        router->recent = recent_trials(clerk, router, now) + 1, router->tried_at = now;
+        if (router->host) owe((Account *)router->host, cost_s((Account *)router->host, 1), now);
+    } else {
+        tally(router, 0, 1);
+    }
+    interface->replies++;
+    router->replies++;
+    clerk->fleet->replies++;
+    if (router->limited && PyList_Append(clerk->watched, answer)) return -1;
+    return review_if_due(clerk, router);
+}
+
+static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
+    PyObject *answers, *responder, *vantage, *refused, *at, *keys, *footprint;
+    double now;
+    if (!PyArg_ParseTuple(args, "O!d", &PyList_Type, &answers, &now)) return NULL;
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(answers); i++) {
+        PyObject *answer = PyList_GET_ITEM(answers, i);
+        Outlook o;
+        if (!PyArg_ParseTuple(answer, "OOOOO!O!", &responder, &vantage, &refused, &at, &PyTuple_Type, &keys,
+                              &PyTuple_Type, &footprint) || read_outlook(clerk, keys, footprint, &o))
+            return NULL;
+        for (int j = 0; j < o.pooled; j++) {
+            Account *pool = o.pools[j];
+            pool->trials += o.doubt;
+            pool->recent = recent_trials(clerk, pool, now) + o.doubt, pool->tried_at = now;
+        }
+        clerk->fleet->trials++;
+        if (responder != Py_None) {
+            PyObject *interface = look_up(clerk->interfaces, responder);
+            if (!interface || hear(clerk, &o, (Interface *)interface, answer, now)) return NULL;
+            Py_DECREF(interface);
+        }
+        release(&o);
+    }
+    Py_RETURN_NONE;
+}
+
+static PyObject *account_owe(Account *a, PyObject *args) {
+    double cost, now;
+    if (!PyArg_ParseTuple(args, "dd", &cost, &now)) return NULL;
+    owe(a, cost, now);
+    Py_RETURN_NONE;
+}
+
+static PyObject *account_owed_s(Account *a, PyObject *args) {
+    double now;
+    return PyArg_ParseTuple(args, "d", &now) ? PyFloat_FromDouble(owed_s(a, now)) : NULL;
+}
+
+/* Types */
+
+static void account_free(Account *a) {
+    while (a->waiting) discard(dequeue(a));
+    PyMem_Free(a->spans);
+    PyMem_Free(a->queue);
+    Py_XDECREF(a->host);
+    Py_XDECREF(a->likely);
+    Py_TYPE(a)->tp_free(a);
+}
+
+/* For the types that own nothing but their members. */
+static void plain_free(PyObject *self) {
+    PyTypeObject *type = Py_TYPE(self);
+    while (type->tp_dealloc != plain_free) type = type->tp_base;
+    for (PyMemberDef *member = type->tp_members; member->name; member++)
+        if (member->type == T_OBJECT_EX) Py_XDECREF(*(PyObject **)((char *)self + member->offset));
+    Py_TYPE(self)->tp_free(self);
+}
+
+#define NUMBER(type, name) {#name, T_DOUBLE, offsetof(type, name)}
+#define OBJECT(type, name) {#name, T_OBJECT_EX, offsetof(type, name)}
+#define FLAG(type, name) {#name, T_BOOL, offsetof(type, name)}
+#define TYPE(name, free, methods, ...) \
+    static PyTypeObject name##Type = { \
+        PyVarObject_HEAD_INIT(NULL, 0) .tp_name = "hopfleet.budget._calendar." #name, \
+        .tp_basicsize = sizeof(name), .tp_flags = Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE, \
+        .tp_new = PyType_GenericNew, .tp_dealloc = (destructor)free, .tp_methods = methods, \
+        .tp_members = (PyMemberDef[]){__VA_ARGS__, {NULL}}}
+
+static PyMethodDef account_methods[] = {
+    {"owe", (PyCFunction)account_owe, METH_VARARGS},
+    {"owed_s", (PyCFunction)account_owed_s, METH_VARARGS},
+    {NULL},
+};
+static PyMethodDef clerk_methods[] = {
+    {"submit", (PyCFunction)clerk_submit, METH_VARARGS},
+    {"serve", (PyCFunction)clerk_serve, METH_O},
+    {"settle", (PyCFunction)clerk_settle, METH_VARARGS},
+    {NULL},
+};
+
+TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, token_s),
+     NUMBER(Account, theta), NUMBER(Account, opens_at), NUMBER(Account, replies), NUMBER(Account, queued),
+     NUMBER(Account, review_replies), NUMBER(Account, review_load), NUMBER(Account, booked), NUMBER(Account, heard), NUMBER(Account, trials),
+     NUMBER(Account, recent), NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, host),
+     OBJECT(Account, likely), FLAG(Account, limited), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
+TYPE(Interface, plain_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
+     NUMBER(Interface, replies), NUMBER(Interface, queued));
+TYPE(Client, plain_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s), NUMBER(Client, queue_lead_s),
+     FLAG(Client, gone));
+TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools), OBJECT(Clerk, gates),
+     OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, strays), OBJECT(Clerk, watched),
+     OBJECT(Clerk, fleet), NUMBER(Clerk, unseen), NUMBER(Clerk, memory_s), NUMBER(Clerk, least_doubt),
+     NUMBER(Clerk, until));
+
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL, -1};
+
+PyMODINIT_FUNC PyInit__calendar(void) {
+    PyObject *module = PyModule_Create(&definition);
+    PyTypeObject *types[] = {&AccountType, &InterfaceType, &ClientType, &ClerkType};
+    for (int i = 0; module && i < 4; i++)
+        if (PyModule_AddType(module, types[i])) Py_CLEAR(module);
+    return module;
+}

@@ -1,0 +1,75 @@
+from collections.abc import Callable, Hashable
+from typing import Any
+
+from hopfleet.budget.pools import Pool
+from hopfleet.budget.routers import Router
+from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import Answer, Claim
+
+class Account:
+    """A timeline of which each booking takes a piece, and the claims that wait for one."""
+
+    slot_s: float  # what a probe takes that surely comes here
+    token_s: float  # with `theta`, what a less sure one takes of the bucket; see `pace.Pace`
+    theta: float
+    opens_at: float
+    @property
+    def waiting(self) -> int: ...
+    def owe(self, cost_s: float, now: float) -> None:
+        """Take the first free time, for something that has happened already."""
+
+    def owed_s(self, now: float) -> float: ...
+
+    # Of a router.
+    replies: float
+    queued: float  # the chances of claims that have no slot yet
+    review_replies: float  # at which it is put in `Clerk.to_review`
+    review_load: float  # likewise, for the sum of those two
+    booked: float  # recent replies, as foreseen
+    heard: float  # and as they came. Costs rise by any excess, and never fall.
+    host: Account  # is charged as well. Delete it for none.
+    limited: bool  # it has `Clerk.gates`, and its answers go to `Clerk.watched`
+
+    # Of a pool. A probe counts by its doubt: the chance that its likeliest router does not answer.
+    trials: float
+    recent: float  # trials, fading from `tried_at` on; of a router, its surprises
+    tried_at: float
+    likely: tuple[tuple[Interface, float], ...]  # and their counts among the trials
+    left_out: float  # the highest count of any other
+
+class Interface:
+    address: Address
+    router: Router
+    replies: float
+    queued: float
+
+class Client:
+    slots: list[tuple[int, float]]  # claims' ids, and when to send
+    lead_s: float  # from a booking to its earliest sending
+    queue_lead_s: float  # to its earliest arrival, if it had to wait
+    gone: bool  # its claims are void
+
+class Clerk:
+    """Set every attribute before the first call. The two tables make what they are missing."""
+
+    interfaces: dict[Address, Interface]
+    pools: dict[Hashable, Pool]
+    fleet: Account  # charged for every probe that may draw an error
+    gates: Callable[[Any, Claim], list[Account]]  # further accounts to charge beside a router
+    unseen: float
+    memory_s: float
+    least_doubt: float
+    until: float  # no probe arrives later
+    to_serve: list[Account]  # those with a queue
+    to_review: list[Router]
+    strays: list[tuple[Pool, Interface, float]]  # replies, as far as they were not foreseen
+    watched: list[Answer]
+
+    def submit(self, client: Client, claims: list[Claim], now: float) -> None:
+        """Book each claim at all its accounts, or queue it at one that holds it up."""
+
+    def serve(self, now: float) -> None:
+        """Book what the queues allow."""
+
+    def settle(self, answers: list[Answer], now: float) -> None:
+        """Count probes that were sent, and charge surprises."""

@@ -1,0 +1,212 @@
+"""The fleet's one calendar: every shard's probes get their slots here."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Mapping
+
+from hopfleet.budget import pools
+from hopfleet.budget._calendar import Account, Clerk, Client
+from hopfleet.budget.limits import Limit, Limits
+from hopfleet.budget.routers import FIRST_PART, Router, Routers
+from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import ALIAS, BEYOND, LONGEST_DELAY_S, Booking, Claim, Miss, Slots
+from hopfleet.core.findings import LimitKind as Kind
+from hopfleet.core.findings import LimitRow
+from hopfleet.core.job import Job
+from hopfleet.core.probes import LATEST_SEND_S
+
+SERVE_S = 0.005  # between two looks at the queues
+SILENT_S = 3.0  # after which a shard's claims are void
+
+# Until aliases are resolved, replies understate what any one router gets. So the whole fleet starts
+# at one router's rate, and gains this part of it with each reply.
+FLEET_PART_PER_REPLY = 0.01
+# Alias probes seek out the very interfaces that are not yet tied together. All of them get one
+# router's rate, and as much again for so many known addresses.
+ADDRESSES_PER_ALIAS_RATE = 150
+MOST_REMEMBERED, MOST_REMEMBERED_IN_ALL = 12, 1_000  # of the last round's replies
+
+LOSS_MEMORY = 2_000  # replies
+
+
+class _Shard(Client):
+    __slots__ = ("epoch", "heard_at", "last", "serial")
+    last: Slots
+
+    def __init__(self, epoch: int) -> None:
+        self.epoch, self.serial, self.heard_at, self.slots = epoch, -1, 0.0, []
+
+
+class Calendar:
+    """`epoch` tells it from earlier ones, whose slots must all lie before its first booking."""
+
+    def __init__(self, job: Job, epoch: int, now: float) -> None:
+        self.routers = Routers(job, now)
+        self.counters: Counter[str] = Counter()
+        self.limits_changed: list[LimitRow] = []
+        self._epoch = epoch
+        self._shards: dict[int, _Shard] = {}
+        self._pools = pools.Pools(self.routers.usual.reserve, now)
+        self._aliasing = Account()
+        self._served_at = self._lead_s = 0.0
+        self._loss, self._loss_at, self._remembered = 0.0, 0.0, 0
+        self._clerk = clerk = Clerk()
+        clerk.interfaces, clerk.pools, clerk.fleet = self.routers, self._pools, Account()
+        clerk.gates = self._gates
+        clerk.unseen, clerk.memory_s = pools.UNSEEN, pools.MEMORY_S
+        clerk.least_doubt = pools.LEAST_DOUBT
+        clerk.to_serve, clerk.to_review, clerk.strays, clerk.watched = [], [], [], []
+
+    def revise(self, job: Job) -> None:
+        self.routers.revise(job)
+        self._pools.revise(self.routers.usual.reserve)
+
+    def remember(self, replies: Mapping[Address, int]) -> None:
+        """Take a head start from the last round. It is small, because routes and aliases change."""
+        for address, count in replies.items():
+            router = self.routers[address].router
+            router.remembered += min(count, MOST_REMEMBERED)
+            self.routers.review(router)
+        self._remembered = min(sum(replies.values()), MOST_REMEMBERED_IN_ALL)
+
+    def credit(self, replies: Mapping[Address, int]) -> None:
+        """Count replies that came under an earlier calendar of this round."""
+        self.routers.credit(replies)
+        self._remembered += sum(replies.values())
+
+    def restore(self, rows: Iterable[LimitRow]) -> None:
+        """Limits that were learned before. The last row of an address and kind stands."""
+        for (address, kind), (rate, patience) in {row[:2]: row[2:] for row in rows}.items():
+            if rate is not None and (limits := self._limits_of(router := self._router(address))):
+                limits.learned[Kind(kind)] = Limit(rate, patience)
+                self._impose(router)
+
+    def book(self, booking: Booking, now: float, authority_until: float) -> Slots:
+        shard = self._shards.get(booking.shard)
+        if booking.calendar != self._epoch or (shard and booking.epoch < shard.epoch):
+            return Slots(self._epoch, now, known=False)
+        if not booking.serial:
+            if shard:
+                shard.gone = True
+            shard = self._shards[booking.shard] = _Shard(booking.epoch)
+        if (
+            shard is None
+            or shard.gone
+            or booking.epoch != shard.epoch
+            or booking.serial > shard.serial + 1
+        ):
+            return Slots(self._epoch, now, known=False)
+        if booking.serial <= shard.serial:
+            return shard.last
+        shard.serial, shard.heard_at, shard.lead_s = booking.serial, now, booking.lead_s
+        # All that wait aim at one time of arrival, or those from afar would leave gaps.
+        shard.queue_lead_s = self._lead_s = booking.queue_lead_s + LONGEST_DELAY_S
+        self.routers.now, clerk = now, self._clerk
+        clerk.until = authority_until - LATEST_SEND_S
+        self._settle(booking, now)
+        clerk.submit(shard, booking.claims, now)
+        if now >= self._served_at + SERVE_S:
+            self._serve(now)
+        for router in clerk.to_review:
+            self.routers.review(router)
+        clerk.to_review.clear()
+        shard.last, shard.slots = Slots(self._epoch, now, True, shard.slots), []
+        return shard.last
+
+    @property
+    def queues(self) -> list[Account]:
+        return self._clerk.to_serve
+
+    def _serve(self, now: float) -> None:
+        self._served_at = now
+        for shard in self._shards.values():
+            shard.gone |= now > shard.heard_at + SILENT_S
+        self._pools.age(now)
+        self._clerk.serve(now)
+
+    def _settle(self, booking: Booking, now: float) -> None:
+        clerk, fleet, usual = self._clerk, self._clerk.fleet, self.routers.usual
+        for miss in booking.misses:
+            self._miss(miss, now)
+        clerk.settle(booking.answers, now)
+        for pool, interface, weight in clerk.strays:
+            router = interface.router
+            pool.learn(router.face, weight, self._price(router, now))
+        for address, vantage, refused, at, _, _ in clerk.watched:
+            assert address
+            self._hear(self._router(address), at, vantage, refused, now)
+        clerk.strays.clear()
+        clerk.watched.clear()
+        answered = (fleet.replies + 1) / (fleet.trials + 1)
+        gain = 1 + FLEET_PART_PER_REPLY * (fleet.replies + self._remembered)
+        fleet.slot_s = answered * usual.slot_s / gain
+        self._aliasing.slot_s = usual.slot_s / max(
+            len(self.routers) / ADDRESSES_PER_ALIAS_RATE, 1.5
+        )
+
+    def _price(self, router: Router, now: float) -> float:
+        """What a surprise at a router counts for. The more of its reserve is used, the more, since
+        any number of pools may be using it."""
+        reserve = router.pace.reserve
+        used = router.recent * math.exp((router.tried_at - now) / pools.MEMORY_S) / pools.MEMORY_S
+        return self.routers.usual.reserve / reserve * max(2 * used / reserve, 1.0) ** 2
+
+    def _router(self, address: Address) -> Router:
+        return self.routers[address].router
+
+    def _gates(self, router: Router, claim: Claim) -> list[Account]:
+        _, vantage, flags, *_, in_pools, _ = claim
+        gates = [self._aliasing] if flags & ALIAS else []
+        if not in_pools:
+            echoes = router.gates.get(None) or router.gates.setdefault(None, Account())
+            part = 1.0 if router.name else FIRST_PART * len(router.addresses)
+            echoes.slot_s = router.pace.slot_s / min(part, 1.0)
+            return [*gates, echoes]
+        for kind, limit in router.limits.learned.items() if router.limits else ():
+            if kind is Kind.SOURCE or (kind is Kind.UNREACHABLES and flags & BEYOND):
+                key = (kind, vantage) if kind is Kind.SOURCE else kind
+                gates.append(router.gates.get(key) or router.gates.setdefault(key, Account()))
+                self.routers.set_pace(gates[-1], self.routers.learned(limit.rate))
+        return gates
+
+    def _limits_of(self, router: Router) -> Limits | None:
+        """The inventory is believed."""
+        if router.limits is None and router.name is None:
+            router.limits, router.limited = Limits(router.pace.budget.rate), True
+        return router.limits
+
+    def _miss(self, miss: Miss, now: float) -> None:
+        address, _, refused, at = miss
+        self.counters["lost_replies"] += 1
+        replies = self._clerk.fleet.replies
+        self._loss *= math.exp((self._loss_at - replies) / LOSS_MEMORY)
+        self._loss_at = replies
+        limits = self._limits_of(router := self._router(address))
+        if limits is None or not limits.in_question:  # each router once, or a tight one would count
+            self._loss += 1 / LOSS_MEMORY
+        if limits and limits.miss(at, refused, self._loss, now + self._lead_s):
+            self._impose(router)
+
+    def _hear(self, router: Router, at: float, vantage: int, refused: bool, now: float) -> None:
+        limits = router.limits
+        if limits is None:
+            return
+        limits.hear(at, vantage, refused)
+        if not limits.in_question:
+            router.limits, router.limited = None, False
+            return
+        keys = {Kind.SOURCE: (Kind.SOURCE, vantage), Kind.UNREACHABLES: Kind.UNREACHABLES}
+        accounts = {
+            kind: router.gates.get(keys[kind]) if kind else router  # type: ignore[call-overload]
+            for kind in limits.learned
+        }
+        binding = [kind for kind, account in accounts.items() if account and account.waiting]
+        if limits.relax(binding, now + self._lead_s):
+            self._impose(router)
+
+    def _impose(self, router: Router) -> None:
+        assert router.limits
+        self.routers.review(router)
+        for kind in Kind:
+            rate, patience = router.limits.learned.get(kind) or (None, 0)
+            self.limits_changed.append((router.face.address, kind, rate, patience))

@@ -1,0 +1,57 @@
+"""The rates at which one router can safely be asked."""
+
+import math
+from functools import cache
+from typing import NamedTuple
+
+from hopfleet.core.job import Budget
+
+# How far a probe's arrival may lie from its slot: the agent's lateness, the calendar's grain, and
+# a delay to the router that was guessed wrongly.
+TIMING_SPREAD_S = 0.19
+
+# A probe that arrives at random finds the bucket empty once in e to this many.
+NATS = 18.0
+BOOKED_PART = 0.85  # of a bucket; the rest is for surprises
+MOST_THETA = 3.6  # beyond it, a remote chance would cost ten times its due
+
+RESERVE_PART = 0.8  # of the safe rate of random arrivals
+
+
+class Pace(NamedTuple):
+    """A probe with chance p takes p * slot_s of the router's time, or its effective bandwidth
+    log(1 + p * (e^theta - 1)) / theta * token_s if that is more."""
+
+    budget: Budget
+    slot_s: float
+    token_s: float
+    theta: float
+    reserve: float  # replies a second that one pool may leave unforeseen
+
+
+def slot_rate(budget: Budget, spread_s: float = TIMING_SPREAD_S) -> float:
+    """The highest even rate that no shift within `spread_s` turns into an overrun.
+
+    >>> round(slot_rate(Budget(100, 10))), round(slot_rate(Budget(1, 1)), 2)
+    (50, 0.84)
+    """
+    bucket = budget.burst / (spread_s + 1 / budget.rate)
+    whole = math.floor(budget.rate) or budget.rate
+    return min(bucket, whole / (1 + spread_s))
+
+
+@cache
+def pace(budget: Budget, share: float, nats: float = NATS) -> Pace:
+    """
+    >>> usual = pace(Budget(100, 10), 0.5)
+    >>> round(1 / usual.slot_s), round(usual.reserve)
+    (50, 20)
+    """
+    slot_s = 1 / min(slot_rate(budget), share * budget.rate)
+    # The sliding second is a bucket too, of what the share leaves.
+    room = min(BOOKED_PART * budget.burst, max(budget.rate - 1 / slot_s, 1))
+    theta = nats / room
+    token_s = 1 / budget.rate if theta <= MOST_THETA else slot_s
+    theta = min(theta, MOST_THETA)
+    random_s = math.expm1(theta) / theta * token_s
+    return Pace(budget, slot_s, token_s, theta, RESERVE_PART / max(random_s, 2 * slot_s))

@@ -1,0 +1,80 @@
+"""Where the unforeseen part of a footprint lands, judged by probes like it.
+
+A pool stands for the routers that nobody named. Those that often answer its probes are added to
+their footprints. As an account, it holds the likeliest of the rest to the reserve.
+"""
+
+import heapq
+from collections.abc import Hashable
+from operator import itemgetter
+
+from hopfleet.budget._calendar import Account, Interface
+
+# After n probes have missed a router, it is taken to get this many in every n.
+UNSEEN = 4.0
+MEMORY_S = 3.0  # of a pool's trials: about as long as a slow reply takes to be heard
+LEAST_DOUBT = 0.1  # even of a probe whose planner is sure
+LEAST_TRIALS = 30.0  # that a pool remembers, however long ago
+
+LEAST_SHARE = 0.04  # rarer routers are left out of footprints
+MOST_LIKELY = 6
+MOST_COUNTED = 64
+IDLE_S = 60.0  # after which a pool is forgotten
+
+
+class Pool(Account):
+    __slots__ = ("_counts", "_stale_at")
+
+    def __init__(self, reserve: float) -> None:
+        self.slot_s = 1 / reserve
+        self._counts: dict[Interface, float] = {}
+        self._stale_at = 0.0  # trials
+
+    def learn(self, face: Interface, weight: float, price: float) -> None:
+        """Count a reply that was not foreseen. `price` is how dear its router is just now."""
+        if self.trials > 2 * (kept := max(self.recent, LEAST_TRIALS)):
+            self._forget(kept / self.trials)
+        count = self._counts[face] = self._counts.get(face, 0.0) + weight
+        if count < LEAST_SHARE * self.trials:
+            self.left_out = max(self.left_out, weight + (count - weight) * price)
+        elif self.trials >= self._stale_at or count <= 1:
+            self._choose()
+
+    def _forget(self, part: float) -> None:
+        counts = heapq.nlargest(MOST_COUNTED, self._counts.items(), key=itemgetter(1))
+        self._counts = {face: count * part for face, count in counts}
+        self.trials *= part
+        self.left_out *= part
+        self._choose()
+
+    def _choose(self) -> None:
+        least = LEAST_SHARE * self.trials
+        common = [each for each in self._counts.items() if each[1] >= least]
+        common.sort(key=itemgetter(1), reverse=True)
+        if len(common) > MOST_LIKELY:
+            self.left_out = max(self.left_out, common[MOST_LIKELY][1])
+        self.likely = tuple(common[:MOST_LIKELY])
+        self._stale_at = 1.03 * self.trials
+
+
+class Pools(dict[Hashable, Pool]):
+    """Two generations, so that idle pools go without a search for them."""
+
+    def __init__(self, reserve: float, now: float) -> None:
+        self._reserve = reserve
+        self._older: dict[Hashable, Pool] = {}
+        self._aged_at = now
+
+    def __missing__(self, key: Hashable) -> Pool:
+        pool = self[key] = self._older.pop(key) if key in self._older else Pool(self._reserve)
+        return pool
+
+    def age(self, now: float) -> None:
+        if now > self._aged_at + IDLE_S:
+            self._older, self._aged_at = dict(self), now
+            self.clear()
+
+    def revise(self, reserve: float) -> None:
+        self._reserve = reserve
+        for pool in (*self.values(), *self._older.values()):
+            pool.slot_s = 1 / reserve

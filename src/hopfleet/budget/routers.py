@@ -1,0 +1,199 @@
+"""One account for each budget identity, and the rate that it has earned."""
+
+import math
+from collections.abc import Mapping
+
+from hopfleet.budget._calendar import Account, Interface
+from hopfleet.budget.limits import Limits
+from hopfleet.budget.pace import Pace, pace
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import LimitKind as Kind
+from hopfleet.core.job import Budget, Job
+
+# An identity may be one piece of a router whose other interfaces are not yet tied to it. So its
+# rate grows with its replies, which are also what ties pieces together. Being linear, the rates of
+# all the pieces add up to about that of the whole. In parts of the full rate:
+FIRST_PART, PART_PER_REPLY = 0.12, 0.005
+# Some routers stay in two or three pieces for good. So an identity gets only this part, and the
+# rest as its load nears the hottest one's, of which it can be no small piece.
+LEAST_TRUST, TRUSTED_LOAD = 0.4, 0.33
+
+REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
+
+# A learned limit has no known burst, and an overrun there costs only a repeat.
+LEARNED_BURST, LEARNED_NATS = 4, 3.0
+
+
+class Router(Account):
+    __slots__ = (
+        *("addresses", "face", "gates", "hosted", "identity", "known_since", "limits", "name"),
+        *("pace", "remembered"),
+    )
+    face: Interface  # names it in pools
+
+    def __init__(self, identity: Address, usual: Pace, now: float) -> None:
+        self.identity = identity
+        self.addresses: list[Address] = []
+        self.name: str | None = None  # in the inventory, which lists all its interfaces
+        self.pace = usual
+        self.known_since = now
+        self.remembered = 0.0  # the last round's replies, as far as they still count as evidence
+        self.hosted: tuple[Router, ...] = ()  # that may be pieces of it
+        self.limits: Limits | None = None
+        self.gates: dict[Kind | tuple[Kind, int] | None, Account] = {}  # None is for Echoes
+        self.booked = LEAST_REVIEW_STEP
+
+    @property
+    def rate(self) -> float:
+        """Of its budget, as configured or learned."""
+        total = self.limits.learned.get(Kind.TOTAL) if self.limits else None
+        return total.rate if total else self.pace.budget.rate
+
+
+class Routers(dict[Address, Interface]):
+    """By interface. An unknown one becomes a router of its own."""
+
+    def __init__(self, job: Job, now: float) -> None:
+        self.now = self._born = now
+        self.by_identity: dict[Address, Router] = {}
+        self.hottest_s = 0.0
+        self._hottest: Router | None = None
+        self._busiest: Router | None = None
+        self._most_load = 0.0
+        self._hosts: dict[Address, Address | None] = {}
+        self.moved: dict[Address, Address] = {}  # for the shards: interfaces' new identities
+        self.heated: dict[Address, float] = {}  # and identities' new loads, in seconds
+        self._listed: dict[Address, Address] = {}
+        self.revise(job)
+
+    def __missing__(self, address: Address) -> Interface:
+        interface = self[address] = Interface()
+        interface.address = address
+        self._join(interface, self._router(address))
+        self.review(interface.router)
+        return interface
+
+    def revise(self, job: Job) -> None:
+        """Take the budgets and the inventory from `job`."""
+        self._share = job.settings.share
+        self.usual = pace(job.settings.budget, self._share)
+        for router in self.by_identity.values():
+            router.pace, router.name = self.usual, None
+        self._listed = {a: each.addresses[0] for each in job.inventory for a in each.addresses}
+        self.identify(self._listed)
+        for each in job.inventory:
+            router = self[each.addresses[0]].router
+            router.pace, router.name = pace(each.budget, self._share), each.name
+        self.hottest_s = 0.0
+        for router in self.by_identity.values():
+            self.review(router)
+
+    def identify(self, identities: Mapping[Address, Address]) -> None:
+        """Move interfaces to their new identities. The inventory goes before any evidence."""
+        changed: dict[Router, None] = {}
+        for address, identity in identities.items():
+            identity = self._listed.get(address) or self._listed.get(identity, identity)
+            interface = self[address]
+            if (old := interface.router).identity == identity:
+                continue
+            new = self._router(identity)
+            self._leave(interface, old, new)
+            self._join(interface, new)
+            self.moved[address] = identity
+            changed[old] = changed[new] = None
+        pieces = [each.identity for router in changed for each in (router, *router.hosted)]
+        self.host({piece: self._hosts[piece] for piece in pieces if piece in self._hosts})
+        for router in changed:
+            self.review(router)
+
+    def host(self, hosts: Mapping[Address, Address | None]) -> None:
+        """Changes in the larger identity that each may be a piece of."""
+        self._hosts |= hosts
+        for identity, address in hosts.items():
+            if (piece := self.by_identity.get(identity)) is None:
+                continue
+            self._unhost(piece)
+            if address is not None and (host := self[address].router) is not piece:
+                piece.host, host.hosted = host, (*host.hosted, piece)
+                self.review(host)
+
+    def credit(self, replies: Mapping[Address, int]) -> None:
+        """Count replies that came before this calendar's time."""
+        for address, count in replies.items():
+            interface = self[address]
+            interface.replies += count
+            interface.router.replies += count
+        for router in dict.fromkeys(self[address].router for address in replies):
+            self.review(router)
+
+    def review(self, router: Router) -> None:
+        """Renew its rates, and its heat."""
+        if not router.addresses:
+            return
+        load = router.replies + router.queued
+        router.review_replies = router.replies * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
+        router.review_load = load * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
+        full = router.pace if router.rate == router.pace.budget.rate else self.learned(router.rate)
+        if load or router.hosted:
+            self._heat(router, full.slot_s)
+        if load > self._most_load or router is self._busiest:
+            self._most_load, self._busiest = load, router
+        earned = FIRST_PART + PART_PER_REPLY * (router.replies + router.remembered)
+        trusted = LEAST_TRUST + (1 - LEAST_TRUST) * load / max(TRUSTED_LOAD * self._most_load, 1)
+        self.set_pace(
+            router, full, 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
+        )
+
+    def learned(self, rate: float) -> Pace:
+        return pace(Budget(math.floor(rate), LEARNED_BURST), self._share, LEARNED_NATS)
+
+    def set_pace(self, account: Account, full: Pace, least_slot_s: float = 0.0) -> None:
+        account.slot_s = max(full.slot_s, least_slot_s)
+        account.token_s, account.theta = full.token_s, full.theta
+        account.opens_at = self._born + full.slot_s  # an earlier calendar may have taken that
+
+    def _heat(self, router: Router, slot_s: float) -> None:
+        whole = getattr(router, "host", router)
+        family = whole, *whole.hosted
+        load_s = sum([each.replies + each.queued for each in family]) * slot_s
+        for each in family:
+            self.heated[each.identity] = load_s
+        if load_s > self.hottest_s or whole is self._hottest:
+            self.hottest_s, self._hottest = load_s, whole
+
+    def _router(self, identity: Address) -> Router:
+        router = self.by_identity.get(identity)
+        if router is None:
+            router = self.by_identity[identity] = Router(identity, self.usual, self.now)
+            self.set_pace(router, self.usual)
+        return router
+
+    def _join(self, interface: Interface, router: Router) -> None:
+        if not router.addresses:
+            router.face = interface
+        router.addresses.append(interface.address)
+        router.replies += interface.replies
+        router.queued += interface.queued
+        interface.router = router
+
+    def _leave(self, interface: Interface, old: Router, new: Router) -> None:
+        """What was booked at the old account may have been for this interface."""
+        old.addresses.remove(interface.address)
+        old.replies -= interface.replies
+        old.queued -= interface.queued
+        new.known_since = min(new.known_since, old.known_since)
+        if old.addresses:
+            old.face = self[old.addresses[0]]
+        if not (old.addresses and new.addresses):
+            new.owe(old.owed_s(self.now) / old.slot_s * self.usual.slot_s, self.now)
+        if not old.addresses:
+            new.remembered += old.remembered
+            if new.limits is None and new.name is None:
+                new.limits, new.limited = old.limits, old.limited
+            self._unhost(old)
+            del self.by_identity[old.identity], old.face
+
+    def _unhost(self, piece: Router) -> None:
+        if (host := getattr(piece, "host", None)) is not None:
+            host.hosted = tuple(each for each in host.hosted if each is not piece)
+            del piece.host

@@ -1,0 +1,47 @@
+"""The exchange in which a shard gets slots from the calendar. Its rows are tuples, for speed."""
+
+from typing import TypeAlias
+
+import msgspec
+
+from hopfleet.core.addresses import Address
+
+# A claim's flags. The first two are also the booking loop's.
+LIVE = 1  # it goes ahead of the round's work
+ALIAS = 2  # it is sent to the router itself; without pools, it draws no error
+BEYOND = 4  # it is expected to pass the last router, which may refuse it
+
+LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it took this
+
+Pools: TypeAlias = tuple[bytes | int, ...]  # the narrowest first
+Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
+
+# id, vantage, flags, rank, how long until its agent can be told, its delay to the router
+Claim: TypeAlias = tuple[int, int, int, float, float, float, Pools, Chances]
+# who spent an error on a probe, its vantage, whether that was an Unreachable, its slot
+Answer: TypeAlias = tuple[Address | None, int, bool, float, Pools, Chances]
+# The same four, of a probe that drew nothing although its repeat did.
+Miss: TypeAlias = tuple[Address, int, bool, float]
+
+
+class Booking(msgspec.Struct, array_like=True):
+    """Shard to calendar. Repeat it until it is answered."""
+
+    shard: int
+    epoch: int
+    calendar: int  # the epoch of the last Slots; a calendar with another only introduces itself
+    serial: int  # 0 voids the shard's earlier claims
+    lead_s: float  # from the making of Slots until the shard can pass them on
+    queue_lead_s: float  # from any booking until its agent can send
+    claims: list[Claim] = []
+    answers: list[Answer] = []
+    misses: list[Miss] = []
+
+
+class Slots(msgspec.Struct, array_like=True):
+    """Calendar to shard. Times are on the calendar's clock."""
+
+    calendar: int
+    clock: float
+    known: bool  # otherwise the shard's claims are void, and it starts again from serial 0
+    slots: list[tuple[int, float]] = []  # claims' ids, and when to send

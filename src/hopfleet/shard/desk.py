@@ -1,0 +1,295 @@
+"""The shard's side of the Ask/Grant exchange: who is alive, what they hold, what they were told."""
+
+import heapq
+import math
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from hopfleet.core.job import Job
+from hopfleet.core.probes import MAX_DOUBT_S, SLOT_WIDTH_S, Ask, Grant, Outcome, Probe, Result
+from hopfleet.shard.notebook import shared
+
+MAX_LEAD_S = 1.5
+DEAD_AFTER_S = 2.5  # beyond the time by which an agent should have spoken
+MAX_GRANT_PROBES = 16_384
+NO_VANTAGE = -1
+
+# A message costs more than a probe. So leases and results leave at once while they are few, and
+# are otherwise held back just long enough for the Grants to stay within these.
+SHARD_GRANTS_PER_S, FLEET_GRANTS_PER_S = 600, 8_000
+MIN_HOLD_S, MAX_HOLD_S = 0.01, 0.8
+MOST_HOLD_STEP = 1.25  # at each review
+
+MIN_BEAT_S, MAX_BEAT_S = 0.5, 2.0
+SHARD_BEATS_PER_S = 250
+
+LEAD_MARGIN_S = 0.005
+DELAY_QUANTILE = 0.9
+PEAK_MEMORY_S = 1.0
+REVIEW_S = 0.2
+SAVE_LIMITS_MS = (300, 500, 1_000, 2_000, 5_000)  # results are counted by how long saving took
+STALL_S = 0.5  # a longer gap between ticks was the shard's own pause
+MAX_SESSIONS = 4  # kept for each vantage, so that a straggling Ask is still recognised
+
+
+@dataclass(slots=True, eq=False)
+class _Session:
+    ask: Ask  # the last
+    send: Callable[[Grant], None]
+    heard_at: float = 0.0
+    received: int = 0
+    saved: int = 0
+    told: int = 0  # how much of `saved` a Grant has carried
+    told_in: int = 0  # the serial of the first that did
+    serial: int = 0
+
+
+@dataclass(slots=True, eq=False)
+class _Seat:
+    """One vantage."""
+
+    vantage: int
+    session: _Session | None = None
+    sessions: dict[int, _Session] = field(default_factory=dict)
+    alive: bool = False
+    heard_at: float = 0.0
+    sent_at: float = 0.0  # the last Grant
+    granted_at: float = 0.0  # the last with leases
+    delay_s: float = 0.0
+    doubt_s: float = 0.0
+    transit_s: float = 0.0  # that a Grant is given to reach its agent
+    due_at: float = math.inf  # of the next Grant
+    queued: list[Probe] = field(default_factory=list)
+    open: set[int] = field(default_factory=set)  # ids leased, and neither answered nor expired
+
+
+class Desk:
+    """Hands each leased probe out once, and ends each lease with a result or by `expire`.
+
+    A result may still arrive after its lease expired, or for an earlier epoch's lease. The agent
+    will be told that it is saved, so the next batch must hold it like any other.
+    """
+
+    def __init__(self, job: Job, round: int, epoch: int, now: float) -> None:
+        self.round, self.epoch = round, epoch
+        self.alive: list[int] = []  # in order; replaced on change, never altered
+        self.lead_s = 0.0  # the longest `notice_s`
+        self.counters: Counter[str] = Counter()
+        self._seats = [_Seat(vantage) for vantage in range(len(job.vantages))]
+        self._by_name = {v.name: seat for v, seat in zip(job.vantages, self._seats, strict=True)}
+        self._grants_per_s = min(SHARD_GRANTS_PER_S, FLEET_GRANTS_PER_S / job.settings.shards)
+        self.beat_s = min(max(len(job.vantages) / SHARD_BEATS_PER_S, MIN_BEAT_S), MAX_BEAT_S)
+        self._hold_s = MIN_HOLD_S
+        self._grants = 0  # with leases, since the last review
+        self._gap_s = 0.0  # the recent peak between two dispatches
+        self._due: list[tuple[float, int]] = []  # a heap of times and vantages
+        self._expired: list[int] = []
+        self._deadlines: list[tuple[float, int, _Seat, list[Probe]]] = []
+        self._uncut: set[_Session] = set()
+        self._cut: list[tuple[_Session, int]] = []
+        self._uncut_since = self._cut_since = math.inf  # when the oldest result of each came
+        # Agents are judged by a clock that stands still while the shard itself is stalled.
+        self._stalled_s = 0.0
+        self._ticked_at = self._dispatched_at = self._reviewed_at = now
+        self._review(now)
+
+    def is_alive(self, vantage: int) -> bool:
+        return self._seats[vantage].alive
+
+    def notice_s(self, vantage: int, at: float) -> float:
+        """From `at` until the agent could send a probe that is leased then. An agent that has had
+        no Grant lately gets one at once, and any other's probes wait for its next."""
+        seat = self._seats[vantage]
+        return max(seat.granted_at + self._hold_s - MIN_HOLD_S - at, 0.0) + seat.transit_s
+
+    def lease(self, vantage: int, probe: Probe) -> None:
+        seat = self._seats[vantage]
+        if seat.alive and len(seat.queued) < MAX_GRANT_PROBES:
+            self._call_on(seat, min(seat.granted_at + self._hold_s, probe.slot - seat.transit_s))
+            seat.queued.append(probe)
+            seat.open.add(probe.id)
+        else:
+            self._expired.append(probe.id)
+            self.counters["leases_refused"] += 1
+
+    def receive(
+        self, ask: Ask, send: Callable[[Grant], None], now: float
+    ) -> tuple[int, list[Result]]:
+        """The asker's vantage, or NO_VANTAGE, and its results not seen before."""
+        seat = self._by_name.get(ask.vantage)
+        if seat is None:
+            self.counters["asks_from_strangers"] += 1
+            return NO_VANTAGE, []
+        session = seat.sessions.get(ask.session)
+        if ask.epoch != self.epoch or ask.round != self.round or (ask.heard and not session):
+            send(self._grant(_Session(ask, send, now), now))
+            return seat.vantage, []
+        if session is None or session is not seat.session:
+            session = self._switch(seat, session or _Session(ask, send))
+        session.ask, session.send, session.heard_at = ask, send, now
+        if now - self._ticked_at > STALL_S:
+            self._note_stall(now)
+        seat.heard_at = now - self._stalled_s
+        seat.delay_s, seat.doubt_s = ask.delay_s, ask.doubt_s
+        if not seat.alive and ask.doubt_s <= MAX_DOUBT_S:
+            seat.alive = True
+            self.alive = sorted([*self.alive, seat.vantage])
+            seat.transit_s = _least_transit_s(seat) + LEAD_MARGIN_S
+        fresh = ask.results[session.received - ask.first :] if ask.first <= session.received else []
+        if fresh:
+            session.received += len(fresh)
+            self._uncut.add(session)
+            self._uncut_since = min(self._uncut_since, now)
+            seat.open.difference_update([result.id for result in fresh])
+            for result in fresh:
+                if result.responder and result.outcome is Outcome.TIME_EXCEEDED:
+                    result.responder = shared(result.responder)
+        if ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
+            self._send(seat, now)
+        return seat.vantage, fresh
+
+    def dispatch(self, now: float) -> None:
+        """Send the Grants that cannot wait for the next call."""
+        gap_s, self._dispatched_at = min(now - self._dispatched_at, STALL_S), now
+        self._gap_s = max(gap_s, self._gap_s * PEAK_MEMORY_S / (PEAK_MEMORY_S + gap_s))
+        due = self._due
+        while due and due[0][0] <= now + self._gap_s:
+            at, vantage = heapq.heappop(due)
+            if (seat := self._seats[vantage]).due_at == at and seat.session:
+                self._send(seat, now)
+
+    def expire(self, now: float) -> list[int]:
+        """Ids of leases to plan again, each once. Call every tick."""
+        if now - self._ticked_at > STALL_S:
+            self._note_stall(now)
+        self._ticked_at = now
+        if now >= self._reviewed_at + REVIEW_S:
+            self._review(now)
+        deadlines = self._deadlines
+        while deadlines and deadlines[0][0] < now - self._stalled_s:
+            _, _, seat, probes = heapq.heappop(deadlines)
+            self._give_up(seat, probes, "leases_overdue")
+        expired, self._expired = self._expired, []
+        return expired
+
+    def cut(self) -> None:
+        """A batch was taken that holds every result received so far."""
+        self._cut += [(session, session.received) for session in self._uncut]
+        self._uncut.clear()
+        self._cut_since, self._uncut_since = min(self._cut_since, self._uncut_since), math.inf
+
+    def mark_saved(self) -> None:
+        took_ms, self._cut_since = 1000 * (self._ticked_at - self._cut_since), math.inf
+        limit = next((f"{ms}ms" for ms in SAVE_LIMITS_MS if took_ms <= ms), "longer")
+        for session, count in self._cut:
+            self.counters[f"saved_in_{limit}"] += count - session.saved
+            session.saved = count
+        self._cut.clear()
+
+    @property
+    def unsaved_acks(self) -> bool:
+        """Whether a live agent has yet to learn that results of its own are saved."""
+        sessions = (seat.session for seat in self._seats if seat.alive and seat.session)
+        return any(each.told < each.saved or each.ask.heard < each.told_in for each in sessions)
+
+    def _call_on(self, seat: _Seat, at: float) -> None:
+        if at < seat.due_at:
+            seat.due_at = at
+            heapq.heappush(self._due, (at, seat.vantage))
+
+    def _switch(self, seat: _Seat, session: _Session) -> _Session:
+        """The agent has restarted, so nothing that it was handed will be sent or answered."""
+        self._drop(seat, seat.open.difference(p.id for p in seat.queued), "leases_restarted")
+        seat.sessions.pop(session.ask.session, None)
+        seat.session = seat.sessions[session.ask.session] = session
+        if len(seat.sessions) > MAX_SESSIONS:
+            del seat.sessions[next(iter(seat.sessions))]
+        return session
+
+    def _send(self, seat: _Seat, now: float) -> None:
+        session = seat.session
+        assert session
+        session.serial += 1
+        seat.due_at = math.inf
+        seat.sent_at = now
+        if seat.queued:
+            seat.granted_at, self._grants = now, self._grants + 1
+        if session.told < session.saved:
+            session.told, session.told_in = session.saved, session.serial
+        grant = self._grant(session, now)
+        grant.probes, grant.saved = self._hand_out(seat, now), session.saved
+        if session.ask.first > session.received:
+            grant.resend_from = session.received
+        self.counters["grants"] += 1
+        session.send(grant)
+
+    def _grant(self, session: _Session, now: float) -> Grant:
+        ask, times = session.ask, (session.heard_at, now, self._hold_s, self.beat_s)
+        return Grant(self.round, self.epoch, ask.session, session.serial, ask.clock, *times)
+
+    def _hand_out(self, seat: _Seat, now: float) -> list[Probe]:
+        queued, seat.queued = seat.queued, []
+        oldest = now - SLOT_WIDTH_S
+        probes = [probe for probe in queued if probe.slot >= oldest]
+        if len(probes) < len(queued):
+            self._give_up(seat, [p for p in queued if p.slot < oldest], "leases_missed")
+        if probes:
+            answered = max([probe.slot + probe.wait_s for probe in probes])
+            deadline = answered + MAX_HOLD_S + DEAD_AFTER_S - self._stalled_s
+            heapq.heappush(self._deadlines, (deadline, probes[0].id, seat, probes))
+        return probes
+
+    def _give_up(self, seat: _Seat, probes: list[Probe], reason: str) -> None:
+        if ids := seat.open.intersection([probe.id for probe in probes]):
+            self._drop(seat, ids, reason)
+
+    def _drop(self, seat: _Seat, ids: set[int], reason: str) -> None:
+        self._expired += sorted(ids)
+        self.counters[reason] += len(ids)
+        seat.open -= ids
+
+    def _note_stall(self, now: float) -> None:
+        self._stalled_s += now - self._ticked_at
+        self._ticked_at = now
+
+    def _review(self, now: float) -> None:
+        """Bury the dead, then fit the hold and the lead to the living."""
+        elapsed_s, self._reviewed_at = now - self._reviewed_at, now
+        silent_since = now - self._stalled_s - self.beat_s - DEAD_AFTER_S
+        living = []
+        for seat in self._seats:
+            if seat.alive and (seat.heard_at < silent_since or seat.doubt_s > MAX_DOUBT_S):
+                seat.alive, seat.queued = False, []
+                self.counters["agents_lost"] += 1
+                self._drop(seat, seat.open.copy(), "leases_orphaned")
+            elif seat.alive:
+                living.append(seat)
+        if len(living) < len(self.alive):
+            self.alive = [seat.vantage for seat in living]
+        self._keep_in_touch(living, now)
+
+        # One step toward the hold at which the Grants allowed are just enough.
+        excess = self._grants / elapsed_s / self._grants_per_s if elapsed_s else 1.0
+        self._grants = 0
+        hold_s = self._hold_s * min(max(excess, 1 / MOST_HOLD_STEP), MOST_HOLD_STEP)
+        self._hold_s = min(max(hold_s, MIN_HOLD_S), MAX_HOLD_S)
+        # One agent's hiccup should not slow every trace, but a distant one must get its turn.
+        delays = sorted([seat.delay_s for seat in living]) or [0.0]
+        usual_s = delays[math.ceil(DELAY_QUANTILE * len(delays)) - 1]
+        for seat in living:
+            seat.transit_s = max(usual_s, _least_transit_s(seat)) + LEAD_MARGIN_S
+        transit_s = max([seat.transit_s for seat in living], default=0.0)
+        self.lead_s = min(self._hold_s - MIN_HOLD_S + transit_s, MAX_LEAD_S)
+
+    def _keep_in_touch(self, living: list[_Seat], now: float) -> None:
+        """Word of saved results rides on other Grants, until there are none to come."""
+        idle = not any(seat.open for seat in living)
+        for seat in living:
+            owed = idle and seat.session and seat.session.told < seat.session.saved
+            if not seat.queued and (owed or now >= seat.sent_at + self.beat_s):
+                self._call_on(seat, now)
+
+
+def _least_transit_s(seat: _Seat) -> float:
+    return 0.6 * seat.doubt_s  # a little over half of its shortest round trip

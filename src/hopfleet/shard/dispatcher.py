@@ -1,0 +1,262 @@
+"""Takes a probe from a planner's wish to its result: slot, agent, reply, record."""
+
+import heapq
+import itertools
+from collections import Counter, defaultdict, deque
+from collections.abc import Hashable, Iterable, Sequence
+
+import msgspec
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.blocklist import Blocklist
+from hopfleet.core.bookings import ALIAS, BEYOND, LIVE, Booking, Chances, Claim, Pools, Slots
+from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.job import Job
+from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe, Result
+from hopfleet.core.tasks import Future, Tasks
+from hopfleet.plan.probing import Flow, Footprint
+from hopfleet.shard.booker import MOST_ROWS, Booker
+from hopfleet.shard.desk import Desk
+from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.notebook import Notebook
+
+GRACE_S = 10.0  # that a probe waits for an absent agent
+# A router that cannot reach a neighbour says so after 3 s (RFC 4861). Until then, silence does not
+# show that a probe cost nothing.
+LATE_S = 3.3
+LATE_MEMORY_S = 20.0
+
+ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
+
+_encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
+
+
+class Request(Future[Result | None]):
+    __slots__ = ("flags", "flow", "footprint", "hop_limit", "pools", "slot", "told", "wait_s")
+    flow: Flow
+    hop_limit: int
+    wait_s: float
+    flags: int
+    pools: Pools
+    footprint: Chances
+    slot: float
+    told: bool  # the calendar has heard how it ended
+
+
+class Dispatcher:
+    """A `plan.probing.Prober`."""
+
+    def __init__(self, job: Job, index: int, desk: Desk, notebook: Notebook, now: float) -> None:
+        self.now, self.desk, self.tasks = now, desk, Tasks()
+        self.booker, self.gauges = Booker(index, desk.epoch), Gauges(len(job.vantages))
+        self.heat, self.note = self.gauges.heat, notebook.note
+        self.sent = 0
+        self.counters: Counter[str] = Counter()
+        self.revise(job)
+        self._notebook, self._origins = notebook, job.targets.asn.data
+        self._ids = itertools.count((desk.epoch % (1 << 20) << 8 | index) << 34)
+        self._order = itertools.count()
+        self._unclaimed: deque[Request] = deque()
+        self._claimed: dict[int, Request] = {}
+        self._leased: dict[int, Request] = {}
+        self._silent: deque[Request] = deque()  # until LATE_S has passed
+        self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
+        self._forget_at = now
+        self._absent_since = dict.fromkeys(range(len(job.vantages)), now)
+        self._held: defaultdict[int, list[Request]] = defaultdict(list)
+        self._sleepers: list[tuple[float, int, Future[None]]] = []
+
+    def revise(self, job: Job) -> None:
+        self.blocklist = Blocklist(job.blocklist)
+        self._barred = () if job.settings.packet_too_big else (Method.TOO_BIG, Method.BIG_ECHO)
+
+    @property
+    def alive(self) -> Sequence[int]:
+        return self.desk.alive
+
+    @property
+    def waiting(self) -> int:
+        return len(self._unclaimed) + len(self._claimed)
+
+    def probe(
+        self, flow: Flow, hop_limit: int, footprint: Footprint, like: Hashable, wait_s: float = 0.0
+    ) -> Future[Result | None]:
+        assert isinstance(like, tuple)
+        origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
+        # Paths converge near their destination and near their vantage, whatever the planner says.
+        converging = -origin or flow.target[:4], flow.vantage << 8 | hop_limit
+        pools = _encode(like), *converging, like[0].encode()
+        flags = LIVE if flow.purpose is None else 0
+        for address, chance in footprint:
+            if address is None and chance > 0.25:
+                flags |= BEYOND
+        self.counters[like[0]] += 1
+        return self.request(flow, hop_limit, tuple(footprint), pools, flags, wait_s)
+
+    def request(
+        self, flow: Flow, hop: int, footprint: Chances, pools: Pools, flags: int, wait_s: float = 0
+    ) -> Request:
+        request = Request()
+        request.flow, request.hop_limit, request.wait_s = flow, hop, wait_s
+        request.footprint, request.pools, request.flags = footprint, pools, flags
+        if flags & LIVE:
+            self._unclaimed.appendleft(request)
+        else:
+            self._unclaimed.append(request)
+        return request
+
+    def sleep(self, seconds: float) -> Future[None]:
+        alarm: Future[None] = Future()
+        heapq.heappush(self._sleepers, (self.now + seconds, next(self._order), alarm))
+        return alarm
+
+    def tick(self, now: float) -> None:
+        self.now, desk = now, self.desk
+        for probe_id in desk.expire(now):
+            if request := self._leased.pop(probe_id, None):
+                self._unclaimed.append(request)
+        for vantage in [v for v in self._absent_since if desk.is_alive(v)]:
+            del self._absent_since[vantage]
+        for vantage in [v for v in self._held if v not in self._absent_since or self._is_lost(v)]:
+            self._unclaimed += self._held.pop(vantage)
+        while self._sleepers and self._sleepers[0][0] <= now:
+            self.tasks.resolve(heapq.heappop(self._sleepers)[2], None)
+        while self._silent and self._silent[0].slot < now - LATE_S:
+            if not (request := self._silent.popleft()).told:
+                self._tell(request, None, False)
+        if now >= self._forget_at:
+            self._forget_at = now + LATE_MEMORY_S
+            self._unanswered = ({}, self._unanswered[0])
+            self.gauges.fade()
+
+    def booking(self, now: float, may_claim: bool) -> Booking | None:
+        claims = self._claims(now) if may_claim and self.booker.is_ready else []
+        return self.booker.ask(claims, self.desk.lead_s, now, eager=bool(self._claimed))
+
+    def lease(self, slots: Slots, now: float, authority_until: float) -> None:
+        if (booked := self.booker.accept(slots, now)) is None:
+            self._unclaimed += self._claimed.values()
+            self._claimed.clear()
+            return
+        wait_s, blocklist = self.gauges.wait_s, self.blocklist or ()
+        for claim, slot in booked:
+            request = self._claimed.pop(claim)
+            flow, request.slot = request.flow, slot
+            if slot > authority_until - LATEST_SEND_S or flow.target in blocklist:
+                self._unclaimed.append(request)
+                continue
+            sent = flow.method, flow.target, flow.number, request.hop_limit
+            waited_s = request.wait_s if request.wait_s > wait_s else wait_s
+            probe = Probe(next(self._ids), *sent, slot, waited_s, flow.purpose is None)
+            self._leased[probe.id] = request
+            self.desk.lease(flow.vantage, probe)
+
+    def deliver(self, vantage: int, results: Iterable[Result]) -> None:
+        for result in results:
+            outcome = result.outcome
+            if outcome is Outcome.LATE:
+                self._settle_late(result)
+                continue
+            request = self._leased.pop(result.id, None)
+            if outcome is Outcome.NOT_SENT:
+                self.desk.counters["missed_slots"] += 1
+                if request:
+                    self._unclaimed.append(request)
+            elif outcome is Outcome.UNSENDABLE:
+                self.desk.counters["unsendable"] += 1
+                if request:
+                    self.tasks.resolve(request, None)
+            elif request:
+                self._settle(request, result)
+                self._record(vantage, request.flow.prefix, request.flow.purpose, result)
+            else:  # leased by an earlier owner, or given up on; the agent will be told it is saved
+                self._record(vantage, NO_PREFIX, None if result.live else Purpose.MAP, result)
+
+    def _is_lost(self, vantage: int) -> bool:
+        return self._absent_since.setdefault(vantage, self.now) + GRACE_S < self.now
+
+    def _claims(self, now: float) -> list[Claim]:
+        desk, delay_s, blocklist = self.desk, self.gauges.delay_s, self.blocklist or ()
+        booked_at = now + 2 * self.booker.lead_s
+        claims: list[Claim] = []
+        while self._unclaimed and len(claims) < MOST_ROWS:
+            request = self._unclaimed.popleft()
+            flow, footprint = request.flow, request.footprint
+            vantage = flow.vantage
+            if flow.target in blocklist or flow.method in self._barred:
+                self.tasks.resolve(request, None)
+            elif desk.is_alive(vantage):
+                self._claimed[claim := next(self._order)] = request
+                timing = (
+                    desk.notice_s(vantage, booked_at),
+                    delay_s(flow, request.hop_limit, footprint),
+                )
+                claims.append(
+                    (claim, vantage, request.flags, flow.rank, *timing, request.pools, footprint)
+                )
+            elif request.flags & ALIAS or self._is_lost(vantage):
+                self.tasks.resolve(request, None)
+            else:
+                self._held[vantage].append(request)
+        return claims
+
+    def _settle(self, request: Request, result: Result) -> None:
+        flow, request.told = request.flow, False
+        before = flow.results.get(result.hop_limit)
+        flow.results[result.hop_limit] = result
+        router = _spender(flow, result)
+        self.gauges.take(flow, result, router, self.now)
+        if result.outcome is Outcome.UNANSWERED:
+            self._unanswered[0][result.id] = request
+            self._silent.append(request)
+            if before and request.pools:
+                self._miss(request, before)
+        else:
+            self._tell(request, router, result.outcome is Outcome.UNREACHABLE)
+            if before and (earlier := self._forget(before)):
+                self._miss(earlier, result)
+        self.tasks.resolve(request, result)
+
+    def _settle_late(self, result: Result) -> None:
+        self.desk.counters["late_errors"] += 1
+        self.gauges.take_late(result)
+        if (request := self._forget(result)) and (router := _spender(request.flow, result)):
+            self.gauges.count(router, request.flow.vantage)
+            self._tell(request, router, result.quoted_hop_limit > 1 or result.code != 0)
+
+    def _forget(self, result: Result) -> Request | None:
+        """The request, if it went unanswered."""
+        newer, older = self._unanswered
+        return newer.pop(result.id, None) or older.pop(result.id, None)
+
+    def _miss(self, request: Request, twin: Result) -> None:
+        """A probe drew nothing, although it waited as long as its twin's answer took."""
+        waited_s = max(request.wait_s, self.gauges.wait_s)
+        if (router := _spender(request.flow, twin)) and twin.rtt_ms < 1000 * waited_s:
+            refused, slot = twin.outcome is Outcome.UNREACHABLE, self._on_calendar(request.slot)
+            self.booker.misses.append((router, request.flow.vantage, refused, slot))
+
+    def _tell(self, request: Request, router: Address | None, refused: bool) -> None:
+        request.told = True
+        if request.pools:
+            sent = request.flow.vantage, refused, self._on_calendar(request.slot)
+            self.booker.answers.append((router, *sent, request.pools, request.footprint))
+
+    def _on_calendar(self, time: float) -> float:
+        return time - offset_s if (offset_s := self.booker.offset_s) is not None else 0.0
+
+    def _record(self, vantage: int, prefix: int, purpose: Purpose | None, r: Result) -> None:
+        self.sent += 1
+        if purpose is not None:
+            sent = (vantage, prefix, purpose, r.id, r.method, r.target, r.flow, r.hop_limit)
+            answer = (r.outcome, r.responder, r.rtt_ms, r.code)
+            remarks = (r.quoted_hop_limit, r.reply_hop_limit, r.mpls_labels)
+            self._notebook.rows["hops"].append(sent + answer + remarks)
+
+
+def _spender(flow: Flow, result: Result) -> Address | None:
+    """The router that spent an error. An Unreachable from a traced address itself is a host's."""
+    if result.outcome not in ERRORS and result.outcome is not Outcome.LATE:
+        return None
+    is_host = result.responder == result.target and result.outcome is not Outcome.TIME_EXCEEDED
+    return None if is_host and flow.purpose is not Purpose.ALIAS else result.responder

@@ -1,0 +1,99 @@
+"""What a shard knows of routers and vantages: heat, delays, and who has answered."""
+
+from collections import Counter
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import LONGEST_DELAY_S, Chances
+from hopfleet.core.probes import Outcome, Result
+from hopfleet.plan.probing import Flow
+
+# The wait for a reply follows the slowest recent ones.
+FIRST_WAIT_S, LEAST_WAIT_S, MOST_WAIT_S = 1.0, 0.25, 3.0
+TIMED_REPLIES = 200
+
+TIMED_HEAT = 0.05  # from which on a router's delay from each vantage is kept
+MOST_DELAYS = 300_000
+DEAF_PROBES, DEAF_S = 20, 5.0  # without any reply
+
+
+class Gauges:
+    def __init__(self, vantages: int) -> None:
+        self.identities: dict[Address, Address] = {}
+        self.loads_s: dict[Address, float] = {}  # by identity, of the whole fleet
+        self.hottest_s = 1.0
+        self.replies: Counter[Address] = Counter()
+        self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
+        self._delays: dict[tuple[int, Address | None] | int, float] = {}  # by router, or by hop
+        self._unheard = [0] * vantages  # probes since each one's last reply
+        self._heard_at = [0.0] * vantages
+        self._slowest_s = 0.0
+        self._timed = 0
+
+    def restore(self, hops: pa.Table) -> None:
+        spent = [Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE]
+        errors = pc.field("outcome").isin(spent)
+        routers = hops.select(["outcome", "responder", "target", "vantage"]).filter(
+            errors & (pc.field("responder") != pc.field("target"))
+        )
+        counts = routers.group_by("responder", use_threads=False).aggregate(
+            [("vantage", "count"), ("vantage", "first")]
+        )
+        addresses = counts["responder"].to_pylist()
+        self.replies.update(dict(zip(addresses, counts["vantage_count"].to_pylist(), strict=True)))
+        self.seen_by.update(zip(addresses, counts["vantage_first"].to_pylist(), strict=True))
+
+    def heat(self, address: Address) -> float:
+        return self.loads_s.get(self.identities.get(address, address), 0.0) / self.hottest_s
+
+    @property
+    def wait_s(self) -> float:
+        wait_s = min(max(1.5 * self._slowest_s + 0.05, LEAST_WAIT_S), MOST_WAIT_S)
+        return wait_s if self._timed > TIMED_REPLIES else max(wait_s, FIRST_WAIT_S)
+
+    def delay_s(self, flow: Flow, hop_limit: int, footprint: Chances) -> float:
+        """Half a round trip: to a hot router of the footprint, or else as last seen at that hop."""
+        delays, identities = self._delays, self.identities
+        for address, _ in footprint[:2]:
+            if address and (known := delays.get((flow.vantage, identities.get(address, address)))):
+                return known
+        return delays.get(flow.vantage << 8 | hop_limit, LONGEST_DELAY_S / 3)
+
+    def deaf(self, now: float) -> list[int]:
+        counts = enumerate(self._unheard)
+        return [v for v, n in counts if n > DEAF_PROBES and self._heard_at[v] < now - DEAF_S]
+
+    def take(self, flow: Flow, result: Result, router: Address | None, now: float) -> None:
+        vantage = flow.vantage
+        if result.outcome is Outcome.UNANSWERED:
+            self._unheard[vantage] += 1
+            return
+        self._unheard[vantage], self._heard_at[vantage] = 0, now
+        if router is None:
+            return
+        self.count(router, vantage)
+        if result.outcome is Outcome.TIME_EXCEEDED:
+            self._timed += 1
+            rtt_s = result.rtt_ms / 1000
+            if rtt_s > self._slowest_s:
+                self._slowest_s = rtt_s
+            delay_s = rtt_s / 2 if rtt_s < 2 * LONGEST_DELAY_S else LONGEST_DELAY_S
+            self._delays[vantage << 8 | result.hop_limit] = delay_s
+            if self.heat(router) > TIMED_HEAT:
+                self._delays[vantage, self.identities.get(router, router)] = delay_s
+
+    def count(self, router: Address, vantage: int) -> None:
+        self.replies[router] += 1
+        self.seen_by.setdefault(router, vantage)
+
+    def take_late(self, result: Result) -> None:
+        """Address Unreachable is late by nature. Other lateness says that the wait is too short."""
+        if result.code == 0 and result.quoted_hop_limit <= 1 and result.rtt_ms < 2000:
+            self._slowest_s = max(self._slowest_s, result.rtt_ms / 1000)
+
+    def fade(self) -> None:
+        self._slowest_s *= 0.9
+        if len(self._delays) > MOST_DELAYS:
+            self._delays.clear()

@@ -1,0 +1,185 @@
+"""The keeper: one for a round. It holds the calendar, resolves identities and relays news.
+
+All that it knows can be rebuilt from saved findings and from the shards.
+"""
+
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+
+import pyarrow as pa
+
+from hopfleet.aliases.identities import Identities
+from hopfleet.budget.calendar import Calendar
+from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import Booking, Slots
+from hopfleet.core.findings import Findings, LimitRow
+from hopfleet.core.job import Job
+from hopfleet.core.reports import RouterLoad
+from hopfleet.maps.arrays import packed
+from hopfleet.maps.limits import read_limits
+from hopfleet.maps.reader import Map
+from hopfleet.plan.probing import Row
+from hopfleet.shard.load import Meter
+from hopfleet.shard.news import EVIDENCE, MOST_ROWS, TABLES, Feed, read_rows, write_news
+from hopfleet.shard.notebook import gather, to_rows
+from hopfleet.shard.reports import Advice, Cursors, News, Report
+from hopfleet.shard.switch import SHARED
+
+FOLLOWED = (*TABLES, "identities", "limits")  # the findings that it needs
+
+# Every probe waits for the keeper, so it does its other work in small steps: some 6 ms each.
+RESOLVE_S = 0.025
+RESOLVE_WORK, SEARCH_WORK = 40_000, 8_000
+MOST_NEWS_BYTES = 256 << 10  # in one Advice
+MOST_SIGHTINGS = 5_000
+
+
+class Keeper:
+    """`saved` is every batch saved so far in this round, and `previous` the last map."""
+
+    def __init__(
+        self,
+        job: Job,
+        epoch: int,
+        now: float,
+        saved: Iterable[Findings] = (),
+        previous: Path | None = None,
+    ) -> None:
+        self._job, self._epoch = job, epoch
+        self.calendar = Calendar(job, epoch, now)
+        self._meter = Meter(self.calendar, now)
+        self._identities = Identities(job.inventory)
+        self._moved: Feed[Address, Address] = Feed()
+        self._heat: Feed[Address, float] = Feed()
+        self._limits: list[LimitRow] = []
+        self._news: list[tuple[int, News]] = []  # after the shard that saved each
+        self._sightings: list[tuple[Address, int]] = []
+        self._sighted: set[Address] = set()
+        self._credited: set[int] = set()
+        self._traced: set[int] = set()
+        last = None if previous is None else Map(previous)
+        if last:
+            self._recall(last)
+        # Saved identities serve until the saved evidence has been weighed. They get no vote, for
+        # an early guess would then never be undone.
+        tables = gather(saved)
+        self._published = self._identities.settle() | dict(to_rows(tables["identities"]))
+        self.calendar.routers.identify(self._published)
+        if last:
+            counts = last.index.addresses
+            replies = zip(packed(counts.address), counts.replies.tolist(), strict=True)
+            self.calendar.remember({address: count for address, count in replies if count})
+        self.calendar.restore(
+            [*(read_limits(last.directory) if last else ()), *to_rows(tables["limits"])]
+        )
+        self._history = [(name, part) for name in SHARED for part in _parts(tables[name])]
+        self._unweighed = deque((name, part) for name in EVIDENCE for part in _parts(tables[name]))
+        self.busy = bool(self._unweighed)  # catching up
+
+    def book(self, booking: Booking, now: float, authority_until: float) -> Slots:
+        return self.calendar.book(booking, now, authority_until)
+
+    def exchange(self, report: Report, now: float) -> Advice:
+        if report.keeper != self._epoch:
+            return Advice(keeper=self._epoch)
+        self._take(report)
+        routers, had = self.calendar.routers, report.cursors
+        self._moved.take(routers.moved)
+        self._heat.take(routers.heated)
+        self._limits += self.calendar.limits_changed
+        self.calendar.limits_changed.clear()
+        first = max(had.news, len(self._history) if report.informed else 0)
+        cursor, news = self._news_for(report.shard, first)
+        resolves = report.shard == self._job.settings.shards - 1
+        sightings = self._sightings[had.sightings :][:MOST_SIGHTINGS] if resolves else []
+        feeds = self._moved.cursor, self._heat.cursor, len(self._limits)
+        return Advice(
+            keeper=self._epoch,
+            cursors=Cursors(cursor, *feeds, had.sightings + len(sightings)),
+            news=news,
+            identities=self._moved.since(had.identities),
+            heat=self._heat.since(had.heat),
+            hottest_s=routers.hottest_s,
+            limits=self._limits[had.limits :],
+            sightings=sightings,
+            loads=None if report.shard else self._meter.hottest(now),
+            current=cursor == len(self._history) + len(self._news)
+            and len(sightings) < MOST_SIGHTINGS,
+            all_traced=len(self._traced) == self._job.settings.shards,
+        )
+
+    def tick(self, now: float) -> None:
+        """Resolve identities. Call every RESOLVE_S, or sooner if `busy`."""
+        identities, routers = self._identities, self.calendar.routers
+        routers.now = now
+        if self._unweighed:
+            name, part = self._unweighed.popleft()
+            _weigh(identities, name, to_rows(part))
+        elif self.busy:
+            identities.resolve(RESOLVE_WORK)
+            if identities.settled:
+                identities.succeed(self._published)
+                self.busy = False
+        else:
+            routers.identify(identities.resolve(RESOLVE_WORK))
+            routers.host(identities.find_hosts(SEARCH_WORK))
+
+    def identities(self, now: float) -> list[RouterLoad]:
+        return [self._meter.load(each, now) for each in self.calendar.routers.by_identity.values()]
+
+    def revise(self, job: Job) -> None:
+        self._job = job
+        self.calendar.revise(job)
+
+    def _recall(self, last: Map) -> None:
+        """Start from the last round's identities, as ties that this round's evidence can undo."""
+        identities = Identities(self._job.inventory)
+        for name in EVIDENCE:
+            _weigh(identities, name, to_rows(last.findings(name)))
+        self._identities.remember(identities.settle())
+
+    def _take(self, report: Report) -> None:
+        for item in report.news:
+            if item.table in SHARED and self._job.settings.shards > 1:
+                self._news.append((report.shard, item))
+            if item.table in EVIDENCE:
+                _weigh(self._identities, item.table, read_rows(item.rows))
+        self._sightings += [
+            each for each in report.sightings.items() if each[0] not in self._sighted
+        ]
+        self._sighted.update(report.sightings)
+        if report.shard not in self._credited:
+            self._credited.add(report.shard)
+            self.calendar.credit(report.replies)
+        if report.traced:
+            self._traced.add(report.shard)
+
+    def _news_for(self, shard: int, cursor: int) -> tuple[int, list[News]]:
+        news: list[News] = []
+        history, size = len(self._history), 0
+        if cursor < history:
+            name, part = self._history[cursor]
+            return cursor + 1, list(write_news({name: to_rows(part)}))
+        while cursor < history + len(self._news) and size < MOST_NEWS_BYTES:
+            source, item = self._news[cursor - history]
+            if source != shard:
+                news.append(item)
+                size += len(item.rows)
+            cursor += 1
+        return cursor, news
+
+
+def _parts(table: pa.Table) -> Iterator[pa.Table]:
+    return (table.slice(first, MOST_ROWS) for first in range(0, len(table), MOST_ROWS))
+
+
+def _weigh(identities: Identities, table: str, rows: Sequence[Row]) -> None:
+    if table == "links":
+        for near, far, gap, per_packet in rows:
+            if not per_packet:
+                identities.add_step(near, far, gap)
+    else:
+        add = identities.add_siblings if table == "siblings" else identities.add_signals
+        for row in rows:
+            add(*row)

@@ -1,0 +1,54 @@
+"""Routers' recent rates, for operators."""
+
+import heapq
+
+from hopfleet.budget.calendar import Calendar
+from hopfleet.budget.routers import Router
+from hopfleet.core import addresses
+from hopfleet.core.findings import LimitKind as Kind
+from hopfleet.core.reports import RouterLoad
+
+HOTTEST, WATCHED = 50, 300
+WINDOW_S = 2.0
+ROUTERS_PER_S = 5_000  # that are searched; a large network has a longer window
+
+
+class Meter:
+    def __init__(self, calendar: Calendar, now: float) -> None:
+        self._routers = calendar.routers
+        self._read_at, self._next_at = now, now + WINDOW_S
+        self._replies: dict[Router, dict[bytes, float]] = {}  # by interface, for those may move
+        self._rates: dict[Router, float] = {}
+
+    def hottest(self, now: float) -> list[RouterLoad] | None:
+        """None until a window has passed since the last answer."""
+        if now < self._next_at:
+            return None
+        routers, elapsed_s = self._routers, now - self._read_at
+        self._rates = {
+            router: sum(routers[address].replies - n for address, n in before.items()) / elapsed_s
+            for router, before in self._replies.items()
+        }
+        every = routers.by_identity.values()
+        busy = heapq.nlargest(WATCHED, every, key=lambda each: each.replies + 10 * each.queued)
+        self._replies = {each: {a: routers[a].replies for a in each.addresses} for each in busy}
+        self._read_at, self._next_at = now, now + max(WINDOW_S, len(every) / ROUTERS_PER_S)
+        loads = (self.load(router, now) for router in busy)
+        return heapq.nlargest(HOTTEST, loads, key=lambda load: load.pressure)
+
+    def load(self, router: Router, now: float) -> RouterLoad:
+        learned = router.limits.learned if router.limits else {}
+        rates = {kind: limit.rate for kind, limit in learned.items()}
+        return RouterLoad(
+            identity=addresses.text(router.identity),
+            name=router.name,
+            interfaces=len(router.addresses),
+            rate=router.rate,
+            replies=round(router.replies),
+            replies_per_s=self._rates.get(router, 0.0),
+            waiting=router.waiting + sum(gate.waiting for gate in router.gates.values()),
+            backed_off=bool(rates),
+            known_s=max(now - router.known_since, 0.0),
+            source_rate=rates.get(Kind.SOURCE),
+            unreachable_rate=rates.get(Kind.UNREACHABLES),
+        )

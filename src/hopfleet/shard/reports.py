@@ -1,0 +1,50 @@
+"""What shards and the keeper tell each other, beside bookings. Either may be lost."""
+
+import msgspec
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import LimitRow
+from hopfleet.core.reports import RouterLoad
+
+
+class News(msgspec.Struct, array_like=True):
+    """Saved rows of one table, on their way from one shard to the others."""
+
+    table: str
+    rows: bytes
+    noted_at: float | None = None  # the earliest that any can have been, on the calendar's clock
+
+
+class Cursors(msgspec.Struct, array_like=True):
+    """How much of a keeper's feeds a shard has had."""
+
+    news: int = 0
+    identities: int = 0
+    heat: int = 0
+    limits: int = 0
+    sightings: int = 0
+
+
+class Report(msgspec.Struct, kw_only=True):
+    shard: int
+    keeper: int  # the epoch of the last Advice; a keeper with another only introduces itself
+    cursors: Cursors
+    informed: bool  # it has had all the news of an earlier keeper
+    news: list[News]
+    sightings: dict[Address, int]  # interfaces that have begun to answer, and a vantage for each
+    replies: dict[Address, int]  # for a new keeper: all of this shard's so far
+    traced: bool  # its own targets are done
+
+
+class Advice(msgspec.Struct, kw_only=True):
+    keeper: int
+    cursors: Cursors = msgspec.field(default_factory=Cursors)
+    news: list[News] = []
+    identities: dict[Address, Address] = {}  # by interface
+    heat: dict[Address, float] = {}  # by identity: the seconds that its replies and queue need
+    hottest_s: float = 0.0
+    limits: list[LimitRow] = []
+    sightings: list[tuple[Address, int]] = []  # for the shard that resolves aliases
+    loads: list[RouterLoad] | None = None  # of the hottest routers, for shard 0 to show
+    current: bool = False  # no more news is waiting
+    all_traced: bool = False

@@ -1,0 +1,212 @@
+"""One shard of a round: a plan for a part of the targets, and all that carries it."""
+
+import dataclasses
+import math
+from collections import deque
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from random import Random
+from typing import TypeAlias
+
+from msgspec.structs import replace
+
+from hopfleet.core.addresses import Address, text
+from hopfleet.core.bookings import Booking, Slots
+from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.findings import Findings
+from hopfleet.core.job import Job
+from hopfleet.core.probes import Ask, Grant, Method, Result
+from hopfleet.core.reports import ShardStatus
+from hopfleet.core.tasks import Future
+from hopfleet.plan.probing import Flow, Plan, Prober, Row
+from hopfleet.shard.aliasing import Aliasing
+from hopfleet.shard.desk import Desk
+from hopfleet.shard.dispatcher import Dispatcher
+from hopfleet.shard.liaison import Liaison
+from hopfleet.shard.live import trace_live
+from hopfleet.shard.news import TABLES
+from hopfleet.shard.notebook import Notebook, gather, to_findings, to_rows
+from hopfleet.shard.reports import Advice, Report
+from hopfleet.shard.switch import Survey
+
+TICK_S = 0.02
+REPORT_S = 0.1
+
+STEPS_PER_TICK = 200  # of tasks, so that agents and the calendar are answered in between
+MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
+GATHER_S = 2.0  # without a further agent, after which the plan starts with those that came
+DESERTED_S = 300.0  # without any
+ALIAS_GRACE_S = 4.0  # for which the resolver may outlast the plans
+REPEATED_BATCHES = 2  # whose news an earlier owner may not have passed on
+RATE_WINDOW_S = 2.0
+
+PREFIXES_PER_SHARD = 22_000
+VANTAGES_TO_DOUBLE = 150  # the probes for each prefix
+CORES_PER_SHARD = 2.0  # agents need the rest
+SPARE_SHARD_FROM = 8  # shards, of which the last then only resolves aliases
+
+MakePlan: TypeAlias = Callable[[Prober, Job, int, Random, Findings, Path | None], Plan]
+
+
+class Shard:
+    """`saved` is every batch that earlier owners of this shard saved in this round, in order."""
+
+    def __init__(
+        self,
+        job: Job,
+        round: int,
+        index: int,
+        epoch: int,
+        now: float,
+        saved: Iterable[Findings] = (),
+        previous: Path | None = None,
+        make_plan: MakePlan = Survey,
+    ) -> None:
+        self._job, self._index = job, index
+        self._desk = Desk(job, round, epoch, now)
+        self._notebook = Notebook()
+        self.prober = prober = Dispatcher(job, index, self._desk, self._notebook, now)
+        self._saving: dict[str, list[Row]] | None = None
+        self._taken_at = self._noted_at = now  # the last batch, and the one before it
+        self._counted: deque[tuple[float, int]] = deque()  # times, and the probes until then
+        self._heard_all_at = math.inf
+
+        batches = list(saved)
+        tables = gather(batches)
+        prober.sent = len(tables["hops"])
+        prober.gauges.restore(tables["hops"])
+        random = Random(f"{job.settings.seed} {round} {index} {epoch}")
+        self.plan = make_plan(prober, *_part(job, index), random, tables, previous)
+        self._liaison = Liaison(prober, self.plan, index)
+        for batch in batches[-REPEATED_BATCHES:]:
+            self._liaison.announce({n: to_rows(t) for n, t in batch.items() if n in TABLES})
+        resolves = index == job.settings.shards - 1
+        self._aliasing = Aliasing(prober, random, to_rows(tables["aliases"])) if resolves else None
+        self._tracing = prober.tasks.spawn(self._run())
+
+    async def _run(self) -> None:
+        prober, agents, came_at = self.prober, 0, self.prober.now
+        while not self._liaison.informed or (
+            agents < len(self._job.vantages)
+            and prober.now < came_at + (GATHER_S if agents else DESERTED_S)
+        ):
+            await prober.sleep(TICK_S)
+            if len(prober.alive) > agents:
+                agents, came_at = len(prober.alive), prober.now
+        await self.plan.run()
+
+    def tick(self, now: float) -> None:
+        """Plan. Call every TICK_S, or at once if `busy`."""
+        self.prober.tick(now)
+        self.prober.tasks.run(STEPS_PER_TICK)
+        if self._aliasing and now > self._heard_all_at + ALIAS_GRACE_S:
+            self._aliasing.stopped = True
+
+    @property
+    def busy(self) -> bool:
+        return bool(self.prober.tasks.ready)
+
+    def booking(self, now: float, authority_until: float) -> Booking | None:
+        """For the calendar, after each tick. Hand the answer to `lease` before asking again."""
+        may_claim = now < authority_until and len(self._notebook) < MOST_UNSAVED
+        return self.prober.booking(now, may_claim)
+
+    def lease(self, slots: Slots, now: float, authority_until: float) -> None:
+        self.prober.lease(slots, now, authority_until)
+
+    def receive(self, ask: Ask, send: Callable[[Grant], None], now: float) -> None:
+        self.prober.deliver(*self._desk.receive(ask, send, now))
+
+    def dispatch(self, now: float) -> None:
+        """Send the Grants that are due. Call after every `tick` and `lease`."""
+        self._desk.dispatch(now)
+
+    def take_findings(self) -> Findings | None:
+        """The next batch. Save it, call `mark_saved`, and only then take another."""
+        self._desk.cut()
+        self._noted_at, self._taken_at = self._taken_at, self.prober.now
+        if not self._notebook:
+            self._desk.mark_saved()  # results that make no finding have nothing to wait for
+            return None
+        self._saving = self._notebook.take()
+        return to_findings(self._saving)
+
+    def mark_saved(self) -> None:
+        self._desk.mark_saved()
+        self._liaison.announce(self._saving or {}, self._noted_at)
+        self._saving = None
+
+    def report(self, now: float) -> Report:
+        """For the keeper, every REPORT_S, or at once after Advice that is not `current`."""
+        return self._liaison.report(traced=self._tracing.done and self._is_saved)
+
+    def follow(self, advice: Advice, now: float) -> None:
+        self._liaison.follow(advice)
+        if self._aliasing and not self._aliasing.stopped:
+            self._aliasing.follow(advice)
+        if self._liaison.has_heard_all:
+            self._heard_all_at = min(self._heard_all_at, now)
+
+    @property
+    def _is_saved(self) -> bool:
+        return self._saving is None and not self._notebook
+
+    @property
+    def done(self) -> bool:
+        """All work is finished and saved, and the agents have been told so."""
+        aliased = self._aliasing is None or (self._liaison.has_heard_all and self._aliasing.idle)
+        return self._tracing.done and aliased and self._is_saved and not self._desk.unsaved_acks
+
+    def status(self, now: float) -> ShardStatus:
+        prober, progress, counted = self.prober, self.plan.progress(), self._counted
+        counted.append((now, prober.sent))
+        while len(counted) > 1 and counted[1][0] < now - RATE_WINDOW_S:
+            counted.popleft()
+        names = [vantage.name for vantage in self._job.vantages]
+        return ShardStatus(
+            shard=self._index,
+            done=self.done,
+            targets=progress.targets,
+            targets_done=progress.targets_done,
+            progress=1.0 if self._tracing.done else progress.done,
+            probes=prober.sent,
+            probes_per_s=(prober.sent - counted[0][1]) / max(now - counted[0][0], TICK_S),
+            waiting=prober.waiting,
+            agents=[names[vantage] for vantage in self._desk.alive],
+            counters=dict(self._desk.counters + self._liaison.counters)
+            | {f"probes_{step}": count for step, count in prober.counters.items()},
+            hottest=self._liaison.loads,
+            deaf=[names[vantage] for vantage in prober.gauges.deaf(now)],
+        )
+
+    def revise(self, job: Job) -> None:
+        """Apply a changed blocklist to the running round."""
+        self._job = job
+        self.prober.revise(job)
+
+    def trace(self, vantage: str, target: Address) -> Future[list[Result] | HopfleetError]:
+        """A live traceroute, ahead of the round's work. It enters no findings. Poll `.done`."""
+        names = [each.name for each in self._job.vantages]
+        if vantage not in names:
+            raise InputError(f"no vantage is called {vantage!r}")
+        if target in self.prober.blocklist:
+            raise InputError(f"{text(target)} is on the blocklist")
+        method = Method[self._job.settings.protocol.upper()]
+        flow = Flow(names.index(vantage), method, target, 0, purpose=None)
+        return self.prober.tasks.spawn(trace_live(self.prober, flow, vantage))
+
+
+def _part(job: Job, index: int) -> tuple[Job, int]:
+    """The job and the shard's number, as its plan sees them."""
+    shards = job.settings.shards
+    if shards < SPARE_SHARD_FROM:
+        return job, index
+    if index == shards - 1:
+        return job.without_targets(), 0
+    return dataclasses.replace(job, settings=replace(job.settings, shards=shards - 1)), index
+
+
+def shard_count(job: Job, cores: int) -> int:
+    """The default for `Settings.shards`."""
+    work = len(job.targets) * (1 + len(job.vantages) / VANTAGES_TO_DOUBLE)
+    return max(1, min(math.ceil(work / PREFIXES_PER_SHARD), int(cores / CORES_PER_SHARD)))
