@@ -134,13 +134,13 @@ class Identities:
         agendas = self._to_seat, self._to_match, self._to_review
         return not (any(agendas) or self._graph.revised or self._touched)
 
-    def resolve(self, work: int = WORK_PER_CALL) -> dict[Address, Address]:
+    def resolve(self, effort: float = 1.0) -> dict[Address, Address]:
         """The addresses whose identity changed since the last call, and their representatives.
 
         One call does a bounded amount of work, on the addresses that were seen first.
         """
         groups = self._groups
-        start = groups.work
+        start, work = groups.work, effort * WORK_PER_CALL
         while self._graph.revised and groups.work < start + work / 4:
             self._revise(self._graph.revised.pop())
         # Each kind of work has a part of the allowance, so that none starves.
@@ -160,7 +160,7 @@ class Identities:
                 self._graph.set_shared(node, len(groups.bearers[node]) > 1)
         return self._publish()
 
-    def find_hosts(self, most_work: int = SEARCH_WORK_PER_CALL) -> dict[Address, Address | None]:
+    def find_hosts(self, effort: float = 1.0) -> dict[Address, Address | None]:
         """Changes in the larger identity that each may be a piece of.
 
         One call does a bounded part of a search. Its results come at once, when it ends.
@@ -171,7 +171,7 @@ class Identities:
             self._has_news = False
             self._search = HostSearch(self._graph, list(self._representative), self._may_be_one)
             self._steps = self._search.steps()
-        if any(work > most_work for work in accumulate(self._steps)):
+        if any(work > effort * SEARCH_WORK_PER_CALL for work in accumulate(self._steps)):
             return {}
         addresses = self._graph.addresses
         hosts = {addresses[piece]: addresses[host] for piece, host in self._search.hosts.items()}

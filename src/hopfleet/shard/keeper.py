@@ -30,7 +30,7 @@ FOLLOWED = (*TABLES, "identities", "limits")  # the findings that it needs
 
 # Every probe waits for the keeper, so it does its other work in small steps: some 6 ms each.
 RESOLVE_S = 0.025
-RESOLVE_WORK, SEARCH_WORK = 40_000, 8_000
+EFFORT = 0.1
 MOST_NEWS_BYTES = 256 << 10  # in one Advice
 MOST_SIGHTINGS = 5_000
 
@@ -117,13 +117,13 @@ class Keeper:
             name, part = self._unweighed.popleft()
             _weigh(identities, name, to_rows(part))
         elif self.busy:
-            identities.resolve(RESOLVE_WORK)
+            identities.resolve(EFFORT)
             if identities.settled:
                 identities.succeed(self._published)
                 self.busy = False
         else:
-            routers.identify(identities.resolve(RESOLVE_WORK))
-            routers.host(identities.find_hosts(SEARCH_WORK))
+            routers.identify(identities.resolve(EFFORT))
+            routers.host(identities.find_hosts(EFFORT))
 
     def identities(self, now: float) -> list[RouterLoad]:
         return [self._meter.load(each, now) for each in self.calendar.routers.by_identity.values()]

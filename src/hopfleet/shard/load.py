@@ -1,6 +1,7 @@
 """Routers' recent rates, for operators."""
 
 import heapq
+from collections.abc import Iterable
 
 from hopfleet.budget.calendar import Calendar
 from hopfleet.budget.routers import Router
@@ -33,8 +34,12 @@ class Meter:
         busy = heapq.nlargest(WATCHED, every, key=lambda each: each.replies + 10 * each.queued)
         self._replies = {each: {a: routers[a].replies for a in each.addresses} for each in busy}
         self._read_at, self._next_at = now, now + max(WINDOW_S, len(every) / ROUTERS_PER_S)
-        loads = (self.load(router, now) for router in busy)
-        return heapq.nlargest(HOTTEST, loads, key=lambda load: load.pressure)
+        loads: Iterable[RouterLoad] = (self.load(router, now) for router in busy)
+        hottest = heapq.nlargest(HOTTEST, loads, key=lambda load: load.pressure)
+        tight = (each for each in every if each.limits and each.limits.learned)
+        tightest = heapq.nlargest(HOTTEST, tight, key=lambda each: each.replies)
+        loads = (*hottest, *(self.load(router, now) for router in tightest))
+        return list({load.identity: load for load in loads}.values())
 
     def load(self, router: Router, now: float) -> RouterLoad:
         learned = router.limits.learned if router.limits else {}
