@@ -6,7 +6,6 @@ for hop in client.path("oslo", "2001:db8::1").hops:
 """
 
 import shutil
-import tempfile
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
@@ -18,6 +17,7 @@ import msgspec
 
 from hopfleet.api.answers import VERSION_HEADER, Files, LiveTrace, Problem, TraceRequest, Versions
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.staging import new_directory
 from hopfleet.core.status import FleetStatus
 from hopfleet.maps import answers
 from hopfleet.maps.manifest import Manifest
@@ -83,9 +83,30 @@ class Client:
         query = {"near": near, "far": far, "limit": limit}
         return self._ask(answers.Traffic, version, "/crossing/link", **query)
 
-    def diff(self, since: int = 0, limit: int = 100, version: int | None = None) -> answers.Diff:
+    def diff(
+        self,
+        since: int = 0,
+        limit: int = 100,
+        version: int | None = None,
+        *,
+        offset: int = 0,
+        vantage: str = "",
+        target: str = "",
+        router: str = "",
+    ) -> answers.Diff:
         """By default, since the map before."""
-        return self._ask(answers.Diff, version, "/diff", since=since, limit=limit)
+        query = {"since": since, "limit": limit, "offset": offset}
+        only = {"vantage": vantage, "target": target, "router": router}
+        return self._ask(answers.Diff, version, "/diff", **query, **only)
+
+    def history(self, vantage: str, target: str, version: int | None = None) -> answers.PathHistory:
+        query = {"vantage": vantage, "target": target}
+        return self._ask(answers.PathHistory, version, "/path/history", **query)
+
+    def watched(
+        self, limit: int = 100, offset: int = 0, version: int | None = None
+    ) -> answers.Watched:
+        return self._ask(answers.Watched, version, "/watched", limit=limit, offset=offset)
 
     def unfinished(
         self, reason: str = "", limit: int = 100, offset: int = 0, version: int | None = None
@@ -101,11 +122,8 @@ class Client:
 
     def download(self, directory: Path, version: int | None = None) -> int:
         """Copy one whole map into a new directory, which appears when complete."""
-        if directory.exists():
-            raise InputError(f"{directory} already exists")
-        listing = self._ask(Files, version, "/files")
-        with tempfile.TemporaryDirectory(dir=directory.parent) as scratch:
-            root = Path(scratch, "map").resolve()
+        with new_directory(directory) as root:
+            listing = self._ask(Files, version, "/files")
             for file in listing.files:
                 path = (root / file.name).resolve()
                 if not path.is_relative_to(root):
@@ -116,7 +134,6 @@ class Client:
                     shutil.copyfileobj(response, copy)
                 if path.stat().st_size != file.bytes:
                     raise Unavailable(f"the download of {file.name} was cut short")
-            root.rename(directory)
         return listing.version
 
     def _ask(self, kind: type[T], version: int | None, question: str, **query: object) -> T:

@@ -109,6 +109,7 @@ def serve(credentials):
         return url
 
     with ExitStack() as stack:
+        start.stop = stack.close
         yield start
     loop.call_soon_threadsafe(loop.stop)
     thread.join()

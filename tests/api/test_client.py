@@ -27,6 +27,14 @@ def test_every_question(url, maps):
     assert ip(7) in [link.far.address for link in client.diff().appeared.links]
     assert [target.prefix for target in client.unfinished().targets] == [prefix(2)]
     assert [router.name for router in client.unseen()] == ["spare"]
+    assert [client.diff(target=prefix(n)).pairs_rerouted for n in (0, 1)] == [0, 1]
+    assert [client.diff(vantage=name).pairs_rerouted for name in ("v0", "v1")] == [1, 0]
+    assert [each.change for each in client.history("v0", prefix(1)).versions] == [
+        "rerouted",
+        "first",
+    ]
+    assert [each.version for each in client.history("v0", prefix(1), version=1).versions] == [1]
+    assert client.watched().count == 0
     with pytest.raises(NotFound):
         client.manifest(3)
     with pytest.raises(InputError, match="no vantage"):
@@ -62,6 +70,13 @@ def test_a_download_is_the_same_map(url, maps, tmp_path):
     assert Client(url).download(tmp_path / "copy") == 2
     assert contents(tmp_path / "copy") == contents(maps[1])
     assert [path.name for path in tmp_path.iterdir()] == ["copy"]
+
+
+def test_the_fetch_command(url, tmp_path):
+    said = subprocess.check_output([*HOPFLEET, "fetch", "1", "--api", url, "--out", tmp_path / "a"])
+    assert (said.startswith(b"Map 1 is in"), Map(tmp_path / "a").manifest.version) == (True, 1)
+    again = subprocess.run([*HOPFLEET, "fetch", "--api", url, "--out", tmp_path / "a"])
+    assert (again.returncode, Map(tmp_path / "a").manifest.version) == (2, 1)
 
 
 def test_the_trace_command(url, credentials):

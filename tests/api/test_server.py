@@ -94,6 +94,14 @@ def test_mistakes_are_explained(url, route, status, message):
     assert message in json.loads(response.body)["error"]
 
 
+def test_names_are_paged_and_filtered_and_give_their_total(url):
+    names = json.loads(fetch(url, "/v1/maps/latest/names?limit=1&offset=1").body)
+    assert (names["prefixes"], names["prefix_count"]) == ([prefix(1)], 3)
+    assert names["vantages"] == ["v0", "v1"]
+    names = json.loads(fetch(url, "/v1/maps/latest/names?match=SPA").body)
+    assert names == {"vantages": [], "routers": ["spare"], "prefixes": [], "prefix_count": 0}
+
+
 def test_files_come_from_a_numbered_map_and_in_ranges(url, maps):
     moved = fetch(url, "/v1/maps/latest/files/links.parquet")
     assert (moved.status, moved.headers["Location"]) == (307, "/v1/maps/2/files/links.parquet")
@@ -151,7 +159,7 @@ def test_a_slow_question_does_not_hold_up_a_path(url, monkeypatch):
 
 def test_a_slow_answer_is_worked_out_once(url, monkeypatch):
     asked = []
-    monkeypatch.setattr(routes, "diff", lambda old, new, limit: asked.append(limit) or limit)
+    monkeypatch.setattr(routes, "diff", lambda old, new, limit, *_: asked.append(limit) or limit)
     answers = [int(fetch(url, f"/v1/maps/2/diff?limit={limit}").body) for limit in (1, 2, 1)]
     assert (answers, asked) == ([1, 2, 1], [1, 2])
 

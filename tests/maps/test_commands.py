@@ -122,9 +122,14 @@ def test_diff_and_export(run, tmp_path):
     later = Sketch()
     later.route(0, 0, [1, None, 2, 4])
     later.build(tmp_path / "later", version=2)
-    result = CliRunner().invoke(app, ["diff", str(tmp_path / "map"), str(tmp_path / "later")])
+    line = ["diff", str(tmp_path / "map"), str(tmp_path / "later")]
+    result = CliRunner().invoke(app, line)
     assert f"1 link gone\n  {ip(2)} ([core] 1)  > {ip(3)}\n" in result.output
     assert f"was {ip(3)}, now {ip(4)}" in result.output
-    assert "were rerouted\n  (inference alone" in result.output
+    assert f"hop 4 toward {prefix(0)} was answered by {ip(3)}, and now by {ip(4)}" in result.output
+    assert "0 of 0 paths" in CliRunner().invoke(app, [*line, "--vantage=v1"]).output
+    history = run("history", "--map", tmp_path / "later", "--vantage=v0", prefix(0)).splitlines()
+    assert history[1] == "map 2, 2023-11-14 22:13:20 to 22:14:20 UTC: rerouted"
+    assert f"     4  {ip(4)}     4.4 ms" in history
     run("export", "--format", "csv", "--out", tmp_path / "links.csv")
     assert (tmp_path / "links.csv").read_text().startswith("near,far,gap\n")

@@ -1,7 +1,11 @@
 import pytest
 
+from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
-from hopfleet.maps.diff import ENOUGH_FLOWS, diff
+from hopfleet.maps.changes.history import path_history
+from hopfleet.maps.changes.links import ENOUGH_FLOWS
+from hopfleet.maps.changes.scope import Only
+from hopfleet.maps.diff import diff
 from tests.support.maps import Sketch, ip, prefix, short
 
 
@@ -29,6 +33,95 @@ def test_a_reroute_shows_where_the_paths_part(compare):
     (change,) = answer.reroutes
     assert [short(i.address) for i in (change.at, change.before, change.after)] == [2, 3, 4]
     assert (change.vantage, change.prefix) == ("v0", prefix(0))
+    assert (change.proof.hop, change.proof.before, change.proof.after) == (3, ip(3), ip(4))
+
+
+@pytest.mark.parametrize("probe", [{"flow": 1}, {"target": "2001:db8:1::2"}, {"method": 1}])
+def test_paths_that_differ_on_other_flows_are_unconfirmed(compare, probe):
+    new = Sketch()
+    new.route(0, 0, [1, 2, 4, 5, 9], **probe)
+    answer = compare(traced([1, 2, 3, 9]), new)
+    assert (answer.pairs_rerouted, answer.pairs_unconfirmed) == (0, 1)
+    assert [(change.after.address, change.proof) for change in answer.unconfirmed] == [
+        (ip(4), None)
+    ]
+
+
+def test_a_per_packet_balancer_contradicts_nothing(compare):
+    old, new = traced([1, 2, 3, 9]), traced([1, 2, 4, 9])
+    old.link([2, 3], per_packet=True)
+    assert compare(old, new).pairs_rerouted == 0
+
+
+def test_a_probe_proves_the_reroutes_of_its_vantage_and_its_tree_alone(compare):
+    old, new = Sketch(), Sketch()
+    for sketch, middle in (old, 3), (new, 4):
+        sketch.route(0, 0, [1, middle, 7])
+        sketch.route(0, 1, [1, middle, 8], flow=middle)
+        sketch.route(1, 0, [2, middle, 7], flow=middle)
+        sketch.route(1, 1, [2, middle, 8], flow=middle)
+    answer = compare(old, new)
+    assert (answer.pairs_rerouted, answer.pairs_unconfirmed) == (3, 1)
+    assert [(change.vantage, change.prefix) for change in answer.unconfirmed] == [("v1", prefix(1))]
+
+
+@pytest.fixture(scope="module")
+def two_changes(tmp_path_factory):
+    """v0 reaches prefix 0 by 4 in place of 3, and v1's prefix 1 has moved from 7 to 8."""
+    maps = []
+    for version, middle, last in (1, 3, 7), (2, 4, 8):
+        sketch = Sketch(inventory={"old": [3]})
+        sketch.route(0, 0, [1, middle, 5])
+        sketch.route(1, 1, [2, 6, last])
+        maps.append(sketch.build(tmp_path_factory.mktemp("map"), version))
+    return maps
+
+
+@pytest.mark.parametrize(
+    ("only", "rerouted", "gone", "moved"),
+    [
+        (Only(), [0, 1], [3, 7], 1),
+        (Only(vantage="v0"), [0], [3], 0),
+        (Only(target="2001:db8:2::9"), [1], [7], 1),
+        (Only(target="2001:db8::/47"), [0], [3], 0),
+        (Only(target="2001:db8::/32"), [0, 1], [3, 7], 1),
+        (Only(router="old"), [0], [3], 0),
+        (Only(router=ip(8)), [1], [], 1),
+        (Only(vantage="v0", target=prefix(1)), [], [], 0),
+    ],
+)
+def test_changes_are_filtered(two_changes, only, rerouted, gone, moved):
+    answer = diff(*two_changes, only=only)
+    assert [change.prefix for change in answer.reroutes] == list(map(prefix, rerouted))
+    assert ([far for _, far in links(answer.gone)], answer.moved_count) == (gone, moved)
+
+
+@pytest.mark.parametrize("only", [Only(vantage="v9"), Only(target="3fff::"), Only(router=ip(99))])
+def test_a_filter_that_neither_map_knows_is_a_mistake(two_changes, only):
+    with pytest.raises(InputError):
+        diff(*two_changes, only=only)
+
+
+def test_changes_are_paged(two_changes):
+    answer = diff(*two_changes, limit=1, offset=1)
+    assert (answer.reroute_count, [change.prefix for change in answer.reroutes]) == (2, [prefix(1)])
+    assert (answer.gone.count, [link.far.address for link in answer.gone.links]) == (2, [ip(7)])
+
+
+def test_a_history_sets_each_path_against_the_last_whole_one(tmp_path):
+    other_flow = Sketch()
+    other_flow.route(0, 0, [1, 5, 9], flow=1)
+    rounds = [traced([1, 3, 9]), traced([1, 3, 9]), Sketch(), Sketch(0), traced([1, 4, 9])]
+    maps = [s.build(tmp_path / str(n), n) for n, s in enumerate([*rounds, other_flow], 1)]
+    history = path_history(maps[::-1], "v0", "2001:db8:1::7")
+    changes = ["unconfirmed", "rerouted", "absent", "unknown", "same", "first"]
+    assert (history.prefix, [each.change for each in history.versions]) == (prefix(0), changes)
+    rerouted = history.versions[1]
+    assert (rerouted.version, rerouted.finished, rerouted.proof.after) == (5, 1.7e9 + 60, ip(4))
+    replies = [(reply.address, reply.rtt_ms) for reply in rerouted.measurements]
+    assert replies == [(ip(1), 1.1), (ip(4), 2.2), (ip(9), 3.3)]
+    with pytest.raises(InputError, match="no vantage"):
+        path_history(maps, "v9", prefix(0))
 
 
 def test_another_branch_of_an_uneven_balancer_is_no_change(compare):

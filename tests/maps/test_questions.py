@@ -1,3 +1,4 @@
+import dataclasses
 import random
 from collections import Counter
 from itertools import pairwise, product
@@ -6,9 +7,9 @@ import pytest
 
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
-from hopfleet.maps import traffic
+from hopfleet.maps import traffic, usage
 from hopfleet.maps.paths import routes
-from hopfleet.maps.questions import neighbourhood, unfinished, unseen
+from hopfleet.maps.questions import neighbourhood, unfinished, unseen, watched
 from tests.support.maps import Sketch, ip, prefix, short
 
 
@@ -106,6 +107,50 @@ def test_traffic_through_a_link_equals_that_of_all_paths(tangle):
         traffic.through_link(map_, ip(82), "core")
 
 
+def test_a_pair_counts_on_every_branch_and_apart_where_it_has_no_other(tmp_path):
+    sketch = Sketch(3, vantages=1)
+    sketch.route(0, 0, [1, 2, 9])
+    sketch.add("members", 1, 0)
+    sketch.probe(0, 1, [1, 3, 9], flow=1)
+    sketch.link([1, 3, 9])
+    sketch.route(0, 2, [1, 5, 8])
+    map_ = sketch.build(tmp_path)
+    rare = traffic.through_link(map_, ip(1), ip(3), exact=True)
+    assert (prefix(1) in [share.name for share in rare.prefixes], rare.sole.pairs) == (True, 0)
+    usual = traffic.through_router(map_, ip(2))
+    assert (usual.pairs, prefix(1) in [share.name for share in usual.sole.prefixes]) == (2, False)
+    assert traffic.through_router(map_, ip(1)).sole.pairs == 3
+
+
+def test_the_lists_of_traffic_are_paged_and_filtered(tangle):
+    map_, _ = tangle
+    counts = traffic.count_router(map_, ip(61))
+    whole = traffic.listed(map_, "", counts)
+    assert traffic.listed(map_, "", counts, limit=5, offset=5).prefixes == whole.prefixes[5:10]
+    some = traffic.listed(map_, "", counts, match="DB8:1")
+    assert some.prefixes == [share for share in whole.prefixes if "db8:1" in share.name] != []
+    assert (some.prefix_count, some.pairs) == (len(some.prefixes), whole.pairs)
+
+
+def test_watched_paths_in_doubt_come_first(tmp_path):
+    sketch = Sketch(3)
+    sketch.job = dataclasses.replace(sketch.job, watched=((0, 0), (0, 1), (1, 2)))
+    sketch.route(0, 0, [1, None, 3, 4])
+    sketch.add("members", 1, 0)
+    sketch.add("ends", 1, Ending.DARK, 0, 0, 4, 4)
+    sketch.hop(0, 1, 4, 4)
+    map_ = sketch.build(tmp_path)
+    answer = watched(map_)
+    assert (answer.count, answer.in_doubt) == (3, 2)
+    found = [(path.prefix, path.status, path.unmeasured, path.rtt_ms) for path in answer.paths]
+    assert found == [
+        (prefix(1), "traced", [1, 3], 4.4),
+        (prefix(2), "unfinished", [1], None),
+        (prefix(0), "traced", [], 4.4),
+    ]
+    assert [path.prefix for path in watched(map_, match="V1").paths] == [prefix(2)]
+
+
 def test_traffic_counts_both_faces_of_a_router(tmp_path):
     sketch = Sketch(1, vantages=2)
     sketch.route(0, 0, [1, 2, 3])
@@ -117,8 +162,10 @@ def test_traffic_counts_both_faces_of_a_router(tmp_path):
 
 def test_a_busy_router_is_sampled_and_says_so(tangle, monkeypatch):
     map_, _ = tangle
-    monkeypatch.setattr(traffic, "MAX_WALKS", 40)
+    monkeypatch.setattr(usage, "MAX_WALKS", 40)
+    monkeypatch.setattr(usage, "MAX_WIDENED", 20)
     sampled, whole = (traffic.through_router(map_, ip(61), exact=e) for e in (False, True))
     assert (sampled.exact, whole.exact) == (False, True)
     assert sampled.pairs == pytest.approx(whole.pairs, rel=0.25)
+    assert (sampled.sole.pairs > 0, sampled.sole.pairs <= sampled.pairs) == (True, True)
     assert sampled.prefix_count <= whole.prefix_count

@@ -105,9 +105,9 @@ class Sketch:
         for step in _steps(path):
             self.add("links", *step, per_packet)
 
-    def route(self, vantage, prefix, path, ending=Ending.DARK):
+    def route(self, vantage, prefix, path, ending=Ending.DARK, **changes):
         """All that a planner concludes from one full trace, with the prefix as its own tree."""
-        self.probe(vantage, prefix, path)
+        self.probe(vantage, prefix, path, **changes)
         self.link(path)
         self.approach(vantage, path)
         self.onward(prefix, path)

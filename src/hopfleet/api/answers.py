@@ -24,11 +24,12 @@ class Files(msgspec.Struct):
 
 
 class Names(msgspec.Struct):
-    """What can be asked about."""
+    """What can be asked about, as far as it matches."""
 
     vantages: list[str]
     routers: list[str]  # of the inventory
-    prefixes: list[str]  # a few of the targets
+    prefixes: list[str]  # one page of the targets
+    prefix_count: int
 
 
 class TraceRequest(msgspec.Struct, forbid_unknown_fields=True):

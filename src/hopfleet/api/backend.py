@@ -1,5 +1,6 @@
 """What the API needs from whatever it serves."""
 
+import asyncio
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from pathlib import Path
@@ -10,6 +11,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.probes import Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.maps.manifest import Manifest, read_manifest
+from hopfleet.store import KeptMaps
 
 
 class Backend(Protocol):
@@ -34,8 +36,16 @@ class Backend(Protocol):
         """A live traceroute under the fleet's leases."""
 
 
-class SavedMaps:
-    """Maps on disk, with no fleet behind them."""
+class _NoFleet:
+    async def status(self) -> None:
+        return None
+
+    async def trace(self, vantage: str, target: Address) -> list[Result]:
+        raise InputError("a live trace needs a running fleet, and this is a saved map")
+
+
+class SavedMaps(_NoFleet):
+    """Map directories."""
 
     def __init__(self, directories: Sequence[Path]) -> None:
         self._maps: dict[int, tuple[Manifest, Path]] = {}
@@ -60,8 +70,23 @@ class SavedMaps:
             raise OSError(f"{directory} holds another map now; serve it again")
         yield directory
 
-    async def status(self) -> None:
-        return None
 
-    async def trace(self, vantage: str, target: Address) -> list[Result]:
-        raise InputError("a live trace needs a running fleet, and this is a saved map")
+class SavedState(_NoFleet):
+    """All the maps in a state directory, and those that later rounds add to it."""
+
+    def __init__(self, kept: KeptMaps) -> None:
+        self._kept = kept
+
+    async def latest(self) -> Manifest | None:
+        if not (versions := await self.versions()):
+            return None
+        async with self.open_map(versions[-1]) as directory:
+            return read_manifest(directory)
+
+    async def versions(self) -> list[int]:
+        return await asyncio.to_thread(self._kept.versions)
+
+    @asynccontextmanager
+    async def open_map(self, version: int) -> AsyncIterator[Path]:
+        """Pruning may remove it meanwhile, but an open file stays readable."""
+        yield await asyncio.to_thread(self._kept.directory, version)

@@ -30,7 +30,9 @@ class Call:
     answered_from: int | None = None  # a map's version
 
     async def version(self) -> int:
-        self.answered_from = await self.library.resolve(self.request.match_info["version"])
+        """Resolved once, so that one answer never mixes two maps."""
+        if self.answered_from is None:
+            self.answered_from = await self.library.resolve(self.request.match_info["version"])
         return self.answered_from
 
     async def ask(self, question: Callable[..., T], *arguments: object) -> T:

@@ -1,9 +1,9 @@
 """Published maps by version, and the threads that answer questions about them."""
 
 import asyncio
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import AsyncIterator, Callable, Hashable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, asynccontextmanager
 from functools import lru_cache
 from pathlib import Path
 from typing import TypeVar, cast
@@ -72,10 +72,22 @@ class Library:
     ) -> T:
         """`question(*maps, *arguments)`, for one that takes seconds. Maps never change, so its
         answer is kept."""
+        async with self._opened(versions) as opened:
+            return cast(T, await self._slow.run(lambda: self._kept(question, opened, arguments)))
+
+    async def leaf_through(
+        self, question: Callable[..., T], versions: Sequence[int], *arguments: object
+    ) -> T:
+        """`question(maps, *arguments)`, for one that reads a little of each of many maps."""
+        async with self._opened(versions) as opened:
+            maps = (Map(directory, lazy=True) for directory in opened)
+            return await self._slow.run(lambda: question(list(maps), *arguments))
+
+    @asynccontextmanager
+    async def _opened(self, versions: Sequence[int]) -> AsyncIterator[tuple[Path, ...]]:
         async with AsyncExitStack() as pins:
-            opened = [await pins.enter_async_context(self._backend.open_map(v)) for v in versions]
-            answer = await self._slow.run(lambda: self._kept(question, tuple(opened), arguments))
-            return cast(T, answer)
+            open_map = self._backend.open_map
+            yield tuple([await pins.enter_async_context(open_map(each)) for each in versions])
 
     def _work_out(
         self, question: Callable[..., object], maps: Sequence[Path], arguments: Sequence[object]

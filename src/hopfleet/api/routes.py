@@ -1,7 +1,9 @@
 """Every route, declared once: the server and the OpenAPI description are both made from these."""
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import AsyncExitStack
+from itertools import compress
 from pathlib import Path
 from typing import Annotated, TypeAlias
 
@@ -15,6 +17,7 @@ from hopfleet.api.calls import Call, Routes
 from hopfleet.api.library import LOOKUP_TIMEOUT_S, NO_MAP_YET
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
+from hopfleet.core.job import Router, Vantage
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.inputs.targets import UNROUTABLE
@@ -23,22 +26,29 @@ from hopfleet.maps.answers import (
     DetailedRoute,
     Diff,
     Neighbourhood,
+    PathHistory,
     Traffic,
     Unfinished,
     UnseenRouter,
+    Watched,
 )
+from hopfleet.maps.changes.history import path_history
+from hopfleet.maps.changes.scope import Only
 from hopfleet.maps.diff import diff
 from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.maps.reader import Map
 
 MAX_ROWS = 10_000
 MAX_DOWNLOAD_S = 3600.0  # or a stalled reader would keep its map from being pruned for good
-SAMPLE_PREFIXES = 50
 
 _MAP = "/v1/maps/{version:latest|[0-9]{1,12}}"
 
 Limit: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_ROWS, description="The most rows in a list.")]
+Offset: TypeAlias = Annotated[int, Meta(ge=0, lt=1 << 32, description="Rows to skip in each list.")]
+Match: TypeAlias = Annotated[str, Meta(description="List only the names that hold this text.")]
+Target: TypeAlias = Annotated[str, Meta(description="An address or a prefix.")]
 RouterName: TypeAlias = Annotated[str, Meta(description="An inventory name, or any address of it.")]
 
 
@@ -109,16 +119,19 @@ class _PinnedFile(web.FileResponse):
 
 
 @route(f"{_MAP}/names")
-async def names(call: Call) -> answers.Names:
-    """The vantages, the inventory's routers, and a few targets."""
+async def names(
+    call: Call, match: Match = "", limit: Limit = 100, offset: Offset = 0
+) -> answers.Names:
+    """The vantages, the inventory's routers, and a page of the targets."""
+
+    def matching(named: Sequence[Vantage] | Sequence[Router]) -> list[str]:
+        names = [each.name for each in named]
+        return list(compress(names, matching_names(names, match)))
 
     def question(map_: Map) -> answers.Names:
-        targets = map_.manifest.targets
-        return answers.Names(
-            [vantage.name for vantage in map_.vantages],
-            [router.name for router in map_.inventory],
-            map_.prefix_texts(np.arange(0, targets, targets // SAMPLE_PREFIXES + 1)),
-        )
+        targets = np.flatnonzero(matching_prefixes(map_, match))
+        page = map_.prefix_texts(targets[offset : offset + limit])
+        return answers.Names(matching(map_.vantages), matching(map_.inventory), page, len(targets))
 
     return await call.ask(question)
 
@@ -127,11 +140,24 @@ async def names(call: Call) -> answers.Names:
 async def path(
     call: Call,
     vantage: str,
-    target: Annotated[str, Meta(description="An address or a prefix.")],
+    target: Target,
     explain: Annotated[bool, Meta(description="Add the replies behind each hop.")] = False,
 ) -> DetailedRoute:
     """The path from a vantage to the longest target that covers an address."""
     return await call.ask(detailed_route, vantage, target, explain)
+
+
+@route(f"{_MAP}/path/history")
+async def path_versions(
+    call: Call,
+    vantage: str,
+    target: Target,
+    maps: Annotated[int, Meta(ge=1, description="The most maps to look back over.")] = 1000,
+) -> PathHistory:
+    """One path in this map and in the kept ones before it, and where it changed."""
+    version = await call.version()
+    versions = [each for each in await call.library.versions() if each <= version]
+    return await call.library.leaf_through(path_history, versions[-maps:], vantage, target)
 
 
 @route(f"{_MAP}/neighbourhood")
@@ -141,24 +167,37 @@ async def neighbourhood(call: Call, router: RouterName) -> Neighbourhood:
 
 
 @route(f"{_MAP}/crossing/router")
-async def router_crossing(call: Call, router: RouterName, limit: Limit = 100) -> Traffic:
-    """The vantages and prefixes whose paths cross a router."""
-    return await call.study(traffic.through_router, router, limit)
+async def router_crossing(
+    call: Call, router: RouterName, match: Match = "", limit: Limit = 100, offset: Offset = 0
+) -> Traffic:
+    """The vantages and prefixes with a branch across a router, and those with no other."""
+    counts = await call.study(traffic.count_router, router)
+    return await call.ask(traffic.listed, router, counts, limit, offset, match)
 
 
 @route(f"{_MAP}/crossing/link")
 async def link_crossing(
-    call: Call, near: RouterName, far: RouterName, limit: Limit = 100
+    call: Call,
+    near: RouterName,
+    far: RouterName,
+    match: Match = "",
+    limit: Limit = 100,
+    offset: Offset = 0,
 ) -> Traffic:
-    """The vantages and prefixes whose paths cross a link."""
-    return await call.study(traffic.through_link, near, far, limit)
+    """The vantages and prefixes with a branch across a link, and those with no other."""
+    counts = await call.study(traffic.count_link, near, far)
+    return await call.ask(traffic.listed, f"{near} > {far}", counts, limit, offset, match)
 
 
 @route(f"{_MAP}/diff")
 async def changes(
     call: Call,
     since: Annotated[int, Meta(ge=0, description="The other map; 0 for the one before.")] = 0,
+    vantage: Annotated[str, Meta(description="Only this vantage's paths.")] = "",
+    target: Annotated[str, Meta(description="Only the targets in or around this prefix.")] = "",
+    router: Annotated[str, Meta(description="Only what touches this router.")] = "",
     limit: Limit = 100,
+    offset: Offset = 0,
 ) -> Diff:
     """What changed since an earlier map."""
     library, version = call.library, await call.version()
@@ -167,24 +206,31 @@ async def changes(
         reason = f"no map before map {version} is kept"
         raise web.HTTPNotFound(reason=reason, headers={answers.VERSION_HEADER: str(version)})
     since = await library.resolve(str(since))
-    return await library.study(diff, [since, version], limit)
+    return await library.study(diff, [since, version], limit, offset, Only(vantage, target, router))
 
 
 @route(f"{_MAP}/unfinished")
 async def unfinished(
     call: Call,
     reason: Annotated[str, Meta(description="List only the targets with this reason.")] = "",
+    match: Match = "",
     limit: Limit = 100,
-    offset: Annotated[int, Meta(ge=0, lt=1 << 32)] = 0,
+    offset: Offset = 0,
 ) -> Unfinished:
     """The targets that were not traced, and why."""
-    return await call.ask(questions.unfinished, reason or None, limit, offset)
+    return await call.ask(questions.unfinished, reason or None, limit, offset, match)
 
 
 @route(f"{_MAP}/unseen")
 async def unseen(call: Call) -> list[UnseenRouter]:
     """The inventory's routers that never answered."""
     return await call.ask(questions.unseen)
+
+
+@route(f"{_MAP}/watched")
+async def watched(call: Call, match: Match = "", limit: Limit = 100, offset: Offset = 0) -> Watched:
+    """The watch list's paths, and whether each was measured in full."""
+    return await call.study(questions.watched, limit, offset, match)
 
 
 @route("/v1/status", timeout_s=2 * LOOKUP_TIMEOUT_S)

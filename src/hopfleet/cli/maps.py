@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import typer
 
-from hopfleet.cli.options import AsJson, MapDir, show
+from hopfleet.cli.options import AsJson, MapDir, MapDirs, SavedStateDir, require_one_source, show
 from hopfleet.core.errors import InputError
 
 app = typer.Typer()
@@ -69,7 +69,7 @@ def crossing(
     ] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Show which vantages and prefixes cross a router or a link."""
+    """Show what draining a router or a link would touch, and what has no other way."""
     from hopfleet.maps import render
     from hopfleet.maps.reader import Map
     from hopfleet.maps.traffic import through_link, through_router
@@ -98,15 +98,59 @@ def router(
 def diff(
     old: Annotated[Path, typer.Argument(help="The earlier map's directory.")],
     new: Annotated[Path, typer.Argument(help="The later map's directory.")],
+    vantage: Annotated[str, typer.Option(metavar="NAME", help="Only this vantage's paths.")] = "",
+    target: Annotated[
+        str, typer.Option(metavar="PREFIX", help="Only the targets in or around this.")
+    ] = "",
+    router: Annotated[str, typer.Option(metavar="NAME", help="Only what touches this.")] = "",
     limit: Limit = 20,
     as_json: AsJson = False,
 ) -> None:
     """Show what changed between two maps. What balancers explain is left out."""
     from hopfleet.maps import render
+    from hopfleet.maps.changes.scope import Only
     from hopfleet.maps.diff import diff
     from hopfleet.maps.reader import Map
 
-    show([diff(Map(old), Map(new), limit)], as_json, render.diff)
+    answer = diff(Map(old), Map(new), limit, only=Only(vantage, target, router))
+    show([answer], as_json, render.diff)
+
+
+@app.command()
+def history(
+    target: Annotated[str, typer.Argument(help="An address or prefix.")],
+    vantage: Annotated[str, typer.Option(metavar="NAME", help="Where the path starts.")],
+    maps: MapDirs = None,
+    state: SavedStateDir = None,
+    every_path: Annotated[
+        bool, typer.Option("--all", help="Show the path in every map, changed or not.")
+    ] = False,
+    as_json: AsJson = False,
+) -> None:
+    """Show when one path changed, and to what."""
+    from hopfleet.coordinator.config import kept_maps
+    from hopfleet.maps import render
+    from hopfleet.maps.changes.history import path_history
+    from hopfleet.maps.reader import Map
+
+    require_one_source(maps, state)
+    if state:
+        kept = kept_maps(state)
+        # An index checks the few blocks that a path reads.
+        maps = [kept.directory(version, checked=False) for version in kept.versions()]
+    if not maps:
+        raise InputError(f"{state} has no map yet")
+    answer = path_history([Map(each, lazy=True) for each in maps], vantage, target)
+    show([answer], as_json, lambda found: render.path_history(found, every_path))
+
+
+@app.command()
+def watched(map_dir: MapDir, limit: Limit = 100, as_json: AsJson = False) -> None:
+    """List the watch list's paths, and whether each was measured in full."""
+    from hopfleet.maps import questions, render
+    from hopfleet.maps.reader import Map
+
+    show([questions.watched(Map(map_dir), limit)], as_json, render.watched)
 
 
 @app.command()

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Literal, NamedTuple
 
 import typer
 
-from hopfleet.cli.options import AsJson, ConfigFile, Coordinators, Credentials, show
+from hopfleet.cli.options import AsJson, ConfigFile, Coordinators, Credentials, SavedStateDir, show
 from hopfleet.core.errors import InputError
 
 if TYPE_CHECKING:
@@ -16,6 +16,9 @@ app = typer.Typer()
 
 State = Annotated[
     Path | None, typer.Option(metavar="DIR", help="The --state of a running `hopfleet map`.")
+]
+Apis = Annotated[
+    list[str] | None, typer.Option(metavar="URL", help="A replica's API. Repeat it for each.")
 ]
 
 
@@ -133,9 +136,7 @@ def trace(
     vantage: Annotated[str, typer.Option(help="The agent that sends the probes.")],
     config: ConfigFile = None,
     state: State = None,
-    api: Annotated[
-        list[str] | None, typer.Option(metavar="URL", help="A replica's API. Repeat it for each.")
-    ] = None,
+    api: Apis = None,
     credentials: Credentials = None,
     as_json: AsJson = False,
 ) -> None:
@@ -149,3 +150,37 @@ def trace(
     if not api:
         raise InputError("a live trace goes through the HTTP API, and this fleet serves none")
     show([Client(api, credentials).trace(vantage, target)], as_json, live_trace)
+
+
+@app.command()
+def fetch(
+    out: Annotated[Path, typer.Option(metavar="DIR", help="A new directory for the map.")],
+    version: Annotated[
+        int | None, typer.Argument(min=1, help="The map's number.", show_default="the latest")
+    ] = None,
+    config: ConfigFile = None,
+    state: SavedStateDir = None,
+    api: Apis = None,
+    credentials: Credentials = None,
+) -> None:
+    """Copy one of a fleet's kept maps: from its API, or from its state directory."""
+    import shutil
+
+    from hopfleet.client import Client
+    from hopfleet.coordinator.config import kept_maps
+    from hopfleet.core.staging import new_directory
+
+    if state and not api:
+        kept = kept_maps(state)
+        if not (version := version or max(kept.versions(), default=None)):
+            raise InputError(f"{state} has no map yet")
+        with new_directory(out) as copy:
+            shutil.copytree(kept.directory(version), copy, copy_function=shutil.copyfile)
+    else:
+        if not api:
+            fleet = _find(config, None, "--api")
+            api, credentials = fleet.apis, credentials or fleet.credentials
+        if not api:
+            raise InputError("this fleet serves no API; give a replica's data directory as --state")
+        version = Client(api, credentials).download(out, version)
+    print(f"Map {version} is in {out}.")

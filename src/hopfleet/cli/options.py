@@ -9,12 +9,21 @@ from typing import Annotated, Literal, TypeVar
 import msgspec
 import typer
 
+from hopfleet.core.errors import InputError
+
 ANSWERS_PER_WRITE = 200
 
 T = TypeVar("T")
 
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON, one answer on a line.")]
 MapDir = Annotated[Path, typer.Option("--map", metavar="DIR", help="The map's directory.")]
+MapDirs = Annotated[
+    list[Path] | None, typer.Option("--map", metavar="DIR", help="A map. Repeat it for each round.")
+]
+SavedStateDir = Annotated[
+    Path | None,
+    typer.Option("--state", metavar="DIR", help="All the maps that a fleet keeps in DIR."),
+]
 Protocol = Annotated[Literal["udp", "icmp", "tcp"], typer.Option(help="Of the probes.")]
 Control = Annotated[Literal["embedded", "etcd"], typer.Option(help="The control store.")]
 ConfigFile = Annotated[
@@ -26,6 +35,11 @@ Coordinators = Annotated[
 Credentials = Annotated[
     Path | None, typer.Option(metavar="DIR", help="As made by `hopfleet credentials`.")
 ]
+
+
+def require_one_source(maps: list[Path] | None, state: Path | None) -> None:
+    if bool(maps) == bool(state):
+        raise InputError("give either --state DIR, or --map DIR for each map")
 
 
 def show(answers: Iterable[T], as_json: bool, render: Callable[[T], Iterable[str]]) -> None:

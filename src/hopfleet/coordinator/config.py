@@ -17,7 +17,7 @@ from hopfleet.inputs import load_job, read_vantages
 from hopfleet.net import TlsNetwork, coordinator_file, join_address, split_address
 from hopfleet.net.identity import etcd_file
 from hopfleet.planner.shard import shard_count
-from hopfleet.store import Store
+from hopfleet.store import KeptMaps, Store
 
 MAX_SHARDS = 64
 MAX_REPLICAS = 7
@@ -27,6 +27,7 @@ _CONTROL_PORTS = 1, 2, 3
 _FIRST_WORKER_PORT = 4
 
 _DEFAULTS = Settings()
+_STORE = "store"  # in a replica's directory
 
 
 class JobFiles(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -114,7 +115,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         return Store(self.network(), self.addresses, self.store_dir(name))
 
     def store_dir(self, name: str) -> Path:
-        return self.data / name / "store"
+        return self.data / name / _STORE
 
     @property
     def schedule(self) -> Schedule:
@@ -122,6 +123,13 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
 
     def reread(self) -> "Config":
         return read_config(self.source) if self.source else self
+
+
+def kept_maps(data: Path) -> KeptMaps:
+    """Those of every replica whose directory is in `data`."""
+    if not (stores := sorted(data.glob(f"*/{_STORE}"))):
+        raise InputError(f"{data} is not a fleet's state directory")
+    return KeptMaps(stores)
 
 
 class _ReplicaTable(msgspec.Struct, forbid_unknown_fields=True):

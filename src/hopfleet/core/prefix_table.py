@@ -65,6 +65,13 @@ class PrefixTable:
             rows[chunk] = self._try_each_length(_octets(wanted[chunk]))
         return rows
 
+    def within(self, prefix: Prefix) -> Rows:
+        """The rows of the prefix itself and of all that are more specific."""
+        last = int.from_bytes(prefix.network) | (1 << 128 - prefix.length) - 1
+        bounds = keys_of([prefix, Prefix(last.to_bytes(16), 129)])
+        rows = np.arange(*self._keys.searchsorted(bounds, sorter=self._order))
+        return rows if self._order is None else self._order[rows]
+
     def _try_each_length(self, wanted: NDArray[np.uint8]) -> Rows:
         lengths = self._lengths
         candidates = np.empty((len(wanted), len(lengths), 17), np.uint8)

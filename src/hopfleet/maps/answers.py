@@ -5,6 +5,9 @@ from typing import Literal, TypeAlias
 import msgspec
 
 Evidence: TypeAlias = Literal["measured", "inferred", "silent", "unknown"]
+# Of a path since the last whole one. It is `absent` from a map without its vantage or prefix, and
+# `unknown` where a part of it is.
+Change: TypeAlias = Literal["first", "same", "rerouted", "unconfirmed", "unknown", "absent"]
 
 
 class Hop(msgspec.Struct, frozen=True, gc=False):
@@ -90,17 +93,23 @@ class Share(msgspec.Struct):
     pairs: int
 
 
-class Traffic(msgspec.Struct):
-    """The (vantage, prefix) pairs whose paths cross a router or a link."""
+class Users(msgspec.Struct):
+    """Some (vantage, prefix) pairs."""
 
-    subject: str
-    exact: bool  # else pairs are estimated from a sample, and the two counts are lower bounds
     pairs: int
     share: float  # of all pairs
     vantage_count: int
     prefix_count: int
     vantages: list[Share]  # busiest first
     prefixes: list[Share]
+
+
+class Traffic(Users):
+    """The pairs with a branch across a router or a link."""
+
+    subject: str
+    exact: bool  # else pairs are estimated from a sample, and the lists may lack some names
+    sole: Users  # those of them with no other known branch
 
 
 class UnfinishedTarget(msgspec.Struct):
@@ -121,6 +130,23 @@ class UnseenRouter(msgspec.Struct):
     addresses: list[str]
 
 
+class WatchedPath(msgspec.Struct):
+    vantage: str
+    prefix: str
+    status: Literal["traced", "unfinished"]
+    ending: str
+    hops: int
+    unmeasured: list[int]  # the hops that are only inferred, or unknown
+    last_hop: Interface | None
+    rtt_ms: float | None  # to the last hop
+
+
+class Watched(msgspec.Struct):
+    count: int
+    in_doubt: int  # paths that are unfinished or have an unmeasured hop; these are listed first
+    paths: list[WatchedPath]
+
+
 class LinkChanges(msgspec.Struct):
     count: int
     links: list[Link]
@@ -132,6 +158,16 @@ class Move(msgspec.Struct):
     after: Interface
 
 
+class Contradiction(msgspec.Struct):
+    """One probe that both rounds sent, and the two routers that answered it."""
+
+    vantage: str
+    prefix: str
+    hop: int
+    before: str
+    after: str
+
+
 class Reroute(msgspec.Struct):
     """Pairs whose paths now part after `at`, or at the vantage when it is null."""
 
@@ -141,6 +177,7 @@ class Reroute(msgspec.Struct):
     pairs: int  # among those compared
     vantage: str  # an example
     prefix: str
+    proof: Contradiction | None  # for the example
 
 
 class Diff(msgspec.Struct):
@@ -160,4 +197,24 @@ class Diff(msgspec.Struct):
     newly_traced: int
     pairs_compared: int
     pairs_rerouted: int
+    reroute_count: int
     reroutes: list[Reroute]
+    pairs_unconfirmed: int  # their paths differ, but no measurements contradict each other
+    unconfirmed_count: int
+    unconfirmed: list[Reroute]
+
+
+class PathVersion(msgspec.Struct):
+    version: int
+    started: float  # the round, and so its measurements
+    finished: float
+    change: Change
+    proof: Contradiction | None = None
+    route: DetailedRoute | None = None
+    measurements: list[Measurement] = []  # every reply to this vantage toward this prefix
+
+
+class PathHistory(msgspec.Struct):
+    vantage: str
+    prefix: str
+    versions: list[PathVersion]  # newest first

@@ -4,126 +4,71 @@ Two rounds rarely probe the same flows, so a difference counts only where a bala
 gap in the probing cannot explain it.
 """
 
-from collections import Counter
+from collections import defaultdict
+from collections.abc import Iterable
 
 import numpy as np
 
-from hopfleet.maps import index as ix
-from hopfleet.maps.alignment import Alignment, Side
 from hopfleet.maps.answers import Diff, LinkChanges, Move, Reroute
-from hopfleet.maps.arrays import NONE, Array, find, first_rows, spans
+from hopfleet.maps.arrays import NONE, Array
+from hopfleet.maps.changes.alignment import Alignment, Side
+from hopfleet.maps.changes.links import missing_links
+from hopfleet.maps.changes.reroutes import Parting, contradiction, partings
+from hopfleet.maps.changes.scope import Only, Scope
 from hopfleet.maps.labels import is_traced
-from hopfleet.maps.paths import replies_of
 from hopfleet.maps.reader import Map
-from hopfleet.maps.walk import chunks, walk
 
-PAIRS_COMPARED = 20_000
-WITNESSES = 4  # pairs that saw a link, asked again in the other map
-# Flows past a balancer, after which a branch that none of them took is called gone.
-ENOUGH_FLOWS = 16
+EVERYTHING = Only()
 
 
-def diff(old: Map, new: Map, limit: int = 100) -> Diff:
-    both = Alignment(old, new)
-    gone, not_looked_at = _missing_links(both, both.old, both.new)
-    appeared, first_seen = _missing_links(both, both.new, both.old)
+def diff(old: Map, new: Map, limit: int = 100, offset: int = 0, only: Only = EVERYTHING) -> Diff:
+    """Each list has `limit` entries at most, from `offset` on."""
+    both, page = Alignment(old, new), slice(offset, offset + limit)
+    scope = Scope(both, only)
+    gone, not_looked_at = missing_links(both, both.old, both.new)
+    appeared, first_seen = missing_links(both, both.new, both.old)
 
     counterparts = new.exact(old.index.prefixes.key)
-    common = np.flatnonzero(counterparts != NONE)
+    common = np.flatnonzero((counterparts != NONE) & scope.old_targets)
+    common = common[scope.new_targets[counterparts[common]]]
     was = is_traced(old.index.prefixes.ending[common])
     now = is_traced(new.index.prefixes.ending[counterparts[common]])
-    traced = common[was & now]
-    moved = _moved(both, traced, counterparts[traced])
-    compared, rerouted, reroutes = _reroutes(both, traced, limit)
+    moved = _moved(both, common[was & now], counterparts[common[was & now]])
+    before = old.index.prefixes.last_hop[moved]
+    after = new.index.prefixes.last_hop[counterparts[moved]]
+    moves = scope.moves(counterparts[moved], both.old.router[before], both.new.router[after])
+    shown = moves[page]
+    ends = old.interfaces(before[shown]), new.interfaces(after[shown])
 
-    def changes(map_: Map, rows: Array) -> LinkChanges:
-        return LinkChanges(len(rows), map_.links(rows[:limit]))
+    parted = partings(both, scope.pairs)
+    proven = _by_place(parting for parting in parted if parting.proof)
+    unconfirmed = _by_place(parting for parting in parted if not parting.proof)
 
-    shown = moved[:limit]
-    before = old.interfaces(old.index.prefixes.last_hop[shown])
-    after = new.interfaces(new.index.prefixes.last_hop[counterparts[shown]])
+    def changes(side: Side, rows: Array) -> LinkChanges:
+        rows = scope.links(side, rows)
+        return LinkChanges(len(rows), side.map.links(rows[page]))
+
     return Diff(
         old=old.manifest.version,
         new=new.manifest.version,
-        appeared=changes(new, appeared),
-        first_seen=changes(new, first_seen),
-        gone=changes(old, gone),
-        not_looked_at=changes(old, not_looked_at),
-        moved_count=len(moved),
-        moved=list(map(Move, old.prefix_texts(shown), before, after)),
-        targets_added=new.manifest.targets - len(common),
-        targets_removed=old.manifest.targets - len(common),
+        appeared=changes(both.new, appeared),
+        first_seen=changes(both.new, first_seen),
+        gone=changes(both.old, gone),
+        not_looked_at=changes(both.old, not_looked_at),
+        moved_count=len(moves),
+        moved=list(map(Move, old.prefix_texts(moved[shown]), *ends)),
+        targets_added=int(scope.new_targets.sum()) - len(common),
+        targets_removed=int(scope.old_targets.sum()) - len(common),
         newly_unfinished=int((was & ~now).sum()),
         newly_traced=int((~was & now).sum()),
-        pairs_compared=compared,
-        pairs_rerouted=rerouted,
-        reroutes=reroutes,
+        pairs_compared=len(scope.pairs),
+        pairs_rerouted=sum(map(len, proven)),
+        reroute_count=len(proven),
+        reroutes=[_reroute(both, group) for group in proven[page]],
+        pairs_unconfirmed=sum(map(len, unconfirmed)),
+        unconfirmed_count=len(unconfirmed),
+        unconfirmed=[_reroute(both, group) for group in unconfirmed[page]],
     )
-
-
-def _missing_links(both: Alignment, here: Side, there: Side) -> tuple[Array, Array]:
-    """The rows of links that only `here` has: those that `there` looked for, and the rest."""
-    links = here.index.links
-    rows = np.flatnonzero((links.doubt == 0) & (find(there.forward, here.links) == NONE))
-    rows = rows[first_rows(here.links[rows])]
-    near, far = ix.high(here.links[rows]), ix.low(here.links[rows])
-    absent = ~np.array(list(map(there.joins, near.tolist(), far.tolist())), bool)
-    rows, near, far = rows[absent], near[absent], far[absent]
-    if there.map.manifest.cancelled:  # perhaps before it had looked for balancers' branches
-        return rows[:0], rows
-
-    owners, vantages, prefixes = _witnesses(here, rows)
-    other_vantages, other_prefixes = (
-        here.vantages_in(there, vantages),
-        here.prefixes_in(there, prefixes),
-    )
-    # An interface that still answers is still reached, whichever router the trace came by.
-    asked = (other_vantages != NONE) & (other_prefixes != NONE) & ~there.saw(far)[owners]
-    replies = np.bincount(there.router, there.index.addresses.replies, near.max(initial=0) + 1)
-    looked = np.zeros(len(rows), bool)
-    for link, ours, theirs in zip(
-        owners[asked].tolist(),
-        here.paths(vantages[asked], prefixes[asked]),
-        there.paths(other_vantages[asked], other_prefixes[asked]),
-        strict=True,
-    ):
-        if ours is None or theirs is None or looked[link]:
-            continue
-        if near[link] in theirs.routers:
-            beyond = int(here.router[links.far[rows[link]]])
-            balanced = beyond in theirs.routers or len(both.branches(beyond)) > 1
-            looked[link] = not balanced or replies[near[link]] >= ENOUGH_FLOWS
-        else:
-            was, now = (ours, theirs) if here is both.old else (theirs, ours)
-            looked[link] = both.parting(was, now) is not None
-    return rows[looked], rows[~looked]
-
-
-def _witnesses(side: Side, rows: Array) -> tuple[Array, Array, Array]:
-    """(position in `rows`, vantage, prefix) of a few pairs that saw each link."""
-    index = side.index
-    replies, far = index.replies, index.links.far[rows]
-    wanted = np.zeros(len(side.router), bool)
-    wanted[far] = True
-    seen = np.flatnonzero(wanted[replies.address])
-    seen = seen[replies.address[seen].argsort(kind="stable")]
-    start = replies.address[seen].searchsorted(far)
-    sizes = replies.address[seen].searchsorted(far, "right") - start
-    counts = np.minimum(sizes, WITNESSES)
-    owners, nth = spans(np.zeros_like(counts), counts)
-    picked = seen[start[owners] + nth * sizes[owners] // counts[owners]]
-    vantages, prefixes = replies.vantage(picked), ix.high(replies.key[picked])
-
-    # The far end may have several routers before it: the pair must have passed this one.
-    near = side.router[index.links.near[rows[owners]]]
-    passed = np.zeros(len(owners), bool)
-    pairs, own = replies_of(replies, vantages, prefixes)
-    passed[pairs[side.router[replies.address[own]] == near[pairs]]] = True
-    for chunk in chunks(len(owners)):
-        cells = walk(index, vantages[chunk], prefixes[chunk])
-        pairs, columns = np.nonzero(cells >= 0)
-        passed[chunk][pairs[side.router[cells[pairs, columns]] == near[chunk][pairs]]] = True
-    return owners[passed], vantages[passed], prefixes[passed]
 
 
 def _moved(both: Alignment, old_ids: Array, new_ids: Array) -> Array:
@@ -145,31 +90,25 @@ def _moved(both: Alignment, old_ids: Array, new_ids: Array) -> Array:
     return ids
 
 
-def _reroutes(both: Alignment, traced: Array, limit: int) -> tuple[int, int, list[Reroute]]:
-    """Compare the paths of random pairs, and group the changed ones by where they part."""
-    old, new = both.old, both.new
-    total = len(old.map.vantages) * len(traced)
-    drawn = np.random.default_rng(0).choice(total, min(total, PAIRS_COMPARED), replace=False)
-    places, vantages = np.divmod(np.sort(drawn), len(old.map.vantages))
-    kept = old.vantages_in(new, vantages) != NONE
-    vantages, prefixes = vantages[kept], traced[places[kept]]
-    later = new.paths(old.vantages_in(new, vantages), old.prefixes_in(new, prefixes))
-    compared, counts, examples = 0, Counter[tuple[int, int]](), {}
-    for pair, (was, now) in enumerate(zip(old.paths(vantages, prefixes), later, strict=True)):
-        if was is None or now is None:
-            continue
-        compared += 1
-        if was.routers != now.routers and (parting := both.parting(was, now)):
-            i, j = parting
-            key = was.routers[i], now.routers[j]
-            counts[key] += 1
-            examples[key] = pair, was.addresses[max(i - 1, 0) : i + 1], now.addresses[j]
-    reroutes = []
-    for key, count in counts.most_common(limit):
-        pair, left, taken = examples[key]
-        *at, before = old.map.interfaces(np.array(left))
-        (after,) = new.map.interfaces(np.array([taken]))
-        vantage = old.map.vantages[vantages[pair]].name
-        (prefix,) = old.map.prefix_texts(prefixes[pair : pair + 1])
-        reroutes.append(Reroute(at[0] if at else None, before, after, count, vantage, prefix))
-    return compared, counts.total(), reroutes
+def _by_place(parted: Iterable[Parting]) -> list[list[Parting]]:
+    """Grouped by the routers at which the paths part, the largest group first."""
+    groups = defaultdict(list)
+    for parting in parted:
+        pair = parting.pair
+        groups[pair.was.routers[parting.left], pair.now.routers[parting.taken]].append(parting)
+    return sorted(groups.values(), key=len, reverse=True)
+
+
+def _reroute(both: Alignment, group: list[Parting]) -> Reroute:
+    pair, left, taken, proof = group[0]
+    old, new = both.old.map, both.new.map
+    *at, before = old.interfaces(np.array(pair.was.addresses[max(left - 1, 0) : left + 1]))
+    return Reroute(
+        at=at[0] if at else None,
+        before=before,
+        after=new.interfaces(np.array([pair.now.addresses[taken]]))[0],
+        pairs=len(group),
+        vantage=new.vantages[pair.vantage].name,
+        prefix=new.prefix_texts(np.array([pair.prefix]))[0],
+        proof=contradiction(both, proof) if proof else None,
+    )

@@ -1,4 +1,4 @@
-"""Questions that one table answers."""
+"""Questions that one table, or a few paths, answer."""
 
 import numpy as np
 
@@ -6,9 +6,20 @@ from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
 from hopfleet.maps import index as ix
-from hopfleet.maps.answers import Neighbourhood, Unfinished, UnfinishedTarget, UnseenRouter
+from hopfleet.maps.answers import (
+    Neighbourhood,
+    Route,
+    Unfinished,
+    UnfinishedTarget,
+    UnseenRouter,
+    Watched,
+    WatchedPath,
+)
 from hopfleet.maps.arrays import NONE
+from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
+from hopfleet.maps.listing import matching_names, matching_prefixes
+from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 
 
@@ -31,9 +42,9 @@ def neighbourhood(map_: Map, name_or_address: str) -> Neighbourhood:
 
 
 def unfinished(
-    map_: Map, reason: str | None = None, limit: int = 100, offset: int = 0
+    map_: Map, reason: str | None = None, limit: int = 100, offset: int = 0, match: str = ""
 ) -> Unfinished:
-    """`reasons` counts every unfinished target; `count` and `targets` only those with `reason`."""
+    """`reasons` counts every unfinished target; `count` and `targets` only those asked for."""
     prefixes = map_.index.prefixes
     words = {
         ending: ending_word(ending, map_.manifest.cancelled)
@@ -45,7 +56,7 @@ def unfinished(
         raise InputError(f"{reason!r} is not a reason; these are: {', '.join(sorted(known))}")
     counts = np.bincount(prefixes.ending, minlength=ix.NO_ENDING + 1)
     wanted = [ending for ending, word in words.items() if reason in (None, word)]
-    rows = np.flatnonzero(np.isin(prefixes.ending, wanted))
+    rows = np.flatnonzero(np.isin(prefixes.ending, wanted) & matching_prefixes(map_, match))
     shown = rows[offset : offset + limit]
     columns = prefixes.ending[shown], prefixes.last_hop[shown], tracing_vantage(prefixes)[shown]
     return Unfinished(
@@ -75,3 +86,34 @@ def unseen(map_: Map) -> list[UnseenRouter]:
         for router in map_.inventory
         if not answered[table.router[map_.address_ids(np.array(router.addresses, "S16"))]].any()
     ]
+
+
+def watched(map_: Map, limit: int = 100, offset: int = 0, match: str = "") -> Watched:
+    """The watch list's paths, and whether the round measured all of each."""
+    vantages, prefixes = np.array(map_.watched, np.int64).reshape(-1, 2).T
+    named = matching_names([vantage.name for vantage in map_.vantages], match)
+    chosen = named[vantages] | matching_prefixes(map_, match)[prefixes]
+    found = list(routes(map_, vantages[chosen], prefixes[chosen]))
+    sure = is_traced(map_.index.prefixes.ending[prefixes[chosen]])
+    sure &= np.array([not _unmeasured(route) for route in found], bool)
+    shown = np.argsort(sure, kind="stable")[offset : offset + limit]
+    return Watched(len(found), int((~sure).sum()), [_watched(map_, found[n]) for n in shown])
+
+
+def _unmeasured(route: Route) -> list[int]:
+    return [hop.hop for hop in route.hops if hop.evidence in ("inferred", "unknown")]
+
+
+def _watched(map_: Map, route: Route) -> WatchedPath:
+    detailed = detailed_route(map_, route.vantage, route.prefix)
+    last = next((hop for hop in reversed(detailed.hops) if hop.interfaces), None)
+    return WatchedPath(
+        route.vantage,
+        route.prefix,
+        detailed.status,
+        detailed.ending,
+        hops=len(route.hops),
+        unmeasured=_unmeasured(route),
+        last_hop=last.interfaces[0] if last else None,
+        rtt_ms=last.rtt_ms if last else None,
+    )

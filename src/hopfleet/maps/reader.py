@@ -21,6 +21,13 @@ from hopfleet.maps.manifest import read_manifest
 from hopfleet.maps.restore import restore
 
 
+def _parsed(text: str) -> Prefix:
+    try:
+        return parse_prefix(text)
+    except ValueError as error:
+        raise InputError(str(error)) from None
+
+
 class Map:
     """Safe to share between threads.
 
@@ -61,10 +68,14 @@ class Map:
         return int(self.prefix_ids([text])[0])
 
     def prefix_ids(self, wanted: Sequence[str]) -> Array:
-        try:
-            return self.covering([parse_prefix(text) for text in wanted])
-        except ValueError as error:
-            raise InputError(str(error)) from None
+        return self.covering(list(map(_parsed, wanted)))
+
+    def targets_in(self, text: str) -> Array:
+        """All targets within a prefix, or else the longest that covers it, if one does."""
+        prefix = _parsed(text)
+        ids = self._targets.within(prefix)
+        ids = ids if len(ids) else self._targets.longest(keys_of([prefix]))
+        return np.compress(ids != NONE, ids)
 
     def covering(self, wanted: Sequence[Prefix]) -> Array:
         keys = keys_of(wanted)

@@ -1,6 +1,8 @@
 """Answers as lines of text for a terminal."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence, Sized
+from datetime import UTC, datetime
 
 from hopfleet.maps import answers
 
@@ -18,6 +20,14 @@ _ENDINGS = {
     "inconclusive": "its answers disagreed, or its agents were lost",
     "cancelled": "the round was cancelled before its turn",
     "no_result": "the round ended before its turn",
+}
+_CHANGES = {
+    "first": "the earliest path",
+    "same": "the same, but for balancers",
+    "rerouted": "rerouted",
+    "unconfirmed": "different, but no measurement confirms a change",
+    "unknown": "a part of the path is unknown",
+    "absent": "the map lacks this vantage or prefix",
 }
 # Destination Unreachable, by code (RFC 4443, 3.1).
 _UNREACHABLE = {
@@ -125,14 +135,15 @@ def _more(count: int, shown: Sized) -> Iterator[str]:
 
 def traffic(answer: answers.Traffic) -> Iterator[str]:
     about, at_least = ("", "") if answer.exact else ("about ", "at least ")
-    yield f"{answer.subject}: {about}{_count(answer.pairs, 'path')}, {answer.share:.2%} of all"
-    for what, count, shares in (
-        (("vantage",), answer.vantage_count, answer.vantages),
-        (("prefix", "prefixes"), answer.prefix_count, answer.prefixes),
-    ):
-        yield at_least + _count(count, *what)
-        yield from table((share.name, _count(share.pairs, "path")) for share in shares)
-        yield from _more(count, shares)
+    for heading, users in (answer.subject, answer), ("with no other known branch", answer.sole):
+        yield f"{heading}: {about}{_count(users.pairs, 'path')}, {users.share:.2%} of all"
+        for what, count, shares in (
+            (("vantage",), users.vantage_count, users.vantages),
+            (("prefix", "prefixes"), users.prefix_count, users.prefixes),
+        ):
+            yield from [at_least + _count(count, *what)] if count else []
+            yield from table((share.name, _count(share.pairs, "path")) for share in shares)
+            yield from _more(count, shares)
     if not answer.exact:
         yield "Estimated from a sample of the paths; --exact counts them all."
 
@@ -171,6 +182,23 @@ def unseen(routers: list[answers.UnseenRouter], inventory: int) -> Iterator[str]
     )
 
 
+def watched(answer: answers.Watched) -> Iterator[str]:
+    yield f"{_count(answer.count, 'watched path')}, {answer.in_doubt:,} not measured in full"
+    yield from table(
+        (
+            path.vantage,
+            path.prefix,
+            path.ending,
+            _count(path.hops, "hop"),
+            path.last_hop and _named(path.last_hop),
+            milliseconds(path.rtt_ms),
+            f"unmeasured: {' '.join(map(str, path.unmeasured))}" if path.unmeasured else None,
+        )
+        for path in answer.paths
+    )
+    yield from _more(answer.count, answer.paths)
+
+
 def diff(answer: answers.Diff) -> Iterator[str]:
     yield f"map {answer.old} to map {answer.new}"
     yield (
@@ -190,9 +218,48 @@ def diff(answer: answers.Diff) -> Iterator[str]:
     yield from table((m.prefix, _named(m.before), f"now {_named(m.after)}") for m in answer.moved)
     yield from _more(answer.moved_count, answer.moved)
     yield f"{answer.pairs_rerouted:,} of {answer.pairs_compared:,} paths compared were rerouted"
-    if answer.pairs_rerouted:
-        yield "  (inference alone makes about 1% look rerouted on an unchanged network)"
-    for change in answer.reroutes:
+    yield from _reroutes(answer.reroutes, answer.reroute_count)
+    yield f"{answer.pairs_unconfirmed:,} more differ, unconfirmed: no probe was answered otherwise"
+    yield from _reroutes(answer.unconfirmed, answer.unconfirmed_count)
+
+
+def _reroutes(changes: list[answers.Reroute], count: int) -> Iterator[str]:
+    for change in changes:
         at = _named(change.at) if change.at else "the vantage"
         yield f"  {change.pairs:,} after {at}, such as {change.vantage} to {change.prefix}"
         yield f"      was {_named(change.before)}, now {_named(change.after)}"
+        if change.proof:
+            yield f"      {_proof(change.proof)}"
+    yield from _more(count, changes)
+
+
+def _proof(proof: answers.Contradiction) -> str:
+    probe = f"{proof.vantage}'s probe to hop {proof.hop} toward {proof.prefix}"
+    return f"{probe} was answered by {proof.before}, and now by {proof.after}"
+
+
+def path_history(answer: answers.PathHistory, every_path: bool) -> Iterator[str]:
+    """Without `every_path`, a path is left out where it is the same as the one before."""
+    yield f"{answer.vantage} to {answer.prefix}"
+    for entry in answer.versions:
+        started, finished = (
+            datetime.fromtimestamp(t, UTC) for t in (entry.started, entry.finished)
+        )
+        when = f"{started:%Y-%m-%d %H:%M:%S} to {finished:%H:%M:%S} UTC"
+        yield f"map {entry.version}, {when}: {_CHANGES[entry.change]}"
+        if entry.proof:
+            yield f"  {_proof(entry.proof)}"
+        if entry.route and (every_path or entry.change != "same"):
+            yield from table(row for hop in entry.route.hops for row in _hop_rows(hop))
+        if entry.measurements:
+            yield f"  {_count(len(entry.measurements), 'reply', 'replies')} to this pair"
+            yield from table(_replies(entry.measurements), indent="    ")
+
+
+def _replies(replies: list[answers.Measurement]) -> Iterator[Sequence[object]]:
+    times = defaultdict(list)
+    for reply in replies:
+        times[reply.hop, reply.address].append(reply.rtt_ms)
+    for (hop, address), each in sorted(times.items()):
+        slowest = f"to {max(each):.1f} ms, {len(each)} replies" if each[1:] else None
+        yield f"{hop:2}", address, milliseconds(min(each)), slowest

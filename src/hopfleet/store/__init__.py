@@ -7,6 +7,7 @@ leader and need no control store: each log has one writer at a time, which fence
 from hopfleet.store.batches import Batches
 from hopfleet.store.client import Highest, ShardLog, Store
 from hopfleet.store.errors import Corrupt, Fenced, NotKept, Sealed
+from hopfleet.store.kept import KeptMaps
 from hopfleet.store.server import StoreServer
 
 __all__ = [
@@ -14,6 +15,7 @@ __all__ = [
     "Corrupt",
     "Fenced",
     "Highest",
+    "KeptMaps",
     "NotKept",
     "Sealed",
     "ShardLog",

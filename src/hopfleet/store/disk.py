@@ -21,6 +21,7 @@ from hopfleet.store.shelf import Shelf
 
 FORMAT = 1  # of the whole directory
 SEGMENTS = "segments"
+STATE = "state"
 
 log = logging.getLogger(__name__)
 
@@ -36,7 +37,7 @@ class Disk:
     def __init__(self, directory: Path) -> None:
         self.shelf = Shelf(directory)
         self._segments = directory / SEGMENTS
-        self._state_path = directory / "state"
+        self._state_path = directory / STATE
         state = _read_state(self._state_path)
         self.marks = self._durable_marks = state.marks
         self._writing_marks = asyncio.Lock()
@@ -168,6 +169,10 @@ class Disk:
 def _write_state(path: Path, state: _State) -> None:
     body = bytes([FORMAT]) + msgspec.msgpack.encode(state)
     files.replace(path, zlib.crc32(body).to_bytes(4) + body)
+
+
+def read_marks(directory: Path) -> Marks:
+    return _read_state(directory / STATE).marks
 
 
 def _read_state(path: Path) -> _State:

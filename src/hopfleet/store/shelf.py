@@ -61,17 +61,22 @@ class Shelf:
         """Raise FileNotFoundError if it is absent. If it is damaged, drop it and raise Corrupt."""
         folder = self.folder(bundle)
         os.utime(folder)
-        try:
+        if index := self.sound_index(bundle, thoroughly=thoroughly):
+            return index
+        files.remove(folder, self.scratch)
+        raise Corrupt(f"{folder} was damaged and has been dropped")
+
+    def sound_index(self, bundle: Bundle, *, thoroughly: bool = False) -> Index | None:
+        """None if the bundle is absent or damaged."""
+        folder = self.folder(bundle)
+        with suppress(FileNotFoundError, ValueError):
             index = msgspec.json.decode((folder / _INDEX).read_bytes(), type=Index)
             states = list(_states(folder, index))
             unchanged = not thoroughly and self._verified.get(bundle) == states
             if _digest(index) == bundle.digest and (unchanged or _matches(folder, index)):
                 self._verified[bundle] = states
                 return index
-        except (FileNotFoundError, ValueError):
-            pass
-        files.remove(folder, self.scratch)
-        raise Corrupt(f"{folder} was damaged and has been dropped")
+        return None
 
     def read(self, place: Place) -> bytes:
         path = self.content(place.bundle) / place.path

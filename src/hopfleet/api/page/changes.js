@@ -1,87 +1,67 @@
-// What differs from the map before, and what this map did not reach.
+// What differs from the map before.
 
-import { html, note, put, stat, table } from "./dom.js";
+import { about } from "./api.js";
+import { html, note } from "./dom.js";
 import { count, plural } from "./format.js";
-import { interfaceLink, pathLink, routerLink } from "./place.js";
+import { tabs } from "./lists.js";
+import { interfaceLink, pathLink } from "./place.js";
 
-export function drawChanges(_, diff) {
-  if (!diff) return note("There is no earlier map to compare with.");
-  const links = (label, { count: total, links }) => ({
-    label,
-    total,
-    headings: ["From", "To", ">gap"],
-    rows: links.map(({ near, far, gap }) => [interfaceLink(near), interfaceLink(far), gap]),
-  });
-  const moved = {
+const links = (label, name) => ({
+  label,
+  headings: ["From", "To", ">gap"],
+  pick: (diff) => [diff[name].count, diff[name].links],
+  row: ({ near, far, gap }) => [interfaceLink(near), interfaceLink(far), gap],
+});
+
+const reroutes = (label, pairs, pick) => ({
+  label,
+  pairs,
+  headings: ["After", "Now through", "For example", ">paths"],
+  pick,
+  row: ({ at, after, vantage, prefix, pairs, proof }) => [
+    at ? interfaceLink(at) : "the vantage",
+    html("span", { title: proof ? proofText(proof) : "" }, interfaceLink(after)),
+    pathLink(prefix, { vantage }),
+    count(pairs),
+  ],
+});
+
+const LISTS = [
+  links("links appeared", "appeared"),
+  links("links gone", "gone"),
+  {
     label: "prefixes moved",
-    total: diff.moved_count,
     headings: ["Prefix", "Last hop before", "Now"],
-    rows: diff.moved.map((m) => [pathLink(m.prefix), m.before.router, interfaceLink(m.after)]),
-  };
-  const rerouted = {
-    label: "paths rerouted",
-    total: diff.pairs_rerouted,
-    headings: ["After", "Now through", "For example", ">paths"],
-    rows: diff.reroutes.map(({ at, after, vantage, prefix, pairs }) => [
-      at ? interfaceLink(at) : "the vantage",
-      interfaceLink(after),
-      pathLink(prefix, { vantage }),
-      count(pairs),
-    ]),
-  };
+    pick: (diff) => [diff.moved_count, diff.moved],
+    row: ({ prefix, before, after }) => [pathLink(prefix), before.router, interfaceLink(after)],
+  },
+  reroutes("paths rerouted", "pairs_rerouted", (diff) => [diff.reroute_count, diff.reroutes]),
+  reroutes("unconfirmed", "pairs_unconfirmed", (diff) => [diff.unconfirmed_count, diff.unconfirmed]),
+  links("first seen", "first_seen"),
+  links("not looked at", "not_looked_at"),
+];
+
+export const proofText = ({ vantage, prefix, hop, before, after }) =>
+  `${vantage}'s probe to hop ${hop} toward ${prefix} was answered by ${before}, and now by ${after}.`;
+
+export function drawChanges({ version, only }, diff) {
+  if (!diff) return note("There is no earlier map to compare with.");
+  const lists = LISTS.map(({ pick, row, pairs, ...list }) => ({
+    ...list,
+    fixed: true, // the form above filters them all
+    total: diff[pairs] ?? pick(diff)[0],
+    async load({ limit, offset }) {
+      const query = { ...only, since: diff.old, limit, offset };
+      const [total, items] = pick(offset ? await about(version)("diff", query) : diff);
+      return { total, rows: items.map(row) };
+    },
+  }));
   return [
-    tabs([
-      links("links appeared", diff.appeared),
-      links("links gone", diff.gone),
-      moved,
-      rerouted,
-      links("first seen", diff.first_seen),
-      links("not looked at", diff.not_looked_at),
-    ]),
+    tabs(lists),
     note(
       `Since map ${diff.old}, with ${plural(diff.pairs_compared, "path")} compared. Targets: `,
       `${count(diff.targets_added)} added, ${count(diff.targets_removed)} removed, `,
       `${count(diff.newly_traced)} newly traced, ${count(diff.newly_unfinished)} newly unfinished.`,
     ),
   ];
-}
-
-export function drawGaps(_, [unfinished, unseen]) {
-  const reasons = Object.entries(unfinished.reasons).map(([why, n]) => `${why}: ${count(n)}`);
-  return [
-    tabs([
-      {
-        label: "targets unfinished",
-        total: unfinished.count,
-        headings: ["Prefix", "Reason", "Last hop"],
-        rows: unfinished.targets.map(({ prefix, reason, last_hop: last }) => [
-          pathLink(prefix),
-          reason,
-          last && routerLink(last),
-        ]),
-      },
-      {
-        label: "inventory routers unseen",
-        total: unseen.length,
-        headings: ["Router", ">interfaces"],
-        rows: unseen.map(({ name, addresses }) => [name, addresses.length]),
-      },
-    ]),
-    reasons.length > 0 && note(`Unfinished targets by reason. ${reasons.join("; ")}.`),
-  ];
-}
-
-/** Counts that each open their list. The first list with any rows starts open. */
-function tabs(lists) {
-  const body = html("div", { class: "scroll", role: "tabpanel" });
-  const buttons = lists.map(({ label, total }, n) =>
-    html("button", { role: "tab", onclick: () => open(n) }, stat(count(total), label)),
-  );
-  function open(chosen) {
-    const { headings, rows } = lists[chosen];
-    buttons.forEach((button, n) => button.setAttribute("aria-selected", n === chosen));
-    put(body, rows.length > 0 && table(headings, rows));
-  }
-  open(Math.max(0, lists.findIndex(({ rows }) => rows.length)));
-  return [html("div", { class: "tabs", role: "tablist" }, buttons), body];
 }

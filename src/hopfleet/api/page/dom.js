@@ -33,6 +33,15 @@ export function bar(share) {
   return html("span", { class: "bar" }, level);
 }
 
+/** A drawing that takes the size of its cell. `lines` are in a 100 by 100 box that stretches with
+ * it; `marks` keep their shape, and are placed in percent. */
+export const elastic = (lines, marks, attributes = {}) =>
+  html(
+    "div",
+    { class: "elastic", ...attributes },
+    svg("svg", {}, svg("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, lines), marks),
+  );
+
 /** A heading that begins with ">" marks a column of numbers. */
 export function table(headings, rows) {
   const cell = (tag, content, column) =>

@@ -4,6 +4,11 @@ import { bar, html, note, stat } from "./dom.js";
 import { clock, count, duration, moment, percent } from "./format.js";
 
 const MAX_NAMED = 8;
+// The figures come from the shards, which run only while a round probes.
+const NO_FIGURES = {
+  probing: "Waiting for the shards' first report.",
+  publishing: "Probing is over, and the map is being built.",
+};
 
 export const drawRound = (status) => [
   status.round ? running(status.round, status.time) : idle(status),
@@ -35,16 +40,19 @@ function running(round, now) {
       ),
       bar(round.progress),
     ),
-    html(
-      "div",
-      { class: "stats" },
-      stat(count(round.targets_done), `of ${count(round.targets)} targets`),
-      stat(count(round.probes), "probes"),
-      stat(count(round.probes_per_s), "a second"),
-      stat(count(round.waiting), "deferred"),
-    ),
+    round.targets > 0 ? figures(round) : note(NO_FIGURES[round.phase] ?? NO_FIGURES.probing),
   ];
 }
+
+const figures = (round) =>
+  html(
+    "div",
+    { class: "stats" },
+    stat(count(round.targets_done), `of ${count(round.targets)} targets`),
+    stat(count(round.probes), "probes"),
+    stat(count(round.probes_per_s), "a second"),
+    stat(count(round.waiting), "deferred"),
+  );
 
 const idle = ({ next_round: next, paused, time }) => [
   html("h2", {}, "Between rounds", paused && html("span", { class: "chip warn" }, "paused")),
@@ -53,21 +61,29 @@ const idle = ({ next_round: next, paused, time }) => [
 
 function agents(all) {
   if (!all.length) return null;
-  const down = all.filter((agent) => !agent.alive).map((agent) => agent.name);
-  const more = down.length > MAX_NAMED ? ` and ${down.length - MAX_NAMED} more` : "";
+  const down = all.filter(({ alive }) => !alive);
+  const mood = ({ alive, deaf }) => (alive ? (deaf ? "warn" : "good") : "bad");
   return [
     html("h3", {}, "Agents", html("small", {}, `${all.length - down.length} of ${all.length} up`)),
     html(
       "div",
       { class: all.length > 100 ? "agents many" : "agents" },
-      all.map(({ name, alive }) => html("i", { class: alive ? "good" : "bad", title: name })),
+      all.map((agent) => html("i", { class: mood(agent), title: agent.name })),
     ),
-    down.length > 0 && note(`Down: ${down.slice(0, MAX_NAMED).join(", ")}${more}`),
+    named("Down", down),
+    named("Hearing no replies", all.filter(({ deaf }) => deaf)),
   ];
 }
 
-function replica({ name, state, leader, shards }) {
-  const mood = { up: "good", down: "bad", "disk full": "bad" }[state] ?? "warn";
-  const title = shards.length ? `runs shards ${shards.join(", ")}` : "runs no shard";
+function named(label, agents) {
+  const names = agents.slice(0, MAX_NAMED).map(({ name }) => name);
+  const more = agents.length > MAX_NAMED && ` and ${agents.length - MAX_NAMED} more`;
+  return agents.length > 0 && note(`${label}: ${names.join(", ")}`, more);
+}
+
+function replica({ name, state, leader, shards, disk_free_bytes: free, disk_bytes: size }) {
+  const mood = { up: "good", "catching up": "warn" }[state] ?? "bad";
+  const work = shards.length ? `runs shards ${shards.join(", ")}` : "runs no shard";
+  const title = size ? `${work}; ${percent(free / size)} of its disk is free` : work;
   return html("span", { class: `chip ${mood}`, title }, `${name} ${leader && state === "up" ? "leads" : state}`);
 }

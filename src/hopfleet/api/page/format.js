@@ -1,6 +1,8 @@
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumFractionDigits: 1 });
 
-export const count = (n) => (n < 1e6 ? Math.round(n).toLocaleString("en") : compact.format(n));
+export const exact = (n) => Math.round(n).toLocaleString("en");
+
+export const count = (n) => (n < 1e6 ? exact(n) : compact.format(n));
 
 export const plural = (n, one, many = `${one}s`) => `${count(n)} ${n === 1 ? one : many}`;
 
@@ -18,5 +20,4 @@ export const clock = (unixTime) => new Date(1000 * unixTime).toLocaleTimeString(
 export const moment = (unixTime) =>
   new Date(1000 * unixTime).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "short" });
 
-export const shorten = (text, length) =>
-  text.length > length ? `${text.slice(0, 8)}…${text.slice(9 - length)}` : text;
+export const milliseconds = (ms) => `${ms.toFixed(1)} ms`;

@@ -1,7 +1,7 @@
 // The hottest routers against their budgets: over time, and now.
 
 import { bar, html, note, svg, table } from "./dom.js";
-import { clock, count, duration, percent, shorten } from "./format.js";
+import { clock, count, duration, percent } from "./format.js";
 import { routerLink } from "./place.js";
 
 const HEIGHT = 220;
@@ -53,7 +53,7 @@ export function drawHottest({ round }, history) {
   const charted = history.routers.map((router) => router.identity);
   const label = ({ identity, name }) => [
     html("i", { class: `swatch s${charted.indexOf(identity)}` }),
-    routerLink(identity, shorten(name ?? identity, 24)),
+    routerLink(identity, name ?? identity),
   ];
   if (!round) {
     const rows = history.routers.map((router) => [

@@ -1,15 +1,26 @@
 // A path, one row for each hop. Branches part and meet between rows, because a map's path says
 // which addresses lie at a hop and not which of them lead to which at the next.
 
-import { bar, html, note, svg } from "./dom.js";
-import { plural } from "./format.js";
-import { leadsTo, pathLink, routerLink } from "./place.js";
+import { about, fold } from "./api.js";
+import { bar, elastic, html, note, svg } from "./dom.js";
+import { milliseconds, plural } from "./format.js";
+import { drawHistory } from "./history.js";
+import { pathLink, routerLink, toRouter } from "./place.js";
 
-const LINE = 22; // pixels, as in the style sheet
-const PAD = 7;
+// Across a row, in percent.
 const SPINE = 10;
-const WIDTH = 96;
 const LANE = 16;
+
+// Destination Unreachable, by code (RFC 4443, 3.1).
+const UNREACHABLE = [
+  "no route",
+  "administratively prohibited",
+  "beyond the source's scope",
+  "address unreachable",
+  "port unreachable",
+  "source address refused",
+  "reject route",
+];
 
 const MEANINGS = {
   measured: "answered this vantage toward this prefix",
@@ -18,9 +29,10 @@ const MEANINGS = {
   unknown: "not probed",
 };
 
-export function drawPath(_, route) {
+export function drawPath({ version, vantage, target }, route) {
   const slowest = Math.max(...route.hops.map((hop) => hop.rtt_ms ?? 0));
   const mood = route.status === "traced" ? "" : "warn";
+  const why = route.code !== null && ` (${UNREACHABLE[route.code] ?? `code ${route.code}`})`;
   return [
     html(
       "ol",
@@ -31,27 +43,28 @@ export function drawPath(_, route) {
         "finish",
         html("b", { class: "address" }, route.prefix),
         route.asn && html("small", {}, `AS${route.asn}`),
-        html("span", { class: `chip ${mood}` }, `${route.status}: ${route.ending}`),
+        html("span", { class: `chip ${mood}` }, `${route.status}: ${route.ending}`, why),
       ),
     ),
     html("div", { class: "legend" }, Object.keys(MEANINGS).map(key), key("likely")),
     route.like && note("Inferred hops rest on traces toward ", pathLink(route.like), "."),
+    fold("When did it change?", () => about(version)("path/history", { vantage, target }), drawHistory),
   ];
 }
 
 function row(hop, slowest) {
-  const reasons = hop.because.map((r) => `\n${r.vantage} → ${r.prefix}, hop ${r.hop}`);
+  const reasons = [...hop.because, ...hop.unanswered].map((r) => `\n${r.vantage} → ${r.prefix}, hop ${r.hop}`);
   const title = MEANINGS[hop.evidence] + reasons.join("");
   return html(
     "li",
     { class: hop.evidence },
     html("span", { class: "number" }, hop.hop),
     branches(hop),
-    html("div", { class: "who" }, hop.interfaces.map(who)),
+    html("div", { class: "who even" }, hop.interfaces.map(who)),
     html("span", { class: "evidence", title }, hop.evidence),
     hop.rtt_ms !== null && [
       bar(hop.rtt_ms / slowest),
-      html("span", { class: "number" }, `${hop.rtt_ms.toFixed(1)} ms`),
+      html("span", { class: "number" }, milliseconds(hop.rtt_ms)),
     ],
   );
 }
@@ -67,54 +80,47 @@ const who = ({ address, name, asn }) =>
 
 function branches({ addresses, likely, evidence }) {
   const own = addresses.length ? addresses : [null];
-  const height = own.length * LINE + 2 * PAD;
-  const lane = Math.min(LANE, (WIDTH - 2 * SPINE) / (own.length + likely.length - 1));
+  const lane = Math.min(LANE, (100 - 2 * SPINE) / (own.length + likely.length - 1));
   const places = [
-    ...own.map((address, n) => ({ address, kind: evidence, y: PAD + LINE * (n + 0.5) })),
-    ...likely.map((address) => ({ address, kind: "likely", y: height / 2 })),
+    ...own.map((address, n) => ({ address, kind: evidence, y: (100 * (n + 0.5)) / own.length })),
+    ...likely.map((address) => ({ address, kind: "likely", y: 50 })),
   ]
     .map((place, n) => ({ ...place, x: SPINE + lane * n }))
     .reverse(); // so that the path's own flow is drawn on top
-  const bend = LINE / 2 + PAD;
+  const bend = 50 / own.length;
   const through = (x) =>
-    `M${SPINE} 0C${SPINE} ${bend / 2} ${x} ${bend / 2} ${x} ${bend}V${height - bend}` +
-    `C${x} ${height - bend / 2} ${SPINE} ${height - bend / 2} ${SPINE} ${height}`;
-  return svg(
-    "svg",
-    { width: WIDTH, height, role: "img", "aria-label": plural(own.length, "branch", "branches") },
+    `M${SPINE} 0C${SPINE} ${bend / 2} ${x} ${bend / 2} ${x} ${bend}V${100 - bend}` +
+    `C${x} ${100 - bend / 2} ${SPINE} ${100 - bend / 2} ${SPINE} 100`;
+  return elastic(
     places.map(({ x, kind }) => svg("path", { class: `edge ${kind}`, d: through(x) })),
     places.map(({ address, kind, x, y }) =>
       address
-        ? svg("a", leadsTo({ router: address }), svg("title", {}, address), node(kind, x, y))
+        ? svg("a", toRouter(address), svg("title", {}, address), node(kind, x, y))
         : node(kind, x, y),
     ),
+    { role: "img", "aria-label": plural(own.length, "branch", "branches") },
   );
 }
 
-const node = (kind, cx, cy) =>
-  svg("circle", { class: `node ${kind}`, cx, cy, r: kind === "likely" ? 3 : 5 });
+const node = (kind, x, y) =>
+  svg("circle", { class: `node ${kind}`, cx: `${x}%`, cy: `${y}%`, r: kind === "likely" ? 3 : 5 });
 
-function end(side, ...content) {
-  const height = LINE + 2 * PAD;
-  const d = `M${SPINE} ${height / 2}V${side === "start" ? height : 0}`;
-  return html(
+const end = (side, ...content) =>
+  html(
     "li",
     { class: "end" },
     html("span"),
-    svg(
-      "svg",
-      { width: WIDTH, height },
-      svg("path", { class: `edge ${side}`, d }),
-      svg("rect", { x: SPINE - 6, y: height / 2 - 6, width: 12, height: 12, rx: 3 }),
+    elastic(
+      svg("path", { class: `edge ${side}`, d: `M${SPINE} 50V${side === "start" ? 100 : 0}` }),
+      svg("rect", { x: `${SPINE}%`, y: "50%", width: 12, height: 12, rx: 3 }),
     ),
-    html("div", { class: "who" }, html("div", {}, content)),
+    html("div", { class: "who even" }, html("div", {}, content)),
   );
-}
 
 const key = (kind) =>
   html(
     "span",
     { title: MEANINGS[kind] ?? "another branch of the balancer, seen toward other prefixes" },
-    svg("svg", { width: 14, height: 14 }, node(kind, 7, 7)),
+    svg("svg", { width: 14, height: 14 }, node(kind, 50, 50)),
     kind === "likely" ? "likely branch" : kind,
   );

@@ -1,28 +1,53 @@
 // What is being looked at lives in the URL's fragment, so a view can be bookmarked or sent on.
+//
+// The fragment always names the map. That a tab follows the latest one is kept in its history
+// entry, which a reload keeps and a copied link does not.
 
 import { html } from "./dom.js";
 
 export const place = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 
-export function go(changes) {
+export const followsLatest = () => history.state?.follows ?? !place().map;
+
+function fragment(changes) {
   const kept = Object.entries({ ...place(), ...changes }).filter(([, value]) => value);
-  location.hash = new URLSearchParams(kept);
+  return `#${new URLSearchParams(kept)}`;
+}
+
+export function go(changes) {
+  const follows = "map" in changes ? !changes.map : followsLatest();
+  const isRetry = fragment(changes) === location.hash;
+  history[isRetry ? "replaceState" : "pushState"]({ follows }, "", fragment(changes));
+  dispatchEvent(new PopStateEvent("popstate"));
+}
+
+/** Put the map's number into the address bar, and the whole place into every link. */
+export function settleOn(map) {
+  history.replaceState({ follows: followsLatest() }, "", fragment({ map }));
+  for (const link of document.querySelectorAll("[data-changes]")) {
+    link.setAttribute("href", fragment(JSON.parse(link.dataset.changes)));
+  }
 }
 
 /** Attributes that make an `a` element change one part of the place and keep the rest. */
 export const leadsTo = (changes) => ({
-  href: `#${new URLSearchParams(changes)}`,
+  href: fragment(changes),
+  "data-changes": JSON.stringify(changes),
   onclick(event) {
-    if (event.ctrlKey || event.metaKey) return;
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
     event.preventDefault();
     go(changes);
   },
 });
 
+export const toRouter = (router, far = "") => leadsTo({ router, far });
+
 export const routerLink = (router, text = router) =>
-  html("a", { class: "address", title: router, ...leadsTo({ router }) }, text);
+  html("a", { class: "address", title: router, ...toRouter(router) }, text);
 
 export const interfaceLink = ({ address, name }) => routerLink(address, name ?? address);
+
+export const vantageLink = (vantage) => html("a", leadsTo({ vantage }), vantage);
 
 export const pathLink = (target, changes = {}) =>
   html("a", { class: "address", ...leadsTo({ target, ...changes }) }, target);

@@ -1,23 +1,19 @@
 // A router between its upstream and downstream neighbours, and the paths that cross it.
 
-import { get, Panel } from "./api.js";
-import { html, stat, svg, table } from "./dom.js";
-import { count, percent, plural, shorten } from "./format.js";
-import { leadsTo, pathLink } from "./place.js";
+import { about, fold } from "./api.js";
+import { drawCrossing } from "./crossing.js";
+import { elastic, html, stat, svg } from "./dom.js";
+import { count, plural } from "./format.js";
+import { among, PAGE, tabs } from "./lists.js";
+import { interfaceLink, toRouter } from "./place.js";
 
-const WIDTH = 640;
-const LABELS = 190; // the width of each column of names
-const LINE = 22;
 const MAX_DRAWN = 12; // on each side
-const MAX_LISTED = 500;
-const BUSIEST = 10;
 
-export function drawRouter({ version }, router) {
+export function drawRouter({ version, name, far }, router) {
   const upstream = neighbours(router.incoming, "near");
   const downstream = neighbours(router.outgoing, "far");
-  const crossing = new Panel(html("div"), drawCrossing);
-  const query = { router: router.interfaces[0]?.address ?? router.router, limit: BUSIEST };
-  const askCrossing = () => crossing.show({}, () => get(`maps/${version}/crossing/router`, query));
+  const [question, subject] = far ? ["link", { near: name, far }] : ["router", { router: name }];
+  const ask = (page) => about(version)(`crossing/${question}`, { ...subject, ...page });
   return [
     html(
       "div",
@@ -28,13 +24,14 @@ export function drawRouter({ version }, router) {
       stat(count(router.replies), "replies"),
       stat(count(router.last_hop_of), "prefixes end here"),
     ),
-    graph(router, upstream, downstream),
+    html("div", { class: "centre address" }, router.router),
+    html("div", { class: "neighbours" }, names(upstream), fans(upstream, downstream), names(downstream)),
     html("details", {}, html("summary", {}, "Interfaces and links"), listing(router)),
-    html(
-      "details",
-      { ontoggle: askCrossing },
-      html("summary", {}, "Vantages and prefixes that cross it"),
-      crossing.element,
+    fold(
+      `What draining ${far ? `its link to ${far}` : "it"} would touch`,
+      () => ask({ limit: PAGE }),
+      (traffic) => drawCrossing(traffic, ask),
+      Boolean(far),
     ),
   ];
 }
@@ -50,88 +47,70 @@ function neighbours(links, side) {
   return [...byRouter.values()].sort((a, b) => b.links.length - a.links.length);
 }
 
-function graph(router, upstream, downstream) {
-  const rows = Math.min(MAX_DRAWN + 1, Math.max(upstream.length, downstream.length));
-  const height = LINE * Math.max(rows + 1, 5);
-  const [cx, cy] = [WIDTH / 2, height / 2];
-  const name = shorten(router.router, 26);
-  return svg(
-    "svg",
-    { class: "neighbours", viewBox: `0 0 ${WIDTH} ${height}` },
-    fan(upstream, -1, cy),
-    fan(downstream, 1, cy),
-    svg("path", { class: "leader", d: `M${cx} 18V${cy}` }),
-    svg("circle", { class: "halo", cx, cy, r: 17 }),
-    svg("circle", { class: "node measured", cx, cy, r: 9 }),
-    svg("text", { class: "centre", x: cx, y: 12, "text-anchor": "middle" }, name),
+const isDirect = (links) => links.some((link) => !link.gap && !link.doubt);
+
+function names(routers) {
+  const more = routers.length - MAX_DRAWN;
+  const name = ({ address, router, asn, links }) => {
+    const doubt = !isDirect(links) && "uncertain or across silent hops";
+    const title = [asn && `AS${asn}`, plural(links.length, "link"), doubt].filter(Boolean).join(", ");
+    return html("a", { class: "address", title, ...toRouter(address) }, router);
+  };
+  return html(
+    "div",
+    { class: "even" },
+    routers.slice(0, MAX_DRAWN).map(name),
+    more > 0 && html("small", {}, `and ${count(more)} more`),
   );
 }
 
-/** `direction` is -1 for the left side and 1 for the right. */
-function fan(routers, direction, cy) {
-  const cx = WIDTH / 2;
-  const x = cx + direction * (cx - LABELS);
-  const drawn = routers.slice(0, MAX_DRAWN);
-  const more = routers.length - drawn.length;
-  const y = (n) => cy + LINE * (n - (drawn.length - (more ? 0 : 1)) / 2);
-  const anchor = direction < 0 ? "end" : "start";
-  const label = (n, text) =>
-    svg("text", { x: x + 11 * direction, y: y(n) + 4, "text-anchor": anchor }, text);
-  const middle = (x + cx) / 2;
-  return [
-    drawn.map(({ address, router, asn, links }, n) => {
-      const direct = links.some((link) => !link.gap && !link.doubt);
-      const about = [router, asn && `AS${asn}`, plural(links.length, "link")].filter(Boolean);
-      return svg(
-        "a",
-        leadsTo({ router: address }),
-        svg("title", {}, about.join(", "), !direct && ", uncertain or across silent hops"),
-        svg("path", {
-          class: direct ? "link" : "link indirect",
-          "stroke-width": Math.min(5, 0.6 + 0.6 * links.length),
-          d: `M${x} ${y(n)}C${middle} ${y(n)} ${middle} ${cy} ${cx} ${cy}`,
-        }),
-        svg("circle", { class: "node measured", cx: x, cy: y(n), r: 3.5 }),
-        label(n, shorten(router, 26)),
-      );
-    }),
-    more > 0 && label(drawn.length, `and ${count(more)} more`),
-  ];
+/** The names on each side share the height evenly, so places are percentages. */
+function fans(upstream, downstream) {
+  const ends = (routers, x) =>
+    routers.slice(0, MAX_DRAWN).map(({ links }, n) => {
+      return { links, x, y: (100 * (n + 0.5)) / Math.min(routers.length, MAX_DRAWN + 1) };
+    });
+  const all = [...ends(upstream, 2), ...ends(downstream, 98)];
+  const curve = ({ links, x, y }) =>
+    svg("path", {
+      class: isDirect(links) ? "link" : "link indirect",
+      "stroke-width": Math.min(5, 0.6 + 0.6 * links.length),
+      d: `M${x} ${y}C${x / 2 + 25} ${y} ${x / 2 + 25} 50 50 50`,
+    });
+  const dot = (kind, x, y, r) => svg("circle", { class: kind, cx: `${x}%`, cy: `${y}%`, r });
+  return elastic(all.map(curve), [
+    all.map(({ x, y }) => dot("node measured", x, y, 3.5)),
+    dot("halo", 50, 50, 17),
+    dot("node measured", 50, 50, 9),
+  ]);
 }
 
 function listing({ interfaces, incoming, outgoing }) {
-  const text = (address) => html("span", { class: "address" }, address);
-  const own = interfaces.slice(0, MAX_LISTED).map(({ address }) => [text(address)]);
-  const links = [...incoming, ...outgoing];
-  const rows = links
-    .slice(0, MAX_LISTED)
-    .map(({ near, far, gap, doubt }) => [text(near.address), text(far.address), doubt, gap]);
-  return html(
-    "div",
-    { class: "scroll" },
-    table([`${own.length} of ${plural(interfaces.length, "interface")}`], own),
-    table([`${rows.length} of ${plural(links.length, "link")}`, "to", "doubt", ">gap"], rows),
-  );
-}
-
-function drawCrossing(_, traffic) {
-  const vantageLink = (vantage) => html("a", leadsTo({ vantage }), vantage);
-  const busiest = (heading, shares, link) =>
-    table([heading, ">paths"], shares.map(({ name, pairs }) => [link(name), count(pairs)]));
-  return [
-    html(
-      "div",
-      { class: "stats" },
-      stat(count(traffic.pairs), traffic.exact ? "paths" : "paths, from a sample"),
-      stat(percent(traffic.share), "of all"),
-      stat(count(traffic.vantage_count), "vantages"),
-      stat(count(traffic.prefix_count), "prefixes"),
+  const links = (label, items) => ({
+    label,
+    total: items.length,
+    headings: ["From", "To", "doubt", ">gap", ""],
+    load: among(
+      items,
+      ({ near, far }) => [near.address, near.router, far.address, far.router],
+      ({ near, far, gap, doubt }) => [
+        interfaceLink(near),
+        [html("span", { class: "address" }, far.address), far.name && html("small", {}, ` ${far.name}`)],
+        doubt,
+        gap,
+        html("a", toRouter(near.address, far.address), "drain"),
+      ],
     ),
-    html(
-      "div",
-      { class: "halves" },
-      busiest("Busiest vantages", traffic.vantages, vantageLink),
-      busiest("Busiest prefixes", traffic.prefixes, pathLink),
+  });
+  const own = {
+    label: "interfaces",
+    total: interfaces.length,
+    headings: ["Address", "AS"],
+    load: among(
+      interfaces,
+      ({ address }) => [address],
+      ({ address, asn }) => [html("span", { class: "address" }, address), asn && `AS${asn}`],
     ),
-  ];
+  };
+  return tabs([own, links("links in", incoming), links("links out", outgoing)]);
 }

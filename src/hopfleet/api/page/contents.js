@@ -1,0 +1,77 @@
+// What a map holds and what it lacks: targets, watched paths, unseen routers, and its files.
+
+import { about, fold } from "./api.js";
+import { html, note } from "./dom.js";
+import { count, exact, milliseconds, plural } from "./format.js";
+import { among, paged, tabs } from "./lists.js";
+import { interfaceLink, pathLink, routerLink } from "./place.js";
+
+export function drawContents({ version, targets }, [watched, unfinished, unseen]) {
+  const ask = about(version);
+  const reasons = Object.entries(unfinished.reasons).map(([why, n]) => `${why}: ${count(n)}`);
+  const asked = (question, total, items, row) => async (page) => {
+    const answer = await ask(question, page);
+    return { total: answer[total], rows: answer[items].map(row) };
+  };
+  return [
+    tabs([
+      {
+        label: watched.in_doubt ? `watched, ${count(watched.in_doubt)} in doubt` : "paths watched",
+        total: watched.count,
+        headings: ["Vantage", "Prefix", "Last hop", ">time", ""],
+        load: asked("watched", "count", "paths", watchedRow),
+      },
+      {
+        label: "targets unfinished",
+        total: unfinished.count,
+        headings: ["Prefix", "Reason", "Last hop"],
+        load: asked("unfinished", "count", "targets", ({ prefix, reason, last_hop: last }) => [
+          pathLink(prefix),
+          reason,
+          last && routerLink(last),
+        ]),
+      },
+      {
+        label: "inventory routers unseen",
+        total: unseen.length,
+        headings: ["Router", ">interfaces"],
+        load: among(
+          unseen,
+          ({ name, addresses }) => [name, ...addresses],
+          ({ name, addresses }) => [name, addresses.length],
+        ),
+      },
+      {
+        label: "targets in all",
+        total: targets,
+        headings: ["Prefix"],
+        load: asked("names", "prefix_count", "prefixes", (prefix) => [pathLink(prefix)]),
+      },
+    ]),
+    reasons.length > 0 && note(`Unfinished targets by reason. ${reasons.join("; ")}.`),
+    fold("Download this map", () => ask("files"), drawFiles),
+  ];
+}
+
+function watchedRow({ vantage, prefix, status, ending, unmeasured, last_hop: last, rtt_ms: rtt }) {
+  const doubt =
+    status === "traced" ? unmeasured.length > 0 && `${plural(unmeasured.length, "hop")} unmeasured` : ending;
+  return [
+    vantage,
+    pathLink(prefix, { vantage }),
+    last && interfaceLink(last),
+    rtt !== null && milliseconds(rtt),
+    html("span", { class: `chip ${doubt ? "warn" : "good"}` }, doubt || "measured"),
+  ];
+}
+
+function drawFiles({ version, files }) {
+  const row = ({ name, bytes }) => [
+    html("a", { href: `v1/maps/${version}/files/${name}`, download: "" }, name),
+    exact(bytes),
+  ];
+  return [
+    note("All of it: ", html("code", {}, `hopfleet fetch ${version} --api ${location.origin} --out DIR`)),
+    paged({ headings: ["File", ">bytes"], load: among(files, ({ name }) => [name], row) }),
+  ];
+}

@@ -1,0 +1,37 @@
+// What a drain would touch: the vantages and prefixes whose paths cross a router or a link.
+
+import { html, note, stat } from "./dom.js";
+import { count, percent } from "./format.js";
+import { tabs } from "./lists.js";
+import { pathLink, vantageLink } from "./place.js";
+
+const SIDES = [
+  ["vantages", "vantage_count", "Vantage", vantageLink],
+  ["prefixes", "prefix_count", "Prefix", pathLink],
+];
+
+/** `ask(page)` gives another page of the same answer. */
+export function drawCrossing(traffic, ask) {
+  const lists = (suffix, part) =>
+    SIDES.map(([items, total, heading, link]) => ({
+      label: items + suffix,
+      total: part(traffic)[total],
+      headings: [heading, ">paths"],
+      async load(page) {
+        const answer = part(await ask(page));
+        const rows = answer[items].map(({ name, pairs }) => [link(name), count(pairs)]);
+        return { total: answer[total], rows };
+      },
+    }));
+  return [
+    html(
+      "div",
+      { class: "stats" },
+      stat(count(traffic.pairs), "paths have a branch across it"),
+      stat(percent(traffic.share), "of all"),
+      stat(count(traffic.sole.pairs), "have no other known branch"),
+    ),
+    tabs([...lists("", (answer) => answer), ...lists(", no way round", (answer) => answer.sole)]),
+    !traffic.exact && note("From a sample: paths are estimated, and there may be more in each list."),
+  ];
+}

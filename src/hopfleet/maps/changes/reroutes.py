@@ -1,0 +1,152 @@
+"""Paths that differ between two maps, and the measurements that prove a reroute.
+
+Most paths are inferred, and balancers give one pair many, so two that differ prove nothing. But a
+flow keeps to its path for as long as routing does. If both rounds sent the same probe, and another
+router answered it, the route has changed.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import product
+from typing import NamedTuple
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.answers import Contradiction
+from hopfleet.maps.arrays import NONE, Array, search, spans
+from hopfleet.maps.changes.alignment import Alignment, Path, Side
+
+REPLIES_PER_CHUNK = 200_000  # each is set against all of the old round's to its pair and hop
+
+
+class Pair(NamedTuple):
+    """A pair's whole path in each map. Its ids are the new map's."""
+
+    vantage: int
+    prefix: int
+    was: Path
+    now: Path
+
+
+class Parting(NamedTuple):
+    pair: Pair
+    left: int  # the place in `was` of the first hop that differs
+    taken: int  # and in `now`
+    proof: tuple[int, int] | None  # the rows of two replies to one probe, the old one first
+
+
+def pairs_of(both: Alignment, vantages: Array, prefixes: Array) -> list[Pair]:
+    """Of the new map's pairs, those whose whole path both maps know."""
+    old, new = both.old, both.new
+    ids = new.vantages_in(old, vantages), new.prefixes_in(old, prefixes)
+    shared = (ids[0] != NONE) & (ids[1] != NONE)
+    vantages, prefixes = vantages[shared], prefixes[shared]
+    paths = old.paths(ids[0][shared], ids[1][shared]), new.paths(vantages, prefixes)
+    found = zip(vantages.tolist(), prefixes.tolist(), *paths, strict=True)
+    return [Pair(vantage, prefix, was, now) for vantage, prefix, was, now in found if was and now]
+
+
+def partings(both: Alignment, pairs: Sequence[Pair]) -> list[Parting]:
+    """The pairs whose paths part other than at a balancer."""
+    parted = [
+        (pair, places)
+        for pair in pairs
+        if pair.was.routers != pair.now.routers and (places := both.parting(pair.was, pair.now))
+    ]
+    if not parted:
+        return []
+    proofs = _Proofs(both, [pair for pair, _ in parted])
+    return [Parting(pair, *places, proofs.of(pair)) for pair, places in parted]
+
+
+def contradiction(both: Alignment, proof: tuple[int, int]) -> Contradiction:
+    old, new = both.old.map, both.new.map
+    was, now = (np.array([row]) for row in proof)
+    replies = new.index.replies
+    return Contradiction(
+        vantage=new.vantages[replies.vantage(now)[0]].name,
+        prefix=new.prefix_texts(ix.high(replies.key[now]))[0],
+        hop=int(replies.hop(now)[0]),
+        before=old.texts(old.index.replies.address[was])[0],
+        after=new.texts(replies.address[now])[0],
+    )
+
+
+class _Proofs:
+    """The probes that bear on some pairs, and that two routers answered in the two rounds.
+
+    One bears on a pair if its vantage sent it, or if it went to a prefix that stands for its own.
+    """
+
+    def __init__(self, both: Alignment, pairs: Sequence[Pair]) -> None:
+        old, new = both.old, both.new
+        prefixes = np.array([pair.prefix for pair in pairs])
+        self._kin = dict(zip(prefixes.tolist(), _kin(both, prefixes).tolist(), strict=True))
+        replies = new.index.replies
+        on_a_path = np.isin(new.router, [router for pair in pairs for router in pair.now.routers])
+        rows = np.flatnonzero((on_a_path & _steady(new, old))[replies.address])
+        sent = np.isin(replies.vantage(rows), [pair.vantage for pair in pairs])
+        rows = rows[sent | np.isin(ix.high(replies.key[rows]), list(self._kin.values()))]
+
+        self._by_vantage: dict[tuple[int, int, int], tuple[int, int]] = {}
+        self._by_prefix: dict[tuple[int, int, int], tuple[int, int]] = {}
+        for was, now in _answered_otherwise(both, rows):
+            routers = old.router[old.index.replies.address[was]], new.router[replies.address[now]]
+            proofs = list(zip(was.tolist(), now.tolist(), strict=True))
+            for found, ids in (
+                (self._by_vantage, replies.vantage(now)),
+                (self._by_prefix, ix.high(replies.key[now])),
+            ):
+                keys = zip(ids.tolist(), routers[0].tolist(), routers[1].tolist(), strict=True)
+                found.update(zip(keys, proofs, strict=True))
+
+    def of(self, pair: Pair) -> tuple[int, int] | None:
+        """A probe that the old path answered and then the new one, where the two differ."""
+        shared = set(pair.was.routers) & set(pair.now.routers)
+        for routers in product(pair.was.routers, pair.now.routers):
+            if not shared.issuperset(routers):
+                found = [self._by_prefix.get((kin, *routers)) for kin in self._kin[pair.prefix]]
+                found.append(self._by_vantage.get((pair.vantage, *routers)))
+                if proof := next(filter(None, found), None):
+                    return proof
+        return None
+
+
+def _kin(both: Alignment, prefixes: Array) -> Array:
+    """A row for each of the new map's prefixes: itself, and its tree's prefix in either map."""
+    earlier = both.old.index.prefixes.tree[both.new.prefixes_in(both.old, prefixes)]
+    trees = both.new.index.prefixes.tree[prefixes], both.old.prefixes_in(both.new, earlier)
+    return np.column_stack([prefixes, *trees])
+
+
+def _steady(here: Side, there: Side) -> Array:
+    """By address: no link of it is in doubt in either map, as where one flow took two ways."""
+    doubted = [
+        side.router[ends[side.index.links.doubt != 0]]
+        for side in (here, there)
+        for ends in (side.index.links.near, side.index.links.far)
+    ]
+    return ~np.isin(here.router, np.concatenate(doubted))
+
+
+def _answered_otherwise(both: Alignment, rows: Array) -> Iterator[tuple[Array, Array]]:
+    """Old rows and new ones, where only another router had answered the same probe."""
+    old, new = both.old, both.new
+    before, after = old.index.replies, new.index.replies
+    if not (len(before.flow) and len(after.flow)):
+        return
+    steady = _steady(old, new)
+    # Balancers hash the source address too.
+    sources = {vantage.address: n for n, vantage in enumerate(old.map.vantages)}
+    senders = np.array([sources.get(vantage.address, NONE) for vantage in new.map.vantages])
+    for now in np.split(rows, range(REPLIES_PER_CHUNK, len(rows), REPLIES_PER_CHUNK)):
+        toward, places = np.unique(ix.high(after.key[now]), return_inverse=True)
+        prefixes, vantages = new.prefixes_in(old, toward)[places], senders[after.vantage(now)]
+        # NONE makes a negative key, which no row has.
+        start = ix.reply_key(prefixes, vantages, after.hop(now), 0)
+        owners, was = spans(search(before.key, start), search(before.key, start + 0x100))
+        same_probe = before.flow[was] == after.flow[now[owners]]
+        was, now = was[same_probe], now[owners[same_probe]]
+        agree = old.router[before.address[was]] == new.router[after.address[now]]
+        differ = steady[before.address[was]] & ~np.isin(now, now[agree])
+        yield was[differ], now[differ]

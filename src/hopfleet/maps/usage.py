@@ -1,0 +1,197 @@
+"""How many pairs have a branch across a router or a link, without working out every path.
+
+A tree's members share their paths, so the unit of work is a vantage and a tree. All branches are
+worked out for those whose spine comes near the subject. If they are too many, that is done for a
+sample, which only corrects a count of the spines: those are far quicker to count. Last, a
+pair that was probed itself can have branches that its tree's other members lack.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
+from hopfleet.maps.candidates import Candidates, Subject
+from hopfleet.maps.paths import infer
+from hopfleet.maps.walk import END, UNKNOWN, answering_before, chunks, walk
+
+# Each is a second or two of work.
+MAX_WALKS = 200_000
+MAX_WIDENED = 15_000
+MAX_PROBED = 5_000
+
+ANY, SOLE = 0, 1  # the rows of Counts
+
+
+@dataclass(frozen=True)
+class Counts:
+    """Pairs, in two rows: those with a branch across the subject, and those with no other."""
+
+    by_vantage: Array
+    by_prefix: Array
+    exact: bool
+
+
+def mask(chosen: Array) -> Array:
+    """Addresses for a Subject: padded, so that the negative markers index False."""
+    return np.pad(chosen, (0, -UNKNOWN))
+
+
+def count(index: ix.Index, vantages: int, subject: Subject, exact: bool) -> Counts:
+    """With `exact`, no pass takes a sample."""
+    tally = _Tally(index, vantages, subject, exact)
+    tally.add_trees()
+    tally.add_probed()
+    by_prefix = tally.by_prefix + np.where(tally.trees == NONE, 0, tally.by_tree[:, tally.trees])
+    return Counts(
+        _tidy(tally.by_vantage, len(tally.trees)).astype(np.int64),
+        _tidy(by_prefix, vantages).astype(np.uint16),
+        not tally.sampled,
+    )
+
+
+def _tidy(estimates: Array, most: int) -> Array:
+    """Samples can stray past what is possible."""
+    return np.minimum.accumulate(estimates.round().clip(0, most))
+
+
+class _Tally:
+    def __init__(self, index: ix.Index, vantages: int, subject: Subject, exact: bool) -> None:
+        self._index, self._vantages, self._subject, self._exact = index, vantages, subject, exact
+        self.trees = trees = np.asarray(index.prefixes.tree)
+        joined = np.flatnonzero(trees != NONE)
+        self._members = np.bincount(trees[joined], minlength=len(trees))
+        # The member that stands for each tree: its own prefix, whose branches all members share.
+        self._deputy = np.zeros(len(trees), np.int64)
+        self._deputy[trees[joined]] = joined
+        founders = joined[trees[joined] == joined]
+        self._deputy[founders] = founders
+        self._hit = [np.zeros(0, np.int64)]  # (tree, vantage) keys that have a branch across
+        self.by_vantage = np.zeros((2, vantages))
+        self.by_tree, self.by_prefix = np.zeros((2, 2, len(trees)))
+        self.sampled = False
+
+    def add_trees(self) -> None:
+        near = self._surroundings()
+        nearby = self._candidates(lambda a, b: self._subject(a, b) | near[a] | near[b], True)
+        self.sampled = not self._exact and len(nearby) > MAX_WIDENED
+        if not self.sampled:
+            for vantages, trees, _ in nearby.draw(None):
+                for row, found in enumerate(self._uses(vantages, trees)):
+                    self._add(row, vantages, trees, found)
+            return
+        self._add_spines()
+        self._estimate_sole()
+        for vantages, trees, weights in nearby.draw(MAX_WIDENED // 2):
+            aside = self._uses(vantages, trees)[ANY] & ~self._on_spine(vantages, trees)
+            self._add(ANY, vantages, trees, weights * aside)
+
+    def add_probed(self) -> None:
+        index, seen = self._index, self._seen_crossing()
+        hit = np.sort(np.concatenate(self._hit))
+        members = np.flatnonzero(np.isin(self.trees, ix.high(hit)))
+        bounds = (index.replies.key.searchsorted(members + n << 32) for n in (0, 1))
+        _, rows = spans(*bounds)
+        prefixes, vantages = ix.high(index.replies.key[rows]), index.replies.vantage(rows)
+        shares = find(hit, ix.pair_key(self.trees[prefixes], vantages)) != NONE
+        pairs = distinct(np.concatenate([seen, ix.pair_key(prefixes, vantages)[shares]]))
+        stride = 1 if self._exact else -(-len(pairs) // MAX_PROBED) or 1
+        self.sampled |= stride > 1
+        for chunk in chunks(len(pairs := pairs[::stride])):
+            prefixes, vantages = ix.high(pairs[chunk]), ix.low(pairs[chunk])
+            own = np.array(uses(index, vantages, prefixes, self._subject), int)
+            own[ANY] |= find(seen, pairs[chunk]) != NONE
+            trees = self.trees[prefixes]
+            own -= np.array(uses(index, vantages, self._deputy[trees], self._subject)) & (
+                trees >= 0
+            )
+            for row, changes in enumerate(own):
+                np.add.at(self.by_vantage[row], vantages, changes * stride)
+                np.add.at(self.by_prefix[row], prefixes, changes)
+
+    def _seen_crossing(self) -> Array:
+        """The sorted (prefix, vantage) keys of the pairs whose own replies show a crossing."""
+        index, subject = self._index, self._subject
+        links, passages, addresses = index.links, index.passages, len(index.addresses.router)
+        touched = subject(links.near, links.far)
+        behind = np.zeros(addresses, bool)  # every known link to it touches the subject
+        behind[links.far[touched]] = True
+        behind[links.far[~touched]] = False
+        behind |= subject(np.full(addresses, END), np.arange(addresses))
+        rows = np.flatnonzero(behind[index.replies.address])
+        answered = ix.pair_key(ix.high(index.replies.key[rows]), index.replies.vantage(rows))
+        rows = np.flatnonzero(subject(passages.near, passages.far))
+        rows = rows[passages.prefix[rows] < len(self.trees)]
+        passed = ix.pair_key(passages.prefix[rows], passages.vantage[rows])
+        return distinct(np.concatenate([answered, passed]))
+
+    def _surroundings(self) -> Array:
+        """The addresses by which a spine that misses the subject may yet lead to it."""
+        index, links = self._index, self._index.links
+        near = forks(index, self._subject)
+        ends = self._subject(np.full(len(near), END), np.arange(len(near)))
+        touched = self._subject(links.near, links.far)
+        ends[links.near[touched]] = ends[links.far[touched]] = True
+        # The steps hold one address for a router that shows each vantage, or target, another.
+        known = mask(ends | near)
+        near[ix.low(index.faces.key)[known[index.faces.face]]] = True
+        near[index.stand_ins.address[known[index.stand_ins.shown]]] = True
+        return mask(near)
+
+    def _add_spines(self) -> None:
+        grafts = self._candidates(self._subject, False)
+        self._add(ANY, ix.low(grafts.crossed), ix.high(grafts.crossed), np.ones(1))
+        for vantages, trees, weights in grafts.draw(MAX_WALKS):
+            self._add(ANY, vantages, trees, weights * self._on_spine(vantages, trees))
+
+    def _estimate_sole(self) -> None:
+        """Each vantage's and tree's spines, times the share of its sampled ones that are sole."""
+        by_vantage, by_tree = np.zeros_like(self.by_vantage), np.zeros_like(self.by_tree)
+        for vantages, trees, weights in self._candidates(self._subject, True).draw(
+            MAX_WIDENED // 2
+        ):
+            on_spine = weights * self._on_spine(vantages, trees)
+            for row, found in enumerate([on_spine, on_spine * self._uses(vantages, trees)[SOLE]]):
+                np.add.at(by_vantage[row], vantages, found * self._members[trees])
+                np.add.at(by_tree[row], trees, found)
+        for counts, sample in (self.by_vantage, by_vantage), (self.by_tree, by_tree):
+            counts[SOLE] = counts[ANY] * sample[SOLE] / np.maximum(sample[ANY], 1)
+
+    def _uses(self, vantages: Array, trees: Array) -> tuple[Array, Array]:
+        some, every = uses(self._index, vantages, self._deputy[trees], self._subject)
+        self._hit.append(ix.pair_key(trees, vantages)[some])
+        return some, every
+
+    def _candidates(self, subject: Subject, with_crossed: bool) -> Candidates:
+        return Candidates(self._index, subject, self._members, self._vantages, with_crossed)
+
+    def _add(self, row: int, vantages: Array, trees: Array, weights: Array) -> None:
+        np.add.at(self.by_vantage[row], vantages, weights * self._members[trees])
+        np.add.at(self.by_tree[row], trees, weights)
+
+    def _on_spine(self, vantages: Array, trees: Array) -> Array:
+        cells = walk(self._index, vantages, self._deputy[trees])
+        return np.asarray(self._subject(answering_before(cells), cells).any(axis=1))
+
+
+def forks(index: ix.Index, subject: Subject) -> Array:
+    """The addresses from which a link leads to the subject."""
+    near = np.zeros(len(index.addresses.router), bool)
+    near[index.links.near[subject(index.links.near, index.links.far)]] = True
+    return near
+
+
+def uses(
+    index: ix.Index, vantages: Array, prefixes: Array, subject: Subject
+) -> tuple[Array, Array]:
+    """By pair: whether a branch crosses the subject, and whether all do."""
+    paths = infer(index, vantages, prefixes)
+    before = answering_before(paths.cells).ravel()
+    some = subject(before, paths.cells.ravel())
+    every, across = some.copy(), subject(before[paths.branch_cells], paths.branches)
+    some[paths.branch_cells[across]] = True
+    every[paths.branch_cells[~across]] = False
+    every &= ~np.isin(np.arange(len(every)) - 1, paths.branch_cells)
+    some, every = np.asarray(np.reshape([some, every], (2, *paths.cells.shape)).any(axis=2))
+    return some, every
