@@ -81,8 +81,9 @@ class _Tally:
                 for row, found in enumerate(self._uses(vantages, trees)):
                     self._add(row, vantages, trees, found)
             return
-        self._add_spines()
-        self._estimate_sole()
+        spines = self._spines()
+        self._add(ANY, *spines)
+        self._estimate_sole(*spines)
         for vantages, trees, weights in nearby.draw(MAX_WIDENED // 2):
             aside = self._uses(vantages, trees)[ANY] & ~self._on_spine(vantages, trees)
             self._add(ANY, vantages, trees, weights * aside)
@@ -139,24 +140,24 @@ class _Tally:
         near[index.stand_ins.address[known[index.stand_ins.shown]]] = True
         return mask(near)
 
-    def _add_spines(self) -> None:
+    def _spines(self) -> list[Array]:
+        """The vantages, trees and weights of the spines that cross the subject."""
         grafts = self._candidates(self._subject, False)
-        self._add(ANY, ix.low(grafts.crossed), ix.high(grafts.crossed), np.ones(1))
+        found = [(ix.low(grafts.crossed), ix.high(grafts.crossed), np.ones(len(grafts.crossed)))]
         for vantages, trees, weights in grafts.draw(MAX_WALKS):
-            self._add(ANY, vantages, trees, weights * self._on_spine(vantages, trees))
+            hit = self._on_spine(vantages, trees)
+            found.append((vantages[hit], trees[hit], weights[hit]))
+        return list(map(np.concatenate, zip(*found, strict=True)))
 
-    def _estimate_sole(self) -> None:
+    def _estimate_sole(self, vantages: Array, trees: Array, weights: Array) -> None:
         """Each vantage's and tree's spines, times the share of its sampled ones that are sole."""
-        by_vantage, by_tree = np.zeros_like(self.by_vantage), np.zeros_like(self.by_tree)
-        for vantages, trees, weights in self._candidates(self._subject, True).draw(
-            MAX_WIDENED // 2
-        ):
-            on_spine = weights * self._on_spine(vantages, trees)
-            for row, found in enumerate([on_spine, on_spine * self._uses(vantages, trees)[SOLE]]):
-                np.add.at(by_vantage[row], vantages, found * self._members[trees])
-                np.add.at(by_tree[row], trees, found)
-        for counts, sample in (self.by_vantage, by_vantage), (self.by_tree, by_tree):
-            counts[SOLE] = counts[ANY] * sample[SOLE] / np.maximum(sample[ANY], 1)
+        most = min(len(trees), MAX_WIDENED // 2)
+        rows = np.sort(np.random.default_rng(0).choice(len(trees), most, replace=False))
+        vantages, trees, weights = vantages[rows], trees[rows], weights[rows]
+        pairs, sole = weights * self._members[trees], self._uses(vantages, trees)[SOLE]
+        for counts, ids in (self.by_vantage, vantages), (self.by_tree, trees):
+            drawn, alone = (np.bincount(ids, n, counts.shape[1]) for n in (pairs, pairs * sole))
+            counts[SOLE] = counts[ANY] * alone / np.maximum(drawn, 1)
 
     def _uses(self, vantages: Array, trees: Array) -> tuple[Array, Array]:
         some, every = uses(self._index, vantages, self._deputy[trees], self._subject)
