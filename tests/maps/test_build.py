@@ -118,7 +118,7 @@ def test_doubtful_links_stay_out_of_the_plain_ones(tmp_path):
         (ip(2), ip(3), 0),
         (ip(2), ip(3), 1),
     ]
-    assert rows(tmp_path, "uncertain_links", "near", "far", "doubt") == [
+    assert rows(tmp_path, "doubtful_links", "near", "far", "why") == [
         (ip(1), ip(2), "per_packet"),
         (ip(3), ip(4), "per_packet"),
         (ip(4), "fe80::1", "shared_address"),
@@ -170,18 +170,6 @@ def test_a_broken_map_is_refused(tmp_path, name, content, message):
         (tmp_path / name).write_bytes(content)
     with pytest.raises(InputError, match=message):
         Map(tmp_path)
-
-
-@pytest.mark.parametrize(("doubted", "stands"), [([], True), ([11], True), ([11, 13], False)])
-def test_a_silence_in_place_of_a_router_is_doubted_between_unstable_ends(tmp_path, doubted, stands):
-    sketch = Sketch()
-    sketch.link([11, 12, 13])
-    sketch.link([11, None, 13])
-    for end in doubted:
-        sketch.link([end, 20], per_packet=True)
-    sketch.build(tmp_path)
-    links = pq.read_table(tmp_path / "links.parquet").to_pylist()
-    assert ({"near": ip(11), "far": ip(13), "gap": 1} in links) == stands
 
 
 def test_a_targets_own_port_unreachable_is_reached_in_both_tables(tmp_path):

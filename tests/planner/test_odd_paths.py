@@ -57,7 +57,7 @@ def test_a_per_packet_balancer_makes_its_links_uncertain(tmp_path):
     result = script.set("a", hashed=Hashed.PACKET).run(tmp_path).check_promises()
     assert result.score.links.false == 0
     assert {"v a", "d e"} <= result.links()
-    assert any(link.startswith("b") for link in result.links("uncertain_links"))
+    assert any(link.startswith("b") for link in result.links("doubtful_links"))
     assert result.ends() == {("dark", "e", 6)}
 
 

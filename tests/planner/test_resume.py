@@ -25,7 +25,7 @@ def test_doubts_about_a_per_packet_balancer_outlive_their_owner(tmp_path):
     branches = [f"a b{n} c{n} d" for n in range(8)]
     script = Script("v a", *branches, "d e", vantages="v v", prefixes={"e": 40})
     whole, resumed = with_and_without_crash(script.set("a", hashed=Hashed.PACKET), tmp_path, 1)
-    assert len(resumed.rows("uncertain_links")) > 0.9 * len(whole.rows("uncertain_links")) > 50
+    assert len(resumed.rows("doubtful_links")) > 0.9 * len(whole.rows("doubtful_links")) > 50
     assert resumed.score.links.false == 0
 
 

@@ -189,7 +189,8 @@ def export(
         ),
     ],
     table: Annotated[
-        Literal["links", "uncertain_links", "interfaces", "destinations", "hops"] | None,
+        Literal["links", "doubtful_links", "uncertain_links", "interfaces", "destinations", "hops"]
+        | None,
         typer.Option(help="Which table csv writes.", show_default="links"),
     ] = None,
 ) -> None:

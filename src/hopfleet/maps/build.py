@@ -16,9 +16,10 @@ from hopfleet.maps.arrays import NONE, distinct, gather
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.estimate import estimate
-from hopfleet.maps.hops import Selection, Tally, add_up, select, write_hops
+from hopfleet.maps.hops import Selection, Tally, add_up, find_witnesses, select, write_hops
 from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage
 from hopfleet.maps.limits import write_limits
+from hopfleet.maps.links import judge
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
 from hopfleet.maps.merges import find_merges
 from hopfleet.maps.spelling import prefix_column
@@ -95,29 +96,31 @@ def _index(
 ) -> tuple[ix.Index, Labels, Tally]:
     aliases = compact.aliases(found["aliases"], book)
     router, inventory = compact.routers(job.inventory, aliases, book)
-    links = compact.links(found["links"], book, router)
-    stand_ins = spines.stand_ins(found["stand_ins"], book)
-    silences = spines.Silences(links, stand_ins)
-    begun = pool.submit(spines.beginnings, found, silences, book)
-    onward = pool.submit(spines.onward, found["onward"], silences, book)
-    approaches = pool.submit(lambda: begun.result().approaches)
-    crossings = pool.submit(spines.crossings, begun, onward)
     siblings = pool.submit(compact.siblings, found["siblings"], book)
     prefixes = compact.prefixes(job, found, book)
     labels = Labels(
         vantages=pa.array([vantage.name for vantage in job.vantages], pa.string()),
         prefixes=prefix_column(prefixes.key),
     )
-    written = write_hops(out_dir, selection.result(), book, labels, approaches, pool)
-    passages, merges = compact.passages(found["passages"], links, book), find_merges(links)
-    tally = add_up(selection.result(), written, book, approaches.result())
+    written = write_hops(out_dir, selection.result(), book, labels, pool)
+    tally = add_up(selection.result(), written, book)
+    links = judge(tally.sightings, tally.habits, found["links"], book, router)
+    stand_ins = spines.stand_ins(found["stand_ins"], book)
+    silences = spines.Silences(links, stand_ins)
+    begun = pool.submit(spines.beginnings, found, silences, book)
+    onward = pool.submit(spines.onward, found["onward"], silences, book)
+    crossings = pool.submit(spines.crossings, begun, onward)
+    passages = compact.passages(found["passages"], links, book)
+    merges = find_merges(links.take(links.doubt < ix.UNCONFIRMED))
+    approaches = begun.result().approaches
+    find_witnesses(tally.replies, approaches, pool)
     asked = compact.faces(found["faces"], book)
     seen = tally.seen.copy()
     seen[links.near] = seen[links.far] = True
     index = ix.Index(
         addresses=ix.Addresses(book.address, seen, router, inventory, tally.errors),
         prefixes=prefixes,
-        approaches=approaches.result(),
+        approaches=approaches,
         onward=onward.result(),
         crossings=crossings.result(),
         replies=tally.replies,
@@ -176,10 +179,10 @@ def _links(links: ix.Links, book: AddressBook) -> dict[str, pa.Table]:
             "near": book.text.take(links.near),
             "far": book.text.take(links.far),
             "gap": links.gap.astype(np.int32),
-            "doubt": pa.array(ix.DOUBTS).take(links.doubt),
+            "why": pa.array(ix.DOUBTS).take(links.doubt),
         }
     )
     return {
-        "links": table.filter(links.doubt == 0).drop_columns("doubt"),
-        "uncertain_links": table.filter(links.doubt != 0),
+        "links": table.filter(links.doubt == 0).drop_columns("why"),
+        "doubtful_links": table.filter(links.doubt != 0),
     }

@@ -15,12 +15,10 @@ from hopfleet.maps.arrays import (
     NONE,
     Array,
     components,
-    distinct,
     find,
     first_rows,
     last_rows,
     packed,
-    spans,
     strings,
     to_arrow,
     to_numpy,
@@ -155,39 +153,6 @@ def routers(
     first = first_rows(router[listed])
     place[router[listed[first]]] = owner[first]
     return router, place[router]
-
-
-def links(table: pa.Table, book: AddressBook, router: Array) -> ix.Links:
-    found = book.columns(table)
-    pair = ix.pair_key(found["near"], found["far"])
-    key = distinct(pair).searchsorted(pair) << 8 | found["gap"]
-    rows = first_rows(key)
-    rows = rows[(pair[rows] >= 0) & (found["near"][rows] != found["far"][rows])]
-    near, far = found["near"][rows], found["far"][rows]
-    # One sighting of a per-packet balancer outweighs any number of traces that missed it.
-    per_packet = np.isin(key[rows], key[found["per_packet"]])
-    per_packet |= _hides_a_router(near, far, found["gap"][rows], per_packet, router)
-    doubts = {
-        "per_packet": per_packet,
-        "shared_address": ~(book.is_identity[near] & book.is_identity[far]),
-        "same_router": router[near] == router[far],
-    }
-    doubt = np.select(list(doubts.values()), [ix.DOUBTS.index(name) for name in doubts], 0)
-    return ix.Links(near, far, found["gap"][rows], doubt.astype(np.uint8))
-
-
-def _hides_a_router(near: Array, far: Array, gap: Array, per_packet: Array, router: Array) -> Array:
-    """Silences between two ends of doubted links, where a router that answers lies between them.
-    The shard that saw the silence may not be the one that had the doubts."""
-    unstable = np.concatenate([near[per_packet], far[per_packet]])
-    rows = np.flatnonzero((gap > 0) & np.isin(near, unstable) & np.isin(far, unstable))
-    sure = (gap == 0) & ~per_packet
-    starts, stops = near[sure].searchsorted(near[rows]), near[sure].searchsorted(near[rows] + 1)
-    owners, steps = spans(starts, stops)
-    onward = ix.pair_key(router[far[sure][steps]], far[rows[owners]])
-    hides = np.zeros(len(near), bool)
-    hides[rows[owners[np.isin(onward, ix.pair_key(router[near[sure]], far[sure]))]]] = True
-    return hides
 
 
 def passages(table: pa.Table, links: ix.Links, book: AddressBook) -> ix.Passages:

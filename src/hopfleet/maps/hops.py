@@ -13,10 +13,12 @@ import pyarrow.parquet as pq
 from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Purpose
 from hopfleet.core.probes import HOP_METHODS, PORT_UNREACHABLE, Method, Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, octets, run_starts, spans, to_numpy
+from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts, spans, to_numpy
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.labels import Labels, words
+from hopfleet.maps.sightings import NO_HOP, Answers, Habits, Sightings, merge, sight
 from hopfleet.maps.spelling import address_column
+from hopfleet.topology import rules
 
 HOPS = "hops.parquet"
 # Parts are written and exported in parallel. Each holds a range of prefixes.
@@ -48,6 +50,8 @@ class Tally:
     errors: Array  # by address
     replies: ix.Replies
     misses: ix.Misses
+    sightings: Sightings
+    habits: Habits
     sample: pa.Table  # the results of purpose SAMPLE
 
 
@@ -56,8 +60,10 @@ class _Part:
     routers: Array
     errors: Array
     replies: ix.Replies
+    expired: Array  # for each reply
     misses: Array
-    approaches: Array  # for each reply, the row that it bears out
+    sightings: Sightings
+    habits: Habits
 
 
 def select(columns: Iterable[pa.Array], prefix_count: int) -> Selection:
@@ -69,7 +75,7 @@ def select(columns: Iterable[pa.Array], prefix_count: int) -> Selection:
     kept = sent & np.isin(to_numpy(hops["method"]), HOP_METHODS, kind="sort")
     sample = hops.take(np.flatnonzero(kept & (to_numpy(hops["purpose"]) == Purpose.SAMPLE)))
     parts = _parts(prefix, kept, prefix_count)
-    return Selection(hops.drop_columns("id"), parts, int(np.count_nonzero(sent)), late, sample)
+    return Selection(hops, parts, int(np.count_nonzero(sent)), late, sample)
 
 
 def write_hops(
@@ -77,37 +83,59 @@ def write_hops(
     selection: Selection,
     book: AddressBook,
     labels: Labels,
-    approaches: Future[ix.Approaches],
     pool: Executor,
 ) -> list[Future[_Part]]:
     folder, hops = map_dir / HOPS, selection.hops
     folder.mkdir(exist_ok=True)
     return [
-        pool.submit(
-            _write_part, folder / f"part-{n:05}.parquet", hops, rows, book, labels, approaches
-        )
+        pool.submit(_write_part, folder / f"part-{n:05}.parquet", hops, rows, book, labels)
         for n, rows in enumerate(selection.parts)
     ]
 
 
-def add_up(
-    selection: Selection, written: list[Future[_Part]], book: AddressBook, approaches: ix.Approaches
-) -> Tally:
-    """Also fills in `approaches.witness`."""
+def add_up(selection: Selection, written: list[Future[_Part]], book: AddressBook) -> Tally:
     seen = np.zeros(len(book), bool)
     errors = np.bincount(book.ids(selection.late), minlength=len(book))
-    replies, misses = [], []
+    replies, expired, misses, sightings, habits = [], [], [], [], []
     while written:
         part = written.pop(0).result()
         seen[part.routers] = True
         errors += np.bincount(part.errors, minlength=len(book))
-        witnessed = part.approaches != NONE
-        approaches.witness[part.approaches[witnessed]] = ix.high(part.replies.key[witnessed])
+        sightings.append(part.sightings)
+        habits.append(part.habits)
         replies.append(vars(part.replies).values())
+        expired.append(part.expired)
         misses.append(part.misses)
+    all_habits = Habits(*map(np.concatenate, zip(*habits, strict=True)))
     joined = ix.Replies(*map(np.concatenate, zip(*replies, strict=True)))
-    missed = ix.Misses(np.concatenate(misses))
-    return Tally(selection.probes, seen, errors.astype(np.uint32), joined, missed, selection.sample)
+    missed = np.concatenate(misses)
+    # Whoever answers in place of a router that forwards expired packets is not at that hop.
+    early = np.flatnonzero(np.concatenate(expired))
+    if len(early := early[np.isin(joined.address[early], all_habits.quoting)]):
+        missed = distinct(np.append(missed, joined.key[early] & ~0xFF | Outcome.UNANSWERED))
+        joined = ix.Replies(*(np.delete(column, early) for column in vars(joined).values()))
+    return Tally(
+        probes=selection.probes,
+        seen=seen,
+        errors=errors.astype(np.uint32),
+        replies=joined,
+        misses=ix.Misses(missed),
+        sightings=merge(sightings),
+        habits=all_habits,
+        sample=selection.sample,
+    )
+
+
+def find_witnesses(replies: ix.Replies, approaches: ix.Approaches, pool: Executor) -> None:
+    """Fill in `approaches.witness`."""
+
+    def bear_out(start: int) -> tuple[Array, Array]:
+        key, address = (c[start : start + ROWS_PER_PART] for c in (replies.key, replies.address))
+        rows = find(approaches.key, ix.approach_key(ix.vantage_of(key), ix.hop_of(key), address))
+        return rows[rows != NONE], ix.high(key[rows != NONE])
+
+    for rows, prefixes in pool.map(bear_out, range(0, len(replies.key), ROWS_PER_PART)):
+        approaches.witness[rows] = prefixes
 
 
 def _once(hops: pa.Table, chosen: Array) -> Array:
@@ -153,14 +181,31 @@ def _misses(keys: Array, flows: Array, answered: Array) -> Array:
     return silent
 
 
-def _flow_ids(hops: pa.Table) -> Array:
+def flow_hashes(hops: pa.Table) -> Array:
     """A hash of each probe's method, target and flow, which is the same in every round."""
     mixed = to_numpy(hops["method"]).astype(np.uint64) << np.uint64(16) | to_numpy(hops["flow"])
     for word in octets(to_numpy(hops["target"])).view("<u4").T:
         mixed *= _GOLDEN
         mixed ^= mixed >> np.uint64(32) ^ word
-    ids: Array = (mixed * _GOLDEN >> np.uint64(32)).astype(np.uint32)
-    return ids
+    hashes: Array = mixed * _GOLDEN
+    return hashes
+
+
+def answers(hops: pa.Table, responder: Array, flows: Array) -> Answers:
+    """`responder` holds address ids, and `flows` is from `flow_hashes`."""
+    outcome, code, quoted, vantage, hop, ids = (
+        to_numpy(hops[name])
+        for name in ("outcome", "code", "quoted_hop_limit", "vantage", "hop_limit", "id")
+    )
+    is_target = to_numpy(pc.equal(hops["responder"], hops["target"]).fill_null(False))
+    is_router = rules.is_hop(outcome, code, quoted) & ~is_target
+    return Answers(
+        flow=(flows ^ vantage) * _GOLDEN,
+        hop=hop,
+        id=ids,
+        responder=np.where(is_router | (responder == NONE), responder, NO_HOP),
+        expired=rules.arrived_expired(outcome, quoted),
+    )
 
 
 def _write_part(
@@ -169,13 +214,12 @@ def _write_part(
     rows: Array,
     book: AddressBook,
     labels: Labels,
-    approaches: Future[ix.Approaches],
 ) -> _Part:
     table, keys = hops.take(rows), ("prefix", "vantage", "hop_limit", "outcome")
     key = ix.reply_key(*(to_numpy(table[name]) for name in keys))
     order = key.view(np.uint64).argsort()  # unsigned, so that NO_PREFIX sorts last
     key, table = key[order], table.take(order)
-    prefix, vantage, hop, outcome = (to_numpy(table[name]) for name in keys)
+    prefix, vantage, _, outcome = (to_numpy(table[name]) for name in keys)
     responders, targets = (
         table[name].combine_chunks().dictionary_encode() for name in ("responder", "target")
     )
@@ -216,13 +260,17 @@ def _write_part(
     routed = error & (elsewhere | (outcome == Outcome.TIME_EXCEEDED) | (purpose == Purpose.ALIAS))
     mapping = (purpose == Purpose.MAP) & (prefix != NO_PREFIX)
     mapped = routed & mapping
-    wanted = ix.approach_key(vantage[mapped], hop[mapped], responder[mapped])
+    flows = flow_hashes(table)
+    heard = answers(table, responder, flows)
+    sightings, habits = sight(Answers(*(column[purpose != Purpose.SAMPLE] for column in heard)))
     return _Part(
         routers=responder[routed],
         errors=responder[error],
         replies=ix.Replies(
-            key[mapped], responder[mapped], rtt_ms[mapped], _flow_ids(table)[mapped]
+            key[mapped], responder[mapped], rtt_ms[mapped], (flows[mapped] >> 32).astype(np.uint32)
         ),
+        expired=heard.expired[mapped],
         misses=_misses(key[mapping], to_numpy(table["flow"])[mapping], answered[mapping]),
-        approaches=find(approaches.result().key, wanted).astype(np.int32),
+        sightings=sightings,
+        habits=habits,
     )

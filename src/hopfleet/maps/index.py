@@ -24,8 +24,17 @@ NO_ENDING = 255
 _METADATA_BYTES = 4096  # at most, at either end of a table's file; a column takes about 100
 
 # Why a link is kept out of links.parquet, by its value in `Links.doubt`.
-DOUBTS = (None, "per_packet", "shared_address", "same_router")
+DOUBTS = (
+    None,
+    "per_packet",
+    "shared_address",
+    "same_router",
+    "unconfirmed",
+    "expired",
+    "rate_limited",
+)
 PER_PACKET = DOUBTS.index("per_packet")
+UNCONFIRMED = DOUBTS.index("unconfirmed")
 
 
 def pair_key(high: Array, low: Array) -> Array:
@@ -195,6 +204,14 @@ class Links:
     far: Array
     gap: Array
     doubt: Array
+
+    def were_travelled(self) -> Array:
+        """Whether a packet surely went from one end to the other, be they two routers or not."""
+        travelled: Array = (self.doubt != PER_PACKET) & (self.doubt < UNCONFIRMED)
+        return travelled
+
+    def take(self, rows: Array) -> "Links":
+        return Links(*(column[rows] for column in vars(self).values()))
 
 
 @dataclass(frozen=True)

@@ -51,7 +51,7 @@ def _columns(index: ix.Index, name: str) -> list[Array]:
             rest = prefixes.ending, prefixes.code, prefixes.vantage, prefixes.hop, prefixes.last_hop
             return [rows, *(column[rows] for column in rest)]
         case "links":
-            links = index.links
+            links = index.links.take(index.links.doubt < ix.UNCONFIRMED)
             return [links.near, links.far, links.gap, links.doubt == ix.PER_PACKET]
         case "siblings":
             once = index.siblings.a < index.siblings.b

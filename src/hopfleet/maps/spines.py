@@ -28,7 +28,7 @@ class Silences:
     """Tells whether a link bears out a step's silent hops. If none does, paths are unknown."""
 
     def __init__(self, links: ix.Links, stand_ins: ix.StandIns) -> None:
-        sure = links.doubt != ix.PER_PACKET
+        sure = links.were_travelled()
         self._gaps = distinct(ix.pair_key(links.gap[sure], links.far[sure]))
         self._stand_ins = stand_ins
 

@@ -10,7 +10,7 @@ from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.probes import Result
 from hopfleet.core.tasks import Group, Task
 from hopfleet.plan import constants
-from hopfleet.plan.probing import Flow, Prober, Row
+from hopfleet.plan.probing import Flow, Footprint, Prober, Row
 from hopfleet.topology import rules
 from hopfleet.topology.links import Links
 
@@ -180,14 +180,13 @@ class Proving:
         asked afterwards, which shows that the vantage still hears."""
         if not sighting.silent_hops:
             return True
-        near, far, gap = pair
-        if gap == 1 and self.links.is_shortcut(near, far):
-            return False
-        more = rules.silences_needed(bool(self.links.nears.get(far))) - 1
+        before = sorted(self.links.nears.get(pair[1], ()))
+        more = rules.silences_needed(suspect=bool(before)) - 1
+        unheard: Footprint = [(before[0], 0.5), (None, 0.5)] if before else [(None, 0.9)]
         for times in (1, more - 1):
             asked = [
                 self._prober.probe(
-                    sighting.flow, hop, [(None, 0.9)], ("prove", "silence"), constants.LATE_REPLY_S
+                    sighting.flow, hop, unheard, ("prove", "silence"), constants.LATE_REPLY_S
                 )
                 for hop in sighting.silent_hops
                 for _ in range(times)

@@ -7,6 +7,8 @@ are asked again, and each repeated answer halves the odds of an impostor.
 
 from typing import Any, TypeAlias
 
+import numpy as np
+
 from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
 
 Value: TypeAlias = Any  # one number or truth value, or a NumPy array of them
@@ -17,6 +19,8 @@ REPEATS, SUSPECT_REPEATS = 6, 18
 
 # Unanswered probes that make a hop silent. It is suspect where a router is known to answer.
 SILENCES, SUSPECT_SILENCES = 4, 10
+
+LIMITED_SHARE = 0.1  # of the replies; a network that loses more is out of order
 
 _TIME_EXCEEDED, _UNREACHABLE, _TOO_BIG = map(
     int, (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
@@ -53,3 +57,8 @@ def repeats_needed(suspect: Value) -> Value:
 
 def silences_needed(suspect: Value) -> Value:
     return SILENCES + (SUSPECT_SILENCES - SILENCES) * suspect
+
+
+def is_limited(lost: Value, asked_again: Value) -> Value:
+    """Whether a router lost more replies than a lossy network would, as a drained bucket does."""
+    return lost > np.maximum(1, LIMITED_SHARE * asked_again)

@@ -11,9 +11,12 @@ from hopfleet.maps.export.pieces import spaced
 from hopfleet.maps.reader import Map
 
 _USERS_TEXT = ("vantage", "router")
+_DOUBTS = ("doubtful_links", "uncertain_links")  # one table, which older maps call the second
 
 
 def csv(map_: Map, table: str) -> Iterator[bytes]:
+    if table in _DOUBTS:
+        table = _DOUBTS[(map_.directory / "uncertain_links.parquet").exists()]
     dataset = pa.dataset.dataset(map_.files.table(f"{table}.parquet"))
     yield (",".join(dataset.schema.names) + "\n").encode()
     options = pa.csv.WriteOptions(include_header=False)

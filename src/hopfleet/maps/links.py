@@ -1,0 +1,79 @@
+"""Which of the pairs that flows have met are links, judged with the whole round in view.
+
+A pair that a planner has noted as proven met the rule at that time. It stands unless a result
+speaks against it, even if a neighbour became suspect too late for more repeats.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+import pyarrow as pa
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array
+from hopfleet.maps.compact import AddressBook
+from hopfleet.maps.sightings import Habits, Sightings, link_key, link_of, merge
+from hopfleet.topology import rules
+from hopfleet.topology.links import Links
+
+
+def judge(
+    sightings: Sightings, habits: Habits, verdicts: pa.Table, book: AddressBook, router: Array
+) -> ix.Links:
+    seen, noted, noted_doubt = _with_verdicts(sightings, verdicts, book)
+    near, far, gap = link_of(seen.key)
+    wavering, asked_again, lost, quoting = (np.bincount(a, minlength=len(book)) for a in habits)
+    named = book.is_identity[near] & book.is_identity[far]
+    wavers = (wavering[near] > 0) | (wavering[far] > 0)
+    scrambled = seen.scrambled | noted_doubt
+    # A router that never quotes more than 0 tells nothing by it.
+    expired = seen.expired & ((quoting[far] > 0) | ~noted) & (seen.repeats == 0)
+
+    certain = seen.repeats >= rules.repeats_needed(suspect=True)
+    certain |= noted & ~scrambled & ~expired
+    likely = seen.repeats >= rules.repeats_needed(wavers)
+    adjacent = named & (gap == 0)
+    links: Links[int] = Links()
+    known = adjacent & (certain | likely)
+    for pair in zip(near[known].tolist(), far[known].tolist(), strict=True):
+        links.add(*pair)
+
+    def test(holds: Callable[..., bool], chosen: Array, *columns: Array) -> Array:
+        result = np.zeros(len(near), bool)
+        result[chosen] = list(map(holds, *(c[chosen].tolist() for c in (near, far, *columns))))
+        return result
+
+    shortcut = test(links.is_shortcut, likely & ~certain | (gap == 1))
+    proven = certain | likely & ~shortcut
+    proven |= test(links.imply, adjacent & ~proven & ~expired & (noted | ~scrambled), wavers)
+
+    # Where a router is known to answer before the far end, it may be the one that was not heard.
+    preceded, limited = np.zeros((2, len(book)), bool)
+    preceded[far[adjacent & proven]] = True
+    limited[far[adjacent & proven & rules.is_limited(lost, asked_again)[near]]] = True
+    silent = (seen.silences >= rules.silences_needed(preceded[far])) | noted & ~shortcut
+
+    doubts = [
+        ("per_packet", ~proven & (scrambled | wavers & named & ~expired)),
+        ("expired", ~proven & expired),
+        ("unconfirmed", ~proven & named | (gap > 0) & ~silent),
+        ("rate_limited", (gap > 0) & limited[far]),
+        ("shared_address", ~named),
+        ("same_router", router[near] == router[far]),
+    ]
+    doubt = np.select([rows for _, rows in doubts], [ix.DOUBTS.index(why) for why, _ in doubts], 0)
+    return ix.Links(near, far, gap, doubt.astype(np.uint8))
+
+
+def _with_verdicts(
+    sightings: Sightings, verdicts: pa.Table, book: AddressBook
+) -> tuple[Sightings, Array, Array]:
+    """Every pair that was seen or noted, and whether it was noted as proven, and as doubted."""
+    near, far, gap, doubted = book.columns(verdicts).values()
+    valid = (near != NONE) & (far != NONE) & (near != far)
+    key, doubted = link_key(near, far, gap)[valid], doubted[valid]
+    nothing = (np.zeros(len(key), column.dtype) for column in sightings[1:])
+    seen = merge([sightings, Sightings(key, *nothing)])
+    noted = np.zeros((2, len(seen.key)), bool)
+    noted[doubted.astype(np.intp), seen.key.searchsorted(key)] = True
+    return seen, noted[0], noted[1]

@@ -1,0 +1,136 @@
+"""Links judged from results alone. In a path, None is an unanswered probe."""
+
+import pyarrow.parquet as pq
+import pytest
+
+from hopfleet.core.findings import Purpose
+from hopfleet.core.probes import Outcome
+from tests.support.maps import Sketch, path_of, short
+
+
+def verdicts(sketch, directory):
+    """By (near, far, gap): None for a link, or why it is doubtful."""
+    sketch.build(directory)
+    rows = [
+        row
+        for name in ("links", "doubtful_links")
+        for row in pq.read_table(directory / f"{name}.parquet").to_pylist()
+    ]
+    return {(short(r["near"]), short(r["far"]), r["gap"]): r.get("why") for r in rows}
+
+
+def traces(sketch, *paths, flow=0, **changes):
+    for path in paths:
+        sketch.probe(0, 0, path, flow=flow, **changes)
+    return sketch
+
+
+@pytest.mark.parametrize(("times", "why"), [(1, "unconfirmed"), (3, "unconfirmed"), (4, None)])
+def test_two_hops_are_a_link_once_they_have_answered_again(tmp_path, times, why):
+    assert verdicts(traces(Sketch(), *[[1, 2]] * times), tmp_path) == {(1, 2, 0): why}
+
+
+def test_hops_of_different_flows_and_of_the_sample_make_no_link(tmp_path):
+    sketch = traces(Sketch(), *[[5, 6]] * 9, flow=7, purpose=Purpose.SAMPLE)
+    for _ in range(9):
+        sketch.hop(0, 0, 1, 1)
+        sketch.hop(0, 0, 2, 2, flow=1)
+        sketch.hop(1, 0, 2, 3)
+        sketch.hop(0, 0, 2, 4, target="2001:db8:1::2")
+    assert verdicts(sketch, tmp_path) == {}
+
+
+def test_ends_that_never_answered_at_the_same_time_may_span_a_route_change(tmp_path):
+    sketch = Sketch()
+    for hop in [1] * 20 + [2] * 20:
+        sketch.hop(0, 0, hop, hop)
+    assert verdicts(sketch, tmp_path) == {(1, 2, 0): "unconfirmed"}
+
+
+def test_behind_a_per_packet_balancer_a_link_needs_one_steady_end(tmp_path):
+    sketch = traces(Sketch(), *[[1, 2, 4, 6], [1, 3, 5, 6]] * 10)
+    crossed = {(near, far, 0): "per_packet" for near in (2, 3) for far in (4, 5)}
+    proven = dict.fromkeys([(1, 2, 0), (1, 3, 0), (4, 6, 0), (5, 6, 0)])
+    assert verdicts(sketch, tmp_path) == proven | crossed
+
+
+def test_a_planners_verdict_is_withdrawn_when_its_flow_turns_out_to_waver(tmp_path):
+    sketch = traces(Sketch(), *[[1, 4]] * 4, [2, 3], [2, 4], [1, 3])
+    sketch.link([1, 4])
+    assert verdicts(sketch, tmp_path)[1, 4, 0] == "per_packet"
+
+
+@pytest.mark.parametrize(("times", "why"), [(4, "unconfirmed"), (10, None)])
+def test_a_shortcut_past_a_known_router_needs_more(tmp_path, times, why):
+    sketch = traces(traces(Sketch(), *[[1, 2, 3]] * 4), *[[1, 3]] * times, flow=1)
+    assert verdicts(sketch, tmp_path)[1, 3, 0] == why
+
+
+def test_one_sighting_is_enough_behind_another_interface_of_a_known_router(tmp_path):
+    sketch = Sketch()
+    for flow, path in enumerate([[1, 8], [2, 8], [1, 9]]):
+        traces(sketch, *[path] * 4, flow=flow)
+    traces(traces(sketch, [2, 9], flow=3), [3, 9], flow=4)
+    found = verdicts(sketch, tmp_path)
+    assert (found[2, 9, 0], found[3, 9, 0]) == (None, "unconfirmed")
+
+
+@pytest.mark.parametrize(("times", "why"), [(3, "unconfirmed"), (4, None)])
+def test_a_gap_needs_lasting_silence(tmp_path, times, why):
+    sketch = traces(Sketch(), *[[1, None, 3]] * times)
+    for _ in range(4):
+        sketch.hop(0, 0, 1, 1)
+        sketch.hop(0, 0, 3, 3)
+    assert verdicts(sketch, tmp_path) == {(1, 3, 1): why}
+
+
+def test_silence_after_the_last_answer_may_be_an_outage(tmp_path):
+    sketch = Sketch()
+    for hop, responder in [(1, 1), (3, 3)] * 4 + [(2, None)] * 9:
+        sketch.hop(0, 0, hop, responder)
+    assert verdicts(sketch, tmp_path) == {(1, 3, 1): "unconfirmed"}
+
+
+@pytest.mark.parametrize(
+    ("times", "lost", "why"), [(4, 0, "unconfirmed"), (10, 0, None), (10, 3, "rate_limited")]
+)
+def test_a_silence_in_the_place_of_a_known_router_is_doubted(tmp_path, times, lost, why):
+    sketch = traces(Sketch(), *[[1, 2, 3]] * 4, *[[1, None, 3]] * lost)
+    traces(sketch, *[[1, None, 3]] * times, flow=1)
+    sketch.link([1, None, 3])
+    assert verdicts(sketch, tmp_path)[1, 3, 1] == why
+
+
+def test_a_router_that_forwards_expired_packets_is_a_silent_hop(tmp_path):
+    sketch = Sketch()
+    sketch.route(0, 0, [9, 1, None, 3, 4])
+    sketch.rows["hops"].clear()
+    sketch.link([1, 3])
+    for hop, responder, quoted in [(2, 1, 1), (3, 3, 0), (4, 3, 1)] * 4:
+        sketch.hop(0, 0, hop, responder, quoted_hop_limit=quoted)
+    proven = dict.fromkeys([(9, 1, 0), (1, 3, 1), (3, 4, 0)])
+    assert verdicts(sketch, tmp_path) == proven | {(1, 3, 0): "expired"}
+    assert path_of(sketch.build(tmp_path / "again"), 0, 0) == "9 1! * 3! 4"
+
+
+@pytest.mark.parametrize(
+    ("responder", "reply", "is_link"),
+    [
+        (2, {"outcome": Outcome.UNREACHABLE}, True),
+        (2, {"outcome": Outcome.UNREACHABLE, "quoted_hop_limit": 2}, False),
+        (2, {"outcome": Outcome.UNREACHABLE, "code": 4}, False),
+        ("2001:db8:1::1", {}, False),
+    ],
+)
+def test_only_a_router_at_that_hop_ends_a_link(tmp_path, responder, reply, is_link):
+    sketch = Sketch()
+    for _ in range(4):
+        sketch.hop(0, 0, 1, 1)
+        sketch.hop(0, 0, 2, responder, **reply)
+    assert verdicts(sketch, tmp_path) == ({(1, 2, 0): None} if is_link else {})
+
+
+def test_no_gap_spans_a_router_without_an_address_of_its_own(tmp_path):
+    sketch = traces(Sketch(), *[[1, "fd00::1", 3, "2001:db8:1::1", 5]] * 9)
+    shared = dict.fromkeys([(1, "fd00::1", 0), ("fd00::1", 3, 0)], "shared_address")
+    assert verdicts(sketch, tmp_path) == shared
