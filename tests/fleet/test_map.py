@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -66,6 +67,26 @@ def test_a_live_trace_fails_if_its_vantage_cannot_probe(site):
         assert "deaf hears no replies" in site.run(*trace, "--vantage=deaf", status=2)
         psutil.Process(site.pid_of("v000")).suspend()
         assert "the agent of v000 is down" in site.run(*trace, "--vantage=v000", status=2)
+
+
+def test_a_round_without_replies_leaves_the_good_map_in_place(site):
+    vantages, (api,) = site.directory / "vantages.csv", free_addresses(1)
+    working = vantages.read_text()
+    (site.directory / "targets.csv").write_text(site.network.prefix_text(0))
+    site.run(*MAP)
+    with socket.socket(type=socket.SOCK_DGRAM) as dead_gateway:
+        dead_gateway.bind(("127.0.0.1", 0))
+        dead = f"127.0.0.1:{dead_gateway.getsockname()[1]}"
+        vantages.write_text(re.sub(r"127\.0\.0\.1:\d+", dead, working))
+        complaint = site.run(*MAP, status=1)
+    assert "round 2 traced nothing" in complaint
+    assert "vantages with no_reply" in complaint
+    assert read_manifest(site.directory / "out").version == 1
+    vantages.write_text(working)
+    fleet = site.start(*MAP, f"--api={api}")
+    assert site.eventually(Client(api).manifest).version == 1
+    assert fleet.wait() == 0
+    assert read_manifest(site.directory / "out").version == 3
 
 
 def test_rounds_follow_one_another(site):

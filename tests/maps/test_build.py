@@ -22,6 +22,7 @@ def rows(directory, name, *columns):
 def test_every_target_has_a_row(tmp_path, cancelled, reason):
     sketch = Sketch()
     sketch.add("ends", 0, Ending.NO_REPLY, 0, 0, 0, None)
+    sketch.hop(2, 0, 5, 9, outcome=Outcome.UNREACHABLE)
     sketch.add("ends", 0, Ending.UNREACHABLE, 1, 2, 5, 9)
     sketch.add("ends", 1, Ending.BLOCKED, 0, 0, 0, None)
     sketch.add("ends", 3, Ending.HOP_LIMIT, 0, 1, 64, 8)
@@ -37,7 +38,7 @@ def test_every_target_has_a_row(tmp_path, cancelled, reason):
 
 
 def test_a_finished_round_is_not_partial(tmp_path):
-    sketch = Sketch(1)
+    sketch = Sketch(1, vantages=1)
     sketch.route(0, 0, [1, 2])
     sketch.build(tmp_path, version=7)
     manifest = json.loads((tmp_path / "manifest.json").read_text())

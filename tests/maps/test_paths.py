@@ -149,7 +149,8 @@ def test_a_cycle_ends_only_a_prefix_that_loops(sketch, tmp_path, ending, path):
     sketch.add("members", 3, 3)
     sketch.add("crossings", 3, 0, 1, 1)
     sketch.onward(3, [1, 7, 8, 7], ends=False)
-    sketch.add("ends", 3, ending, 0, 0, 3, 8)
+    sketch.hop(1, 3, 3, 8)
+    sketch.add("ends", 3, ending, 0, 1, 3, 8)
     assert path_of(sketch.build(tmp_path), 0, 3) == path
 
 
@@ -209,7 +210,7 @@ def test_a_round_trip_is_the_quickest_of_the_replies(sketch, tmp_path):
 def test_a_looping_prefix_lends_no_branches(sketch, tmp_path):
     sketch.hop(0, 0, 6, None)
     sketch.hop(0, 0, 7, 60)
-    sketch.add("ends", 0, Ending.LOOP, 0, 0, 7, 6)
+    sketch.add("ends", 0, Ending.LOOP, 0, 0, 7, 60)
     map_ = sketch.build(tmp_path)
     assert path_of(map_, 0, 0) == path_of(map_, 0, 1) == "1 2 3 4 5 * 6"
 

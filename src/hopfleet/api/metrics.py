@@ -47,7 +47,7 @@ def _map(map_: Manifest) -> Iterator[Metric]:
     yield _gauge("map_duration_seconds", "How long its round took.", map_.finished - map_.started)
     yield _gauge("map_probes", "Probes that its round sent.", map_.probes)
     yield _gauge("map_links", "Links in it.", map_.links)
-    yield _gauge("map_partial", "Whether its round was cut short.", map_.partial)
+    yield _gauge("map_partial", "Whether its round was cut short, or met an outage.", map_.partial)
     targets = {"traced": map_.traced, "unfinished": map_.targets - map_.traced}
     yield _family("map_targets", "Its targets.", "status", targets)
     if map_.estimate:
@@ -67,7 +67,11 @@ def _fleet(status: FleetStatus) -> Iterator[Metric]:
         yield _family(f"replica_{name}", meaning, "replica", sizes)
     yield _gauge("budget_share_ratio", "The most of a budget that may be used.", status.share)
     yield _gauge("paused", "Whether probing is paused.", status.paused)
-    yield _gauge("round_refused", "Whether a due round could not start.", bool(status.problem))
+    yield _gauge(
+        "round_refused",
+        "Whether a due round could not start, or traced nothing.",
+        bool(status.problem),
+    )
     yield _gauge("round_running", "Whether a round is under way.", status.round is not None)
 
 

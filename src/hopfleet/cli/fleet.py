@@ -122,6 +122,8 @@ def map_(
         f"Map {map.version} is in {out}: {map.traced:,} of {map.targets:,} targets traced, "
         f"{map.links:,} linked address pairs, {map.probes:,} probes."
     )
+    if map.missing.by_outage:
+        print(f"It is partial: {map.missing}.")
 
 
 @app.command()

@@ -21,9 +21,9 @@ from hopfleet.coordinator.status import ask_workers
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Schedule
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.net import Refused, Unavailable
-from hopfleet.store import Fenced
+from hopfleet.store import Fenced, NotKept
 
 STEP_S = 0.1
 RETRY_S = 1.0  # after a chore has failed
@@ -85,7 +85,7 @@ class Leader:
             state, source = self._state, None
             if command is Command.START:
                 if state.phase is not Phase.PUBLISHED:
-                    raise Refused(f"round {state.version + 1} is still running")
+                    raise Refused(f"round {state.latest_round} is still running")
                 await self._open_round()
             elif command is Command.CANCEL:
                 if state.phase is not Phase.PROBING:
@@ -109,7 +109,7 @@ class Leader:
             try:
                 await self._open_round()
             except InputError as error:
-                log.warning("round %d cannot start: %s", state.version + 1, error)
+                log.warning("round %d cannot start: %s", state.latest_round + 1, error)
                 self._reread_at = time.monotonic() + REREAD_S
                 await self._record(replace(state, problem=str(error)))
 
@@ -117,7 +117,7 @@ class Leader:
         if self._state.paused or time.monotonic() < self._reread_at:
             return False
         if self._config.only_round is not None:
-            return self._state.version < self._config.only_round
+            return self._state.last_published < self._config.only_round
         start = self._state.next_start(self._schedule.every_s)
         return start is not None and time.time() >= start
 
@@ -140,6 +140,8 @@ class Leader:
         async with self._changing:
             await self._record(self._state.published(manifest, self._schedule.keep_maps))
         log.info("map %d is published", manifest.version)
+        if manifest.missing.by_outage:
+            log.warning("map %d is partial: %s", manifest.version, manifest.missing)
         await self._store.prune(manifest.version, self._state.oldest)
 
     async def _take_office(self) -> None:
@@ -160,11 +162,11 @@ class Leader:
         matters = highest.round > highest.version or self._config.only_round is None
         if job := await self._store.load_job(highest.round) if matters else None:
             state = replace(state, schedule=job.schedule)
-        if highest.version > state.version:
+        if highest.version > state.last_published:
             keep_maps = (state.schedule or self._config.schedule).keep_maps
-            async with self._store.open_map(highest.version) as directory:
-                state = state.published(read_manifest(directory), keep_maps)
-        if highest.round > state.version and job:
+            for manifest in await self._since_last_good(highest.version):
+                state = state.published(manifest, keep_maps)
+        if highest.round > state.last_published and job:
             if state.round is None or state.round.number != highest.round:
                 round = Round(
                     highest.round, Phase.PROBING, job.settings.started, job.settings.shards
@@ -173,6 +175,19 @@ class Leader:
             if highest.sealed and state.phase is Phase.PROBING:
                 state = state.sealed()
         return replace(state, revision=secrets.randbits(63))
+
+    async def _since_last_good(self, version: int) -> list[Manifest]:
+        """The manifests up to that version's, from the last one that is not empty."""
+        manifests: list[Manifest] = []
+        while not manifests or manifests[0].is_empty:
+            try:
+                async with self._store.open_map(version - len(manifests)) as directory:
+                    manifests.insert(0, read_manifest(directory))
+            except NotKept:
+                if not manifests:
+                    raise
+                break
+        return manifests
 
     async def _record(self, state: State) -> None:
         async def write() -> bool:

@@ -32,7 +32,7 @@ class Loaded(NamedTuple):
 
 async def prepare(config: Config, replica: str, epoch: int, state: State) -> Loaded:
     """Save the inputs as the next round's job."""
-    started, number = time.time(), state.version + 1
+    started, number = time.time(), state.last_published + 1
     job, source = await _Loader(config, replica, state).wanted(asked=False)
     job = dataclasses.replace(job, settings=replace(job.settings, started=started))
     await config.store(replica).save_job(number, job, epoch)

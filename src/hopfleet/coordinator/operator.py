@@ -29,8 +29,11 @@ class Operator:
     def wait_for_map(self, version: int) -> None:
         while True:
             with suppress(Unavailable):  # the leader failed while it answered
-                if (self.ask(calls.FLEET_STATUS, None).version or 0) >= version:
+                status = self.ask(calls.FLEET_STATUS, None)
+                if (status.version or 0) >= version:
                     return
+                if status.problem and not (status.round and status.round.number <= version):
+                    raise HopfleetError(status.problem)
             time.sleep(RETRY_S)
 
     async def _ask(self, method: Method[Request, Reply], request: Request) -> Reply:

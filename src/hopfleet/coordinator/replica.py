@@ -224,9 +224,9 @@ class _Replica:
     async def _hold_final_map(self) -> None:
         if (version := self._config.only_round) is None:
             return
-        while self._view.state.version < version:
+        while self._view.state.last_published < version:
             await asyncio.sleep(GLANCE_S)
-        async with self._view.store.open_map(self._view.state.version) as directory:
+        async with self._view.store.open_map(self._view.state.last_published) as directory:
             self._map_dir = str(directory)
             await asyncio.Event().wait()
 

@@ -2,7 +2,8 @@
 
     PROBING --every shard is done, or cancel--> SEALED --the map is on a majority--> PUBLISHED
 
-Every round publishes a map, so a round's number is its map's version.
+Every round publishes a map, so a round's number is its map's version. An empty map, which is
+all that a round in an outage has, does not take the place of the latest.
 """
 
 from collections.abc import Mapping
@@ -84,6 +85,17 @@ class State(msgspec.Struct, frozen=True):
         return self.round.number if self.round else 0
 
     @property
+    def last_published(self) -> int:
+        """Higher than `version` while the last round's map is empty."""
+        return self.latest_round - (self.phase is not Phase.PUBLISHED)
+
+    @property
+    def outage(self) -> str | None:
+        if self.last_published == self.version:
+            return None
+        return f"round {self.last_published} traced nothing, so map {self.version} stays the latest"
+
+    @property
     def phase(self) -> Phase:
         return self.round.phase if self.round else Phase.PUBLISHED
 
@@ -106,9 +118,12 @@ class State(msgspec.Struct, frozen=True):
         return replace(self, round=replace(self.round, phase=Phase.SEALED, cancelled=cancelled))
 
     def published(self, manifest: Manifest, keep_maps: int) -> "State":
+        round = Round(manifest.version, Phase.PUBLISHED, manifest.started)
+        if manifest.is_empty and self.manifest and not self.manifest.is_empty:
+            return replace(self, round=round)
         return replace(
             self,
-            round=Round(manifest.version, Phase.PUBLISHED, manifest.started),
+            round=round,
             manifest=manifest,
             oldest=max(self.oldest, manifest.version - keep_maps + 1),
         )

@@ -50,7 +50,7 @@ async def gather_status(view: View) -> FleetStatus:
         round=round_status(state, shards, view.tallies, now, every_s),
         next_round=state.next_start(every_s) or None,
         paused=state.paused,
-        problem=state.problem,
+        problem=state.problem or state.outage,
         share=workers[0].share if workers else config.job.share,
         agents=[
             AgentStatus(name, name in alive, name in deaf)

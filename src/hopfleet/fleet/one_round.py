@@ -79,6 +79,8 @@ def map_once(order: Order, watch: Callable[[Config], object] | None = None) -> M
             supervisor.add([Service("progress", "progress", lambda: watch(config))])
         manifest = _deliver(supervisor, order.out)
         _write_record(record_path, _Record(1, order.replicas, manifest.version))
+        if manifest.is_empty:
+            raise HopfleetError(f"round {manifest.version} traced nothing: {manifest.missing}")
         return manifest
 
 
@@ -158,12 +160,20 @@ def _deliver(supervisor: Supervisor, out: Path) -> Manifest:
                     log.warning("%s lost its copy of the map: %s", note.replica, error)
 
 
+def _holds_good_map(out: Path) -> bool:
+    try:
+        return not read_manifest(out).is_empty
+    except InputError:
+        return False
+
+
 def _copy_map(source: Path, out: Path) -> Manifest:
     """`out` holds a manifest only while it holds that manifest's whole map."""
+    if (manifest := read_manifest(source)).is_empty and _holds_good_map(out):
+        return manifest
     staged = out / ".partial"
     shutil.rmtree(staged, ignore_errors=True)
     shutil.copytree(source, staged, copy_function=shutil.copyfile)
-    manifest = read_manifest(staged)
     (out / MANIFEST).unlink(missing_ok=True)
     for entry in sorted(staged.iterdir(), key=lambda entry: entry.name == MANIFEST):
         shutil.rmtree(out / entry.name, ignore_errors=True)

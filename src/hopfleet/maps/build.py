@@ -22,6 +22,7 @@ from hopfleet.maps.limits import write_limits
 from hopfleet.maps.links import judge
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
 from hopfleet.maps.merges import find_merges
+from hopfleet.maps.omissions import find_missing, withdraw_unheard_ends
 from hopfleet.maps.spelling import prefix_column
 
 # Arrow and numpy release the GIL. A thread holds about 200 MB while it writes a part of the hops.
@@ -47,7 +48,7 @@ def build(
     with ThreadPoolExecutor(min(MAX_THREADS, pa.cpu_count())) as pool:
         # Taking rows from a chunked column would join its chunks anew each time.
         joined = pool.map(pa.ChunkedArray.combine_chunks, found["hops"].columns)
-        selection = pool.submit(select, joined, len(job.targets))
+        selection = pool.submit(select, joined, job)
         book = AddressBook(found, job, pool)
         del found["hops"]
         index, labels, tally = _index(job, found, selection, book, out_dir, pool)
@@ -63,6 +64,7 @@ def build(
             pq.write_table(table, out_dir / f"{name}.parquet", compression="zstd")
         quality = estimate(index, len(job.vantages), found["checks"], tally.sample, book)
         write_limits(out_dir, found["limits"])
+        missing = find_missing(index, job.vantages, tally.probes, tally.answers, cancelled)
         stored.result()
         checksum = write_checksums(out_dir, pool)
     manifest = Manifest(
@@ -70,8 +72,8 @@ def build(
         version=version,
         started=started,
         finished=finished,
-        probes=tally.probes,
-        partial=cancelled or bool((index.prefixes.ending == ix.NO_ENDING).any()),
+        probes=int(tally.probes.sum()),
+        partial=cancelled or missing.by_outage,
         cancelled=cancelled,
         vantages=len(job.vantages),
         targets=len(job.targets),
@@ -80,6 +82,7 @@ def build(
         interfaces=len(tables["interfaces"]),
         routers=len(distinct(index.addresses.router[index.addresses.seen])),
         estimate=quality,
+        missing=missing,
         checksum=checksum,
     )
     write_manifest(out_dir, manifest)
@@ -104,6 +107,7 @@ def _index(
     )
     written = write_hops(out_dir, selection.result(), book, labels, pool)
     tally = add_up(selection.result(), written, book)
+    withdraw_unheard_ends(prefixes, tally.replies)
     links = judge(tally.sightings, tally.habits, found["links"], book, router)
     stand_ins = spines.stand_ins(found["stand_ins"], book)
     silences = spines.Silences(links, stand_ins)

@@ -11,6 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Purpose
+from hopfleet.core.job import Job
 from hopfleet.core.probes import HOP_METHODS, PORT_UNREACHABLE, Method, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts, spans, to_numpy
@@ -36,7 +37,8 @@ _ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
 class Selection:
     hops: pa.Table
     parts: list[Array]  # the rows of each
-    probes: int
+    probes: Array  # by vantage
+    answers: Array  # by vantage
     late: pa.ChunkedArray  # the responders of errors that came after the wait
     sample: pa.Table
 
@@ -45,7 +47,8 @@ class Selection:
 class Tally:
     """What the results say besides the file."""
 
-    probes: int
+    probes: Array  # by vantage
+    answers: Array  # by vantage
     seen: Array  # by address: it answered as a router
     errors: Array  # by address
     replies: ix.Replies
@@ -66,7 +69,7 @@ class _Part:
     habits: Habits
 
 
-def select(columns: Iterable[pa.Array], prefix_count: int) -> Selection:
+def select(columns: Iterable[pa.Array], job: Job) -> Selection:
     """Which rows of the `hops` findings count, and in which part they go."""
     hops = pa.table(list(columns), schema=SCHEMAS["hops"])
     outcome, prefix = to_numpy(hops["outcome"]), to_numpy(hops["prefix"])
@@ -74,8 +77,12 @@ def select(columns: Iterable[pa.Array], prefix_count: int) -> Selection:
     late = hops["responder"].filter(_once(hops, outcome == Outcome.LATE)).drop_null()
     kept = sent & np.isin(to_numpy(hops["method"]), HOP_METHODS, kind="sort")
     sample = hops.take(np.flatnonzero(kept & (to_numpy(hops["purpose"]) == Purpose.SAMPLE)))
-    parts = _parts(prefix, kept, prefix_count)
-    return Selection(hops, parts, int(np.count_nonzero(sent)), late, sample)
+    vantage = to_numpy(hops["vantage"])
+    probes, answers = (
+        np.bincount(vantage[rows], minlength=len(job.vantages))
+        for rows in (sent, sent & (outcome != Outcome.UNANSWERED))
+    )
+    return Selection(hops, _parts(prefix, kept, len(job.targets)), probes, answers, late, sample)
 
 
 def write_hops(
@@ -116,6 +123,7 @@ def add_up(selection: Selection, written: list[Future[_Part]], book: AddressBook
         joined = ix.Replies(*(np.delete(column, early) for column in vars(joined).values()))
     return Tally(
         probes=selection.probes,
+        answers=selection.answers,
         seen=seen,
         errors=errors.astype(np.uint32),
         replies=joined,
@@ -191,7 +199,7 @@ def flow_hashes(hops: pa.Table) -> Array:
     return hashes
 
 
-def answers(hops: pa.Table, responder: Array, flows: Array) -> Answers:
+def answers_of(hops: pa.Table, responder: Array, flows: Array) -> Answers:
     """`responder` holds address ids, and `flows` is from `flow_hashes`."""
     outcome, code, quoted, vantage, hop, ids = (
         to_numpy(hops[name])
@@ -261,7 +269,7 @@ def _write_part(
     mapping = (purpose == Purpose.MAP) & (prefix != NO_PREFIX)
     mapped = routed & mapping
     flows = flow_hashes(table)
-    heard = answers(table, responder, flows)
+    heard = answers_of(table, responder, flows)
     sightings, habits = sight(Answers(*(column[purpose != Purpose.SAMPLE] for column in heard)))
     return _Part(
         routers=responder[routed],

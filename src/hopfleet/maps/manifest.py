@@ -1,5 +1,6 @@
 """The manifest: what a map is, readable without opening anything else."""
 
+from collections import Counter
 from pathlib import Path
 
 import msgspec
@@ -26,13 +27,31 @@ class Estimate(msgspec.Struct, frozen=True):
     link_coverage: Interval | None
 
 
+class Missing(msgspec.Struct, frozen=True):
+    targets: dict[str, int] = {}  # how many are unfinished, by reason
+    vantages: dict[str, str] = {}  # by name: no_probes, no_reply or no_path
+
+    @property
+    def by_outage(self) -> bool:
+        """Whether it is the fleet's doing or its uplinks', so that another round may have it."""
+        return bool(self.vantages or self.targets.keys() - {"blocked", "hop_limit"})
+
+    def __str__(self) -> str:
+        vantages = Counter(self.vantages.values())
+        first = {why: name for name, why in reversed(self.vantages.items())}
+        return "; ".join(
+            [f"targets with {why}: {count:,}" for why, count in self.targets.items()]
+            + [f"vantages with {why}: {n:,}, such as {first[why]}" for why, n in vantages.items()]
+        )
+
+
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     format: int
     version: int
     started: float  # Unix time
     finished: float
     probes: int
-    partial: bool  # the round stopped before every target had an outcome
+    partial: bool  # the round was cancelled, or an outage left something `missing`
     cancelled: bool
     vantages: int
     targets: int
@@ -42,6 +61,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     routers: int
     estimate: Estimate | None = None
     checksum: int | None = None  # of the list of the other files' checksums, if there is one
+    missing: Missing = Missing()
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether an outage left it without a traced target. It then replaces no other map."""
+        return not self.traced and not self.cancelled and self.missing.by_outage
 
 
 class _Stamp(msgspec.Struct):

@@ -1,0 +1,34 @@
+"""A map says what it lacks."""
+
+from hopfleet.core.findings import Ending
+from hopfleet.maps.manifest import Missing
+from tests.support.maps import Sketch
+
+
+def test_vantages_without_paths_are_named_with_the_reason(tmp_path):
+    sketch = Sketch(1, vantages=4)
+    sketch.route(0, 0, [1, 2])
+    sketch.probe(1, 0, [None, None])
+    sketch.probe(2, 0, [7, None])
+    manifest = sketch.build(tmp_path).manifest
+    assert manifest.missing.vantages == {"v1": "no_reply", "v2": "no_path", "v3": "no_probes"}
+    assert manifest.partial
+    assert not manifest.is_empty
+
+
+def test_a_last_hop_that_did_not_answer_toward_the_prefix_is_withdrawn(tmp_path):
+    sketch = Sketch(2, vantages=1)
+    sketch.route(0, 0, [1, 2])
+    sketch.probe(0, 1, [1])
+    sketch.add("ends", 1, Ending.DARK, 0, 0, 2, 2)
+    manifest = sketch.build(tmp_path).manifest
+    assert (manifest.traced, manifest.partial) == (1, True)
+    assert manifest.missing == Missing({"inconclusive": 1})
+
+
+def test_a_round_without_replies_is_empty_unless_nothing_was_wanted(tmp_path):
+    for ending, is_empty in (Ending.NO_REPLY, True), (Ending.BLOCKED, False):
+        sketch = Sketch(1)
+        sketch.add("ends", 0, ending, 0, 0, 0, None)
+        manifest = sketch.build(tmp_path / ending.name).manifest
+        assert (manifest.is_empty, manifest.partial) == (is_empty, is_empty)
