@@ -9,13 +9,9 @@ from hopfleet.core.addresses import parse
 from hopfleet.core.probes import Method, Outcome
 from hopfleet.plan.probing import Flow
 from hopfleet.plan.proving import Proving
-from tests.support.instant import InstantProber
+from tests.support.instant import InstantProber, address
 
 TARGET = parse("2001:db8:f::1")
-
-
-def address(name):
-    return parse(name) if ":" in name else parse("2001:db8::")[:8] + name.encode().ljust(8)
 
 
 class Bench:

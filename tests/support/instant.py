@@ -2,12 +2,17 @@
 
 from collections import defaultdict
 
+from hopfleet.core.addresses import parse
 from hopfleet.core.findings import SCHEMAS
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Tasks
 from hopfleet.plan.probing import Flow
 
 ROUND_TRIP_S = 0.1
+
+
+def address(name):
+    return parse(name) if ":" in name else parse("2001:db8::")[:8] + name.encode().ljust(8)
 
 
 class InstantProber:

@@ -120,6 +120,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "siblings": _schema(a=ADDRESS, b=ADDRESS, terminal=pa.bool_()),
     # Whether the path that `tree` gave a pair of the sample held up when it was measured.
     "checks": _schema(vantage=_U16, prefix=_U32, tree=_U32, right=pa.bool_()),
+    # Pairs that have been traced in full, for the watch list or else for the sample.
+    "full_traces": _schema(vantage=_U16, prefix=_U32, watched=pa.bool_()),
     # Where a tree gives `address`, this vantage is answered from `face`, by the same router.
     "faces": _schema(vantage=_U16, address=ADDRESS, face=ADDRESS),
     # A flow that crossed a link, for the next round to send again. `far` answered at `hop`.

@@ -6,9 +6,7 @@ LONGEST_PATH = 48  # hops; few real paths reach 32
 
 # Proving a link
 
-LATE_REPLY_S = (
-    2.0  # routers answer from a slow path, and the tightest buckets gain 1 token a second
-)
+LATE_REPLY_S = 2.0  # routers answer from a slow path, and tight buckets gain 1 token a second
 SPARED_HEAT = 0.05  # above this, the cooler end of a pair is asked instead
 PROOF_TURNS = 10  # twice what a suspect pair takes without loss
 VAIN_TURNS = 3  # without any answer, after which another flow must try
@@ -34,3 +32,12 @@ FRESH_S = 0.5  # a reply this recent came in while a probe that has just timed o
 OUTAGE_S = 45.0  # is waited out; routing converges sooner
 TWIN_FLOWS, FIRST_TWINS = 3, 8  # toward a prefix, at this many behind an address and each 4 times
 RARE_RESPONDER = 0.01  # of a kind of probe's answers, below which a footprint leaves it out
+
+# The sample
+
+SAMPLE_SCALE, LARGEST_SAMPLE = 1.25, 1_000  # pairs: times the root of the targets; 2 points wide
+SAMPLE_TURNS, FEWEST_SAMPLED_AT_ONCE = 2, 64  # a pair takes 10 to 20 s, and must not be the tail
+SAMPLE_LOOK = 4  # silent hops that end a sampled path
+SAMPLE_WAVE = 8  # flows at once, which no bucket minds
+MOST_SAMPLED_FLOWS = 64  # at one hop; enough for 11 branches
+SAMPLED_HEAT = 0.25  # above this a router answers one flow of a pair, and its branches go unchecked

@@ -5,6 +5,7 @@ per-packet balancer. They cannot if one of the hops has the same answer on every
 are asked again, and each repeated answer halves the odds of an impostor.
 """
 
+import math
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -19,6 +20,8 @@ REPEATS, SUSPECT_REPEATS = 6, 18
 
 # Unanswered probes that make a hop silent. It is suspect where a router is known to answer.
 SILENCES, SUSPECT_SILENCES = 4, 10
+
+MISSED_BRANCH = 0.05  # the chance that `flows_needed` leaves
 
 LIMITED_SHARE = 0.1  # of the replies; a network that loses more is out of order
 
@@ -62,3 +65,9 @@ def silences_needed(suspect: Value) -> Value:
 def is_limited(lost: Value, asked_again: Value) -> Value:
     """Whether a router lost more replies than a lossy network would, as a drained bucket does."""
     return lost > np.maximum(1, LIMITED_SHARE * asked_again)
+
+
+def flows_needed(branches: int) -> int:
+    """To have met one more branch than these, if there were one and all were equally likely.
+    This is the stopping rule of the multipath detection algorithm (Veitch et al., 2009)."""
+    return math.ceil(math.log(MISSED_BRANCH / (branches + 1)) / math.log(branches / (branches + 1)))
