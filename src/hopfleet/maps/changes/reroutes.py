@@ -130,7 +130,10 @@ def _steady(here: Side, there: Side) -> Array:
 
 
 def _answered_otherwise(both: Alignment, rows: Array) -> Iterator[tuple[Array, Array]]:
-    """Old rows and new ones, where only another router had answered the same probe."""
+    """Old rows and new ones, where another router had answered the same probe.
+
+    The new one must be new to that pair and hop, or the two may be a per-packet balancer's.
+    """
     old, new = both.old, both.new
     before, after = old.index.replies, new.index.replies
     if not (len(before.flow) and len(after.flow)):
@@ -145,8 +148,9 @@ def _answered_otherwise(both: Alignment, rows: Array) -> Iterator[tuple[Array, A
         # NONE makes a negative key, which no row has.
         start = ix.reply_key(prefixes, vantages, after.hop(now), 0)
         owners, was = spans(search(before.key, start), search(before.key, start + 0x100))
-        same_probe = before.flow[was] == after.flow[now[owners]]
-        was, now = was[same_probe], now[owners[same_probe]]
-        agree = old.router[before.address[was]] == new.router[after.address[now]]
-        differ = steady[before.address[was]] & ~np.isin(now, now[agree])
+        now = now[owners]
+        met = now[old.router[before.address[was]] == new.router[after.address[now]]]
+        same_probe = before.flow[was] == after.flow[now]
+        was, now = was[same_probe], now[same_probe]
+        differ = steady[before.address[was]] & ~np.isin(now, met)
         yield was[differ], now[differ]
