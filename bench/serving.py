@@ -6,6 +6,7 @@ python -m bench.serving OLD_MAP NEW_MAP
 import random
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from pathlib import Path
@@ -34,7 +35,7 @@ def main(old, new):
     map_, rng = Map(new), random.Random(1)
     prefixes = map_.prefix_texts(np.array(rng.choices(range(map_.manifest.targets), k=PATHS)))
     pairs = [(rng.choice(map_.vantages).name, prefix) for prefix in prefixes]
-    command = [Path(sys.executable).with_name("hopfleet"), "serve", "--listen", "127.0.0.1:0"]
+    command = [sys.executable, "-m", "hopfleet", "serve", "--listen", "127.0.0.1:0"]
     with subprocess.Popen([*command, "--map", old, "--map", new], stdout=subprocess.PIPE) as server:
         try:
             measure(server.stdout.readline().split()[1].decode(), pairs)
@@ -50,19 +51,28 @@ def measure(url, pairs):
     for ask, *arguments in (
         (client.neighbourhood, router),
         (client.through_router, router),
+        (client.through_router, hops[0].addresses[0]),
+        (client.through_router, hops[-1].addresses[0]),
+        (client.through_link, hops[-2].addresses[0], hops[-1].addresses[0]),
         (client.diff,),
         (client.diff,),
+        (client.history, *pairs[0]),
+        (client.watched,),
         (client.unfinished,),
         (client.unseen,),
     ):
         print(f"{ask.__name__}: {seconds(ask, *arguments):.3f} s")
+
+    print(f"diff of a vantage: {seconds(lambda: client.diff(vantage=pairs[0][0])):.3f} s")
+    with tempfile.TemporaryDirectory() as scratch:
+        print(f"download: {seconds(client.download, Path(scratch, 'map')):.3f} s")
 
     def ask_slow_questions():
         limit = 0
         while not done.is_set():
             limit += 1  # so that no answer is a repeat
             other.diff(limit=limit)
-            other.through_router(router, limit)
+            other.through_router(hops[limit % len(hops)].addresses[0])
 
     background = threading.Thread(target=ask_slow_questions)
     background.start()

@@ -41,3 +41,41 @@ and 34 a wrong inference. They flagged only 259 of 516 paths that had changed.
 A real round that was cancelled after 14 s called 16 links of an unchanged network gone. Their near
 routers had answered 16 times, but to the probes that begin a round, which do not look for branches.
 A cancelled round now proves no link absent.
+
+## A proof for each reroute
+
+The rules above still called up to 9% of paths rerouted on tiny networks that had not changed. No
+rule about two inferred paths can do better, since either may be wrong. But a flow keeps to its path,
+so I joined the two rounds' results on (vantage, target, method, flow, hop limit). On eight unchanged
+tiny networks, 17,000 probes were in both rounds and not one had another responder. After evolution,
+0.04% to 13% had.
+
+What remained was which pairs such a contradiction speaks for. Seeds 1 to 8, tiny, evolved: 623 of
+4,752 pairs had changed, and the old rule flagged 422 of them and 53 others. Each cell gives the
+changed pairs confirmed, and the unchanged ones.
+
+| the probe was | either responder is only on its path | both are on their paths, one only there | the same, and the paths part |
+|---|--:|--:|--:|
+| toward the prefix | 94, 15 | 85, 9 | 73, 0 |
+| or toward its tree's | 178, 55 | 167, 24 | 154, 0 |
+| or from the same vantage | 424, 114 | 417, 34 | **397, 0** |
+| any | 480, 226 | 472, 118 | 402, 0 |
+
+"Any" gains little, and at full size every core router would be in some contradiction. A tree's base
+added nothing. Counting an answer that turned into silence confirmed up to 20 more, but a lost reply
+is no proof.
+
+Other options:
+- Fisher's test on how often each round met the two detours. The rounds use different vantages, so
+  their draws are not exchangeable. Not built.
+- The join in DuckDB on hops.parquet, which would serve older maps too. It reads both maps whole, and a
+  path's history would do so for each. A 32-bit hash of the flow beside each reply in the index costs
+  4 bytes a reply, and makes the join a search.
+
+On new seeds (11 to 14, `small`, 80,000 pairs each way) none is wrongly rerouted, where the old rule
+flagged 293 on unchanged networks and 110 on evolved ones. The price: of 1,186 changed pairs that the
+old rule flagged, 700 are now only unconfirmed. That share depends on a warm round sending old flows again.
+
+With per-packet balancers at 30% instead of 0.2%, 4 of 5,900 pairs were wrongly rerouted although
+addresses on doubted links are ignored. Requiring the new responder to be new to that pair and hop
+removed one of them and cost nothing. The other three lie behind a balancer that neither round noticed.
