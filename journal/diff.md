@@ -48,7 +48,7 @@ The rules above still called up to 9% of paths rerouted on tiny networks that ha
 rule about two inferred paths can do better, since either may be wrong. But a flow keeps to its path,
 so I joined the two rounds' results on (vantage, target, method, flow, hop limit). On eight unchanged
 tiny networks, 17,000 probes were in both rounds and not one had another responder. After evolution,
-0.04% to 13% had.
+0.05% to 13% had.
 
 What remained was which pairs such a contradiction speaks for. Seeds 1 to 8, tiny, evolved: 623 of
 4,752 pairs had changed, and the old rule flagged 422 of them and 53 others. Each cell gives the
@@ -62,7 +62,7 @@ changed pairs confirmed, and the unchanged ones.
 | any | 480, 226 | 472, 118 | 402, 0 |
 
 "Any" gains little, and at full size every core router would be in some contradiction. A tree's base
-added nothing. Counting an answer that turned into silence confirmed up to 20 more, but a lost reply
+added nothing. Counting an answer that turned into silence confirmed about 20 more, but a lost reply
 is no proof.
 
 Other options:

@@ -137,6 +137,7 @@ async function poll() {
     const outcomes = await Promise.allSettled([followMaps(signal), followFleet(signal)]);
     const failure = outcomes.find((outcome) => outcome.reason);
     if (!failure) heard = Date.now() / 1000;
+    if (!failure && !byId("trouble").hidden) showMapOrRetry(); // for the panels that failed meanwhile
     warn(failure?.reason);
   }
   setTimeout(poll, POLL_MS);
