@@ -20,6 +20,7 @@ from hopfleet.net import Refused, Unavailable
 
 START_S = 15.0
 RETRY_S = 0.05
+REFUSAL_S = 5.0  # for a shard to say that a trace ran out of time, which is then not tried again
 
 
 class FleetBackend:
@@ -57,7 +58,7 @@ class FleetBackend:
             raise Unavailable("no shard is running just now, so nothing can lease the probes")
         try:
             return await self._view.client(seat.address).call(
-                calls.TRACE, calls.Trace(vantage, target), calls.TRACE_TIMEOUT_S
+                calls.TRACE, calls.Trace(vantage, target), calls.TRACE_TIMEOUT_S + REFUSAL_S
             )
         except Refused as error:
             raise InputError(str(error)) from None
