@@ -22,7 +22,12 @@ def test_the_profiles_at_medium():
     )
     assert (crowded.shape.agents, crowded.asn) == (300, False)
     assert (operators.shape.tier1s, operators.shape.core_routers) == (5, 1200)
-    assert (narrow.shape.core_routers, narrow.inventory) == (12, False)
+    assert (narrow.shape.core_routers, narrow.shape.inventory) == (12, 0)
+
+
+def test_a_crowded_network_tells_no_origins(tmp_path):
+    Profile.named("crowded", SIZES["small"]).network(1).write_inputs(tmp_path, ["127.0.0.1:1"])
+    assert (tmp_path / "targets.csv").read_text().startswith("prefix\n")
 
 
 def test_limits_in_the_field_are_unlisted():

@@ -61,9 +61,8 @@ def demo(
     from hopfleet.lab.demo import Scenario, run_demo
 
     require_empty(keep)
-    profile = profile_of(size, kind, changes, rough)
-    network = network_of(profile, seed, saved)
-    shape, inventory, asn = network.shape, inventory and profile.inventory, asn and profile.asn
+    network = network_of(profile_of(size, kind, changes, rough), seed, saved)
+    shape = network.shape
     options = f"--control={control}", *context.args
     scenario = Scenario(
         network=network,

@@ -57,9 +57,8 @@ def simulate(
     from hopfleet.lab.emulator import evolve
 
     require_empty(out)
-    profile = profile_of(size, kind, changes, rough)
-    network = network_of(profile, seed, saved)
-    shape, inventory, asn = network.shape, inventory and profile.inventory, asn and profile.asn
+    network = network_of(profile_of(size, kind, changes, rough), seed, saved)
+    shape = network.shape
     budget = Budget(shape.rate, shape.burst)
     settings = Settings(budget=budget, protocol=protocol, shards=shards, seed=seed)
     previous, passed = None, True

@@ -266,7 +266,7 @@ class Network:
         targets: dict[str, Iterable[object]] = {"prefix": map(self.prefix_text, prefixes)}
         if address:
             targets["address"] = (text(self.target(prefix)) for prefix in prefixes)
-        if asn:
+        if asn and job.targets.asn.any():
             targets["asn"] = job.targets.asn.tolist()
         directory.mkdir(parents=True, exist_ok=True)
         _write_csv(directory / "targets.csv", list(targets), zip(*targets.values(), strict=True))

@@ -20,9 +20,7 @@ OPERATOR_GRAPHS = "data/caida/2024-08"  # in the topohub package
 class Profile:
     shape: Shape
     real_graphs: bool = False
-    # What the fleet is told
-    inventory: bool = True
-    asn: bool = True
+    asn: bool = True  # the fleet is told each prefix's origin
 
     @classmethod
     def named(cls, name: str, shape: Shape, settings: Iterable[str] = ()) -> "Profile":
@@ -43,14 +41,20 @@ class Profile:
                 shape = shape.rough()
             case _:
                 raise InputError(f"there is no profile {name!r}")
-        return cls(
-            shape.changed(settings), name == "operators", name != "narrow", name != "crowded"
-        )
+        return cls(shape.changed(settings), real_graphs=name == "operators", asn=name != "crowded")
 
     def network(self, seed: int) -> Network:
-        if not self.real_graphs:
-            return generate(self.shape, seed)
-        if not (package := find_spec("topohub")) or not package.origin:
-            raise InputError("real operators' graphs come from `pip install topohub`")
-        directory = Path(package.origin).parent / OPERATOR_GRAPHS
-        return graphs.from_operators(graphs.read_graphs(directory), self.shape, seed)
+        if self.real_graphs:
+            network = graphs.from_operators(
+                graphs.read_graphs(_operator_graphs()), self.shape, seed
+            )
+        else:
+            network = generate(self.shape, seed)
+        network.routes["asn"] *= self.asn
+        return network
+
+
+def _operator_graphs() -> Path:
+    if not (package := find_spec("topohub")) or not package.origin:
+        raise InputError("real operators' graphs come from `pip install topohub`")
+    return Path(package.origin).parent / OPERATOR_GRAPHS

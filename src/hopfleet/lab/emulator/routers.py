@@ -13,7 +13,7 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Method, Outcome
-from hopfleet.lab.emulator.buckets import TALLY, Counters, DrainedTokens, Meter, Tokens
+from hopfleet.lab.emulator.buckets import TALLY, Bucket, Counters, DrainedTokens, Meter, Tokens
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.tables import Fate, Filter, Fragments, PortReply, Quirk, Stop
 from hopfleet.packets.wire import ICMPV6, TCP, UDP
@@ -225,15 +225,24 @@ class Routers:
         self._echoes.clear()
 
     def _spend(self, need: int, router: int, arrival_s: float, vantage: int) -> bool:
+        if type(meter := self._errors.get(router) or self._new_errors(router)) is Bucket:
+            return meter.request(arrival_s)
         traits = self._traits[router]
         limited = need == UNREACHABLE_TOKEN and traits.unreachable_rate
-        sent = not limited or self._bucket(router, _UNREACHABLES).take(arrival_s)
+        sent = not limited or self._tokens(router, _UNREACHABLES).take(arrival_s)
         source = vantage if traits.per_source else _ALL_SOURCES
-        sent = sent and self._bucket(router, source).take(arrival_s)
-        (self._errors.get(router) or self._new_meter(self._errors, router)).record(arrival_s, sent)
+        sent = sent and self._tokens(router, source).take(arrival_s)
+        meter.record(arrival_s, sent)
         return sent
 
-    def _bucket(self, router: int, which: int) -> Tokens:
+    def _new_errors(self, router: int) -> Meter:
+        traits = self._traits[router]
+        if traits.per_source or traits.unreachable_rate or traits.drained:
+            return self._new_meter(self._errors, router)
+        self._errors[router] = bucket = Bucket(traits.rate, traits.burst)
+        return bucket
+
+    def _tokens(self, router: int, which: int) -> Tokens:
         if (bucket := self._buckets.get((router, which))) is None:
             traits = self._traits[router]
             if which == _UNREACHABLES:

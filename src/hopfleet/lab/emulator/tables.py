@@ -172,6 +172,7 @@ EDGE = _record(
     redundant="?",  # everything stays connected without all such links
 )
 # A routing class: prefixes that are announced alike. Class n holds the routers of AS n.
+# `asn` is the origin that the fleet is told, or 0.
 ROUTE = _record(domain="i4", salt="u4", engineered="?", asn="u4")
 ANNOUNCEMENT = _record(route="i4", to="i4", prepends="u1")
 PREFIX = _record(router="i4", route="i4", length="u1", fate="u1", code="u1")
