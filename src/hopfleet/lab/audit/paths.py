@@ -134,7 +134,7 @@ def judge(
     """`unanswered` are the hops whose silence this vantage measured toward this prefix."""
     network, layers = state.network, state.layers(vantage, prefix)
     target = network.target(prefix)
-    shown = [[_address(network, step, target) for step in layer] for layer in layers]
+    shown = [state.sources(layer, target) for layer in layers]
     true = [set(addresses) for addresses in shown]
     listed = _listed(network, prefix, hops)
     mistake, detail = _first_mistake(layers, shown, hops, listed)
@@ -162,16 +162,17 @@ def _is_flanked(n: int, hops: Sequence[Hop], placed: list[bool]) -> bool:
     return (not before or placed[before[-1]]) and bool(after) and placed[after[0]]
 
 
-def _address(network: Network, step: Step, target: Address) -> Address | None:
-    return None if step.interface is None else network.source(step.router, step.interface, target)
-
-
 def _first_mistake(
     layers: list[list[Step]],
     shown: list[list[Address | None]],
     hops: Sequence[Hop],
     listed: list[set[Address]],
 ) -> tuple[str, str]:
+    def detail(n: int) -> str:
+        true = " ".join(sorted({text(address) if address else "*" for address in shown[n]}))
+        given = " ".join(hops[n].addresses) or hops[n].evidence
+        return f"hop {n + 1} of {len(hops)} is {given}, truly {true}"
+
     live = {layers[0][0].edge}  # where the flows that fit the list so far go next
     unknown = ""
     for n, hop in enumerate(hops):
@@ -179,22 +180,19 @@ def _first_mistake(
             if all(later.evidence == "unknown" for later in hops[n:]):
                 return UNKNOWN, unknown or f"hop {n + 1} is past the end"
             return "too long", f"the longest flow has {len(layers)} hops, not {len(hops)}"
-        true = sorted({text(address) if address else "*" for address in shown[n]})
-        detail = f"hop {n + 1} of {len(hops)} is {' '.join(hop.addresses) or hop.evidence}"
-        detail += f", truly {' '.join(true)}"
         fits = {None} if hop.evidence == "silent" else listed[n]
         if hop.hop != n + 1:
-            return "misnumbered hop", detail
+            return "misnumbered hop", detail(n)
         if hop.evidence == "unknown":  # the rest may still be wrong
-            unknown = unknown or detail
+            unknown = unknown or detail(n)
             live = {step.onward for step in layers[n] if step.edge in live}
             continue
         if not fits <= set(shown[n]):
-            return ("silent hop" if None in fits else "address") + " not at that hop", detail
+            return ("silent hop" if None in fits else "address") + " not at that hop", detail(n)
         steps = zip(layers[n], shown[n], strict=True)
         live = {step.onward for step, address in steps if step.edge in live and address in fits}
         if not live:
-            return "no one flow runs through", detail
+            return "no one flow runs through", detail(n)
     if hops and hops[-1].evidence == "silent":
         return "too long", "it ends with a silent hop"
     if not live & dark_ends(layers) and not (hops and hops[-1].evidence == "unknown"):

@@ -1,10 +1,12 @@
 """What a perfect tracer would see, over all flows."""
 
 from collections.abc import Iterator
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
 
+from hopfleet.core.addresses import Address
 from hopfleet.lab.emulator.network import Network
 from hopfleet.lab.emulator.tables import Fate, Hashed, Table
 
@@ -70,26 +72,33 @@ class Flows:
         self._far: list[int] = network.edges["far"].tolist()
         self._mute: list[bool] = network.mute.tolist()
         self._blinding: list[bool] = network.blinding.tolist()
+        self._nameless = set(np.flatnonzero(network.nameless).tolist())
+        self._address = cache(network.address)
 
     def layers(self, vantage: int, prefix: int) -> list[list[Step]]:
         """A loop is not followed past the last hop, nor any flow past a router that blinds."""
         network = self.network
         start, region = network.vantages[["edge", "region"]][vantage].item()
-        last_hop = network.prefixes["router"][prefix]
+        last_hop, steps = int(network.prefixes["router"][prefix]), network.forwarder.steps
         layers, edges = [], {start}
         while edges:
-            layer = [
-                Step(edge, router, None if mute else interface, END if last else onward)
-                for edge in edges
-                for router in [self._far[edge]]
-                for mute, last in [
-                    (self._mute[router], router == last_hop or self._blinding[router])
-                ]
-                for interface, onward in network.forwarder.steps(edge, prefix, region)
-            ]
+            layer = []
+            for edge in edges:
+                router = self._far[edge]
+                mute, last = self._mute[router], router == last_hop or self._blinding[router]
+                for interface, onward in steps(edge, prefix, region):
+                    layer.append(
+                        Step(edge, router, None if mute else interface, END if last else onward)
+                    )
             layers.append(layer)
             edges = {step.onward for step in layer} - {END}
         return layers
+
+    def sources(self, layer: list[Step], target: Address) -> list[Address | None]:
+        """Where each step's Time Exceeded comes from."""
+        if self._nameless.isdisjoint(step.router for step in layer):
+            return [None if (n := step.interface) is None else self._address(n) for step in layer]
+        return [self.network.source(step.router, step.interface or 0, target) for step in layer]
 
     def balanced(self, layers: list[list[Step]], only: Hashed | None = None) -> bool:
         """Whether the flows part somewhere or, with `only`, at such a balancer."""
