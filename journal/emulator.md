@@ -81,3 +81,35 @@ those between two right hops, and gives the rest apart. The reason is that a wro
 can pass a truly silent router, which is a wrong path and not a lost reply. The other option, the
 first count, fails every `medium` round whose figure was read (27 to 62 such hops in 10,000 paths).
 So the narrower gate is an easier one, and passing it does not show that no silent hop is misplaced.
+
+## What a host's time went on
+
+In a `meridian` round the hosts cost 175 µs a probe, though the work on a probe timed alone is 19.
+`bench/emulator.py` at that round's rate, 13,000 a second, showed why: 10 hosts took 192 µs, 3 took 91
+and 1 took 61. With ten hosts and ticks of 2 ms, a tick holds under three probes, nearly each sends a
+claim of its own, and every wake-up finds the caches cold. So the wrong guess above was right at this
+rate: it had been tested only at 100,000 a second.
+
+| µs a probe, single runs of 4 to 5 s, load average 10 to 14 | 10 hosts | 3 or 4 hosts | 1 host |
+|---|--:|--:|--:|
+| before | 192 | 91 (3) | 61 |
+| `recvmmsg`, `sendmmsg`, the reply heap and the packet codec in C | 124 | 70 (3), 58 (4) | 36 |
+| and ticks of 5 ms | | 41 (4) | |
+| or of 10 ms | | 35 (4) | |
+
+We took 5 ms, and 4 hosts for `meridian`. Ticks of 10 ms gain little and would exceed the jitter that the
+network adds on purpose. Requests count by kernel time, so the tick moves only when replies leave.
+
+| old and new alternately, load average 12 to 17 | old | new, 4 hosts |
+|---|--:|--:|
+| 13,000 a second for 4 s; old with 10 hosts | 167, 144, 153 | 61, 45, 58 |
+| the same for 20 s | 143, 143, 167 | 58, 64, 59 |
+| 40,000 a second; old with 4 hosts | 63, 57, 67 | 40, 37, 32 |
+
+The goal of 50 µs is met at 40,000 a second, and missed at 13,000 on a busy machine. The profile is now
+flat: 52% Python, 27% kernel, 15% the walk. What is left would take drafting and buckets in C, where each new
+router behaviour would be harder to read. Holding claims back until their replies are nearly due was not
+built: with four hosts, some near router makes almost every batch urgent.
+
+The audit of a `medium` map took 9.6 to 11.6 s, half of it in judging paths. Formatting a hop's text only
+for a mistake, and caching addresses, made that 8.5 to 9.1 s.

@@ -18,7 +18,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.lab.emulator.buckets import Counters
 from hopfleet.lab.emulator.codec import read_probe, write_replies
 from hopfleet.lab.emulator.network import Network
-from hopfleet.lab.emulator.routers import DROPPED, HOST, WHOLE, Answer, Routers
+from hopfleet.lab.emulator.routers import DROPPED, WHOLE, Answer, Routers
 from hopfleet.lab.emulator.sockets import Endpoint, Sockets, peer
 
 TICK_S = 0.005  # work gathers this long: a wake-up costs as much as ten probes
@@ -68,7 +68,8 @@ class Host:
         self._index = hosts.index(sockets.endpoint)
         self._routers = Routers(network, seed=self._index)
         self._vantages = {bytes(a): n for n, a in enumerate(network.vantages["address"])}
-        self._styles = network.routers[["quirks", "salt"]].tolist()
+        styles = enumerate(network.routers[["quirks", "salt"]].tolist())
+        self._styles = {router: style for router, style in styles if style[0]}
         self._clocks: dict[int, ClockOffset] = defaultdict(ClockOffset)  # by IPv4 address
         self._serials = count()
         self._claimed: dict[int, tuple[float, list[Draft]]] = {}  # by serial, oldest first
@@ -171,7 +172,7 @@ class Host:
             return
         if verdict >= 0:
             answer.fragment_id = verdict
-        quirks, salt = (0, 0) if answer.router == HOST else self._styles[answer.router]
+        quirks, salt = self._styles.get(answer.router, (0, 0))
         for packet in write_replies(probe, answer, quirks, salt):
             self._outbox.put(due_s, packet, sender)
 
