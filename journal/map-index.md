@@ -60,3 +60,23 @@ On seed 8, which took no part in the choice, the first row gave 27% and 65%, and
 
 An Atlas export of 34 million results took 139 s with an object for each result, 57 s as columns of
 text joined by Arrow, and 21 to 25 s with four parts in threads on two cores. The records are equal.
+
+## Damage
+
+Sixteen flipped bits in `addresses.arrow` made 226 of 597 paths wrong, with exit 0. The figures are
+from a synthetic `meridian` map with a 1.1 GB index, in the page cache of a busy machine.
+
+| check | cost for one `path` | |
+|---|---|---|
+| all of the index on opening | 0.39 to 0.45 s, and the whole index read from a cold disk | kept for the readers that scan or stay open |
+| each column on first use | not built: a path searches the largest columns | |
+| once, remembered by size and time of change | not built: it misses decay, and needs somewhere to write | |
+| the 64 KiB blocks that are read | 0.53 to 0.57 s in all, against 0.60 to 0.72 s without checksums: within the noise | chosen |
+
+Writing the checksums takes 0.43 s on two threads. 200,000 pairs took 6.3 to 8.8 s with them and 6.0
+to 8.8 s without. ISA-L's CRC is 11 times as fast as zlib's 3.5 GB/s, which did not pay for a dependency.
+
+A column is a wrapper and no subclass of numpy's array, because numpy reads a subclass's memory
+without asking. Any use that the wrapper does not know checks the whole column, so new code can be
+slow but not wrong. A binary search is run unchecked: if the two rows around its result are sound,
+the result is right whatever it passed through.

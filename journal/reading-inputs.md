@@ -32,3 +32,22 @@ the interpreter passing each row through four layers.
   the first peer that gives one. Its tests compare it with `bgpdump`.
 - **Address 1, not a random one.** It is the same in every round, and is a likely address for a
   host or router. Only prefixes with something else in their first block are walked in Python.
+
+## Refusing instead of guessing
+
+Comments were cut from each line by one pattern, before anything knew the columns, and the CSV reader
+ran over the whole file. That lost blocklist rows after an open quote or a ticket such as `#4711`, and
+made one router of `core # 1` and `core # 2`, all with exit 0.
+
+| option | why not |
+|---|---|
+| `csv`'s strict mode | it passes an open quote that a later `19"` closes |
+| no line breaks in cells, and no comments in tables | spreadsheets write the first, and the docs promise the second |
+| collapse runs of tabs | it turns an empty `rate` before a `burst` into a rate |
+
+Now each line is split by itself, and a comment is judged by the column that it falls in. A quoted
+cell may run on only into lines without an address. The header is the last candidate above the data
+instead of the first, which removed the rule for titles such as `Prefixes,`.
+
+I expected the reader to shrink. It grew by about 80 lines, since a refusal has to tell the doubtful
+row from the ordinary one. Of 284 mechanical variants of six sample files, none was misread.

@@ -8,7 +8,7 @@ from typer.testing import CliRunner
 
 from hopfleet.cli import app
 from hopfleet.core.errors import InputError
-from tests.support.maps import Sketch, prefix
+from tests.support.maps import Sketch, ip, prefix
 from tests.support.released import unpack
 
 PREFIXES = 300
@@ -58,7 +58,7 @@ def test_damage_to_any_index_file_is_named(tmp_path):
     for path in sorted((tmp_path / "map" / "index").iterdir()):
         for damage in flipped(path, random), changed(path, path.read_bytes()[:-8]):
             with damage:
-                for command in PATHS, ("unfinished",):
+                for command in PATHS, ("crossing", ip(1)):
                     with pytest.raises(InputError, match=f"{path.name} is damaged"):
                         run(*command)
 
@@ -66,7 +66,7 @@ def test_damage_to_any_index_file_is_named(tmp_path):
 def test_path_checks_the_blocks_that_it_reads_and_no_others(tmp_path, monkeypatch):
     monkeypatch.setattr("hopfleet.maps.checksums.BLOCK", 1024)
     build(tmp_path / "map")
-    right = {command: run(*command) for command in (PATHS, EXPLAINED)}
+    right = {command: run(*command) for command in (PATHS, EXPLAINED, ("router", ip(3)))}
     random, outcomes = np.random.default_rng(2), set()
     paths = [path for path in (tmp_path / "map" / "index").iterdir() if path.stat().st_size > 4096]
     for path in sorted(paths):
@@ -93,9 +93,11 @@ def test_path_checks_the_blocks_that_it_reads_and_no_others(tmp_path, monkeypatc
 )
 def test_an_export_checks_what_it_reads(tmp_path, name, options):
     build(tmp_path / "map")
+    (tmp_path / "exported").write_text("earlier")
     damage = flipped(tmp_path / "map" / name, np.random.default_rng(3), bits=1)
     with damage, pytest.raises(InputError, match=f"{name} is damaged"):
         run("export", *options, "--out=exported")
+    assert [path.read_text() for path in tmp_path.glob("*exported")] == ["earlier"]
 
 
 def test_a_map_without_checksums_is_refused_when_it_cannot_be_parsed(tmp_path):

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from hopfleet.core.job import Budget, Job, Prefix, Router, Settings, Targets, Vantage
-from hopfleet.store import Fenced, Highest, NotKept, files, protocol
+from hopfleet.store import Fenced, Highest, Lost, NotKept, files, protocol
 from hopfleet.store.marks import Bundle
 from tests.support.store import flip_bit, map_text, stalls
 
@@ -128,6 +128,29 @@ async def test_a_corrupt_map_is_never_served_and_is_replaced(cluster, name):
     (folder,) = stored_maps(cluster, 0)
     flip_bit(folder / name, (folder / name).stat().st_size // 2)
     assert await map_text(cluster.client(beside=0), 1) == "a"
+
+
+async def test_a_map_is_lost_only_when_every_replica_has_said_so(cluster):
+    await cluster.start()
+    await cluster.client().publish(1, 1, cluster.built("a"), epoch=1)
+    await cluster.client().publish(4, 4, cluster.built("b"), epoch=1)
+    await asyncio.sleep(10)
+    assert await cluster.client().versions(4) == [1, 4]
+    for replica in 0, 1:
+        flip_bit(stored_maps(cluster, replica)[0] / "content" / "manifest", 0)
+    cluster.switch.isolate("r2")
+    assert await stalls(map_text(cluster.client(), 1))
+    cluster.switch.heal()
+    assert await map_text(cluster.client(beside=0), 1) == "a"
+    await asyncio.sleep(20)
+    assert not list(cluster.directory(0).glob("damaged/*"))
+
+    for replica in range(3):
+        flip_bit(stored_maps(cluster, replica)[1] / "content" / "manifest", 0)
+    with pytest.raises(Lost, match="map 4"):
+        await map_text(cluster.client(beside=0), 4)
+    await asyncio.sleep(20)
+    assert list(cluster.directory(0).glob("damaged/map.4.*"))
 
 
 async def test_a_replica_has_not_caught_up_while_a_needed_copy_is_corrupt(cluster):

@@ -91,7 +91,7 @@ def router(
     from hopfleet.maps import questions, render
     from hopfleet.maps.reader import Map
 
-    show([questions.neighbourhood(Map(map_dir), router)], as_json, render.neighbourhood)
+    show([questions.neighbourhood(Map(map_dir, lazy=True), router)], as_json, render.neighbourhood)
 
 
 @app.command()
@@ -164,7 +164,7 @@ def unfinished(
     from hopfleet.maps import questions, render
     from hopfleet.maps.reader import Map
 
-    show([questions.unfinished(Map(map_dir), reason, limit)], as_json, render.unfinished)
+    show([questions.unfinished(Map(map_dir, lazy=True), reason, limit)], as_json, render.unfinished)
 
 
 @app.command()
@@ -173,7 +173,7 @@ def unseen(map_dir: MapDir, as_json: AsJson = False) -> None:
     from hopfleet.maps import questions, render
     from hopfleet.maps.reader import Map
 
-    map_ = Map(map_dir)
+    map_ = Map(map_dir, lazy=True)
     show([questions.unseen(map_)], as_json, lambda found: render.unseen(found, len(map_.inventory)))
 
 

@@ -35,7 +35,7 @@ class FleetBackend:
 
     async def versions(self) -> Sequence[int]:
         state = await self._state()
-        return range(state.oldest, state.version + 1)
+        return [n for n in await self._view.store.versions(state.version) if n >= state.oldest]
 
     def open_map(self, version: int) -> AbstractAsyncContextManager[Path]:
         return self._view.store.open_map(version)

@@ -23,7 +23,7 @@ from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Schedule
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.net import Refused, Unavailable
-from hopfleet.store import Fenced, NotKept
+from hopfleet.store import Fenced, Lost, NotKept
 
 STEP_S = 0.1
 RETRY_S = 1.0  # after a chore has failed
@@ -117,7 +117,7 @@ class Leader:
         if self._state.paused or time.monotonic() < self._reread_at:
             return False
         if self._config.only_round is not None:
-            return self._state.last_published < self._config.only_round
+            return not self._state.has_made(self._config.only_round)
         start = self._state.next_start(self._schedule.every_s)
         return start is not None and time.time() >= start
 
@@ -160,13 +160,25 @@ class Leader:
         """Bring a lost or old record up to what a majority of the result store holds."""
         highest = await self._store.highest()
         matters = highest.round > highest.version or self._config.only_round is None
-        if job := await self._store.load_job(highest.round) if matters else None:
+        job, lost = None, 0
+        try:
+            job = await self._store.load_job(highest.round) if matters else None
+        except Lost as error:
+            log.error("%s. The next round starts afresh.", error)
+            lost = highest.round
+        if job:
             state = replace(state, schedule=job.schedule)
         if highest.version > state.last_published:
             keep_maps = (state.schedule or self._config.schedule).keep_maps
-            for manifest in await self._since_last_good(highest.version):
-                state = state.published(manifest, keep_maps)
-        if highest.round > state.last_published and job:
+            try:
+                for manifest in await self._since_last_good(highest.version):
+                    state = state.published(manifest, keep_maps)
+            except Lost as error:
+                log.error("%s. The next round is cold.", error)
+                state, lost = replace(state, manifest=None), lost or highest.version
+        if lost:  # its number is used up, and the next round is due at once
+            state = replace(state, round=Round(lost, Phase.PUBLISHED, started=0.0, lost=True))
+        if highest.round > highest.version and job:
             if state.round is None or state.round.number != highest.round:
                 round = Round(
                     highest.round, Phase.PROBING, job.settings.started, job.settings.shards

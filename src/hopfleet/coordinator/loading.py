@@ -19,6 +19,7 @@ from hopfleet.core.job import Job, Schedule, Standing
 from hopfleet.core.status import Forecast
 from hopfleet.maps.reader import Map
 from hopfleet.net import Client, Refused, Unavailable
+from hopfleet.store import Lost
 
 SURVEY_TIMEOUT_S = 10.0
 STAGE_TIMEOUT_S = 600.0
@@ -32,7 +33,7 @@ class Loaded(NamedTuple):
 
 async def prepare(config: Config, replica: str, epoch: int, state: State) -> Loaded:
     """Save the inputs as the next round's job."""
-    started, number = time.time(), state.last_published + 1
+    started, number = time.time(), max(state.latest_round + 1, config.only_round or 0)
     job, source = await _Loader(config, replica, state).wanted(asked=False)
     job = dataclasses.replace(job, settings=replace(job.settings, started=started))
     await config.store(replica).save_job(number, job, epoch)
@@ -99,7 +100,7 @@ class _Loader:
         """The inputs that should be in force, and the replica whose files they were read from."""
         if self._config.source is None:  # all replicas are on this machine, with one set of files
             return self._config.job.load(), self._replica
-        saved, copies = await asyncio.gather(self._store.load_job(self._round), self._survey())
+        saved, copies = await asyncio.gather(self._saved(), self._survey())
         standing = saved.standing if saved else None
         names = edited(standing, copies, len(self._config.replicas), asked=asked)
         if saved and standing and not names:
@@ -113,6 +114,11 @@ class _Loader:
         assert job.standing
         seen = {**(standing.copies if standing else {}), **copies}
         return dataclasses.replace(job, standing=replace(job.standing, copies=seen)), source
+
+    async def _saved(self) -> Job | None:
+        with suppress(Lost):  # then the files are read, as for a first round
+            return await self._store.load_job(self._round)
+        return None
 
     async def _survey(self) -> Copies:
         copies = {}

@@ -18,6 +18,7 @@ from hopfleet.net import Client, Peer, RpcError, Unavailable
 from hopfleet.shard.keeper import FOLLOWED, RESOLVE_S, Keeper
 from hopfleet.shard.reports import Advice
 from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
+from hopfleet.store import Lost
 
 log = logging.getLogger(__name__)
 
@@ -28,10 +29,10 @@ class _Recalling(worker._Worker):
         if not (version := self.mandate.state.version):
             return None
         self._held = AsyncExitStack()
-        directory: Path = await self._held.enter_async_context(self.store.open_map(version))
         try:
+            directory: Path = await self._held.enter_async_context(self.store.open_map(version))
             Map(directory, lazy=True)
-        except InputError as error:  # such as a format from before an upgrade
+        except (InputError, Lost) as error:  # such as a format from before an upgrade
             log.warning("this round is cold: %s", error)
             return None
         return directory

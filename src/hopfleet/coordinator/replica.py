@@ -224,7 +224,7 @@ class _Replica:
     async def _hold_final_map(self) -> None:
         if (version := self._config.only_round) is None:
             return
-        while self._view.state.last_published < version:
+        while not self._view.state.has_made(version):
             await asyncio.sleep(GLANCE_S)
         async with self._view.store.open_map(self._view.state.last_published) as directory:
             self._map_dir = str(directory)

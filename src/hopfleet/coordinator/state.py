@@ -49,6 +49,7 @@ class Round(msgspec.Struct, frozen=True):
     shards: int = 1
     cancelled: bool = False
     tallies: dict[int, Tally] = {}  # by shard; they stand in for one that is slow or being replaced
+    lost: bool = False  # no replica has a sound copy of its job or its map
 
 
 class Duty(NamedTuple):
@@ -70,6 +71,7 @@ class State(msgspec.Struct, frozen=True):
     era: bytes | None = None  # of the control store when the leader wrote this
     round: Round | None = None  # the latest
     manifest: Manifest | None = None  # of the latest map
+    empty: int = 0  # the last round, if it traced nothing and so left `manifest` as it was
     oldest: int = 1  # the first version that is still kept
     revision: int = 0  # changes when workers have to read the job again
     paused: bool = False
@@ -91,9 +93,14 @@ class State(msgspec.Struct, frozen=True):
 
     @property
     def outage(self) -> str | None:
-        if self.last_published == self.version:
+        if not self.empty:
             return None
-        return f"round {self.last_published} traced nothing, so map {self.version} stays the latest"
+        return f"round {self.empty} traced nothing, so map {self.version} stays the latest"
+
+    def has_made(self, version: int) -> bool:
+        """Whether that map or a later one is there, and no round is running."""
+        done = self.phase is Phase.PUBLISHED and self.latest_round >= version
+        return done and not (self.round and self.round.lost)
 
     @property
     def phase(self) -> Phase:
@@ -120,11 +127,12 @@ class State(msgspec.Struct, frozen=True):
     def published(self, manifest: Manifest, keep_maps: int) -> "State":
         round = Round(manifest.version, Phase.PUBLISHED, manifest.started)
         if manifest.is_empty and self.manifest and not self.manifest.is_empty:
-            return replace(self, round=round)
+            return replace(self, round=round, empty=round.number)
         return replace(
             self,
             round=round,
             manifest=manifest,
+            empty=0,
             oldest=max(self.oldest, manifest.version - keep_maps + 1),
         )
 

@@ -34,7 +34,7 @@ from hopfleet.planner.keeper import FOLLOWED, Keeper
 from hopfleet.planner.memory import Memory
 from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
 from hopfleet.shard import switch
-from hopfleet.store import Fenced
+from hopfleet.store import Fenced, Lost
 
 # Between the starts of two batches. Reading costs by the batch, so a long round saves less often.
 LEAST_SAVE_S, MOST_SAVE_S, SAVE_SHARE = 0.2, 0.6, 0.001  # of the worker's age
@@ -107,12 +107,12 @@ class _Worker:
     async def _recall(self) -> Memory | None:
         if not (version := self.mandate.state.version):
             return None
-        async with self.store.open_map(version) as directory:
-            try:
+        try:
+            async with self.store.open_map(version) as directory:
                 return await asyncio.to_thread(Memory, directory, self.job)
-            except InputError as error:  # such as a format from before an upgrade
-                log.warning("this round is cold: %s", error)
-                return None
+        except (InputError, Lost) as error:  # such as a format from before an upgrade
+            log.warning("this round is cold: %s", error)
+            return None
 
     async def _collect(self) -> NoReturn:
         """A planner makes no cycles, and walking its objects would stall it for seconds. But a

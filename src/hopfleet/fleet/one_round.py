@@ -18,12 +18,14 @@ from hopfleet.coordinator.logs import log_to_file
 from hopfleet.coordinator.processes import Process
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Vantage
+from hopfleet.fleet.delivery import deliver, held_map
 from hopfleet.fleet.services import agent_service, control_dir, replica_services
 from hopfleet.fleet.supervisor import Service, Supervisor, exclusive
 from hopfleet.inputs import read_vantages
-from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
+from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.net.authority import make_credentials
 from hopfleet.net.ports import check_free, free_addresses
+from hopfleet.store import files
 
 PROCESSES = "processes.json"
 CREDENTIALS = "credentials"
@@ -51,6 +53,8 @@ class _Record(msgspec.Struct):
     format: Literal[1]
     replicas: int
     delivered: int  # the last version that was written to --out
+    begun: int = 0  # the last version that a run set out to make
+    made: Manifest | None = None  # the last map that was ready for --out
 
 
 def map_once(order: Order, watch: Callable[[Config], object] | None = None) -> Manifest:
@@ -61,8 +65,10 @@ def map_once(order: Order, watch: Callable[[Config], object] | None = None) -> M
         stack.enter_context(exclusive(order.state / "lock"))
         record_path = order.state / "fleet.json"
         record = _read_record(record_path, order.replicas)
+        record.begun = _next_version(record, order)
+        _write_record(record_path, record)
         log_to_file(order.state / LOG)
-        config = _configure(order, record.delivered + 1)
+        config = _configure(order, record.begun)
         make_credentials(config.credentials, [vantage.name for vantage in vantages])
         # Tenures died with the last run's processes, and rounds are recovered from the replicas.
         # So a new control store loses nothing, and nobody has to wait out an old term.
@@ -77,11 +83,22 @@ def map_once(order: Order, watch: Callable[[Config], object] | None = None) -> M
         )
         if watch:
             supervisor.add([Service("progress", "progress", lambda: watch(config))])
-        manifest = _deliver(supervisor, order.out)
-        _write_record(record_path, _Record(1, order.replicas, manifest.version))
-        if manifest.is_empty:
-            raise HopfleetError(f"round {manifest.version} traced nothing: {manifest.missing}")
-        return manifest
+        while True:
+            source = _await_map(supervisor)
+            try:
+                record.made = read_manifest(source)
+                _write_record(record_path, record)
+                deliver(source, order.out)
+                break
+            except (OSError, InputError):
+                if source.exists():
+                    raise
+                log.warning("the copy of the map in %s was lost", source)
+        record.delivered = record.made.version
+        _write_record(record_path, record)
+        if record.made.is_empty:
+            raise HopfleetError(f"round {record.delivered} traced nothing: {record.made.missing}")
+        return record.made
 
 
 def running_processes(state: Path) -> list[Process]:
@@ -107,9 +124,22 @@ def _check(order: Order, vantages: Sequence[Vantage]) -> None:
             raise InputError(f"{directory} is not writable")
 
 
+def _next_version(record: _Record, order: Order) -> int:
+    """Higher than that of the map in --out, which a restored or new state has not heard of."""
+    wanted, held = max(record.delivered + 1, record.begun), held_map(order.out)
+    if held is None or held.manifest.version < wanted or held.manifest == record.made:
+        return wanted
+    if record.begun > record.delivered:
+        raise InputError(
+            f"{order.state} has map {wanted} to finish, but {order.out} holds another map "
+            f"{held.manifest.version}; move that away, or give another --out"
+        )
+    return held.manifest.version + 1
+
+
 def _read_record(path: Path, replicas: int) -> _Record:
     if not path.exists():
-        _write_record(path, _Record(1, replicas, 0))
+        return _Record(1, replicas, 0)
     try:
         record = msgspec.json.decode(path.read_bytes(), type=_Record)
     except msgspec.DecodeError as error:
@@ -121,10 +151,7 @@ def _read_record(path: Path, replicas: int) -> _Record:
 
 
 def _write_record(path: Path, record: _Record) -> None:
-    with (partial := path.with_suffix(".partial")).open("wb", buffering=0) as file:
-        file.write(msgspec.json.encode(record))
-        os.fsync(file.fileno())
-    partial.replace(path)
+    files.replace(path, msgspec.json.encode(record))
 
 
 def _configure(order: Order, round: int) -> Config:
@@ -145,7 +172,7 @@ def _configure(order: Order, round: int) -> Config:
     )
 
 
-def _deliver(supervisor: Supervisor, out: Path) -> Manifest:
+def _await_map(supervisor: Supervisor) -> Path:
     while True:
         supervisor.check_room()
         for note in supervisor.step():
@@ -153,30 +180,5 @@ def _deliver(supervisor: Supervisor, out: Path) -> Manifest:
                 raise InputError(note.bad_input)
             if note.failing:
                 raise HopfleetError(note.failing)
-            if note.map_dir:
-                try:
-                    return _copy_map(Path(note.map_dir), out)
-                except (FileNotFoundError, InputError) as error:
-                    log.warning("%s lost its copy of the map: %s", note.replica, error)
-
-
-def _holds_good_map(out: Path) -> bool:
-    try:
-        return not read_manifest(out).is_empty
-    except InputError:
-        return False
-
-
-def _copy_map(source: Path, out: Path) -> Manifest:
-    """`out` holds a manifest only while it holds that manifest's whole map."""
-    if (manifest := read_manifest(source)).is_empty and _holds_good_map(out):
-        return manifest
-    staged = out / ".partial"
-    shutil.rmtree(staged, ignore_errors=True)
-    shutil.copytree(source, staged, copy_function=shutil.copyfile)
-    (out / MANIFEST).unlink(missing_ok=True)
-    for entry in sorted(staged.iterdir(), key=lambda entry: entry.name == MANIFEST):
-        shutil.rmtree(out / entry.name, ignore_errors=True)
-        entry.replace(out / entry.name)
-    staged.rmdir()
-    return manifest
+            if note.map_dir and Path(note.map_dir).exists():
+                return Path(note.map_dir)

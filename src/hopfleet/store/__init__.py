@@ -6,7 +6,7 @@ leader and need no control store: each log has one writer at a time, which fence
 
 from hopfleet.store.batches import Batches
 from hopfleet.store.client import Highest, ShardLog, Store
-from hopfleet.store.errors import Corrupt, Fenced, NotKept, Sealed
+from hopfleet.store.errors import Corrupt, Fenced, Lost, NotKept, Sealed
 from hopfleet.store.kept import KeptMaps
 from hopfleet.store.server import StoreServer
 
@@ -16,6 +16,7 @@ __all__ = [
     "Fenced",
     "Highest",
     "KeptMaps",
+    "Lost",
     "NotKept",
     "Sealed",
     "ShardLog",

@@ -15,13 +15,13 @@ from hopfleet.core.job import Job
 from hopfleet.net import Client, Network
 from hopfleet.store import batches, files, transfer
 from hopfleet.store.batches import Batches
-from hopfleet.store.errors import PASSING, Corrupt, NotKept, raise_if_full
+from hopfleet.store.errors import PASSING, Corrupt, Lost, NotKept, raise_if_full
 from hopfleet.store.jobs import read_job, write_job
 from hopfleet.store.logs import Logs, Writer
 from hopfleet.store.marks import JOB, MAP, Bundle, Log, Marks
-from hopfleet.store.protocol import Offer, Progress
+from hopfleet.store.protocol import CALL_S, MERGE, Offer, Progress
 from hopfleet.store.quorum import RETRY_S, Replicas, merged
-from hopfleet.store.shelf import Shelf
+from hopfleet.store.shelf import DAMAGED, Shelf
 
 log = logging.getLogger(__name__)
 
@@ -126,6 +126,12 @@ class Store:
         async with self._open(Bundle(MAP, version, self._marks.maps[version])) as directory:
             yield directory
 
+    async def versions(self, latest: int) -> list[int]:
+        """Those of the maps that are kept, up to a published one. Numbers may have been skipped."""
+        if latest and latest not in self._marks.maps:
+            await self._merge(Marks())
+        return sorted(version for version in self._marks.maps if version <= latest)
+
     async def prune(self, first_round: int, first_version: int) -> None:
         """Let go of earlier rounds and maps. The latest of each always stays."""
         highest = await self.highest()
@@ -192,6 +198,7 @@ class Store:
         holders = [client for client, bundles in held.items() if bundle in bundles]
         if not holders and not self._marks.keeps(bundle):
             raise NotKept(f"{bundle.kind} {bundle.number} was pruned")
+        holders = holders or await self._last_holders(bundle)
         with suppress(OSError):
             await to_thread(self._shelf.sweep, self._marks)  # a cache has no other sweeper
         for client in holders:
@@ -201,3 +208,22 @@ class Store:
                 raise_if_full(error)
                 log.info("fetching %s from %s: %s", bundle.name, client.address, error)
         await asyncio.sleep(RETRY_S)
+
+    async def _last_holders(self, bundle: Bundle) -> list[Client]:
+        """Ask every replica. One that does not answer may have the last copy, and is waited for."""
+        holders, absent = [], []
+        for client in self._replicas.clients:
+            try:
+                if bundle in (await client.call(MERGE, Marks(), CALL_S)).bundles:
+                    holders.append(client)
+            except PASSING:
+                absent.append(client.address)
+        what = f"{bundle.kind} {bundle.number}"
+        if not holders and not absent:
+            raise Lost(
+                f"no replica has a sound copy of {what}; damaged ones are in store/{DAMAGED}"
+            )
+        if not holders:
+            log.error("only %s can still have a sound copy of %s", " or ".join(absent), what)
+            await asyncio.sleep(CALL_S)
+        return holders

@@ -18,6 +18,10 @@ class NotKept(HopfleetError):
     """The round or map was pruned, or the map was never published."""
 
 
+class Lost(NotKept):
+    """Every replica's copy of a job or a map was damaged."""
+
+
 class Corrupt(HopfleetError):
     """Stored bytes do not match their checksum."""
 

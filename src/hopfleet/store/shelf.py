@@ -16,6 +16,7 @@ from hopfleet.store.errors import Corrupt
 from hopfleet.store.marks import Bundle, Marks
 from hopfleet.store.protocol import CHUNK_BYTES, Chunk, Index, Offer, Place
 
+DAMAGED = "damaged"
 _INDEX = "index.json"
 _CONTENT = "content"
 
@@ -29,6 +30,7 @@ class Shelf:
 
     def __init__(self, directory: Path) -> None:
         self._bundles = directory / "bundles"
+        self._damaged = directory / DAMAGED
         self.scratch = directory / "scratch"
         # The files' states when a bundle last passed, which spares reading a map for each reader.
         self._verified: dict[Bundle, list[tuple[int, int, int]]] = {}
@@ -58,13 +60,16 @@ class Shelf:
         return bundle
 
     def verify(self, bundle: Bundle, *, thoroughly: bool = False) -> Index:
-        """Raise FileNotFoundError if it is absent. If it is damaged, drop it and raise Corrupt."""
+        """Raise FileNotFoundError if it is absent. If damaged, set it aside and raise Corrupt."""
         folder = self.folder(bundle)
         os.utime(folder)
         if index := self.sound_index(bundle, thoroughly=thoroughly):
             return index
-        files.remove(folder, self.scratch)
-        raise Corrupt(f"{folder} was damaged and has been dropped")
+        # Its other files may be the last copies of their kind.
+        files.make_folder(self._damaged)
+        with suppress(FileNotFoundError):
+            folder.rename(self._damaged / f"{bundle.name}-{os.urandom(4).hex()}")
+        raise Corrupt(f"{folder} was damaged and has been set aside")
 
     def sound_index(self, bundle: Bundle, *, thoroughly: bool = False) -> Index | None:
         """None if the bundle is absent or damaged."""
@@ -121,6 +126,11 @@ class Shelf:
             if not marks.keeps(bundle):
                 self._verified.pop(bundle, None)
                 files.remove_if_idle(self.folder(bundle), self.scratch)
+        for path in self._damaged.glob("*"):
+            with suppress(msgspec.ValidationError):
+                bundle = Bundle.parse(path.name.partition("-")[0])
+                if self.folder(bundle).exists() or not marks.keeps(bundle):
+                    files.remove(path, self.scratch)
         for path in self.scratch.iterdir():
             files.remove_if_idle(path, self.scratch)
 

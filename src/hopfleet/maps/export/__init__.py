@@ -1,5 +1,6 @@
 """A map in other tools' formats. Every writer streams, and compresses by the file's suffix."""
 
+import os
 from collections.abc import Iterable
 from pathlib import Path
 
@@ -45,5 +46,18 @@ def _export(map_: Map, format: str, out: Path, table: str) -> None:
 
 
 def _write(path: Path, pieces: Iterable[bytes | memoryview]) -> None:
-    with xopen(str(path), "wb", threads=0) as file:  # as text, "-" is standard output
-        file.writelines(pieces)
+    """A failure leaves an earlier file as it was. Devices and pipes are written in place."""
+    in_place = path == STDOUT or path.is_symlink() or (path.exists() and not path.is_file())
+    partial = path if in_place else path.with_name(f".{os.getpid()}.{path.name}")
+    try:
+        with xopen(str(partial), "wb", threads=0) as file:  # as text, "-" is standard output
+            file.writelines(pieces)
+        if not in_place:
+            partial.replace(path)
+    except OSError as error:
+        if error.filename == str(partial):
+            error.filename = str(path)
+        raise
+    finally:
+        if not in_place:
+            partial.unlink(missing_ok=True)

@@ -1,0 +1,94 @@
+"""The directory `--out`, which may hold the user's own files beside one map."""
+
+import os
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from hopfleet.core.errors import InputError
+from hopfleet.maps.checksums import CHECKSUMS, MapFiles
+from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
+from hopfleet.store import files
+
+_STAGING = ".hopfleet-staging"
+_JOURNAL = ".hopfleet-journal"
+_TABLES = "destinations", "interfaces", "links", "uncertain_links", "hops"
+_ENTRIES = CHECKSUMS, "index", *(f"{table}.parquet" for table in _TABLES)
+# What a map consists of, if it has no list of its files.
+_PATTERNS = *_ENTRIES, "index/fleet.msgpack", "index/*.arrow", "hops.parquet/part-*.parquet"
+
+
+class Held(msgspec.Struct):
+    """The map in a directory. While that is being replaced, the new one and the files of both."""
+
+    manifest: Manifest
+    files: set[str]
+
+
+def held_map(out: Path) -> Held | None:
+    """Refuse a directory in which a map would overwrite what is not a map's."""
+    with suppress(FileNotFoundError):
+        return msgspec.json.decode((out / _JOURNAL).read_bytes(), type=Held)
+    if not os.path.lexists(out / MANIFEST):
+        _refuse_any(out, set(_ENTRIES))
+        return None
+    try:
+        manifest = read_manifest(out)
+    except InputError as error:
+        raise InputError(f"{error}; move it away, or give another --out") from None
+    names: set[str] = set()
+    with suppress(InputError, FileNotFoundError):
+        names = set(MapFiles(out, manifest.checksum).listed)
+    names = names or {name for pattern in _PATTERNS for name in _files(out, pattern)}
+    own = {name for name in names if (out / name).resolve().is_relative_to(out.resolve())}
+    return Held(manifest, own | {MANIFEST, CHECKSUMS})
+
+
+def deliver(source: Path, out: Path) -> None:
+    """`out` holds a manifest only while it holds that manifest's whole map."""
+    if read_manifest(source).is_empty and (held := held_map(out)) and not held.manifest.is_empty:
+        return  # a round that traced nothing replaces no good map
+    staged = out / _STAGING
+    shutil.rmtree(staged, ignore_errors=True)
+    try:
+        shutil.copytree(source, staged, copy_function=shutil.copyfile)
+        _replace(staged, out)
+    except shutil.Error as error:  # a list, with an entry for every file
+        raise OSError(f"cannot copy the map to {out}: {error.args[0][0][-1]}") from None
+    finally:
+        shutil.rmtree(staged, ignore_errors=True)
+
+
+def _replace(staged: Path, out: Path) -> None:
+    manifest, new, held = read_manifest(staged), _files(staged, "**/*"), held_map(out)
+    if held and held.manifest.version >= manifest.version and held.manifest != manifest:
+        raise InputError(f"another map {held.manifest.version} has appeared in {out}")
+    old = held.files if held else set()
+    _refuse_any(out, new - old)
+    for name in new:
+        files.sync(staged / name)
+    files.replace(out / _JOURNAL, msgspec.json.encode(Held(manifest, old | new)))
+    for name in MANIFEST, *(old - new):
+        (out / name).unlink(missing_ok=True)
+    files.sync(out)
+    for name in new - {MANIFEST}:
+        (out / name).parent.mkdir(exist_ok=True)
+        (staged / name).replace(out / name)
+    for folder in {(out / name).parent for name in new}:
+        files.sync(folder)
+    (staged / MANIFEST).replace(out / MANIFEST)
+    (out / _JOURNAL).unlink()
+    files.sync(out)
+
+
+def _files(directory: Path, pattern: str) -> set[str]:
+    found = (path for path in directory.glob(pattern) if path.is_file())
+    return {path.relative_to(directory).as_posix() for path in found}
+
+
+def _refuse_any(out: Path, names: set[str]) -> None:
+    for name in sorted(names):
+        if os.path.lexists(out / name):
+            raise InputError(f"{out / name} belongs to no map; move it away, or give another --out")
