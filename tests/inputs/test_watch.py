@@ -2,7 +2,7 @@
 
 import pytest
 
-from hopfleet.coordinator.chores import revised
+from hopfleet.coordinator.loading import revised
 from hopfleet.coordinator.config import JobFiles
 from hopfleet.core.errors import InputError
 from hopfleet.inputs import watch
