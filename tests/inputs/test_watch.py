@@ -2,8 +2,8 @@
 
 import pytest
 
-from hopfleet.coordinator.loading import revised
 from hopfleet.coordinator.config import JobFiles
+from hopfleet.coordinator.loading import revised
 from hopfleet.core.errors import InputError
 from hopfleet.inputs import watch
 from hopfleet.maps.explain import detailed_route

@@ -14,10 +14,15 @@ from hopfleet.store import files
 
 _STAGING = ".hopfleet-staging"
 _JOURNAL = ".hopfleet-journal"
-_TABLES = "destinations", "interfaces", "links", "uncertain_links", "hops"
+_TABLES = "destinations", "interfaces", "links", "doubtful_links", "limits", "hops"
 _ENTRIES = CHECKSUMS, "index", *(f"{table}.parquet" for table in _TABLES)
 # What a map consists of, if it has no list of its files.
-_PATTERNS = *_ENTRIES, "index/fleet.msgpack", "index/*.arrow", "hops.parquet/part-*.parquet"
+_PATTERNS = (
+    *(f"{table}.parquet" for table in ("destinations", "interfaces", "links", "uncertain_links")),
+    "hops.parquet/part-*.parquet",
+    "index/*.arrow",
+    "index/fleet.msgpack",
+)
 
 
 class Held(msgspec.Struct):
@@ -38,9 +43,10 @@ def held_map(out: Path) -> Held | None:
         manifest = read_manifest(out)
     except InputError as error:
         raise InputError(f"{error}; move it away, or give another --out") from None
-    names: set[str] = set()
-    with suppress(InputError, FileNotFoundError):
+    try:
         names = set(MapFiles(out, manifest.checksum).listed)
+    except (InputError, FileNotFoundError):  # the list is damaged
+        names = {name for pattern in _ENTRIES + _PATTERNS for name in _files(out, pattern)}
     names = names or {name for pattern in _PATTERNS for name in _files(out, pattern)}
     own = {name for name in names if (out / name).resolve().is_relative_to(out.resolve())}
     return Held(manifest, own | {MANIFEST, CHECKSUMS})
