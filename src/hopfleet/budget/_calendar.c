@@ -9,6 +9,7 @@
 #define WINDOW_S 0.1   /* how far beyond its earliest slot a claim may book */
 #define MOST_DEBT_S 3.0
 #define UNLIKELY 0.25  /* such claims cost a router little, and so go first there */
+#define CALIBRATING_REPLIES 50
 #define ROUNDING_S 1e-7
 enum { MOST_NAMED = 16, MOST_POOLS = 4, MOST_ENTRIES = 128, MOST_WINDOWS = 5, MOVES_PER_TURN = 256 };
 enum { LIVE = 1, ALIAS = 2 };
@@ -24,7 +25,7 @@ typedef struct {
     int taken, span_room, waiting, queue_room;
     double slot_s, token_s, theta, opens_at, turn_at;
     double replies, queued, review_replies, review_load, booked, heard; /* of a router */
-    double trials, recent, tried_at, left_out; /* of a pool */
+    double trials, passed, recent, tried_at, left_out; /* of a pool */
     PyObject *host, *likely;
     char limited, listed_to_serve;
 } Account;
@@ -239,14 +240,15 @@ static void foresee(Entries *entries, Interface *interface, double chance) {
     entry->chance = fmax(entry->chance, fmin(entry->level_chance, 1));
 }
 
-static void foresee_by_pool(Entries *entries, const Account *pool, double doubt) {
-    if (!pool->likely) return;
+/* Return the doubt that is left for the wider pools. */
+static double foresee_by_pool(Entries *entries, const Account *pool, double doubt) {
     for (int i = 0; i < entries->count; i++) entries->at[i].level_chance = 0;
-    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(pool->likely); i++) {
+    for (Py_ssize_t i = 0; pool->likely && i < PyTuple_GET_SIZE(pool->likely); i++) {
         PyObject *pair = PyTuple_GET_ITEM(pool->likely, i);
         double share = PyFloat_AS_DOUBLE(PyTuple_GET_ITEM(pair, 1)) / pool->trials;
         foresee(entries, (Interface *)PyTuple_GET_ITEM(pair, 0), doubt * share);
     }
+    return fmin(doubt * (pool->passed + 1) / (pool->trials + 1), 1);
 }
 
 static void foresee_by_planner(Entries *entries, const Outlook *o) {
@@ -262,7 +264,8 @@ static double recent_trials(const Clerk *clerk, const Account *pool, double now)
 static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries) {
     const Outlook *o = &claim->outlook;
     foresee_by_planner(entries, o);
-    for (int i = 0; i < o->pooled; i++) foresee_by_pool(entries, o->pools[i], o->doubt);
+    double doubts[MOST_POOLS + 1] = {o->doubt};
+    for (int i = 0; i < o->pooled; i++) doubts[i + 1] = foresee_by_pool(entries, o->pools[i], doubts[i]);
     int routers = entries->count;
     for (int i = 0; i < routers; i++) {
         Entry *entry = &entries->at[i], *other;
@@ -287,7 +290,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         Account *pool = o->pools[i];
         double share = clerk->unseen / (recent_trials(clerk, pool, now) + clerk->unseen);
         if (pool->left_out) share += pool->left_out / pool->trials;
-        entry_of(entries, pool)->chance = o->doubt * fmin(share, 1 / o->doubt);
+        entry_of(entries, pool)->chance = fmin(doubts[i] * share, 1);
     }
     if (o->pooled) entry_of(entries, clerk->fleet)->chance = 1;
     for (int i = 0; i < entries->count; i++) {
@@ -296,12 +299,6 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         if (claim->flags & LIVE) entry->tier = 0;
     }
     return 0;
-}
-
-static void tally(Account *router, double booked, double heard) {
-    double kept = 1 - booked / 100; /* so about the last hundred replies count */
-    router->booked = router->booked * kept + booked;
-    router->heard = router->heard * kept + heard;
 }
 
 static int commit(Claim *claim, const Entries *entries, double arrival, double now) {
@@ -314,7 +311,6 @@ static int commit(Claim *claim, const Entries *entries, double arrival, double n
             PyErr_SetString(PyExc_AssertionError, "a calendar was overbooked");
             return -1;
         }
-        tally(entry->account, entry->chance, 0);
     }
     PyObject *slot = Py_BuildValue("Od", PyTuple_GET_ITEM(claim->wish, 0), arrival - claim->delay_s);
     int failed = !slot || PyList_Append(claim->client->slots, slot);
@@ -404,27 +400,45 @@ static PyObject *clerk_serve(Clerk *clerk, PyObject *arg) {
     Py_RETURN_NONE;
 }
 
-static int hear(Clerk *clerk, const Outlook *o, Interface *interface, PyObject *answer, double now) {
-    Account *router = interface->router;
-    Entries entries;
-    foresee_by_planner(&entries, o);
-    Entry *entry = entry_of(&entries, router);
-    double weight = 1 - 2 * entry->chance;
-    /* The narrowest pool corrects the planner. A wider one learns only what none before it named. */
-    for (int i = 0; i < o->pooled && weight > 0 && !(i && entry->chance); i++) {
-        PyObject *stray = Py_BuildValue("OOd", o->pools[i], interface, weight);
-        if (!stray || PyList_Append(clerk->strays, stray)) return -1;
-        Py_DECREF(stray);
-        foresee_by_pool(&entries, o->pools[i], o->doubt);
+static void tally(Account *router, double booked, double heard) {
+    double kept = 1 - booked / CALIBRATING_REPLIES;
+    router->booked = router->booked * kept + booked;
+    router->heard = router->heard * kept + heard;
+}
+
+/* Count a probe in its pools, and its reply in those that had to foresee it. */
+static int learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries *entries, double now) {
+    foresee_by_planner(entries, o);
+    Entry *answered = responder ? entry_of(entries, responder->router) : NULL;
+    double doubt = o->doubt;
+    for (int i = 0; i < o->pooled; i++) {
+        Account *pool = o->pools[i];
+        /* The narrowest pool also corrects a chance that was far too low. */
+        double weight = !answered ? 0 : i ? !answered->chance : 1 - 2 * answered->chance;
+        if (weight > 0) {
+            PyObject *stray = Py_BuildValue("OOdi", pool, responder, weight, i);
+            if (!stray || PyList_Append(clerk->strays, stray)) return -1;
+            Py_DECREF(stray);
+        }
+        double rest = foresee_by_pool(entries, pool, doubt);
+        pool->trials += doubt;
+        pool->passed += answered && !answered->chance;
+        pool->recent = recent_trials(clerk, pool, now) + doubt, pool->tried_at = now;
+        doubt = rest;
     }
-    if (!entry->chance) { /* a surprise, for which the router's booked probes make way */
-        owe(router, cost_s(router, 1), now);
-        router->recent = recent_trials(clerk, router, now) + 1, router->tried_at = now;
-        if (router->host) owe((Account *)router->host, cost_s((Account *)router->host, 1), now);
-    } else {
+    return 0;
+}
+
+static int hear(Clerk *clerk, Interface *responder, double chance, PyObject *answer, double now) {
+    Account *router = responder->router;
+    if (chance) {
         tally(router, 0, 1);
+    } else { /* a surprise, for which the router's booked probes make way */
+        owe(router, cost_s(router, 1), now);
+        if (router->host) owe((Account *)router->host, cost_s((Account *)router->host, 1), now);
+        router->recent = recent_trials(clerk, router, now) + 1, router->tried_at = now;
     }
-    interface->replies++;
+    responder->replies++;
     router->replies++;
     clerk->fleet->replies++;
     if (router->limited && PyList_Append(clerk->watched, answer)) return -1;
@@ -441,17 +455,15 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
         if (!PyArg_ParseTuple(answer, "OOOOO!O!", &responder, &vantage, &refused, &at, &PyTuple_Type, &keys,
                               &PyTuple_Type, &footprint) || read_outlook(clerk, keys, footprint, &o))
             return NULL;
-        for (int j = 0; j < o.pooled; j++) {
-            Account *pool = o.pools[j];
-            pool->trials += o.doubt;
-            pool->recent = recent_trials(clerk, pool, now) + o.doubt, pool->tried_at = now;
-        }
+        Entries entries;
+        Interface *interface = NULL;
+        if (responder != Py_None && !(interface = (Interface *)look_up(clerk->interfaces, responder))) return NULL;
+        if (learn(clerk, &o, interface, &entries, now)) return NULL;
+        for (int j = 0; j < entries.count; j++) tally(entries.at[j].account, entries.at[j].chance, 0);
         clerk->fleet->trials++;
-        if (responder != Py_None) {
-            PyObject *interface = look_up(clerk->interfaces, responder);
-            if (!interface || hear(clerk, &o, (Interface *)interface, answer, now)) return NULL;
-            Py_DECREF(interface);
-        }
+        if (interface && hear(clerk, interface, entry_of(&entries, interface->router)->chance, answer, now))
+            return NULL;
+        Py_XDECREF(interface);
         release(&o);
     }
     Py_RETURN_NONE;
@@ -513,7 +525,7 @@ static PyMethodDef clerk_methods[] = {
 
 TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, token_s),
      NUMBER(Account, theta), NUMBER(Account, opens_at), NUMBER(Account, replies), NUMBER(Account, queued),
-     NUMBER(Account, review_replies), NUMBER(Account, review_load), NUMBER(Account, booked), NUMBER(Account, heard), NUMBER(Account, trials),
+     NUMBER(Account, review_replies), NUMBER(Account, review_load), NUMBER(Account, booked), NUMBER(Account, heard), NUMBER(Account, trials), NUMBER(Account, passed),
      NUMBER(Account, recent), NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, host),
      OBJECT(Account, likely), FLAG(Account, limited), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, plain_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),

@@ -32,6 +32,7 @@ class Account:
 
     # Of a pool. A probe counts by its doubt: the chance that its likeliest router does not answer.
     trials: float
+    passed: float  # replies that it did not foresee either, and so passed on to wider pools
     recent: float  # trials, fading from `tried_at` on; of a router, its surprises
     tried_at: float
     likely: tuple[tuple[Interface, float], ...]  # and their counts among the trials
@@ -62,7 +63,7 @@ class Clerk:
     until: float  # no probe arrives later
     to_serve: list[Account]  # those with a queue
     to_review: list[Router]
-    strays: list[tuple[Pool, Interface, float]]  # replies, as far as they were not foreseen
+    strays: list[tuple[Pool, Interface, float, int]]  # unforeseen replies, their weight and level
     watched: list[Answer]
 
     def submit(self, client: Client, claims: list[Claim], now: float) -> None:

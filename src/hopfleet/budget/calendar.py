@@ -129,9 +129,9 @@ class Calendar:
         for miss in booking.misses:
             self._miss(miss, now)
         clerk.settle(booking.answers, now)
-        for pool, interface, weight in clerk.strays:
+        for pool, interface, weight, level in clerk.strays:
             router = interface.router
-            pool.learn(router.face, weight, self._price(router, now))
+            pool.learn(router.face, weight, self._price(router, now), is_narrow=not level)
         for address, vantage, refused, at, _, _ in clerk.watched:
             assert address
             self._hear(self._router(address), at, vantage, refused, now)

@@ -17,38 +17,42 @@ LEAST_DOUBT = 0.1  # even of a probe whose planner is sure
 LEAST_TRIALS = 30.0  # that a pool remembers, however long ago
 
 LEAST_SHARE = 0.04  # rarer routers are left out of footprints
+LEAST_COUNT = 3  # and so are those that a wide pool has met less often
 MOST_LIKELY = 6
 MOST_COUNTED = 64
 IDLE_S = 60.0  # after which a pool is forgotten
 
 
 class Pool(Account):
-    __slots__ = ("_counts", "_stale_at")
+    __slots__ = ("_counts", "_least", "_stale_at")
 
     def __init__(self, reserve: float) -> None:
         self.slot_s = 1 / reserve
         self._counts: dict[Interface, float] = {}
+        self._least = 0.0
         self._stale_at = 0.0  # trials
 
-    def learn(self, face: Interface, weight: float, price: float) -> None:
+    def learn(self, face: Interface, weight: float, price: float, is_narrow: bool) -> None:
         """Count a reply that was not foreseen. `price` is how dear its router is just now."""
         if self.trials > 2 * (kept := max(self.recent, LEAST_TRIALS)):
             self._forget(kept / self.trials)
         count = self._counts[face] = self._counts.get(face, 0.0) + weight
-        if count < LEAST_SHARE * self.trials:
+        self._least = 0.0 if is_narrow else LEAST_COUNT
+        if count < max(LEAST_SHARE * self.trials, self._least):
             self.left_out = max(self.left_out, weight + (count - weight) * price)
-        elif self.trials >= self._stale_at or count <= 1:
+        elif self.trials >= self._stale_at or count <= self._least + 1:
             self._choose()
 
     def _forget(self, part: float) -> None:
         counts = heapq.nlargest(MOST_COUNTED, self._counts.items(), key=itemgetter(1))
         self._counts = {face: count * part for face, count in counts}
         self.trials *= part
+        self.passed *= part
         self.left_out *= part
         self._choose()
 
     def _choose(self) -> None:
-        least = LEAST_SHARE * self.trials
+        least = max(LEAST_SHARE * self.trials, self._least)
         common = [each for each in self._counts.items() if each[1] >= least]
         common.sort(key=itemgetter(1), reverse=True)
         if len(common) > MOST_LIKELY:

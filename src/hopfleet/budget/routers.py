@@ -41,7 +41,7 @@ class Router(Account):
         self.hosted: tuple[Router, ...] = ()  # that may be pieces of it
         self.limits: Limits | None = None
         self.gates: dict[Kind | tuple[Kind, int] | None, Account] = {}  # None is for Echoes
-        self.booked = LEAST_REVIEW_STEP
+        self.booked = self.heard = LEAST_REVIEW_STEP
 
     @property
     def rate(self) -> float:
