@@ -23,7 +23,7 @@ typedef struct {
     Span *spans; /* taken time: disjoint and in order */
     Waiter *queue; /* a heap */
     int taken, span_room, waiting, queue_room;
-    double slot_s, token_s, theta, opens_at, turn_at;
+    double slot_s, allowance_s, token_s, theta, opens_at, turn_at;
     double replies, queued, review_replies, review_load, booked, heard; /* of a router */
     double trials, passed, recent, tried_at, left_out; /* of a pool */
     PyObject *host, *likely;
@@ -35,7 +35,7 @@ typedef struct { PyObject_HEAD PyObject *slots; double lead_s, queue_lead_s; cha
 
 typedef struct {
     PyObject_HEAD
-    PyObject *interfaces, *pools, *gates, *to_serve, *to_review, *strays, *watched;
+    PyObject *interfaces, *pools, *bunches, *gates, *to_serve, *to_review, *strays, *watched;
     Account *fleet;
     double unseen, memory_s, least_doubt, until;
     long long serial;
@@ -52,6 +52,7 @@ typedef struct {
 struct Claim {
     PyObject *wish;
     Client *client;
+    Account *bunch; /* the clerk keeps it alive */
     long long serial;
     double rank, not_before, delay_s;
     int flags, moves;
@@ -128,7 +129,8 @@ static double cost_s(const Account *a, double chance) {
     double cost = chance * a->slot_s;
     if (a->theta && chance < 1)
         cost = fmax(cost, log1p(chance * expm1(a->theta)) / a->theta * a->token_s);
-    return a->heard > a->booked ? cost * a->heard / a->booked : cost;
+    double came_true = a->booked ? a->heard / a->booked : 1;
+    return fmax(cost * fmax(came_true, 1), chance * a->allowance_s * came_true);
 }
 
 /* Queues */
@@ -288,11 +290,13 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     }
     for (int i = 0; i < o->pooled; i++) {
         Account *pool = o->pools[i];
-        double share = clerk->unseen / (recent_trials(clerk, pool, now) + clerk->unseen);
-        if (pool->left_out) share += pool->left_out / pool->trials;
-        entry_of(entries, pool)->chance = fmin(doubts[i] * share, 1);
+        double unseen = clerk->unseen / (recent_trials(clerk, pool, now) + clerk->unseen);
+        /* Like probes may all be wrong at once, so a little doubt weighs more in the narrowest. */
+        double chance = unseen * (i ? doubts[i] : sqrt(doubts[i]));
+        if (pool->left_out) chance += doubts[i] * pool->left_out / pool->trials;
+        entry_of(entries, pool)->chance = fmin(chance, 1);
     }
-    if (o->pooled) entry_of(entries, clerk->fleet)->chance = 1;
+    if (o->pooled) entry_of(entries, clerk->fleet)->chance = entry_of(entries, claim->bunch)->chance = 1;
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
         entry->cost_s = cost_s(entry->account, entry->chance);
@@ -327,9 +331,10 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
     if (price(clerk, claim, now, &entries)) return FAILED;
     Client *client = claim->client;
     double from = fmax(claim->not_before, now + client->lead_s) + claim->delay_s;
-    if (turn) from = fmax(from, now + client->queue_lead_s);
+    double horizon = fmax(from, now + client->queue_lead_s);
+    if (turn) from = horizon;
     /* One that two busy routers pass back and forth looks ever further ahead. */
-    double limit = fmin(from + WINDOW_S * fmin(claim->moves + 1, MOST_WINDOWS), clerk->until);
+    double limit = fmin(horizon + WINDOW_S * fmin(claim->moves + 1, MOST_WINDOWS), clerk->until);
     double arrival = from;
     Entry *blocking = NULL;
     for (int i = 0; i < entries.count; i++) {
@@ -359,15 +364,17 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
 
 static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
     Client *client;
-    PyObject *wishes, *id, *vantage, *keys, *footprint;
+    PyObject *wishes, *id, *vantage, *bunch, *keys, *footprint;
     double now, hold_s;
     if (!PyArg_ParseTuple(args, "O!O!d", &ClientType, &client, &PyList_Type, &wishes, &now)) return NULL;
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(wishes); i++) {
-        Claim claim = {PyList_GET_ITEM(wishes, i), client, clerk->serial++};
-        if (!PyArg_ParseTuple(claim.wish, "OOidddO!O!", &id, &vantage, &claim.flags, &claim.rank, &hold_s,
+        Claim claim = {PyList_GET_ITEM(wishes, i), client, NULL, clerk->serial++};
+        if (!PyArg_ParseTuple(claim.wish, "OOiOdddO!O!", &id, &vantage, &claim.flags, &bunch, &claim.rank, &hold_s,
                               &claim.delay_s, &PyTuple_Type, &keys, &PyTuple_Type, &footprint) ||
             read_outlook(clerk, keys, footprint, &claim.outlook) || count_queued(clerk, &claim.outlook, 1))
             return NULL;
+        if (!(claim.bunch = (Account *)look_up(clerk->bunches, bunch))) return NULL;
+        Py_DECREF(claim.bunch);
         claim.not_before = now + client->lead_s + hold_s;
         size_t size = (char *)&claim.outlook.footprint[claim.outlook.named] - (char *)&claim;
         Claim *kept = PyMem_Malloc(size);
@@ -523,7 +530,7 @@ static PyMethodDef clerk_methods[] = {
     {NULL},
 };
 
-TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, token_s),
+TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, allowance_s), NUMBER(Account, token_s),
      NUMBER(Account, theta), NUMBER(Account, opens_at), NUMBER(Account, replies), NUMBER(Account, queued),
      NUMBER(Account, review_replies), NUMBER(Account, review_load), NUMBER(Account, booked), NUMBER(Account, heard), NUMBER(Account, trials), NUMBER(Account, passed),
      NUMBER(Account, recent), NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, host),
@@ -532,7 +539,7 @@ TYPE(Interface, plain_free, NULL, OBJECT(Interface, address), OBJECT(Interface, 
      NUMBER(Interface, replies), NUMBER(Interface, queued));
 TYPE(Client, plain_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s), NUMBER(Client, queue_lead_s),
      FLAG(Client, gone));
-TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools), OBJECT(Clerk, gates),
+TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools), OBJECT(Clerk, bunches), OBJECT(Clerk, gates),
      OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, strays), OBJECT(Clerk, watched),
      OBJECT(Clerk, fleet), NUMBER(Clerk, unseen), NUMBER(Clerk, memory_s), NUMBER(Clerk, least_doubt),
      NUMBER(Clerk, until));

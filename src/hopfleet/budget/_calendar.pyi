@@ -10,6 +10,7 @@ class Account:
     """A timeline of which each booking takes a piece, and the claims that wait for one."""
 
     slot_s: float  # what a probe takes that surely comes here
+    allowance_s: float  # the least that a reply takes, as far as chances come true
     token_s: float  # with `theta`, what a less sure one takes of the bucket; see `pace.Pace`
     theta: float
     opens_at: float
@@ -51,10 +52,11 @@ class Client:
     gone: bool  # its claims are void
 
 class Clerk:
-    """Set every attribute before the first call. The two tables make what they are missing."""
+    """Set every attribute before the first call. The tables make what they are missing."""
 
     interfaces: dict[Address, Interface]
     pools: dict[Hashable, Pool]
+    bunches: dict[int, Account]
     fleet: Account  # charged for every probe that may draw an error
     gates: Callable[[Any, Claim], list[Account]]  # further accounts to charge beside a router
     unseen: float

@@ -1,13 +1,13 @@
 """The fleet's one calendar: every shard's probes get their slots here."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 
 from hopfleet.budget import pools
 from hopfleet.budget._calendar import Account, Clerk, Client
 from hopfleet.budget.limits import Limit, Limits
-from hopfleet.budget.routers import FIRST_PART, Router, Routers
+from hopfleet.budget.routers import Router, Routers
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, BEYOND, LONGEST_DELAY_S, Booking, Claim, Miss, Slots
 from hopfleet.core.findings import LimitKind as Kind
@@ -24,7 +24,12 @@ FLEET_PART_PER_REPLY = 0.01
 # Alias probes seek out the very interfaces that are not yet tied together. All of them get one
 # router's rate, and as much again for so many known addresses.
 ADDRESSES_PER_ALIAS_RATE = 150
+ECHO_PART = 0.08  # of its rate, for each address that a router is known or thought to have
 MOST_REMEMBERED, MOST_REMEMBERED_IN_ALL = 12, 1_000  # of the last round's replies
+
+# Probes of one bunch may all reach one router, whatever their footprints say. They get this part
+# of a router's rate, which fits beside that router's own slots.
+BUNCH_PART = 0.6
 
 LOSS_MEMORY = 2_000  # replies
 
@@ -52,6 +57,7 @@ class Calendar:
         self._loss, self._loss_at, self._remembered = 0.0, 0.0, 0
         self._clerk = clerk = Clerk()
         clerk.interfaces, clerk.pools, clerk.fleet = self.routers, self._pools, Account()
+        clerk.bunches = defaultdict(self._new_bunch)
         clerk.gates = self._gates
         clerk.unseen, clerk.memory_s = pools.UNSEEN, pools.MEMORY_S
         clerk.least_doubt = pools.LEAST_DOUBT
@@ -60,6 +66,8 @@ class Calendar:
     def revise(self, job: Job) -> None:
         self.routers.revise(job)
         self._pools.revise(self.routers.usual.reserve)
+        for bunch in self._clerk.bunches.values():
+            bunch.slot_s = self._new_bunch().slot_s
 
     def remember(self, replies: Mapping[Address, int]) -> None:
         """Take a head start from the last round. It is small, because routes and aliases change."""
@@ -122,12 +130,15 @@ class Calendar:
         for shard in self._shards.values():
             shard.gone |= now > shard.heard_at + SILENT_S
         self._pools.age(now)
+        self.routers.age()
         self._clerk.serve(now)
 
     def _settle(self, booking: Booking, now: float) -> None:
         clerk, fleet, usual = self._clerk, self._clerk.fleet, self.routers.usual
         for miss in booking.misses:
             self._miss(miss, now)
+        for a, b in booking.siblings:
+            self.routers.suspect(a, b)
         clerk.settle(booking.answers, now)
         for pool, interface, weight, level in clerk.strays:
             router = interface.router
@@ -151,6 +162,11 @@ class Calendar:
         used = router.recent * math.exp((router.tried_at - now) / pools.MEMORY_S) / pools.MEMORY_S
         return self.routers.usual.reserve / reserve * max(2 * used / reserve, 1.0) ** 2
 
+    def _new_bunch(self) -> Account:
+        bunch = Account()
+        bunch.slot_s = self.routers.usual.slot_s / BUNCH_PART
+        return bunch
+
     def _router(self, address: Address) -> Router:
         return self.routers[address].router
 
@@ -158,8 +174,9 @@ class Calendar:
         _, vantage, flags, *_, in_pools, _ = claim
         gates = [self._aliasing] if flags & ALIAS else []
         if not in_pools:
+            router = router.whole
             echoes = router.gates.get(None) or router.gates.setdefault(None, Account())
-            part = 1.0 if router.name else FIRST_PART * len(router.addresses)
+            part = 1.0 if router.name else ECHO_PART * (len(router.addresses) + len(router.hosted))
             echoes.slot_s = router.pace.slot_s / min(part, 1.0)
             return [*gates, echoes]
         for kind, limit in router.limits.learned.items() if router.limits else ():

@@ -11,7 +11,7 @@ from operator import itemgetter
 from hopfleet.budget._calendar import Account, Interface
 
 # After n probes have missed a router, it is taken to get this many in every n.
-UNSEEN = 4.0
+UNSEEN = 6.0
 MEMORY_S = 3.0  # of a pool's trials: about as long as a slow reply takes to be heard
 LEAST_DOUBT = 0.1  # even of a probe whose planner is sure
 LEAST_TRIALS = 30.0  # that a pool remembers, however long ago

@@ -1,6 +1,7 @@
 """One account for each budget identity, and the rate that it has earned."""
 
 import math
+from collections import deque
 from collections.abc import Mapping
 
 from hopfleet.budget._calendar import Account, Interface
@@ -13,10 +14,12 @@ from hopfleet.core.job import Budget, Job
 # An identity may be one piece of a router whose other interfaces are not yet tied to it. So its
 # rate grows with its replies, which are also what ties pieces together. Being linear, the rates of
 # all the pieces add up to about that of the whole. In parts of the full rate:
-FIRST_PART, PART_PER_REPLY = 0.12, 0.005
+FIRST_PART, PART_PER_REPLY = 0.24, 0.005
 # Some routers stay in two or three pieces for good. So an identity gets only this part, and the
 # rest as its load nears the hottest one's, of which it can be no small piece.
-LEAST_TRUST, TRUSTED_LOAD = 0.4, 0.33
+LEAST_TRUST, TRUSTED_LOAD, LEAST_TRUSTED = 0.4, 0.33, 500
+
+PLACING_S, PLACING_REPLIES = 8.0, 300  # after which an interface has found its router, if ever
 
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
 
@@ -27,7 +30,7 @@ LEARNED_BURST, LEARNED_NATS = 4, 3.0
 class Router(Account):
     __slots__ = (
         *("addresses", "face", "gates", "hosted", "identity", "known_since", "limits", "name"),
-        *("pace", "remembered"),
+        *("pace", "passed_at", "remembered"),
     )
     face: Interface  # names it in pools
 
@@ -37,11 +40,16 @@ class Router(Account):
         self.name: str | None = None  # in the inventory, which lists all its interfaces
         self.pace = usual
         self.known_since = now
+        self.passed_at = math.inf
         self.remembered = 0.0  # the last round's replies, as far as they still count as evidence
         self.hosted: tuple[Router, ...] = ()  # that may be pieces of it
         self.limits: Limits | None = None
         self.gates: dict[Kind | tuple[Kind, int] | None, Account] = {}  # None is for Echoes
         self.booked = self.heard = LEAST_REVIEW_STEP
+
+    @property
+    def whole(self) -> "Router":
+        return getattr(self, "host", self)
 
     @property
     def rate(self) -> float:
@@ -60,6 +68,8 @@ class Routers(dict[Address, Interface]):
         self._hottest: Router | None = None
         self._busiest: Router | None = None
         self._most_load = 0.0
+        self._suspected: dict[Address, Address] = {}
+        self._suspicions: deque[tuple[float, Address]] = deque()  # and when each ends
         self._hosts: dict[Address, Address | None] = {}
         self.moved: dict[Address, Address] = {}  # for the shards: interfaces' new identities
         self.heated: dict[Address, float] = {}  # and identities' new loads, in seconds
@@ -101,21 +111,45 @@ class Routers(dict[Address, Interface]):
             self._join(interface, new)
             self.moved[address] = identity
             changed[old] = changed[new] = None
-        pieces = [each.identity for router in changed for each in (router, *router.hosted)]
-        self.host({piece: self._hosts[piece] for piece in pieces if piece in self._hosts})
+        for piece in [each for router in changed for each in (router, *router.hosted)]:
+            self._rehost(piece)
         for router in changed:
             self.review(router)
 
     def host(self, hosts: Mapping[Address, Address | None]) -> None:
         """Changes in the larger identity that each may be a piece of."""
         self._hosts |= hosts
-        for identity, address in hosts.items():
-            if (piece := self.by_identity.get(identity)) is None:
+        for identity in hosts:
+            if piece := self.by_identity.get(identity):
+                self._rehost(piece)
+
+    def suspect(self, a: Address, b: Address) -> None:
+        """Two interfaces answered in each other's place: parallel links, or a diamond's branches.
+        One is booked at the other too, until there has been better evidence."""
+        piece, host = sorted((self[a].router.whole, self[b].router.whole), key=_standing)
+        is_open = piece.identity not in self._suspected and not self._is_placed(piece)
+        if is_open and piece is not host and piece.name is host.name is None:
+            self._suspected[piece.identity] = host.face.address
+            self._suspicions.append((self.now + PLACING_S, piece.identity))
+            self._rehost(piece)
+
+    def passed(self, address: Address) -> None:
+        """A link leads on from it, which is what ties an interface to its router."""
+        router = self[address].router
+        router.passed_at = min(router.passed_at, self.now)
+
+    def age(self) -> None:
+        while self._suspicions and self._suspicions[0][0] < self.now:
+            piece = self.by_identity.get(identity := self._suspicions.popleft()[1])
+            if piece and not self._is_placed(piece):
+                self._suspicions.append((self.now + PLACING_S, identity))
                 continue
-            self._unhost(piece)
-            if address is not None and (host := self[address].router) is not piece:
-                piece.host, host.hosted = host, (*host.hosted, piece)
-                self.review(host)
+            del self._suspected[identity]
+            if piece:
+                self._rehost(piece)
+
+    def _is_placed(self, router: Router) -> bool:
+        return router.passed_at < self.now - PLACING_S or router.replies > PLACING_REPLIES
 
     def credit(self, replies: Mapping[Address, int]) -> None:
         """Count replies that came before this calendar's time."""
@@ -139,21 +173,22 @@ class Routers(dict[Address, Interface]):
         if load > self._most_load or router is self._busiest:
             self._most_load, self._busiest = load, router
         earned = FIRST_PART + PART_PER_REPLY * (router.replies + router.remembered)
-        trusted = LEAST_TRUST + (1 - LEAST_TRUST) * load / max(TRUSTED_LOAD * self._most_load, 1)
-        self.set_pace(
-            router, full, 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
+        trusted = LEAST_TRUST + (1 - LEAST_TRUST) * load / max(
+            TRUSTED_LOAD * self._most_load, LEAST_TRUSTED
         )
+        router.allowance_s = 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
+        self.set_pace(router, full)
 
     def learned(self, rate: float) -> Pace:
         return pace(Budget(math.floor(rate), LEARNED_BURST), self._share, LEARNED_NATS)
 
-    def set_pace(self, account: Account, full: Pace, least_slot_s: float = 0.0) -> None:
-        account.slot_s = max(full.slot_s, least_slot_s)
+    def set_pace(self, account: Account, full: Pace) -> None:
+        account.slot_s = full.slot_s
         account.token_s, account.theta = full.token_s, full.theta
         account.opens_at = self._born + full.slot_s  # an earlier calendar may have taken that
 
     def _heat(self, router: Router, slot_s: float) -> None:
-        whole = getattr(router, "host", router)
+        whole = router.whole
         family = whole, *whole.hosted
         load_s = sum([each.replies + each.queued for each in family]) * slot_s
         for each in family:
@@ -182,10 +217,12 @@ class Routers(dict[Address, Interface]):
         old.replies -= interface.replies
         old.queued -= interface.queued
         new.known_since = min(new.known_since, old.known_since)
+        new.passed_at = min(new.passed_at, old.passed_at)
         if old.addresses:
             old.face = self[old.addresses[0]]
         if not (old.addresses and new.addresses):
-            new.owe(old.owed_s(self.now) / old.slot_s * self.usual.slot_s, self.now)
+            probes = old.owed_s(self.now) / max(old.slot_s, old.allowance_s)
+            new.owe(probes * new.slot_s, self.now)
         if not old.addresses:
             new.remembered += old.remembered
             if new.limits is None and new.name is None:
@@ -193,7 +230,25 @@ class Routers(dict[Address, Interface]):
             self._unhost(old)
             del self.by_identity[old.identity], old.face
 
+    def _rehost(self, piece: Router) -> None:
+        """A host has no host itself."""
+        before = piece.whole
+        self._unhost(piece)
+        address = self._hosts.get(piece.identity) or self._suspected.get(piece.identity)
+        if address and piece.addresses and (host := self[address].router.whole) is not piece:
+            family, piece.hosted = (piece, *piece.hosted), ()
+            host.hosted += family
+            for each in family:
+                each.host = host
+        if piece.whole is not before:
+            self.review(before)
+            self.review(piece)
+
     def _unhost(self, piece: Router) -> None:
         if (host := getattr(piece, "host", None)) is not None:
             host.hosted = tuple(each for each in host.hosted if each is not piece)
             del piece.host
+
+
+def _standing(router: Router) -> tuple[float, float]:
+    return -router.passed_at, router.replies

@@ -11,13 +11,14 @@ LIVE = 1  # it goes ahead of the round's work
 ALIAS = 2  # it is sent to the router itself; without pools, it draws no error
 BEYOND = 4  # it is expected to pass the last router, which may refuse it
 
+BUNCHES = 1 << 16  # probes of one vantage, prefix and hop are a bunch, named by a hash
 LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it took this
 
 Pools: TypeAlias = tuple[bytes | int, ...]  # the narrowest first
 Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
 
-# id, vantage, flags, rank, how long until its agent can be told, its delay to the router
-Claim: TypeAlias = tuple[int, int, int, float, float, float, Pools, Chances]
+# id, vantage, flags, bunch, rank, how long until its agent can be told, its delay to the router
+Claim: TypeAlias = tuple[int, int, int, int, float, float, float, Pools, Chances]
 # who spent an error on a probe, its vantage, whether that was an Unreachable, its slot
 Answer: TypeAlias = tuple[Address | None, int, bool, float, Pools, Chances]
 # The same four, of a probe that drew nothing although its repeat did.
@@ -36,6 +37,7 @@ class Booking(msgspec.Struct, array_like=True):
     claims: list[Claim] = []
     answers: list[Answer] = []
     misses: list[Miss] = []
+    siblings: list[tuple[Address, Address]] = []  # that answered probes of one bunch
 
 
 class Slots(msgspec.Struct, array_like=True):

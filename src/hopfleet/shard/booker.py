@@ -3,6 +3,7 @@
 import math
 
 from hopfleet.agent.clock import ShardClock
+from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Answer, Booking, Claim, Miss, Slots
 
 MOST_ROWS = 4_000  # of each kind in one Booking
@@ -18,6 +19,7 @@ class Booker:
     def __init__(self, shard: int, epoch: int) -> None:
         self.answers: list[Answer] = []
         self.misses: list[Miss] = []
+        self.siblings: list[tuple[Address, Address]] = []
         self.lead_s = 0.0  # the recent peak of the time that Slots took to come
         self.offset_s: float | None = None  # by which our clock is ahead of the calendar's
         self._shard, self._epoch = shard, epoch
@@ -41,8 +43,9 @@ class Booker:
             self._asked_at = now
             leads = self.lead_s, self.lead_s + self._gap_s + notice_s
             head = self._shard, self._epoch, self._calendar, self._serial
-            self._open = Booking(*head, *leads, claims, self.answers[:MOST_ROWS], self.misses)
-            self.misses = []
+            told = self.answers[:MOST_ROWS], self.misses, self.siblings
+            self._open = Booking(*head, *leads, claims, *told)
+            self.misses, self.siblings = [], []
             del self.answers[:MOST_ROWS]
         del self.answers[:-MOST_UNTOLD]
         return self._open

@@ -9,7 +9,17 @@ import msgspec
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.blocklist import Blocklist
-from hopfleet.core.bookings import ALIAS, BEYOND, LIVE, Booking, Chances, Claim, Pools, Slots
+from hopfleet.core.bookings import (
+    ALIAS,
+    BEYOND,
+    BUNCHES,
+    LIVE,
+    Booking,
+    Chances,
+    Claim,
+    Pools,
+    Slots,
+)
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe, Result
@@ -61,6 +71,7 @@ class Dispatcher:
         self._leased: dict[int, Request] = {}
         self._silent: deque[Request] = deque()  # until LATE_S has passed
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
+        self._first_met: dict[int, Address] = {}  # by bunch
         self._forget_at = now
         self._absent_since = dict.fromkeys(range(len(job.vantages)), now)
         self._held: defaultdict[int, list[Request]] = defaultdict(list)
@@ -127,6 +138,7 @@ class Dispatcher:
         if now >= self._forget_at:
             self._forget_at = now + LATE_MEMORY_S
             self._unanswered = ({}, self._unanswered[0])
+            self._first_met.clear()
             self.gauges.fade()
 
     def booking(self, now: float, may_claim: bool) -> Booking | None:
@@ -187,13 +199,10 @@ class Dispatcher:
                 self.tasks.resolve(request, None)
             elif desk.is_alive(vantage):
                 self._claimed[claim := next(self._order)] = request
-                timing = (
-                    desk.notice_s(vantage, booked_at),
-                    delay_s(flow, request.hop_limit, footprint),
-                )
-                claims.append(
-                    (claim, vantage, request.flags, flow.rank, *timing, request.pools, footprint)
-                )
+                hop = request.hop_limit
+                order = claim, vantage, request.flags, _bunch(flow, hop) % BUNCHES, flow.rank
+                timing = desk.notice_s(vantage, booked_at), delay_s(flow, hop, footprint)
+                claims.append((*order, *timing, request.pools, footprint))
             elif request.flags & ALIAS or self._is_lost(vantage):
                 self.tasks.resolve(request, None)
             else:
@@ -213,6 +222,10 @@ class Dispatcher:
                 self._miss(request, before)
         else:
             self._tell(request, router, result.outcome is Outcome.UNREACHABLE)
+            if router:
+                other = self._first_met.setdefault(_bunch(flow, result.hop_limit), router)
+                if not self.gauges.are_one(router, other):
+                    self.booker.siblings.append((router, other))
             if before and (earlier := self._forget(before)):
                 self._miss(earlier, result)
         self.tasks.resolve(request, result)
@@ -252,6 +265,11 @@ class Dispatcher:
             answer = (r.outcome, r.responder, r.rtt_ms, r.code)
             remarks = (r.quoted_hop_limit, r.reply_hop_limit, r.mpls_labels)
             self._notebook.rows["hops"].append(sent + answer + remarks)
+
+
+def _bunch(flow: Flow, hop_limit: int) -> int:
+    toward = flow.prefix if flow.prefix != NO_PREFIX else int.from_bytes(flow.target)
+    return hash((flow.vantage, hop_limit, toward))
 
 
 def _spender(flow: Flow, result: Result) -> Address | None:

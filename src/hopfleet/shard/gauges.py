@@ -48,6 +48,9 @@ class Gauges:
     def heat(self, address: Address) -> float:
         return self.loads_s.get(self.identities.get(address, address), 0.0) / self.hottest_s
 
+    def are_one(self, a: Address, b: Address) -> bool:
+        return a == b or self.identities.get(a, a) == self.identities.get(b, b)
+
     @property
     def wait_s(self) -> float:
         wait_s = min(max(1.5 * self._slowest_s + 0.05, LEAST_WAIT_S), MOST_WAIT_S)

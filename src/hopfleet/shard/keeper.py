@@ -115,7 +115,7 @@ class Keeper:
         routers.now = now
         if self._unweighed:
             name, part = self._unweighed.popleft()
-            _weigh(identities, name, to_rows(part))
+            self._take_evidence(name, to_rows(part))
         elif self.busy:
             identities.resolve(EFFORT)
             if identities.settled:
@@ -144,7 +144,7 @@ class Keeper:
             if item.table in SHARED and self._job.settings.shards > 1:
                 self._news.append((report.shard, item))
             if item.table in EVIDENCE:
-                _weigh(self._identities, item.table, read_rows(item.rows))
+                self._take_evidence(item.table, read_rows(item.rows))
         self._sightings += [
             each for each in report.sightings.items() if each[0] not in self._sighted
         ]
@@ -154,6 +154,12 @@ class Keeper:
             self.calendar.credit(report.replies)
         if report.traced:
             self._traced.add(report.shard)
+
+    def _take_evidence(self, table: str, rows: Sequence[Row]) -> None:
+        _weigh(self._identities, table, rows)
+        for near, _, _, is_doubt in rows if table == "links" else ():
+            if not is_doubt:
+                self.calendar.routers.passed(near)
 
     def _news_for(self, shard: int, cursor: int) -> tuple[int, list[News]]:
         news: list[News] = []
