@@ -35,9 +35,8 @@ typedef struct { PyObject_HEAD PyObject *slots; double lead_s, queue_lead_s; cha
 
 typedef struct {
     PyObject_HEAD
-    PyObject *interfaces, *pools, *bunches, *gates, *to_serve, *to_review, *strays, *watched;
-    Account *fleet;
-    double unseen, memory_s, least_doubt, until;
+    PyObject *interfaces, *pools, *bunches, *hops, *gates, *to_serve, *to_review, *strays, *watched;
+    double unseen, memory_s, least_doubt, until, replies, answering;
     long long serial;
 } Clerk;
 
@@ -56,6 +55,7 @@ struct Claim {
     long long serial;
     double rank, not_before, delay_s;
     int flags, moves;
+    unsigned char hop_limit;
     Outlook outlook;
 };
 
@@ -269,10 +269,12 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     double doubts[MOST_POOLS + 1] = {o->doubt};
     for (int i = 0; i < o->pooled; i++) doubts[i + 1] = foresee_by_pool(entries, o->pools[i], doubts[i]);
     int routers = entries->count;
+    double unproven = doubts[o->pooled];
     for (int i = 0; i < routers; i++) {
         Entry *entry = &entries->at[i], *other;
         Account *router = entry->account;
         entry->tier = entry->chance < UNLIKELY ? 1 : 2;
+        if (router->allowance_s > router->slot_s) unproven += entry->chance;
         if (router->limited || claim->flags & ALIAS) {
             PyObject *gates = PyObject_CallFunction(clerk->gates, "OO", router, claim->wish);
             if (!gates) return -1;
@@ -296,7 +298,10 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         if (pool->left_out) chance += doubts[i] * pool->left_out / pool->trials;
         entry_of(entries, pool)->chance = fmin(chance, 1);
     }
-    if (o->pooled) entry_of(entries, clerk->fleet)->chance = entry_of(entries, claim->bunch)->chance = 1;
+    if (o->pooled) {
+        entry_of(entries, claim->bunch)->chance = 1;
+        entry_of(entries, (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit))->chance = fmin(unproven, 1);
+    }
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
         entry->cost_s = cost_s(entry->account, entry->chance);
@@ -369,7 +374,7 @@ static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
     if (!PyArg_ParseTuple(args, "O!O!d", &ClientType, &client, &PyList_Type, &wishes, &now)) return NULL;
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(wishes); i++) {
         Claim claim = {PyList_GET_ITEM(wishes, i), client, NULL, clerk->serial++};
-        if (!PyArg_ParseTuple(claim.wish, "OOiOdddO!O!", &id, &vantage, &claim.flags, &bunch, &claim.rank, &hold_s,
+        if (!PyArg_ParseTuple(claim.wish, "OObiOdddO!O!", &id, &vantage, &claim.hop_limit, &claim.flags, &bunch, &claim.rank, &hold_s,
                               &claim.delay_s, &PyTuple_Type, &keys, &PyTuple_Type, &footprint) ||
             read_outlook(clerk, keys, footprint, &claim.outlook) || count_queued(clerk, &claim.outlook, 1))
             return NULL;
@@ -445,21 +450,21 @@ static int hear(Clerk *clerk, Interface *responder, double chance, PyObject *ans
         if (router->host) owe((Account *)router->host, cost_s((Account *)router->host, 1), now);
         router->recent = recent_trials(clerk, router, now) + 1, router->tried_at = now;
     }
-    responder->replies++;
+    clerk->answering += !responder->replies++;
     router->replies++;
-    clerk->fleet->replies++;
+    clerk->replies++;
     if (router->limited && PyList_Append(clerk->watched, answer)) return -1;
     return review_if_due(clerk, router);
 }
 
 static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
-    PyObject *answers, *responder, *vantage, *refused, *at, *keys, *footprint;
+    PyObject *answers, *responder, *vantage, *refused, *keys, *footprint;
     double now;
     if (!PyArg_ParseTuple(args, "O!d", &PyList_Type, &answers, &now)) return NULL;
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(answers); i++) {
         PyObject *answer = PyList_GET_ITEM(answers, i);
         Outlook o;
-        if (!PyArg_ParseTuple(answer, "OOOOO!O!", &responder, &vantage, &refused, &at, &PyTuple_Type, &keys,
+        if (!PyArg_ParseTuple(answer, "OOOO!O!", &responder, &vantage, &refused, &PyTuple_Type, &keys,
                               &PyTuple_Type, &footprint) || read_outlook(clerk, keys, footprint, &o))
             return NULL;
         Entries entries;
@@ -467,7 +472,6 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
         if (responder != Py_None && !(interface = (Interface *)look_up(clerk->interfaces, responder))) return NULL;
         if (learn(clerk, &o, interface, &entries, now)) return NULL;
         for (int j = 0; j < entries.count; j++) tally(entries.at[j].account, entries.at[j].chance, 0);
-        clerk->fleet->trials++;
         if (interface && hear(clerk, interface, entry_of(&entries, interface->router)->chance, answer, now))
             return NULL;
         Py_XDECREF(interface);
@@ -541,7 +545,7 @@ TYPE(Client, plain_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s), NU
      FLAG(Client, gone));
 TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools), OBJECT(Clerk, bunches), OBJECT(Clerk, gates),
      OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, strays), OBJECT(Clerk, watched),
-     OBJECT(Clerk, fleet), NUMBER(Clerk, unseen), NUMBER(Clerk, memory_s), NUMBER(Clerk, least_doubt),
+     OBJECT(Clerk, hops), NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen), NUMBER(Clerk, memory_s), NUMBER(Clerk, least_doubt),
      NUMBER(Clerk, until));
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL, -1};

@@ -57,7 +57,9 @@ class Clerk:
     interfaces: dict[Address, Interface]
     pools: dict[Hashable, Pool]
     bunches: dict[int, Account]
-    fleet: Account  # charged for every probe that may draw an error
+    hops: list[Account]  # by hop limit; charged for routers that are unknown or on an allowance
+    replies: float
+    answering: float  # interfaces
     gates: Callable[[Any, Claim], list[Account]]  # further accounts to charge beside a router
     unseen: float
     memory_s: float

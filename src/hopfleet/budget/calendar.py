@@ -1,7 +1,7 @@
 """The fleet's one calendar: every shard's probes get their slots here."""
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 from hopfleet.budget import pools
@@ -18,20 +18,20 @@ from hopfleet.core.probes import LATEST_SEND_S
 SERVE_S = 0.005  # between two looks at the queues
 SILENT_S = 3.0  # after which a shard's claims are void
 
-# Until aliases are resolved, replies understate what any one router gets. So the whole fleet starts
-# at one router's rate, and gains this part of it with each reply.
-FLEET_PART_PER_REPLY = 0.01
-# Alias probes seek out the very interfaces that are not yet tied together. All of them get one
-# router's rate, and as much again for so many known addresses.
-ADDRESSES_PER_ALIAS_RATE = 150
+# In a small network, all that answers at one hop may be one router that nothing gives away. So the
+# probes of one hop limit get one router's rate, for every so many interfaces that have answered.
+# Alias probes, which seek out the very interfaces that are not yet tied together, likewise.
+INTERFACES_PER_RATE = 200
+ALIAS_RATES = 1.6  # they are few at any one router, and cost it no token but for one
 ECHO_PART = 0.08  # of its rate, for each address that a router is known or thought to have
-MOST_REMEMBERED, MOST_REMEMBERED_IN_ALL = 12, 1_000  # of the last round's replies
+MOST_REMEMBERED = 12  # of an interface's replies in the last round
 
 # Probes of one bunch may all reach one router, whatever their footprints say. They get this part
 # of a router's rate, which fits beside that router's own slots.
 BUNCH_PART = 0.6
 
 LOSS_MEMORY = 2_000  # replies
+REFUSING = 0.5  # of its replies, from which on a router may refuse any probe
 
 
 class _Shard(Client):
@@ -47,16 +47,17 @@ class Calendar:
 
     def __init__(self, job: Job, epoch: int, now: float) -> None:
         self.routers = Routers(job, now)
-        self.counters: Counter[str] = Counter()
         self.limits_changed: list[LimitRow] = []
         self._epoch = epoch
         self._shards: dict[int, _Shard] = {}
         self._pools = pools.Pools(self.routers.usual.reserve, now)
-        self._aliasing = Account()
+        self._aliasing, self._paced_for = Account(), -1.0
         self._served_at = self._lead_s = 0.0
-        self._loss, self._loss_at, self._remembered = 0.0, 0.0, 0
+        self._loss = self._loss_at = 0.0
+        self._remembered = 0
         self._clerk = clerk = Clerk()
-        clerk.interfaces, clerk.pools, clerk.fleet = self.routers, self._pools, Account()
+        clerk.interfaces, clerk.pools = self.routers, self._pools
+        clerk.hops = [Account() for _ in range(256)]
         clerk.bunches = defaultdict(self._new_bunch)
         clerk.gates = self._gates
         clerk.unseen, clerk.memory_s = pools.UNSEEN, pools.MEMORY_S
@@ -66,6 +67,7 @@ class Calendar:
     def revise(self, job: Job) -> None:
         self.routers.revise(job)
         self._pools.revise(self.routers.usual.reserve)
+        self._paced_for = -1.0
         for bunch in self._clerk.bunches.values():
             bunch.slot_s = self._new_bunch().slot_s
 
@@ -75,12 +77,12 @@ class Calendar:
             router = self.routers[address].router
             router.remembered += min(count, MOST_REMEMBERED)
             self.routers.review(router)
-        self._remembered = min(sum(replies.values()), MOST_REMEMBERED_IN_ALL)
+        self._remembered = len(replies)
 
     def credit(self, replies: Mapping[Address, int]) -> None:
         """Count replies that came under an earlier calendar of this round."""
+        self._clerk.answering += sum(not self.routers[address].replies for address in replies)
         self.routers.credit(replies)
-        self._remembered += sum(replies.values())
 
     def restore(self, rows: Iterable[LimitRow]) -> None:
         """Limits that were learned before. The last row of an address and kind stands."""
@@ -134,7 +136,7 @@ class Calendar:
         self._clerk.serve(now)
 
     def _settle(self, booking: Booking, now: float) -> None:
-        clerk, fleet, usual = self._clerk, self._clerk.fleet, self.routers.usual
+        clerk = self._clerk
         for miss in booking.misses:
             self._miss(miss, now)
         for a, b in booking.siblings:
@@ -143,17 +145,17 @@ class Calendar:
         for pool, interface, weight, level in clerk.strays:
             router = interface.router
             pool.learn(router.face, weight, self._price(router, now), is_narrow=not level)
-        for address, vantage, refused, at, _, _ in clerk.watched:
+        for address, vantage, refused, _, _ in clerk.watched:
             assert address
-            self._hear(self._router(address), at, vantage, refused, now)
+            self._hear(self._router(address), vantage, refused)
         clerk.strays.clear()
         clerk.watched.clear()
-        answered = (fleet.replies + 1) / (fleet.trials + 1)
-        gain = 1 + FLEET_PART_PER_REPLY * (fleet.replies + self._remembered)
-        fleet.slot_s = answered * usual.slot_s / gain
-        self._aliasing.slot_s = usual.slot_s / max(
-            len(self.routers) / ADDRESSES_PER_ALIAS_RATE, 1.5
-        )
+        known = max(clerk.answering, self._remembered, INTERFACES_PER_RATE)
+        if known > 1.02 * self._paced_for:
+            self._paced_for, slot_s = known, self.routers.usual.slot_s * INTERFACES_PER_RATE / known
+            for account in clerk.hops:
+                account.slot_s = slot_s
+            self._aliasing.slot_s = slot_s / ALIAS_RATES
 
     def _price(self, router: Router, now: float) -> float:
         """What a surprise at a router counts for. The more of its reserve is used, the more, since
@@ -171,7 +173,7 @@ class Calendar:
         return self.routers[address].router
 
     def _gates(self, router: Router, claim: Claim) -> list[Account]:
-        _, vantage, flags, *_, in_pools, _ = claim
+        _, vantage, _, flags, *_, in_pools, _ = claim
         gates = [self._aliasing] if flags & ALIAS else []
         if not in_pools:
             router = router.whole
@@ -179,8 +181,11 @@ class Calendar:
             part = 1.0 if router.name else ECHO_PART * (len(router.addresses) + len(router.hosted))
             echoes.slot_s = router.pace.slot_s / min(part, 1.0)
             return [*gates, echoes]
-        for kind, limit in router.limits.learned.items() if router.limits else ():
-            if kind is Kind.SOURCE or (kind is Kind.UNREACHABLES and flags & BEYOND):
+        if (limits := router.limits) is None:
+            return gates
+        may_be_refused = flags & BEYOND or limits.refusing > REFUSING
+        for kind, limit in limits.learned.items():
+            if kind is Kind.SOURCE or (kind is Kind.UNREACHABLES and may_be_refused):
                 key = (kind, vantage) if kind is Kind.SOURCE else kind
                 gates.append(router.gates.get(key) or router.gates.setdefault(key, Account()))
                 self.routers.set_pace(gates[-1], self.routers.learned(limit.rate))
@@ -193,22 +198,22 @@ class Calendar:
         return router.limits
 
     def _miss(self, miss: Miss, now: float) -> None:
-        address, _, refused, at = miss
-        self.counters["lost_replies"] += 1
-        replies = self._clerk.fleet.replies
+        address, refused, at = miss
+        replies = self._clerk.replies
         self._loss *= math.exp((self._loss_at - replies) / LOSS_MEMORY)
         self._loss_at = replies
         limits = self._limits_of(router := self._router(address))
-        if limits is None or not limits.in_question:  # each router once, or a tight one would count
+        # Each router counts once, or a tight one would make loss seem usual.
+        if refused is not None and not (limits and limits.in_question):
             self._loss += 1 / LOSS_MEMORY
         if limits and limits.miss(at, refused, self._loss, now + self._lead_s):
             self._impose(router)
 
-    def _hear(self, router: Router, at: float, vantage: int, refused: bool, now: float) -> None:
+    def _hear(self, router: Router, vantage: int, refused: bool) -> None:
         limits = router.limits
         if limits is None:
             return
-        limits.hear(at, vantage, refused)
+        limits.hear(refused)
         if not limits.in_question:
             router.limits, router.limited = None, False
             return
@@ -218,7 +223,7 @@ class Calendar:
             for kind in limits.learned
         }
         binding = [kind for kind, account in accounts.items() if account and account.waiting]
-        if limits.relax(binding, now + self._lead_s):
+        if limits.relax(binding):
             self._impose(router)
 
     def _impose(self, router: Router) -> None:

@@ -24,7 +24,7 @@ PLACING_S, PLACING_REPLIES = 8.0, 300  # after which an interface has found its 
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
 
 # A learned limit has no known burst, and an overrun there costs only a repeat.
-LEARNED_BURST, LEARNED_NATS = 4, 3.0
+LEARNED_BURST, LEARNED_NATS = 2, 4.0
 
 
 class Router(Account):
@@ -180,7 +180,7 @@ class Routers(dict[Address, Interface]):
         self.set_pace(router, full)
 
     def learned(self, rate: float) -> Pace:
-        return pace(Budget(math.floor(rate), LEARNED_BURST), self._share, LEARNED_NATS)
+        return pace(Budget(rate, LEARNED_BURST), self._share, LEARNED_NATS)
 
     def set_pace(self, account: Account, full: Pace) -> None:
         account.slot_s = full.slot_s

@@ -17,12 +17,13 @@ LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it 
 Pools: TypeAlias = tuple[bytes | int, ...]  # the narrowest first
 Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
 
-# id, vantage, flags, bunch, rank, how long until its agent can be told, its delay to the router
-Claim: TypeAlias = tuple[int, int, int, int, float, float, float, Pools, Chances]
-# who spent an error on a probe, its vantage, whether that was an Unreachable, its slot
-Answer: TypeAlias = tuple[Address | None, int, bool, float, Pools, Chances]
-# The same four, of a probe that drew nothing although its repeat did.
-Miss: TypeAlias = tuple[Address, int, bool, float]
+# id, vantage, hop limit, flags, bunch, rank, the time to tell its agent, its delay to the router
+Claim: TypeAlias = tuple[int, int, int, int, int, float, float, float, Pools, Chances]
+# who spent an error on a probe, its vantage, and whether that was an Unreachable
+Answer: TypeAlias = tuple[Address | None, int, bool, Pools, Chances]
+# who answered the twin of a probe that drew nothing, whether with an Unreachable, and its slot.
+# Or who was sure to answer such a probe, and None.
+Miss: TypeAlias = tuple[Address, bool | None, float]
 
 
 class Booking(msgspec.Struct, array_like=True):

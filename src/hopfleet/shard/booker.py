@@ -43,8 +43,8 @@ class Booker:
             self._asked_at = now
             leads = self.lead_s, self.lead_s + self._gap_s + notice_s
             head = self._shard, self._epoch, self._calendar, self._serial
-            told = self.answers[:MOST_ROWS], self.misses, self.siblings
-            self._open = Booking(*head, *leads, claims, *told)
+            answers = self.answers[:MOST_ROWS]
+            self._open = Booking(*head, *leads, claims, answers, self.misses, self.siblings)
             self.misses, self.siblings = [], []
             del self.answers[:MOST_ROWS]
         del self.answers[:-MOST_UNTOLD]

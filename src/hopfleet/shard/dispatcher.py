@@ -35,6 +35,7 @@ GRACE_S = 10.0  # that a probe waits for an absent agent
 # show that a probe cost nothing.
 LATE_S = 3.3
 LATE_MEMORY_S = 20.0
+SURE = 0.85
 
 ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
 
@@ -134,7 +135,7 @@ class Dispatcher:
             self.tasks.resolve(heapq.heappop(self._sleepers)[2], None)
         while self._silent and self._silent[0].slot < now - LATE_S:
             if not (request := self._silent.popleft()).told:
-                self._tell(request, None, False)
+                self._tell_silence(request)
         if now >= self._forget_at:
             self._forget_at = now + LATE_MEMORY_S
             self._unanswered = ({}, self._unanswered[0])
@@ -200,7 +201,7 @@ class Dispatcher:
             elif desk.is_alive(vantage):
                 self._claimed[claim := next(self._order)] = request
                 hop = request.hop_limit
-                order = claim, vantage, request.flags, _bunch(flow, hop) % BUNCHES, flow.rank
+                order = claim, vantage, hop, request.flags, _bunch(flow, hop) % BUNCHES, flow.rank
                 timing = desk.notice_s(vantage, booked_at), delay_s(flow, hop, footprint)
                 claims.append((*order, *timing, request.pools, footprint))
             elif request.flags & ALIAS or self._is_lost(vantage):
@@ -247,13 +248,20 @@ class Dispatcher:
         waited_s = max(request.wait_s, self.gauges.wait_s)
         if (router := _spender(request.flow, twin)) and twin.rtt_ms < 1000 * waited_s:
             refused, slot = twin.outcome is Outcome.UNREACHABLE, self._on_calendar(request.slot)
-            self.booker.misses.append((router, request.flow.vantage, refused, slot))
+            self.booker.misses.append((router, refused, slot))
+
+    def _tell_silence(self, request: Request) -> None:
+        self._tell(request, None, False)
+        for address, chance in request.footprint if request.pools else ():
+            is_sure = chance >= SURE and not request.flags & ALIAS
+            if address and is_sure and self.gauges.heard_at[request.flow.vantage] > request.slot:
+                self.booker.misses.append((address, None, self._on_calendar(request.slot)))
 
     def _tell(self, request: Request, router: Address | None, refused: bool) -> None:
         request.told = True
         if request.pools:
-            sent = request.flow.vantage, refused, self._on_calendar(request.slot)
-            self.booker.answers.append((router, *sent, request.pools, request.footprint))
+            answer = router, request.flow.vantage, refused, request.pools, request.footprint
+            self.booker.answers.append(answer)
 
     def _on_calendar(self, time: float) -> float:
         return time - offset_s if (offset_s := self.booker.offset_s) is not None else 0.0

@@ -28,7 +28,7 @@ class Gauges:
         self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
         self._delays: dict[tuple[int, Address | None] | int, float] = {}  # by router, or by hop
         self._unheard = [0] * vantages  # probes since each one's last reply
-        self._heard_at = [0.0] * vantages
+        self.heard_at = [0.0] * vantages
         self._slowest_s = 0.0
         self._timed = 0
 
@@ -66,14 +66,14 @@ class Gauges:
 
     def deaf(self, now: float) -> list[int]:
         counts = enumerate(self._unheard)
-        return [v for v, n in counts if n > DEAF_PROBES and self._heard_at[v] < now - DEAF_S]
+        return [v for v, n in counts if n > DEAF_PROBES and self.heard_at[v] < now - DEAF_S]
 
     def take(self, flow: Flow, result: Result, router: Address | None, now: float) -> None:
         vantage = flow.vantage
         if result.outcome is Outcome.UNANSWERED:
             self._unheard[vantage] += 1
             return
-        self._unheard[vantage], self._heard_at[vantage] = 0, now
+        self._unheard[vantage], self.heard_at[vantage] = 0, now
         if router is None:
             return
         self.count(router, vantage)
