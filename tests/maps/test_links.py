@@ -47,11 +47,17 @@ def test_ends_that_never_answered_at_the_same_time_may_span_a_route_change(tmp_p
     assert verdicts(sketch, tmp_path) == {(1, 2, 0): "unconfirmed"}
 
 
-def test_behind_a_per_packet_balancer_a_link_needs_one_steady_end(tmp_path):
-    sketch = traces(Sketch(), *[[1, 2, 4, 6], [1, 3, 5, 6]] * 10)
-    crossed = {(near, far, 0): "per_packet" for near in (2, 3) for far in (4, 5)}
-    proven = dict.fromkeys([(1, 2, 0), (1, 3, 0), (4, 6, 0), (5, 6, 0)])
-    assert verdicts(sketch, tmp_path) == proven | crossed
+def test_a_per_packet_diamond_is_doubtful_until_a_steady_flow_crosses_it(tmp_path):
+    sketch = traces(Sketch(), *[[1, 2, 4, 6, 7], [1, 3, 5, 6, 7]] * 10)
+    traces(traces(sketch, *[[2, 4]] * 10, flow=1), *[[3, 5]] * 4, flow=2)
+    inside = [(1, 2), (1, 3), (2, 5), (3, 4), (3, 5), (4, 6), (5, 6)]
+    doubted = {(*pair, 0): "per_packet" for pair in inside}
+    assert verdicts(sketch, tmp_path) == doubted | {(2, 4, 0): None, (6, 7, 0): None}
+
+
+def test_one_end_cannot_repeat_for_both(tmp_path):
+    sketch = traces(Sketch(), [1, 2], *[[1]] * 30)
+    assert verdicts(sketch, tmp_path) == {(1, 2, 0): "unconfirmed"}
 
 
 def test_a_planners_verdict_is_withdrawn_when_its_flow_turns_out_to_waver(tmp_path):

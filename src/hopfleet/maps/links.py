@@ -47,17 +47,22 @@ def judge(
     proven = certain | likely & ~shortcut
     proven |= test(links.imply, adjacent & ~proven & ~expired & (noted | ~scrambled), wavers)
 
-    # Where a router is known to answer before the far end, it may be the one that was not heard.
-    preceded, limited = np.zeros((2, len(book)), bool)
-    preceded[far[adjacent & proven]] = True
-    limited[far[adjacent & proven & rules.is_limited(lost, asked_again)[near]]] = True
-    silent = (seen.silences >= rules.silences_needed(preceded[far])) | noted & ~shortcut
+    def is_preceded(chosen: Array) -> Array:
+        """Whether a router of these links answers in the gap, and may be what went unheard."""
+        least = np.full(len(book), gap.max(initial=0))
+        np.minimum.at(least, far[chosen], gap[chosen])
+        preceded: Array = least[far] < gap
+        return preceded
+
+    limited = is_preceded(named & proven & rules.is_limited(lost, asked_again)[near])
+    silent = seen.silences >= rules.silences_needed(is_preceded(named & proven))
+    silent |= noted & ~shortcut
 
     doubts = [
         ("per_packet", ~proven & (scrambled | wavers & named & ~expired)),
         ("expired", ~proven & expired),
         ("unconfirmed", ~proven & named | (gap > 0) & ~silent),
-        ("rate_limited", (gap > 0) & limited[far]),
+        ("rate_limited", limited),
         ("shared_address", ~named),
         ("same_router", router[near] == router[far]),
     ]

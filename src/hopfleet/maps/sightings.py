@@ -27,7 +27,7 @@ class Sightings(NamedTuple):
     key: Array  # link_key
     repeats: Array
     silences: Array  # the fewest unanswered probes at a hop between its ends
-    scrambled: Array  # neither end was steady, and one had several responders
+    scrambled: Array  # an end had several responders
     expired: Array  # the far end got a packet whose hop limit had run out
 
 
@@ -100,8 +100,7 @@ class _Hops:
         self.until = np.maximum.reduceat(ids[runs + lengths - 1], firsts)
         self.responders = np.bincount(self.reply_hop, minlength=len(starts))
         self.first_reply = self.responders.cumsum() - self.responders
-        longest_run = np.maximum.reduceat(lengths, firsts)
-        self.repeats = rules.repeats(longest_run, self.responders[self.reply_hop])
+        self.longest_run = np.maximum.reduceat(lengths, firsts)
 
     def hidden(self) -> Array:
         """The hops at which a router forwarded the expired probe, and the next one answered."""
@@ -121,9 +120,7 @@ class _Hops:
         owners, between = spans(near[gaps] + 1, far[gaps])
         silences[gaps] = np.minimum.reduceat(unheard[between], run_starts(owners))
         silent_until[gaps] = np.maximum.reduceat(self.last_id[between], run_starts(owners))
-        wavers = self.responders > 1
-        unsteady = wavers | (self.unanswered > 0)
-        scrambled = unsteady[near] & unsteady[far] & (wavers[near] | wavers[far])
+        scrambled = (self.responders[near] > 1) | (self.responders[far] > 1)
 
         # Every responder at the near hop, with every one at the far hop.
         pair, a = self._replies(near)
@@ -135,9 +132,10 @@ class _Hops:
         # Otherwise the route may have changed between the two, or the vantage gone deaf.
         overlap = (self.since[a] < self.until[b]) & (self.since[b] < self.until[a])
         still_heard = np.maximum(self.until[a], self.until[b]) > silent_until[pair]
+        counts = overlap & ~scrambled[pair] & ~self.expired[b]
         return Sightings(
             key=link_key(self.responder[a], self.responder[b], (far - near - 1)[pair]),
-            repeats=(self.repeats[a] + self.repeats[b]) * (overlap & ~self.expired[b]),
+            repeats=rules.repeats(self.longest_run[a], self.longest_run[b]) * counts,
             silences=silences[pair] * still_heard,
             scrambled=scrambled[pair],
             expired=self.expired[b],

@@ -33,27 +33,18 @@ class _Sighting(NamedTuple):
 
 @dataclass(slots=True, eq=False)
 class _End:
-    """The answers of one flow at one hop."""
+    """How steadily one address has answered one flow at one hop."""
 
     address: Address
     hop: int
-    responders: int = 1
     run: int = 1
     longest_run: int = 1
-    recurred: bool = False
     unanswered: int = 0
 
-    @property
-    def repeats(self) -> int:
-        return int(rules.repeats(self.longest_run, self.responders))
-
     def take(self, responder: Address | None) -> None:
-        same = responder == self.address
-        self.run = self.run + 1 if same else 0
+        self.run = self.run + 1 if responder == self.address else 0
         self.longest_run = max(self.longest_run, self.run)
-        self.recurred |= same
         self.unanswered += responder is None
-        self.responders += not same and responder is not None
 
 
 class Proving:
@@ -66,6 +57,7 @@ class Proving:
         self.wavering: set[Address] = set()  # the ends of pairs that were ever doubted
         self._prober = prober
         self._wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
+        self._nearest: dict[Address, tuple[int, Address]] = {}  # the least gap before each, and who
         self._running: dict[Pair, Task[bool]] = {}
         self._failed_from: dict[Pair, set[int]] = {}
         self._failures: Counter[Pair] = Counter()
@@ -107,8 +99,7 @@ class Proving:
         """A true link may first be seen from behind a per-packet balancer, so other vantages get
         their turn. A false one is seen again and again, so they get it ever more rarely."""
         if {(vantage, pair[0]), (vantage, pair[1])} <= self._wavering_from:
-            if pair not in self.doubted:
-                self._doubt(pair)
+            self._doubt(pair)
             return False
         if pair not in self._failures:
             return True
@@ -180,9 +171,9 @@ class Proving:
         asked afterwards, which shows that the vantage still hears."""
         if not sighting.silent_hops:
             return True
-        before = sorted(self.links.nears.get(pair[1], ()))
-        more = rules.silences_needed(suspect=bool(before)) - 1
-        unheard: Footprint = [(before[0], 0.5), (None, 0.5)] if before else [(None, 0.9)]
+        gap, before = self._nearest.get(pair[1], (pair[2], None))
+        more = rules.silences_needed(suspect=gap < pair[2]) - 1
+        unheard: Footprint = [(before, 0.5), (None, 0.5)] if gap < pair[2] else [(None, 0.9)]
         for times in (1, more - 1):
             asked = [
                 self._prober.probe(
@@ -200,38 +191,39 @@ class Proving:
 
     async def _ends_repeat(self, pair: Pair, sighting: _Sighting, tainted: bool) -> bool:
         """Asks one end at a time: a balancer that takes turns would answer alternating probes
-        consistently. Both must recur, which rules out a route change between the first two."""
+        consistently."""
+        flow, vain_turns = sighting.flow, 0
         near = _End(pair[0], sighting.near_hop)
         far = _End(pair[1], sighting.near_hop + pair[2] + 1)
-        cool, hot = sorted((near, far), key=lambda end: self._prober.heat(end.address))
-        heat = self._prober.heat(hot.address)
-        is_spared = heat > max(constants.SPARED_HEAT, 2 * self._prober.heat(cool.address))
-        first_asked = {hot: 1 if is_spared else rules.REPEATS // 2}
-        first_asked[cool] = rules.REPEATS - first_asked[hot]
-        vain_turns = 0
-        for _ in range(constants.PROOF_TURNS):
+        for turn in range(constants.PROOF_TURNS):
             needed = rules.repeats_needed(tainted or self._is_suspect(pair))
-            steady = [end for end in (cool, hot) if end.responders == 1]
-            if not steady or vain_turns == constants.VAIN_TURNS:
-                break
-            if lacking := [end for end in (cool, hot) if not end.recurred]:
-                end = lacking[0]
-                times = first_asked[end] if end in steady else rules.REPEATS
-            elif near.repeats + far.repeats < needed:
-                end = min(steady, key=attrgetter("unanswered"))
-                times = needed - (near if end is far else far).repeats - (end.run - 1)
-            else:
+            if rules.repeats(near.longest_run, far.longest_run) >= needed:
                 return True
-            heard = await self._repeat(sighting.flow, end, min(times, rules.SUSPECT_REPEATS // 2))
-            vain_turns += not heard
-            for other in heard - {end.address}:
-                self._wavering_from |= {(sighting.flow.vantage, a) for a in (other, end.address)}
-                crossed = (other, *pair[1:]) if end is near else (pair[0], other, pair[2])
-                if crossed not in self.doubted:
-                    self._doubt(crossed)
-            if end.responders > 1 and pair not in self.doubted:
-                self._doubt(pair)
+            # Most impostors fall at the first few repeats.
+            end, times = self._next_turn(near, far, rules.REPEATS if turn < 2 else needed)
+            if times <= 0:
+                continue
+            heard = await self._repeat(flow, end, times)
+            if others := heard - {end.address}:
+                self._wavering_from |= {(flow.vantage, each) for each in (end.address, *others)}
+                for each in end.address, *sorted(others):
+                    self._doubt((each, *pair[1:]) if end is near else (pair[0], each, pair[2]))
+                break
+            if (vain_turns := vain_turns + (not heard)) == constants.VAIN_TURNS:
+                break
         return False
+
+    def _next_turn(self, near: _End, far: _End, needed: int) -> tuple[_End, int]:
+        """Which end to ask, and how often. One that is hot, or loses replies, is spared."""
+        heat = {end: self._prober.heat(end.address) for end in (near, far)}
+        willing, spared = sorted(heat, key=lambda end: (end.unanswered, heat[end]))
+        is_hot = heat[spared] > max(constants.SPARED_HEAT, 2 * heat[willing])
+        share = rules.fewest_repeats(needed) if is_hot or spared.unanswered else needed // 2
+        rest = max(needed - max(share, spared.longest_run - 1), rules.fewest_repeats(needed))
+        end, repeats = (willing, rest) if willing.longest_run <= rest else (spared, share)
+        if end.longest_run > repeats:
+            return end, 0
+        return end, min(repeats + 1 - end.run, rules.SUSPECT_REPEATS // 2)
 
     async def _repeat(self, flow: Flow, end: _End, times: int) -> set[Address]:
         wavers = (flow.vantage, end.address) in self._wavering_from
@@ -245,8 +237,9 @@ class Proving:
         return {result.responder for result in results if result.responder}
 
     def _doubt(self, pair: Pair) -> None:
-        self._prober.note("links", *pair, True)
-        self._add_doubted(pair)
+        if pair not in self.doubted and pair[0] != pair[1]:
+            self._prober.note("links", *pair, True)
+            self._add_doubted(pair)
 
     def _add_doubted(self, pair: Pair) -> None:
         if pair not in self.proven:
@@ -260,6 +253,8 @@ class Proving:
         self.proven.add(pair)
         self.doubted.discard(pair)
         near, far, gap = pair
+        if far not in self._nearest or gap < self._nearest[far][0]:
+            self._nearest[far] = gap, near
         if not gap:
             self.links.add(near, far)
             for shortcut in self.links.shortcuts_past(near, far):

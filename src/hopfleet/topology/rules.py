@@ -1,8 +1,8 @@
 """When two hops of one flow are a link, and when the hops between them are silent.
 
 Two answers can pose as a link if their probes took different paths, through a route change or a
-per-packet balancer. They cannot if one of the hops has the same answer on every path. So both
-are asked again, and each repeated answer halves the odds of an impostor.
+per-packet balancer. Then no packet meets both, so one of the two changes at least every other time
+that they are asked again. Each repeat without a change about halves the odds of an impostor.
 """
 
 import math
@@ -17,6 +17,7 @@ Value: TypeAlias = Any  # one number or truth value, or a NumPy array of them
 # Most pairs are true, and most false ones become suspect through their neighbours. A suspect pair
 # is often false, and a large round has tens of thousands. See journal/proving-links.md.
 REPEATS, SUSPECT_REPEATS = 6, 18
+LOPSIDED = 4  # lets a hot end give only 1 and 4 of those
 
 # Unanswered probes that make a hop silent. It is suspect where a router is known to answer.
 SILENCES, SUSPECT_SILENCES = 4, 10
@@ -48,10 +49,19 @@ def arrived_expired(outcome: Value, quoted_hop_limit: Value) -> Value:
     return (outcome == _TIME_EXCEEDED) & (quoted_hop_limit == 0)
 
 
-def repeats(longest_run: Value, responders: Value) -> Value:
-    """What one end adds to the proof. Only an unbroken run of answers counts, since a probe that
-    goes unanswered may have met a silent router on another branch."""
-    return (longest_run - 1) * (responders == 1)
+def repeats(near_run: Value, far_run: Value) -> Value:
+    """The weight of the longest unbroken runs of one answer at the two ends, where neither has had
+    another. A probe that goes unanswered breaks a run: it may have met a silent branch.
+
+    One end cannot stand in for the other without limit, or a rare branch would pass at that other.
+    """
+    fewer = np.minimum(near_run, far_run) - 1
+    return np.minimum(near_run + far_run - 2, (LOPSIDED * fewer + 2) * (fewer > 0))
+
+
+def fewest_repeats(needed: int) -> int:
+    """At either end."""
+    return math.ceil((needed - 2) / LOPSIDED)
 
 
 def repeats_needed(suspect: Value) -> Value:
