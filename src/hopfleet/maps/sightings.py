@@ -27,7 +27,7 @@ class Sightings(NamedTuple):
     key: Array  # link_key
     repeats: Array
     silences: Array  # the fewest unanswered probes at a hop between its ends
-    scrambled: Array  # an end had several responders
+    scrambled: Array  # neither end was steady, and one had several responders
     expired: Array  # the far end got a packet whose hop limit had run out
 
 
@@ -120,7 +120,9 @@ class _Hops:
         owners, between = spans(near[gaps] + 1, far[gaps])
         silences[gaps] = np.minimum.reduceat(unheard[between], run_starts(owners))
         silent_until[gaps] = np.maximum.reduceat(self.last_id[between], run_starts(owners))
-        scrambled = (self.responders[near] > 1) | (self.responders[far] > 1)
+        wavers = (self.responders[near] > 1) | (self.responders[far] > 1)
+        unsteady = (self.responders > 1) | (self.unanswered > 0)
+        scrambled = wavers & unsteady[near] & unsteady[far]
 
         # Every responder at the near hop, with every one at the far hop.
         pair, a = self._replies(near)
@@ -132,7 +134,7 @@ class _Hops:
         # Otherwise the route may have changed between the two, or the vantage gone deaf.
         overlap = (self.since[a] < self.until[b]) & (self.since[b] < self.until[a])
         still_heard = np.maximum(self.until[a], self.until[b]) > silent_until[pair]
-        counts = overlap & ~scrambled[pair] & ~self.expired[b]
+        counts = overlap & ~wavers[pair] & ~self.expired[b]
         return Sightings(
             key=link_key(self.responder[a], self.responder[b], (far - near - 1)[pair]),
             repeats=rules.repeats(self.longest_run[a], self.longest_run[b]) * counts,

@@ -2,7 +2,8 @@
 
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
+from itertools import product
 from operator import attrgetter
 from typing import NamedTuple, TypeAlias
 
@@ -40,11 +41,14 @@ class _End:
     run: int = 1
     longest_run: int = 1
     unanswered: int = 0
+    others: list[Address] = field(default_factory=list)
 
     def take(self, responder: Address | None) -> None:
         self.run = self.run + 1 if responder == self.address else 0
         self.longest_run = max(self.longest_run, self.run)
         self.unanswered += responder is None
+        if responder and responder != self.address and responder not in self.others:
+            self.others.append(responder)
 
 
 class Proving:
@@ -203,13 +207,13 @@ class Proving:
             end, times = self._next_turn(near, far, rules.REPEATS if turn < 2 else needed)
             if times <= 0:
                 continue
-            heard = await self._repeat(flow, end, times)
-            if others := heard - {end.address}:
-                self._wavering_from |= {(flow.vantage, each) for each in (end.address, *others)}
-                for each in end.address, *sorted(others):
-                    self._doubt((each, *pair[1:]) if end is near else (pair[0], each, pair[2]))
+            vain_turns += not await self._repeat(flow, end, times)
+            if end.others:
+                if not turn:  # whether the other end changes too tells a fork from a diamond
+                    await self._repeat(flow, far if end is near else near, rules.REPEATS // 2)
+                self._doubt_all(flow.vantage, near, far)
                 break
-            if (vain_turns := vain_turns + (not heard)) == constants.VAIN_TURNS:
+            if vain_turns == constants.VAIN_TURNS:
                 break
         return False
 
@@ -225,7 +229,8 @@ class Proving:
             return end, 0
         return end, min(repeats + 1 - end.run, rules.SUSPECT_REPEATS // 2)
 
-    async def _repeat(self, flow: Flow, end: _End, times: int) -> set[Address]:
+    async def _repeat(self, flow: Flow, end: _End, times: int) -> bool:
+        """Whether anyone answered."""
         wavers = (flow.vantage, end.address) in self._wavering_from
         footprint = [(end.address, 0.5 if wavers else 0.98)]
         like = "prove", "wavering" if wavers else "again"
@@ -234,7 +239,14 @@ class Proving:
         results = [result for future in asked if (result := await future)]
         for result in sorted(results, key=attrgetter("id")):
             end.take(result.responder)
-        return {result.responder for result in results if result.responder}
+        return any(result.responder for result in results)
+
+    def _doubt_all(self, vantage: int, near: _End, far: _End) -> None:
+        nears, fars = [near.address, *near.others], [far.address, *far.others]
+        for answers in nears, fars:
+            self._wavering_from.update((vantage, each) for each in answers if len(answers) > 1)
+        for ends in product(nears, fars):
+            self._doubt((*ends, far.hop - near.hop - 1))
 
     def _doubt(self, pair: Pair) -> None:
         if pair not in self.doubted and pair[0] != pair[1]:
