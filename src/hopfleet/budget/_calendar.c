@@ -12,6 +12,7 @@
 #define CALIBRATING_REPLIES 50
 #define ROUNDING_S 1e-7
 enum { MOST_NAMED = 16, MOST_POOLS = 4, MOST_ENTRIES = 128, MOST_WINDOWS = 5, MOVES_PER_TURN = 256 };
+enum { MOST_SENT = 1 << 18 };
 enum { LIVE = 1, ALIAS = 2 };
 
 typedef struct { double start, end; } Span;
@@ -31,7 +32,7 @@ typedef struct {
 } Account;
 
 typedef struct { PyObject_HEAD PyObject *address; Account *router; double replies, queued; } Interface;
-typedef struct { PyObject_HEAD PyObject *slots; double lead_s, queue_lead_s; char gone; } Client;
+typedef struct { PyObject_HEAD PyObject *slots; Claim **sent; double lead_s, queue_lead_s; char gone; } Client;
 
 typedef struct {
     PyObject_HEAD
@@ -51,8 +52,7 @@ typedef struct {
 struct Claim {
     PyObject *wish;
     Client *client;
-    Account *bunch; /* the clerk keeps it alive */
-    long long serial;
+    long long serial, id, bunch;
     double rank, not_before, delay_s;
     int flags, moves;
     unsigned char hop_limit;
@@ -64,6 +64,10 @@ typedef struct { Entry at[MOST_ENTRIES]; int count; } Entries;
 
 static PyTypeObject AccountType, InterfaceType, ClientType, ClerkType;
 
+/* The library's are calls. */
+static inline double larger(double a, double b) { return a > b ? a : b; }
+static inline double smaller(double a, double b) { return a < b ? a : b; }
+
 static void *grown(void *items, int *room, size_t size) {
     *room = 2 * *room + 2;
     if (!(items = PyMem_Realloc(items, *room * size))) Py_FatalError("out of memory");
@@ -72,7 +76,7 @@ static void *grown(void *items, int *room, size_t size) {
 
 /* Timelines */
 
-static double grain(double at) { return floor(at / GRAIN_S) * GRAIN_S; }
+static double grain(double at) { return (long long)(at / GRAIN_S) * GRAIN_S; }
 
 static int first_span_after(const Account *a, double at) {
     int i = a->taken;
@@ -83,14 +87,14 @@ static int first_span_after(const Account *a, double at) {
 /* When `cost_s` of free time from `at` on would be used up. */
 static double finish(const Account *a, double at, double cost_s) {
     for (int i = first_span_after(a, at); i < a->taken && a->spans[i].start < at + cost_s; i++) {
-        cost_s -= fmax(a->spans[i].start - at, 0);
+        cost_s -= larger(a->spans[i].start - at, 0);
         at = a->spans[i].end;
     }
     return at + cost_s;
 }
 
 static double earliest(const Account *a, double at, double cost_s) {
-    at = fmax(at, a->opens_at);
+    at = larger(at, a->opens_at);
     for (double late_s; (late_s = finish(a, grain(at), cost_s) - (at + cost_s + GRAIN_S)) > ROUNDING_S;)
         at += late_s;
     return at;
@@ -100,10 +104,10 @@ static double earliest(const Account *a, double at, double cost_s) {
 static double take(Account *a, double at, double cost_s, double now) {
     Span span = {at, finish(a, at, cost_s)};
     double end = span.end;
-    int old = first_span_after(a, fmin(now - GRAIN_S, at)), first = first_span_after(a, at), last = first;
+    int old = first_span_after(a, smaller(now - GRAIN_S, at)), first = first_span_after(a, at), last = first;
     for (; last < a->taken && a->spans[last].start <= end; last++) {
-        span.start = fmin(span.start, a->spans[last].start);
-        span.end = fmax(span.end, a->spans[last].end);
+        span.start = smaller(span.start, a->spans[last].start);
+        span.end = larger(span.end, a->spans[last].end);
     }
     if (a->taken == a->span_room) a->spans = grown(a->spans, &a->span_room, sizeof(Span));
     memmove(a->spans, a->spans + old, (first - old) * sizeof(Span));
@@ -116,7 +120,7 @@ static double take(Account *a, double at, double cost_s, double now) {
 static double owed_s(const Account *a, double now) {
     double sum = 0;
     for (int i = first_span_after(a, now); i < a->taken; i++)
-        sum += a->spans[i].end - fmax(a->spans[i].start, now);
+        sum += a->spans[i].end - larger(a->spans[i].start, now);
     return sum;
 }
 
@@ -127,10 +131,10 @@ static void owe(Account *a, double cost_s, double now) {
 /* The larger of a probe's part of the share, and its effective bandwidth at the bucket. */
 static double cost_s(const Account *a, double chance) {
     double cost = chance * a->slot_s;
-    if (a->theta && chance < 1)
-        cost = fmax(cost, log1p(chance * expm1(a->theta)) / a->theta * a->token_s);
+    if (a->theta && cost < a->token_s)
+        cost = larger(cost, log1p(chance * expm1(a->theta)) / a->theta * a->token_s);
     double came_true = a->booked ? a->heard / a->booked : 1;
-    return fmax(cost * fmax(came_true, 1), chance * a->allowance_s * came_true);
+    return larger(cost * larger(came_true, 1), chance * a->allowance_s * came_true);
 }
 
 /* Queues */
@@ -186,20 +190,22 @@ static int read_outlook(Clerk *clerk, PyObject *keys, PyObject *footprint, Outlo
         o->pools[o->pooled++] = (Account *)found;
     }
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(footprint) && o->named < MOST_NAMED; i++) {
-        if (!PyArg_ParseTuple(PyTuple_GET_ITEM(footprint, i), "Od", &address, &chance)) return -1;
+        PyObject *pair = PyTuple_GET_ITEM(footprint, i);
+        if (!(address = PyTuple_GetItem(pair, 0)) || !(found = PyTuple_GetItem(pair, 1))) return -1;
+        if ((chance = PyFloat_AsDouble(found)) < 0 && PyErr_Occurred()) return -1;
         if (address == Py_None || !(chance > 0)) continue;
         if (!(found = look_up(clerk->interfaces, address))) return -1;
         o->footprint[o->named].interface = (Interface *)found;
-        o->footprint[o->named++].chance = fmin(chance, 1);
+        o->footprint[o->named++].chance = smaller(chance, 1);
     }
     for (int i = 0; i < o->named; i++) {
         chance = 0;
         for (int j = i; j < o->named; j++)
             if (o->footprint[j].interface->router == o->footprint[i].interface->router)
                 chance += o->footprint[j].chance;
-        surest = fmax(surest, chance);
+        surest = larger(surest, chance);
     }
-    o->doubt = fmax(1 - surest, clerk->least_doubt);
+    o->doubt = larger(1 - surest, clerk->least_doubt);
     return 0;
 }
 
@@ -219,12 +225,28 @@ static int count_queued(Clerk *clerk, const Outlook *o, int sign) {
     return 0;
 }
 
-static void discard(Claim *claim) {
+static void stop_waiting(Claim *claim) {
     count_queued(NULL, &claim->outlook, -1);
-    release(&claim->outlook);
     Py_DECREF(claim->wish);
     Py_DECREF(claim->client);
+}
+
+static void free_claim(Claim *claim) {
+    if (claim) release(&claim->outlook);
     PyMem_Free(claim);
+}
+
+static void discard(Claim *claim) {
+    stop_waiting(claim);
+    free_claim(claim);
+}
+
+/* A booked claim is kept for its answer, unless a later one needs its place first. */
+static void keep_sent(Client *client, long long id, Claim *claim) {
+    if (!client->sent && !(client->sent = PyMem_Calloc(MOST_SENT, sizeof(Claim *)))) Py_FatalError("out of memory");
+    Claim **place = &client->sent[id & (MOST_SENT - 1)], *before = *place;
+    *place = claim;
+    free_claim(before);
 }
 
 static Entry *entry_of(Entries *entries, Account *account) {
@@ -239,7 +261,7 @@ static Entry *entry_of(Entries *entries, Account *account) {
 static void foresee(Entries *entries, Interface *interface, double chance) {
     Entry *entry = entry_of(entries, interface->router);
     entry->level_chance += chance;
-    entry->chance = fmax(entry->chance, fmin(entry->level_chance, 1));
+    entry->chance = larger(entry->chance, smaller(entry->level_chance, 1));
 }
 
 /* Return the doubt that is left for the wider pools. */
@@ -250,7 +272,7 @@ static double foresee_by_pool(Entries *entries, const Account *pool, double doub
         double share = PyFloat_AS_DOUBLE(PyTuple_GET_ITEM(pair, 1)) / pool->trials;
         foresee(entries, (Interface *)PyTuple_GET_ITEM(pair, 0), doubt * share);
     }
-    return fmin(doubt * (pool->passed + 1) / (pool->trials + 1), 1);
+    return smaller(doubt * (pool->passed + 1) / (pool->trials + 1), 1);
 }
 
 static void foresee_by_planner(Entries *entries, const Outlook *o) {
@@ -260,6 +282,10 @@ static void foresee_by_planner(Entries *entries, const Outlook *o) {
 
 static double recent_trials(const Clerk *clerk, const Account *pool, double now) {
     return pool->recent ? pool->recent * exp((pool->tried_at - now) / clerk->memory_s) : 0;
+}
+
+static Account *bunch(const Clerk *clerk, unsigned long long hash) {
+    return (Account *)PyList_GET_ITEM(clerk->bunches, hash % PyList_GET_SIZE(clerk->bunches));
 }
 
 /* Every account that a claim needs now, and what it costs there. The routers keep them alive. */
@@ -287,7 +313,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         }
         if (router->host && entry->chance) {
             other = entry_of(entries, (Account *)router->host);
-            other->chance = fmin(other->chance + entry->chance, 1), other->tier = 1;
+            other->chance = smaller(other->chance + entry->chance, 1), other->tier = 1;
         }
     }
     for (int i = 0; i < o->pooled; i++) {
@@ -296,11 +322,13 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         /* Like probes may all be wrong at once, so a little doubt weighs more in the narrowest. */
         double chance = unseen * (i ? doubts[i] : sqrt(doubts[i]));
         if (pool->left_out) chance += doubts[i] * pool->left_out / pool->trials;
-        entry_of(entries, pool)->chance = fmin(chance, 1);
+        entry_of(entries, pool)->chance = smaller(chance, 1);
     }
     if (o->pooled) {
-        entry_of(entries, claim->bunch)->chance = 1;
-        entry_of(entries, (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit))->chance = fmin(unproven, 1);
+        /* One vantage's probes toward one prefix: at one hop, and at any, as in a loop. */
+        entry_of(entries, bunch(clerk, claim->bunch))->chance = o->doubt / 2;
+        entry_of(entries, bunch(clerk, claim->bunch + 1 + claim->hop_limit))->chance = 1;
+        entry_of(entries, (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit))->chance = smaller(unproven, 1);
     }
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
@@ -324,7 +352,8 @@ static int commit(Claim *claim, const Entries *entries, double arrival, double n
     PyObject *slot = Py_BuildValue("Od", PyTuple_GET_ITEM(claim->wish, 0), arrival - claim->delay_s);
     int failed = !slot || PyList_Append(claim->client->slots, slot);
     Py_XDECREF(slot);
-    discard(claim);
+    keep_sent(claim->client, claim->id, claim);
+    stop_waiting(claim);
     return -failed;
 }
 
@@ -335,11 +364,11 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
     Entries entries;
     if (price(clerk, claim, now, &entries)) return FAILED;
     Client *client = claim->client;
-    double from = fmax(claim->not_before, now + client->lead_s) + claim->delay_s;
-    double horizon = fmax(from, now + client->queue_lead_s);
+    double from = larger(claim->not_before, now + client->lead_s) + claim->delay_s;
+    double horizon = larger(from, now + client->queue_lead_s);
     if (turn) from = horizon;
     /* One that two busy routers pass back and forth looks ever further ahead. */
-    double limit = fmin(horizon + WINDOW_S * fmin(claim->moves + 1, MOST_WINDOWS), clerk->until);
+    double limit = smaller(horizon + WINDOW_S * smaller(claim->moves + 1, MOST_WINDOWS), clerk->until);
     double arrival = from;
     Entry *blocking = NULL;
     for (int i = 0; i < entries.count; i++) {
@@ -348,7 +377,7 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
         if (!entry->cost_s) continue;
         if (a == turn && (arrival = earliest(a, from, entry->cost_s)) > from + WINDOW_S) {
             enqueue(clerk, a, (Waiter){entry->tier, claim});
-            a->turn_at = now + fmin(arrival - from - WINDOW_S, WINDOW_S);
+            a->turn_at = now + smaller(arrival - from - WINDOW_S, WINDOW_S);
             return STAYS;
         }
         if (a != turn && a->waiting && precedes(a->queue[0], (Waiter){entry->tier, claim}))
@@ -369,17 +398,15 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
 
 static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
     Client *client;
-    PyObject *wishes, *id, *vantage, *bunch, *keys, *footprint;
+    PyObject *wishes, *vantage, *keys, *footprint;
     double now, hold_s;
     if (!PyArg_ParseTuple(args, "O!O!d", &ClientType, &client, &PyList_Type, &wishes, &now)) return NULL;
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(wishes); i++) {
-        Claim claim = {PyList_GET_ITEM(wishes, i), client, NULL, clerk->serial++};
-        if (!PyArg_ParseTuple(claim.wish, "OObiOdddO!O!", &id, &vantage, &claim.hop_limit, &claim.flags, &bunch, &claim.rank, &hold_s,
+        Claim claim = {PyList_GET_ITEM(wishes, i), client, clerk->serial++};
+        if (!PyArg_ParseTuple(claim.wish, "LObiLdddO!O!", &claim.id, &vantage, &claim.hop_limit, &claim.flags, &claim.bunch, &claim.rank, &hold_s,
                               &claim.delay_s, &PyTuple_Type, &keys, &PyTuple_Type, &footprint) ||
             read_outlook(clerk, keys, footprint, &claim.outlook) || count_queued(clerk, &claim.outlook, 1))
             return NULL;
-        if (!(claim.bunch = (Account *)look_up(clerk->bunches, bunch))) return NULL;
-        Py_DECREF(claim.bunch);
         claim.not_before = now + client->lead_s + hold_s;
         size_t size = (char *)&claim.outlook.footprint[claim.outlook.named] - (char *)&claim;
         Claim *kept = PyMem_Malloc(size);
@@ -425,10 +452,8 @@ static int learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries *
     double doubt = o->doubt;
     for (int i = 0; i < o->pooled; i++) {
         Account *pool = o->pools[i];
-        /* The narrowest pool also corrects a chance that was far too low. */
-        double weight = !answered ? 0 : i ? !answered->chance : 1 - 2 * answered->chance;
-        if (weight > 0) {
-            PyObject *stray = Py_BuildValue("OOdi", pool, responder, weight, i);
+        if (answered && !answered->chance) {
+            PyObject *stray = PyTuple_Pack(3, pool, responder, i ? Py_False : Py_True);
             if (!stray || PyList_Append(clerk->strays, stray)) return -1;
             Py_DECREF(stray);
         }
@@ -458,26 +483,28 @@ static int hear(Clerk *clerk, Interface *responder, double chance, PyObject *ans
 }
 
 static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
-    PyObject *answers, *responder, *vantage, *refused, *keys, *footprint;
+    static const Outlook forgotten = {.doubt = 1};
+    Client *client;
+    PyObject *answers, *id, *responder, *vantage, *refused;
     double now;
-    if (!PyArg_ParseTuple(args, "O!d", &PyList_Type, &answers, &now)) return NULL;
+    if (!PyArg_ParseTuple(args, "O!O!d", &ClientType, &client, &PyList_Type, &answers, &now)) return NULL;
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(answers); i++) {
         PyObject *answer = PyList_GET_ITEM(answers, i);
-        Outlook o;
-        if (!PyArg_ParseTuple(answer, "OOOO!O!", &responder, &vantage, &refused, &PyTuple_Type, &keys,
-                              &PyTuple_Type, &footprint) || read_outlook(clerk, keys, footprint, &o))
-            return NULL;
-        Entries entries;
         Interface *interface = NULL;
+        Entries entries;
+        if (!PyArg_UnpackTuple(answer, "answer", 4, 4, &id, &responder, &vantage, &refused)) return NULL;
         if (responder != Py_None && !(interface = (Interface *)look_up(clerk->interfaces, responder))) return NULL;
-        if (learn(clerk, &o, interface, &entries, now)) return NULL;
+        long long number = PyLong_AsLongLong(id);
+        Claim *claim = client->sent ? client->sent[number & (MOST_SENT - 1)] : NULL;
+        if (claim && claim->id != number) claim = NULL;
+        if (learn(clerk, claim ? &claim->outlook : &forgotten, interface, &entries, now)) return NULL;
         for (int j = 0; j < entries.count; j++) tally(entries.at[j].account, entries.at[j].chance, 0);
         if (interface && hear(clerk, interface, entry_of(&entries, interface->router)->chance, answer, now))
             return NULL;
         Py_XDECREF(interface);
-        release(&o);
+        if (claim) keep_sent(client, number, NULL);
     }
-    Py_RETURN_NONE;
+    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
 static PyObject *account_owe(Account *a, PyObject *args) {
@@ -512,6 +539,13 @@ static void plain_free(PyObject *self) {
     Py_TYPE(self)->tp_free(self);
 }
 
+static void client_free(Client *client) {
+    for (int i = 0; client->sent && i < MOST_SENT; i++) free_claim(client->sent[i]);
+    PyMem_Free(client->sent);
+    Py_XDECREF(client->slots);
+    Py_TYPE(client)->tp_free(client);
+}
+
 #define NUMBER(type, name) {#name, T_DOUBLE, offsetof(type, name)}
 #define OBJECT(type, name) {#name, T_OBJECT_EX, offsetof(type, name)}
 #define FLAG(type, name) {#name, T_BOOL, offsetof(type, name)}
@@ -541,7 +575,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Acc
      OBJECT(Account, likely), FLAG(Account, limited), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, plain_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));
-TYPE(Client, plain_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s), NUMBER(Client, queue_lead_s),
+TYPE(Client, client_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s), NUMBER(Client, queue_lead_s),
      FLAG(Client, gone));
 TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools), OBJECT(Clerk, bunches), OBJECT(Clerk, gates),
      OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, strays), OBJECT(Clerk, watched),

@@ -56,7 +56,7 @@ class Clerk:
 
     interfaces: dict[Address, Interface]
     pools: dict[Hashable, Pool]
-    bunches: dict[int, Account]
+    bunches: list[Account]  # by a hash
     hops: list[Account]  # by hop limit; charged for routers that are unknown or on an allowance
     replies: float
     answering: float  # interfaces
@@ -67,7 +67,7 @@ class Clerk:
     until: float  # no probe arrives later
     to_serve: list[Account]  # those with a queue
     to_review: list[Router]
-    strays: list[tuple[Pool, Interface, float, int]]  # unforeseen replies, their weight and level
+    strays: list[tuple[Pool, Interface, bool]]  # unforeseen replies; the flag marks the narrowest
     watched: list[Answer]
 
     def submit(self, client: Client, claims: list[Claim], now: float) -> None:
@@ -76,5 +76,5 @@ class Clerk:
     def serve(self, now: float) -> None:
         """Book what the queues allow."""
 
-    def settle(self, answers: list[Answer], now: float) -> None:
+    def settle(self, client: Client, answers: list[Answer], now: float) -> None:
         """Count probes that were sent, and charge surprises."""

@@ -1,7 +1,6 @@
 """The fleet's one calendar: every shard's probes get their slots here."""
 
 import math
-from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 from hopfleet.budget import pools
@@ -28,7 +27,7 @@ MOST_REMEMBERED = 12  # of an interface's replies in the last round
 
 # Probes of one bunch may all reach one router, whatever their footprints say. They get this part
 # of a router's rate, which fits beside that router's own slots.
-BUNCH_PART = 0.6
+BUNCH_PART, BUNCHES = 0.6, 1 << 15
 
 LOSS_MEMORY = 2_000  # replies
 REFUSING = 0.5  # of its replies, from which on a router may refuse any probe
@@ -58,18 +57,18 @@ class Calendar:
         self._clerk = clerk = Clerk()
         clerk.interfaces, clerk.pools = self.routers, self._pools
         clerk.hops = [Account() for _ in range(256)]
-        clerk.bunches = defaultdict(self._new_bunch)
+        clerk.bunches = [Account() for _ in range(BUNCHES)]
         clerk.gates = self._gates
         clerk.unseen, clerk.memory_s = pools.UNSEEN, pools.MEMORY_S
         clerk.least_doubt = pools.LEAST_DOUBT
         clerk.to_serve, clerk.to_review, clerk.strays, clerk.watched = [], [], [], []
+        self._pace_bunches()
 
     def revise(self, job: Job) -> None:
         self.routers.revise(job)
         self._pools.revise(self.routers.usual.reserve)
         self._paced_for = -1.0
-        for bunch in self._clerk.bunches.values():
-            bunch.slot_s = self._new_bunch().slot_s
+        self._pace_bunches()
 
     def remember(self, replies: Mapping[Address, int]) -> None:
         """Take a head start from the last round. It is small, because routes and aliases change."""
@@ -113,7 +112,7 @@ class Calendar:
         shard.queue_lead_s = self._lead_s = booking.queue_lead_s + LONGEST_DELAY_S
         self.routers.now, clerk = now, self._clerk
         clerk.until = authority_until - LATEST_SEND_S
-        self._settle(booking, now)
+        self._settle(shard, booking, now)
         clerk.submit(shard, booking.claims, now)
         if now >= self._served_at + SERVE_S:
             self._serve(now)
@@ -135,17 +134,18 @@ class Calendar:
         self.routers.age()
         self._clerk.serve(now)
 
-    def _settle(self, booking: Booking, now: float) -> None:
+    def _settle(self, shard: _Shard, booking: Booking, now: float) -> None:
         clerk = self._clerk
         for miss in booking.misses:
             self._miss(miss, now)
         for a, b in booking.siblings:
             self.routers.suspect(a, b)
-        clerk.settle(booking.answers, now)
-        for pool, interface, weight, level in clerk.strays:
-            router = interface.router
-            pool.learn(router.face, weight, self._price(router, now), is_narrow=not level)
-        for address, vantage, refused, _, _ in clerk.watched:
+        clerk.settle(shard, booking.answers, now)
+        for pool, interface, is_narrowest in clerk.strays:
+            if is_narrowest:
+                face, price = interface.router.face, self._price(interface.router, now)
+            pool.learn(face, price, is_narrowest)
+        for _, address, vantage, refused in clerk.watched:
             assert address
             self._hear(self._router(address), vantage, refused)
         clerk.strays.clear()
@@ -164,10 +164,10 @@ class Calendar:
         used = router.recent * math.exp((router.tried_at - now) / pools.MEMORY_S) / pools.MEMORY_S
         return self.routers.usual.reserve / reserve * max(2 * used / reserve, 1.0) ** 2
 
-    def _new_bunch(self) -> Account:
-        bunch = Account()
-        bunch.slot_s = self.routers.usual.slot_s / BUNCH_PART
-        return bunch
+    def _pace_bunches(self) -> None:
+        slot_s = self.routers.usual.slot_s / BUNCH_PART
+        for bunch in self._clerk.bunches:
+            bunch.slot_s = slot_s
 
     def _router(self, address: Address) -> Router:
         return self.routers[address].router

@@ -32,14 +32,14 @@ class Pool(Account):
         self._least = 0.0
         self._stale_at = 0.0  # trials
 
-    def learn(self, face: Interface, weight: float, price: float, is_narrow: bool) -> None:
+    def learn(self, face: Interface, price: float, is_narrow: bool) -> None:
         """Count a reply that was not foreseen. `price` is how dear its router is just now."""
         if self.trials > 2 * (kept := max(self.recent, LEAST_TRIALS)):
             self._forget(kept / self.trials)
-        count = self._counts[face] = self._counts.get(face, 0.0) + weight
+        count = self._counts[face] = self._counts.get(face, 0.0) + 1
         self._least = 0.0 if is_narrow else LEAST_COUNT
         if count < max(LEAST_SHARE * self.trials, self._least):
-            self.left_out = max(self.left_out, weight + (count - weight) * price)
+            self.left_out = max(self.left_out, 1 + (count - 1) * price)
         elif self.trials >= self._stale_at or count <= self._least + 1:
             self._choose()
 

@@ -11,16 +11,16 @@ LIVE = 1  # it goes ahead of the round's work
 ALIAS = 2  # it is sent to the router itself; without pools, it draws no error
 BEYOND = 4  # it is expected to pass the last router, which may refuse it
 
-BUNCHES = 1 << 16  # probes of one vantage, prefix and hop are a bunch, named by a hash
 LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it took this
 
 Pools: TypeAlias = tuple[bytes | int, ...]  # the narrowest first
 Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
 
-# id, vantage, hop limit, flags, bunch, rank, the time to tell its agent, its delay to the router
+# id, vantage, hop limit, flags, a hash of its vantage and prefix, rank,
+# the time that it takes to tell its agent, and its delay to the router
 Claim: TypeAlias = tuple[int, int, int, int, int, float, float, float, Pools, Chances]
-# who spent an error on a probe, its vantage, and whether that was an Unreachable
-Answer: TypeAlias = tuple[Address | None, int, bool, Pools, Chances]
+# a claim's id, who spent an error on its probe, its vantage, and whether that was an Unreachable
+Answer: TypeAlias = tuple[int, Address | None, int, bool]
 # who answered the twin of a probe that drew nothing, whether with an Unreachable, and its slot.
 # Or who was sure to answer such a probe, and None.
 Miss: TypeAlias = tuple[Address, bool | None, float]
@@ -38,7 +38,9 @@ class Booking(msgspec.Struct, array_like=True):
     claims: list[Claim] = []
     answers: list[Answer] = []
     misses: list[Miss] = []
-    siblings: list[tuple[Address, Address]] = []  # that answered probes of one bunch
+    siblings: list[
+        tuple[Address, Address]
+    ] = []  # that answered probes of one vantage, prefix and hop
 
 
 class Slots(msgspec.Struct, array_like=True):

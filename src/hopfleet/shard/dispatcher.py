@@ -12,7 +12,6 @@ from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.bookings import (
     ALIAS,
     BEYOND,
-    BUNCHES,
     LIVE,
     Booking,
     Chances,
@@ -35,7 +34,9 @@ GRACE_S = 10.0  # that a probe waits for an absent agent
 # show that a probe cost nothing.
 LATE_S = 3.3
 LATE_MEMORY_S = 20.0
-SURE = 0.85
+SURE = 0.85  # the silence of such a probe is a sign of a limit, if probes like it were answered
+
+NAMELESS = bytes(16)  # all routers that answer from the probe's own target, which share a budget
 
 ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
 
@@ -43,13 +44,24 @@ _encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
 
 
 class Request(Future[Result | None]):
-    __slots__ = ("flags", "flow", "footprint", "hop_limit", "pools", "slot", "told", "wait_s")
+    __slots__ = (
+        "claim",
+        "flags",
+        "flow",
+        "footprint",
+        "hop_limit",
+        "pools",
+        "slot",
+        "told",
+        "wait_s",
+    )
     flow: Flow
     hop_limit: int
     wait_s: float
     flags: int
     pools: Pools
     footprint: Chances
+    claim: int
     slot: float
     told: bool  # the calendar has heard how it ended
 
@@ -72,6 +84,7 @@ class Dispatcher:
         self._leased: dict[int, Request] = {}
         self._silent: deque[Request] = deque()  # until LATE_S has passed
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
+        self._last_met: dict[bytes | int, Address] = {}  # by `like`
         self._first_met: dict[int, Address] = {}  # by bunch
         self._forget_at = now
         self._absent_since = dict.fromkeys(range(len(job.vantages)), now)
@@ -140,6 +153,7 @@ class Dispatcher:
             self._forget_at = now + LATE_MEMORY_S
             self._unanswered = ({}, self._unanswered[0])
             self._first_met.clear()
+            self._last_met.clear()
             self.gauges.fade()
 
     def booking(self, now: float, may_claim: bool) -> Booking | None:
@@ -199,9 +213,10 @@ class Dispatcher:
             if flow.target in blocklist or flow.method in self._barred:
                 self.tasks.resolve(request, None)
             elif desk.is_alive(vantage):
-                self._claimed[claim := next(self._order)] = request
+                request.claim = claim = next(self._order)
+                self._claimed[claim] = request
                 hop = request.hop_limit
-                order = claim, vantage, hop, request.flags, _bunch(flow, hop) % BUNCHES, flow.rank
+                order = claim, vantage, hop, request.flags, _bunch(flow), flow.rank
                 timing = desk.notice_s(vantage, booked_at), delay_s(flow, hop, footprint)
                 claims.append((*order, *timing, request.pools, footprint))
             elif request.flags & ALIAS or self._is_lost(vantage):
@@ -223,8 +238,9 @@ class Dispatcher:
                 self._miss(request, before)
         else:
             self._tell(request, router, result.outcome is Outcome.UNREACHABLE)
-            if router:
-                other = self._first_met.setdefault(_bunch(flow, result.hop_limit), router)
+            if router and not request.flags & ALIAS:
+                self._last_met[request.pools[0]] = router
+                other = self._first_met.setdefault(_bunch(flow) + result.hop_limit, router)
                 if not self.gauges.are_one(router, other):
                     self.booker.siblings.append((router, other))
             if before and (earlier := self._forget(before)):
@@ -252,16 +268,16 @@ class Dispatcher:
 
     def _tell_silence(self, request: Request) -> None:
         self._tell(request, None, False)
-        for address, chance in request.footprint if request.pools else ():
-            is_sure = chance >= SURE and not request.flags & ALIAS
-            if address and is_sure and self.gauges.heard_at[request.flow.vantage] > request.slot:
+        if request.flags & ALIAS or self.gauges.heard_at[request.flow.vantage] < request.slot:
+            return
+        for address, chance in request.footprint:
+            if address and chance >= SURE and self._last_met.get(request.pools[0]) == address:
                 self.booker.misses.append((address, None, self._on_calendar(request.slot)))
 
     def _tell(self, request: Request, router: Address | None, refused: bool) -> None:
         request.told = True
         if request.pools:
-            answer = router, request.flow.vantage, refused, request.pools, request.footprint
-            self.booker.answers.append(answer)
+            self.booker.answers.append((request.claim, router, request.flow.vantage, refused))
 
     def _on_calendar(self, time: float) -> float:
         return time - offset_s if (offset_s := self.booker.offset_s) is not None else 0.0
@@ -275,14 +291,15 @@ class Dispatcher:
             self._notebook.rows["hops"].append(sent + answer + remarks)
 
 
-def _bunch(flow: Flow, hop_limit: int) -> int:
+def _bunch(flow: Flow) -> int:
     toward = flow.prefix if flow.prefix != NO_PREFIX else int.from_bytes(flow.target)
-    return hash((flow.vantage, hop_limit, toward))
+    return hash((flow.vantage, toward))
 
 
 def _spender(flow: Flow, result: Result) -> Address | None:
     """The router that spent an error. An Unreachable from a traced address itself is a host's."""
     if result.outcome not in ERRORS and result.outcome is not Outcome.LATE:
         return None
-    is_host = result.responder == result.target and result.outcome is not Outcome.TIME_EXCEEDED
-    return None if is_host and flow.purpose is not Purpose.ALIAS else result.responder
+    if result.responder != result.target or flow.purpose is Purpose.ALIAS:
+        return result.responder
+    return NAMELESS if result.outcome is Outcome.TIME_EXCEEDED else None
