@@ -8,8 +8,8 @@ from hypothesis import strategies as st
 
 from hopfleet.aliases import identities as module
 from hopfleet.aliases.identities import Identities
-from hopfleet.aliases.signals import Signals
 from hopfleet.core.addresses import parse
+from hopfleet.core.findings import Signals
 from hopfleet.core.job import Budget, Router
 from hopfleet.lab.emulator import SIZES, generate
 

@@ -4,8 +4,8 @@ from collections import Counter
 import pytest
 
 from hopfleet.aliases import resolver, speedtrap
-from hopfleet.aliases.signals import Signals
 from hopfleet.core.addresses import parse
+from hopfleet.core.findings import Signals
 from hopfleet.core.probes import Method, Outcome
 from tests.support.alias_signals import Responder, World, population
 

@@ -133,13 +133,12 @@ def test_findings_come_back_for_a_warm_round(tmp_path):
     sketch.link([3, "2001:db8:ffff::"], per_packet=True)
     sketch.add("trees", 3, 1)
     sketch.add("siblings", 2, 7, True)
-    sketch.add("faces", 2, 1, 7)
     sketch.add("aliases", 1, 3, None)
     sketch.add("stand_ins", "100::1", None)
     map_ = sketch.build(tmp_path)
     sketch.rows["heads"] = [(0, -1, 2, 2, 1, 1), (1, 0, 2, 4, 2, 1), (2, 1, 2, 5, 3, 0)]
     sketch.add("joins", 1, 2, 1)
-    for_successors = {"identities", "stages", "tallies", "passages", "searches"}
+    for_successors = {"identities", "stages", "tallies", "passages", "searches", "faces"}
     for name in SCHEMAS.keys() - {"hops", "checks", "full_traces", "limits"} - for_successors:
         saved = pa.concat_tables(batch[name] for batch in sketch.batches() if name in batch)
         assert map_.findings(name) == saved, name

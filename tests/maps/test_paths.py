@@ -117,14 +117,6 @@ def test_a_trees_own_crossing_beats_its_base(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path), 0, 2) == "1 30 20 21"
 
 
-def test_a_two_faced_router_shows_each_vantage_its_own_face(sketch, tmp_path):
-    sketch.add("faces", 1, 6, 66)
-    sketch.hop(1, 1, 7, 66)
-    map_ = sketch.build(tmp_path)
-    assert path_of(map_, 0, 1) == "1 2 3 4 5 * 6"
-    assert path_of(map_, 1, 1) == "* 11 * * 5 * 66!"
-
-
 def test_the_first_step_and_the_last_crossing_stand(sketch, tmp_path):
     sketch.add("approaches", 0, 3, 3, 99, 0)
     sketch.add("onward", 0, 4, 99, 0)

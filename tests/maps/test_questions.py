@@ -152,12 +152,11 @@ def test_watched_paths_in_doubt_come_first(tmp_path):
 
 
 def test_traffic_counts_both_faces_of_a_router(tmp_path):
-    sketch = Sketch(1, vantages=2)
-    sketch.route(0, 0, [1, 2, 3])
-    sketch.add("crossings", 0, 1, 1, 2)
-    sketch.add("faces", 1, 3, 4)
+    sketch = Sketch(1, vantages=4)
+    for vantage in range(4):
+        sketch.route(vantage, 0, [1, 2, 3 + vantage % 2, 5])
     map_ = sketch.build(tmp_path)
-    assert [traffic.through_router(map_, ip(face)).pairs for face in (3, 4)] == [2, 2]
+    assert [traffic.through_router(map_, ip(face)).pairs for face in (3, 4)] == [4, 4]
 
 
 def test_a_busy_router_is_sampled_and_says_so(tangle, monkeypatch):

@@ -9,7 +9,8 @@ from dataclasses import dataclass, field
 from math import inf, sqrt
 
 from hopfleet.aliases.graph import Graph, Mark, Node
-from hopfleet.aliases.signals import Signals, contradict
+from hopfleet.aliases.signals import contradict
+from hopfleet.core.findings import Signals
 
 # A group whose marks weigh n joins another with min(SHARE * n, ROOT * sqrt(n)) of votes.
 SHARE = 0.4

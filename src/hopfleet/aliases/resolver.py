@@ -6,9 +6,9 @@ from typing import TypeAlias
 
 from hopfleet.aliases.counters import Counter, Record
 from hopfleet.aliases.probing import Prober, Retries, error_source
-from hopfleet.aliases.signals import Signals
 from hopfleet.aliases.speedtrap import Speedtrap
 from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.findings import Signals
 from hopfleet.core.tasks import Task, Tasks
 
 __all__ = ["Prober", "Resolver"]

@@ -1,13 +1,6 @@
-"""What alias probes can show about an address. These values are stored in findings."""
+"""What the signals that alias probes draw can rule out."""
 
-from enum import IntFlag
-
-
-class Signals(IntFlag):
-    COUNTER = 1  # its fragment ids count up
-    RANDOM_IDS = 2
-    COMMON_SOURCE = 4  # its Port Unreachable came from another address
-    OWN_SOURCE = 8
+from hopfleet.core.findings import Signals
 
 
 def contradict(a: int, b: int) -> bool:

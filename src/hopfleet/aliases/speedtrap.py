@@ -10,8 +10,8 @@ from collections.abc import Iterable
 
 from hopfleet.aliases.counters import LOW_IDS, SLACK, Counter, Counters, Reading
 from hopfleet.aliases.probing import Prober, Retries, induce_id, read_id
-from hopfleet.aliases.signals import Signals
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Signals
 from hopfleet.core.tasks import Tasks
 
 REREADS = 2  # of an address that has given an id before

@@ -11,7 +11,7 @@ first interface that is in the tree. *Heads* and *joins* may take the place of a
 crossings.
 """
 
-from enum import IntEnum
+from enum import IntEnum, IntFlag
 from typing import TypeAlias
 
 import pyarrow as pa
@@ -52,6 +52,15 @@ class LimitKind(IntEnum):
 
 
 LimitRow: TypeAlias = tuple[bytes, int, float | None, int]
+
+
+class Signals(IntFlag):
+    """What alias probes showed about an address."""
+
+    COUNTER = 1  # its fragment ids count up
+    RANDOM_IDS = 2
+    COMMON_SOURCE = 4  # its Port Unreachable came from another address
+    OWN_SOURCE = 8
 
 
 class Stage(IntEnum):

@@ -10,10 +10,11 @@ Evidence: TypeAlias = Literal["measured", "inferred", "silent", "unknown"]
 Change: TypeAlias = Literal["first", "same", "rerouted", "unconfirmed", "unknown", "absent"]
 
 
-class Hop(msgspec.Struct, frozen=True, gc=False):
+class Hop(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     hop: int
     addresses: tuple[str, ...]
     evidence: Evidence
+    met: bool = False  # a silence that this vantage measured toward this prefix
 
 
 class Route(msgspec.Struct, gc=False):

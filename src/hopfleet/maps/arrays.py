@@ -61,6 +61,27 @@ def last_rows(keys: Array) -> Array:
     return len(keys) - 1 - first_rows(keys[::-1])
 
 
+def neighbours(keys: Array) -> tuple[Array, Array, Array]:
+    """Of sorted pair keys, those in a row with equal high halves: that half, and the two low."""
+    high, low = keys >> 32, keys & 0xFFFFFFFF
+    rows = np.flatnonzero(high[1:] == high[:-1])
+    return high[rows], low[rows], low[rows + 1]
+
+
+def pairs_in_runs(values: Array) -> tuple[Array, Array]:
+    """Every two positions at which a sorted array has the same value, the lower first."""
+    return spans(np.arange(len(values)) + 1, values.searchsorted(values, "right"))
+
+
+def hashed(*columns: Array) -> Array:
+    """One number for each row, which rows that differ hardly ever share."""
+    mixed = np.zeros(len(columns[0]), np.uint64)
+    for column in columns:
+        mixed ^= mixed >> np.uint64(32) ^ column.astype(np.uint64)
+        mixed *= np.uint64(0x9E3779B97F4A7C15)  # Knuth's multiplicative hash
+    return mixed
+
+
 def components(count: int, a: Array, b: Array) -> Array:
     """For each of `count` nodes, the lowest node that the edges (a, b) connect it to."""
     roots = np.arange(count, dtype=np.int32)

@@ -10,9 +10,10 @@ import pyarrow.parquet as pq
 
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
-from hopfleet.maps import compact, faces, spines
+from hopfleet.maps import compact, spines
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, distinct, gather
+from hopfleet.maps.branching.learning import with_branches
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.estimate import estimate
@@ -118,7 +119,6 @@ def _index(
     merges = find_merges(wiring)
     approaches = begun.result().approaches
     find_witnesses(tally.replies, approaches, pool)
-    asked = compact.faces(found["faces"], book)
     seen = tally.seen.copy()
     seen[links.near] = seen[links.far] = True
     index = ix.Index(
@@ -132,11 +132,12 @@ def _index(
         links=links,
         passages=passages,
         siblings=siblings.result(),
-        faces=faces.complete(asked, tally.replies, links, siblings.result(), router),
+        faces=ix.Faces(),
         merges=merges,
         aliases=aliases,
         stand_ins=stand_ins,
     )
+    index = with_branches(index, compact.identities(found["identities"], book), pool)
     return index, labels, tally
 
 

@@ -120,11 +120,12 @@ def aliases(table: pa.Table, book: AddressBook) -> ix.Aliases:
     return ix.Aliases(**book.columns(table))
 
 
-def faces(table: pa.Table, book: AddressBook) -> ix.Faces:
-    found = book.columns(table)
-    key = ix.pair_key(found["vantage"], found["address"])
-    rows = last_rows(key)
-    return ix.Faces(key[rows], found["face"][rows])
+def identities(table: pa.Table, book: AddressBook) -> Array:
+    """For each address, the one under which the budget last counted it."""
+    found, identity = book.columns(table), np.arange(len(book), dtype=np.int32)
+    rows = last_rows(found["address"])
+    identity[found["address"][rows]] = found["identity"][rows]
+    return identity
 
 
 def siblings(table: pa.Table, book: AddressBook) -> ix.Siblings:

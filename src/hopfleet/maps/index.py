@@ -239,8 +239,8 @@ class Siblings:
 
 @dataclass(frozen=True)
 class Faces:
-    key: Array  # vantage, address
-    face: Array
+    key: Array = field(default_factory=_no_rows)  # vantage, address
+    face: Array = field(default_factory=_no_rows)
 
 
 @dataclass(frozen=True)
@@ -254,6 +254,61 @@ class Aliases:
     address: Array
     signals: Array
     alias: Array
+
+
+@dataclass(frozen=True)
+class Nodes:
+    """By address. This table and the next six are from `maps/branching`."""
+
+    node: Array = field(default_factory=_no_rows)  # the lowest address that leads on alike
+    has_faces: Array = field(default_factory=_no_rows)  # only `Faces` says whom it answers
+
+
+@dataclass(frozen=True)
+class Arcs:
+    """The nodes that follow one another."""
+
+    key: Array = field(default_factory=_no_rows)  # arc_key
+
+
+@dataclass(frozen=True)
+class Bundles:
+    """The parallel links of each arc."""
+
+    key: Array = field(default_factory=_no_rows)  # arc, far address
+
+
+@dataclass(frozen=True)
+class Steps:
+    """The arcs that flows toward each tree took."""
+
+    key: Array = field(default_factory=_no_rows)  # tree, node; repeats
+    arc: Array = field(default_factory=_no_rows)  # NONE where flows end
+    measured: Array = field(default_factory=_no_rows)  # or else the planner inferred it
+
+
+@dataclass(frozen=True)
+class Forks:
+    """Diamonds: what takes one arc on its way to a node takes the other too."""
+
+    key: Array = field(default_factory=_no_rows)  # arc, node; repeats
+    arc: Array = field(default_factory=_no_rows)
+
+
+@dataclass(frozen=True)
+class Leads:
+    """The arcs by which any tree got from one node to another, a few hops on."""
+
+    key: Array = field(default_factory=_no_rows)  # node, node; repeats
+    arc: Array = field(default_factory=_no_rows)
+
+
+@dataclass(frozen=True)
+class Company:
+    """Whether a balancer that uses an arc uses a link beside it, where that is in question."""
+
+    key: Array = field(default_factory=_no_rows)  # row of `Bundles`, arc
+    together: Array = field(default_factory=_no_rows)
 
 
 @dataclass(frozen=True)
@@ -273,6 +328,13 @@ class Index:
     aliases: Aliases
     # A map may lack the tables from here on.
     stand_ins: StandIns = field(default_factory=StandIns)
+    nodes: Nodes = field(default_factory=Nodes)
+    arcs: Arcs = field(default_factory=Arcs)
+    bundles: Bundles = field(default_factory=Bundles)
+    steps: Steps = field(default_factory=Steps)
+    forks: Forks = field(default_factory=Forks)
+    leads: Leads = field(default_factory=Leads)
+    company: Company = field(default_factory=Company)
 
 
 _OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is not MISSING)

@@ -9,9 +9,21 @@ import numpy as np
 from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
-from hopfleet.maps.arrays import NONE, Array, find, first_rows, run_starts, search, spans
+from hopfleet.maps.arrays import NONE, Array, distinct, find, run_starts, search, spans
+from hopfleet.maps.branching.layers import lay_out
+from hopfleet.maps.branching.widening import widen
 from hopfleet.maps.reader import Map
-from hopfleet.maps.walk import END, SILENT, UNKNOWN, WIDTH, chunks, lengths, walk
+from hopfleet.maps.walk import (
+    END,
+    SILENT,
+    UNKNOWN,
+    WIDTH,
+    chunks,
+    lengths,
+    unmask,
+    unmask_cells,
+    walk_masked,
+)
 
 _EVIDENCE = np.array(["inferred", "measured", "silent", "unknown"], object)
 
@@ -19,7 +31,7 @@ _EVIDENCE = np.array(["inferred", "measured", "silent", "unknown"], object)
 @dataclass(frozen=True)
 class Paths:
     cells: Array  # as from `walk`
-    measured: Array  # by cell: the vantage got all of its addresses toward the prefix
+    measured: Array  # by cell: the vantage got all its addresses, or its silence, toward the prefix
     branch_cells: Array  # flat positions in `cells`, in order
     branches: Array  # a further address at each
 
@@ -33,56 +45,72 @@ def replies_of(replies: ix.Replies, vantages: Array, prefixes: Array) -> tuple[A
 
 
 def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
-    cells = walk(index, vantages, prefixes)
+    cells, branches = _widened(index, vantages, prefixes)
     flat = cells.ravel()
     own, own_address, own_hop = _sightings(index, vantages, prefixes)
     _fill_in(cells, own[own_hop], own_address[own_hop])
-    measured = np.zeros(flat.shape, bool)
-    measured[own[flat[own] == own_address]] = True
+    got = distinct(ix.pair_key(own, own_address))
+    own = ix.pair_key(own, own_address)[own_hop]
 
     # A tree's members share its routes, so its own prefix's branches are theirs too.
     # A prefix that loops gives no branches: its replies may be from past the first turn.
     trees = index.prefixes.tree[prefixes]
     lenders = np.where((trees == prefixes) | index.prefixes.loops(trees), NONE, trees)
     lent, lent_address, lent_hop = _sightings(index, vantages, lenders)
-    sighted = np.concatenate([own[own_hop], lent[lent_hop]])
-    responders = np.concatenate([own_address[own_hop], lent_address[lent_hop]])
-    paths, columns = _doubted_silences(index.addresses.router, cells, sighted, responders)
-    unmet = _unmet(index, vantages[paths], prefixes[paths], columns + 1)
+    lent = ix.pair_key(lent, lent_address)[lent_hop]
+    places = np.flatnonzero(flat >= 0)
+    expected = np.concatenate([ix.pair_key(places, flat[places]), branches])
+    paths, columns = _doubted_silences(index, cells, expected, np.concatenate([own, lent]))
+    unmet = ~_was_missed(index, vantages[paths], prefixes[paths], columns + 1)
+    unmet &= ~_was_missed(index, vantages[paths], trees[paths], columns + 1)
     cells[paths[unmet], columns[unmet]] = UNKNOWN
-    merging, merging_address = _merging(index.merges, flat)
-    places = np.concatenate([own[own_hop], merging, lent[lent_hop]])
-    addresses = np.concatenate([own_address[own_hop], merging_address, lent_address[lent_hop]])
-    rows = first_rows(ix.pair_key(places, addresses))
-    places, addresses, borrowed = places[rows], addresses[rows], rows >= own_hop.sum()
-    loops = index.prefixes.loops(prefixes)
-    extra = (flat[places] >= 0) & (flat[places] != addresses) & ~loops[places // WIDTH]
-    needed = rows < own_hop.sum() + len(merging)
-    extra &= needed | ~(borrowed & measured[places])  # it would make a measured hop inferred
-    measured[places[extra & borrowed]] = False
-    return Paths(cells, measured.reshape(cells.shape), places[extra], addresses[extra])
+
+    measured = np.zeros(flat.shape, bool)
+    measured[places] = find(got, expected[: len(places)]) != NONE
+    lent = lent[~measured[ix.high(lent)]]  # it would make a measured hop inferred
+    sighted = np.concatenate([own, ix.pair_key(*_merging(index.merges, flat)), lent])
+    sighted = sighted[~index.prefixes.loops(prefixes)[ix.high(sighted) // WIDTH]]
+    extra = distinct(np.concatenate([branches, sighted]))
+    shown = flat[ix.high(extra)]
+    extra = extra[(shown >= 0) & (shown != ix.low(extra))]
+    measured[ix.high(extra[find(got, extra) == NONE])] = False
+    paths, columns = np.nonzero(cells == SILENT)
+    met = _was_missed(index, vantages[paths], prefixes[paths], columns + 1)
+    measured[paths * WIDTH + columns] = met
+    return Paths(cells, measured.reshape(cells.shape), ix.high(extra), ix.low(extra))
+
+
+def _widened(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, Array]:
+    """Each pair's longest flow, and the keys (flat position, address) of all its flows."""
+    cells, branches = walk_masked(index, vantages, prefixes), np.zeros(0, np.int64)
+    if len(index.arcs.key):
+        layers = lay_out(widen(index, cells, vantages, prefixes), len(cells))
+        cells[layers.paths] = layers.cells
+        addresses = unmask(index, layers.addresses, prefixes[layers.places // WIDTH])
+        branches = ix.pair_key(layers.places, addresses)
+    unmask_cells(index, cells, prefixes)
+    return cells, branches
 
 
 def _doubted_silences(
-    router: Array, cells: Array, places: Array, addresses: Array
+    index: ix.Index, cells: Array, expected: Array, sighted: Array
 ) -> tuple[Array, ...]:
-    """The silent cells at or next to a hop where the vantage found only other routers."""
-    flat, stray = cells.ravel(), np.zeros(cells.size + 2, bool)
-    shown = flat[places]
-    stray[places + 1] = (shown >= 0) | (shown == SILENT)
-    stray[places[(shown >= 0) & (router[shown] == router[addresses])] + 1] = False
+    """The silent cells at or next to a hop where the vantage found only unexpected routers."""
+    router, flat, places = index.addresses.router, cells.ravel(), ix.high(sighted)
+    stray = np.zeros(cells.size + 2, bool)
+    stray[places + 1] = (flat[places] >= 0) | (flat[places] == SILENT)
+    expected = expected[stray[ix.high(expected) + 1]]
+    routers = distinct(ix.pair_key(ix.high(expected), router[ix.low(expected)]))
+    stray[places[find(routers, ix.pair_key(places, router[ix.low(sighted)])) != NONE] + 1] = False
     doubted = (flat == SILENT) & (stray[:-2] | stray[1:-1] | stray[2:])
     return np.nonzero(doubted.reshape(cells.shape))
 
 
-def _unmet(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
-    """Whether no probe to that hop went unanswered, toward the prefix or its tree's."""
-    own, lent = (
-        find(index.misses.key, ix.reply_key(toward, vantages, hops, Outcome.UNANSWERED))
-        for toward in (prefixes, index.prefixes.tree[prefixes])
-    )
-    unmet: Array = (own == NONE) & (lent == NONE)
-    return unmet
+def _was_missed(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
+    """Whether a probe to each of these hops went unanswered."""
+    keys = ix.reply_key(prefixes, vantages, hops, Outcome.UNANSWERED)
+    missed: Array = find(index.misses.key, keys) != NONE
+    return missed
 
 
 def _merging(merges: ix.Merges, flat: Array) -> tuple[Array, Array]:
@@ -118,9 +146,9 @@ def _fill_in(cells: Array, places: Array, addresses: Array) -> None:
 def hop_lists(map_: Map, paths: Paths) -> list[list[Hop]]:
     places = np.flatnonzero(paths.cells != END)
     cells = paths.cells.ravel()[places]
-    evidence = np.select(
-        [cells == SILENT, cells == UNKNOWN], [2, 3], paths.measured.ravel()[places]
-    )
+    measured = paths.measured.ravel()[places]
+    evidence = np.select([cells == SILENT, cells == UNKNOWN], [2, 3], measured)
+    met = (measured & (cells == SILENT)).tolist()
     addresses = np.empty(len(cells), object)
     addresses.fill(())
     addresses[cells >= 0] = map_.singles(cells[cells >= 0])
@@ -130,7 +158,7 @@ def hop_lists(map_: Map, paths: Paths) -> list[list[Hop]]:
         places.searchsorted(paths.branch_cells[starts]).tolist(), bounds, strict=True
     ):
         addresses[at] += tuple(branches[start:stop])
-    hops = list(map(Hop, (places % WIDTH + 1).tolist(), addresses, _EVIDENCE[evidence]))
+    hops = list(map(Hop, (places % WIDTH + 1).tolist(), addresses, _EVIDENCE[evidence], met))
     ends = [0, *lengths(paths.cells).cumsum().tolist()]
     return [hops[start:stop] for start, stop in pairwise(ends)]
 

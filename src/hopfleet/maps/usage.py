@@ -13,7 +13,7 @@ import numpy as np
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
 from hopfleet.maps.candidates import Candidates, Subject
-from hopfleet.maps.paths import infer
+from hopfleet.maps.passing import forks, uses
 from hopfleet.maps.walk import END, UNKNOWN, answering_before, chunks, walk
 
 # Each is a second or two of work.
@@ -174,25 +174,3 @@ class _Tally:
     def _on_spine(self, vantages: Array, trees: Array) -> Array:
         cells = walk(self._index, vantages, self._deputy[trees])
         return np.asarray(self._subject(answering_before(cells), cells).any(axis=1))
-
-
-def forks(index: ix.Index, subject: Subject) -> Array:
-    """The addresses from which a link leads to the subject."""
-    near = np.zeros(len(index.addresses.router), bool)
-    near[index.links.near[subject(index.links.near, index.links.far)]] = True
-    return near
-
-
-def uses(
-    index: ix.Index, vantages: Array, prefixes: Array, subject: Subject
-) -> tuple[Array, Array]:
-    """By pair: whether a branch crosses the subject, and whether all do."""
-    paths = infer(index, vantages, prefixes)
-    before = answering_before(paths.cells).ravel()
-    some = subject(before, paths.cells.ravel())
-    every, across = some.copy(), subject(before[paths.branch_cells], paths.branches)
-    some[paths.branch_cells[across]] = True
-    every[paths.branch_cells[~across]] = False
-    every &= ~np.isin(np.arange(len(every)) - 1, paths.branch_cells)
-    some, every = np.asarray(np.reshape([some, every], (2, *paths.cells.shape)).any(axis=2))
-    return some, every

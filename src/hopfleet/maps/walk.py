@@ -17,19 +17,27 @@ PAIRS_PER_CHUNK = 5_000  # the most to walk at once: more would leave the CPU's 
 
 
 def walk(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
-    """One flow's path for each pair. A path whose end is not known ends with UNKNOWN."""
+    """The spine of each pair: one flow's path. A path whose end is not known ends with UNKNOWN."""
+    cells = walk_masked(index, vantages, prefixes)
+    unmask_cells(index, cells, prefixes)
+    return cells
+
+
+def walk_masked(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
+    """The same, with stand-ins."""
     cells = walk_steps(index, vantages, prefixes)
     if len(index.faces.key):
         _turn_faces(index.faces, cells, vantages)
-    if len(index.stand_ins.address):
-        _unmask(index, cells, prefixes)
     return cells
 
 
 def walk_steps(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
     """The same, with whichever face of a router the steps hold."""
-    trees = index.prefixes.tree[prefixes]
-    loops = index.prefixes.loops(prefixes)
+    trees, loops = index.prefixes.tree[prefixes], index.prefixes.loops(prefixes)
+    return walk_trees(index, vantages, trees, loops)
+
+
+def walk_trees(index: ix.Index, vantages: Array, trees: Array, loops: Array) -> Array:
     cells = np.full((len(trees), WIDTH), END, np.int32)
     crossing = _crossing(index, trees, vantages)
     grafted = np.flatnonzero((crossing == NONE) & (trees != NONE))
@@ -61,6 +69,12 @@ def lengths(cells: Array) -> Array:
 def is_complete(cells: Array) -> Array:
     complete: Array = (cells != UNKNOWN).all(axis=1)
     return complete
+
+
+def answering(cells: Array) -> tuple[Array, Array, Array]:
+    """The path, column and address of each cell that has one, in order."""
+    paths, columns = np.nonzero(cells >= 0)
+    return paths, columns, cells[paths, columns]
 
 
 def answering_before(cells: Array) -> Array:
@@ -143,10 +157,15 @@ def _turn_faces(faces: ix.Faces, cells: Array, vantages: Array) -> None:
     cells[paths[turned], columns[turned]] = faces.face[rows[turned]]
 
 
-def _unmask(index: ix.Index, cells: Array, prefixes: Array) -> None:
-    """Put what a router answers from in the place of its stand-in."""
-    paths, columns = np.nonzero(cells >= 0)
-    shown = index.stand_ins.show(cells[paths, columns])
-    targets = index.prefixes.address[prefixes[paths[shown == NONE]]]
+def unmask(index: ix.Index, addresses: Array, prefixes: Array) -> Array:
+    """What a router answers from, toward each prefix, in the place of its stand-in."""
+    shown = index.stand_ins.show(addresses)
+    targets = index.prefixes.address[prefixes[shown == NONE]]
     shown[shown == NONE] = find(index.addresses.address, targets)
-    cells[paths, columns] = shown
+    return shown
+
+
+def unmask_cells(index: ix.Index, cells: Array, prefixes: Array) -> None:
+    if len(index.stand_ins.address):
+        paths, columns, addresses = answering(cells)
+        cells[paths, columns] = unmask(index, addresses, prefixes[paths])

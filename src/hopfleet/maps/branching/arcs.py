@@ -1,0 +1,53 @@
+"""Arcs: the parallel links from one node to the next."""
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
+
+
+def arc_key(near: Array, far: Array, gap: Array) -> Array:
+    """Negative, and so no arc's, unless both are nodes."""
+    key: Array = near.astype(np.int64) << 36 | far.astype(np.int64) << 8 | gap
+    return key
+
+
+def near_of(key: Array) -> Array:
+    return key >> 36
+
+
+def far_of(key: Array) -> Array:
+    return key >> 8 & 0xFFFFFFF
+
+
+def gap_of(key: Array) -> Array:
+    return key & 0xFF
+
+
+def find_arcs(links: ix.Links, node: Array) -> tuple[ix.Arcs, ix.Bundles]:
+    sure = (links.doubt == 0) & (node[links.near] != node[links.far])
+    far = links.far[sure]
+    key = arc_key(node[links.near[sure]], node[far], links.gap[sure])
+    arcs = distinct(key)
+    return ix.Arcs(arcs), ix.Bundles(distinct(ix.pair_key(arcs.searchsorted(key), far)))
+
+
+def arcs_between(index: ix.Index, near: Array, far: Array, gap: Array) -> Array:
+    """The arc of each step between two addresses, or NONE."""
+    node = index.nodes.node
+    arcs = find(index.arcs.key, arc_key(node[near], node[far], gap))
+    return np.where((near >= 0) & (far >= 0), arcs, NONE)
+
+
+def rows_under(keys: Array, firsts: Array) -> tuple[Array, Array]:
+    """The rows of sorted pair keys with each of these high halves, after its position."""
+    start = firsts.astype(np.int64) << 32
+    return spans(search(keys, start), search(keys, start + (1 << 32)))
+
+
+def rows_at(keys: Array, wanted: Array) -> tuple[Array, Array]:
+    """The rows of sorted keys that equal each wanted one, after its position."""
+    starts = find(keys, wanted)
+    found = np.flatnonzero(starts != NONE)
+    owners, rows = spans(starts[found], search(keys, wanted[found] + 1))
+    return found[owners], rows

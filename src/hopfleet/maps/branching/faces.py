@@ -1,0 +1,48 @@
+"""Routers that answer from the way back, found by who saw which address.
+
+Two addresses of a node that follow the same node are mostly parallel links, and then a vantage that
+sees one soon sees the other. If none ever saw two of the node's, each vantage has its own. Should
+they be parallel links after all, a path through the one that the vantage saw is as true as before.
+"""
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, components, neighbours
+from hopfleet.maps.branching.arcs import rows_under
+from hopfleet.maps.branching.nodes import varies
+
+LEAST_AGREEMENT = 0.8  # between two vantages' faces, for one to stand in for the other
+
+
+def find_faces(node: Array, bundles: ix.Bundles, seen: Array) -> tuple[ix.Faces, Array]:
+    """Each vantage's faces, and which addresses are faces. `seen` are keys (address, vantage)."""
+    _, a, b = neighbours(bundles.key)
+    steady = ~varies(node, seen)[a]
+    a, b = a[steady], b[steady]
+    has_faces = np.zeros(len(node), bool)
+    has_faces[a] = has_faces[b] = True
+    members = np.flatnonzero(has_faces)
+    _, group = np.unique(components(len(node), a, b)[members], return_inverse=True)
+
+    owners, rows = rows_under(seen, members)
+    faces = np.full((group.max(initial=0) + 1, ix.low(seen).max(initial=0) + 1), NONE, np.int32)
+    faces[group[owners], ix.low(seen[rows])] = members[owners]
+    _borrow(faces)
+    vantages, rows = np.nonzero(faces[group].T != NONE)
+    return ix.Faces(ix.pair_key(vantages, members[rows]), faces[group[rows], vantages]), has_faces
+
+
+def _borrow(faces: Array) -> None:
+    """Vantages whose replies go back the same way elsewhere are likely to share a face here."""
+    saw = faces >= 0
+    telling = faces[saw.sum(axis=1) >= faces.shape[1] / 2]
+    own = faces.copy()
+    for vantage in range(faces.shape[1]):
+        rows = telling[telling[:, vantage] >= 0]
+        agreement = (rows == rows[:, vantage, None]).sum(axis=0) / ((rows >= 0).sum(axis=0) + 1)
+        lacking = np.flatnonzero(~saw[:, vantage])
+        scores = saw[lacking] * agreement
+        lender = scores.argmax(axis=1)
+        is_alike = scores.max(axis=1) >= LEAST_AGREEMENT
+        faces[lacking[is_alike], vantage] = own[lacking, lender][is_alike]

@@ -1,0 +1,84 @@
+"""From a graph of branches to a list of hops, which is as long as the longest whole flow."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hopfleet.core.probes import MAX_HOP_LIMIT
+from hopfleet.maps.arrays import NONE, Array, first_rows, run_starts, spans
+from hopfleet.maps.branching.arcs import rows_at
+from hopfleet.maps.branching.widening import Graphs
+from hopfleet.maps.walk import END, SILENT, WIDTH
+
+# A flow's price is the sum over its edges. The cheapest of the longest carries the list.
+_OFF_SPINE, _SILENCE, _NO_ADDRESS = 1, WIDTH, WIDTH**3
+_UNREACHED = WIDTH**4
+
+
+class Layers(NamedTuple):
+    paths: Array  # those that have a whole flow, and no cycle
+    cells: Array  # for each of them, that flow, as from `walk`
+    places: Array  # the flat position of every address that some flow meets
+    addresses: Array
+
+
+def lay_out(graphs: Graphs, path_count: int) -> Layers:
+    shown = np.full(len(graphs.near), NONE)
+    firsts = run_starts(graphs.edge)
+    shown[graphs.edge[firsts]] = graphs.address[firsts]
+    arrivals, prices, ways = _spread(graphs, shown)
+
+    length, end = np.zeros(path_count, int), np.zeros(path_count, int)
+    ends = np.flatnonzero(graphs.is_end)
+    for hops, price in enumerate(prices):
+        whole = ends[price[ends] < _NO_ADDRESS]
+        whole = whole[price[whole].argsort()[::-1]]  # so that the cheapest is assigned last
+        length[graphs.path[whole]], end[graphs.path[whole]] = hops, whole
+    if len(prices) > MAX_HOP_LIMIT + 1:
+        length[graphs.path[prices[-1] < _UNREACHED]] = 0
+    paths = np.flatnonzero(length)
+    cells = np.where(np.arange(WIDTH) < length[paths, None], SILENT, END).astype(np.int32)
+    rows, hop, place = np.arange(len(paths)), length[paths], end[paths]
+    way = np.stack(ways)
+    while len(rows):
+        edge = way[hop, place]
+        cells[rows, hop - 1] = shown[edge]
+        hop, place = hop - 1 - graphs.gap[edge], graphs.near[edge]
+        rows, hop, place = rows[hop > 0], hop[hop > 0], place[hop > 0]
+
+    edge = np.concatenate(arrivals)
+    hop = np.arange(len(arrivals)).repeat(list(map(len, arrivals)))
+    path = graphs.path[graphs.far[edge]]
+    listed = hop <= length[path]
+    owners, rows = rows_at(graphs.edge, edge[listed])
+    return Layers(paths, cells, (path * WIDTH + hop - 1)[listed][owners], graphs.address[rows])
+
+
+def _spread(graphs: Graphs, shown: Array) -> tuple[list[Array], list[Array], list[Array]]:
+    """By hop: the edges that end there, and for each place the least price and its last edge."""
+    cost = _OFF_SPINE * ~graphs.on_spine + _SILENCE * graphs.gap + _NO_ADDRESS * (shown == NONE)
+    count = len(graphs.path)
+    bounds = graphs.near.searchsorted(np.arange(count + 1))
+    reached = np.flatnonzero(graphs.node == NONE)
+    prices, ways = [np.full(count, _UNREACHED, np.int32)], [np.zeros(count, np.int32)]
+    prices[0][reached] = 0
+    arrivals = [np.zeros(0, np.int64)]
+    edge = due = offer = arrivals[0]  # flows on their way, through silent hops
+    for hop in range(1, MAX_HOP_LIMIT + 2):
+        owners, leaving = spans(bounds[reached], bounds[reached + 1])
+        edge, due = np.append(edge, leaving), np.append(due, hop + graphs.gap[leaving])
+        offer = np.append(offer, prices[-1][reached[owners]] + cost[leaving])
+        if not len(edge):
+            break
+        now = (due == hop) | (hop > MAX_HOP_LIMIT)
+        order = offer[now].argsort()
+        arriving, offered = edge[now][order], offer[now][order]
+        edge, due, offer = edge[~now], due[~now], offer[~now]
+        cheapest = first_rows(graphs.far[arriving])
+        reached = graphs.far[arriving[cheapest]]
+        arrivals.append(arriving)
+        prices.append(np.full(count, _UNREACHED, np.int32))
+        ways.append(np.zeros(count, np.int32))
+        prices[-1][reached] = np.minimum(offered[cheapest], _NO_ADDRESS)
+        ways[-1][reached] = arriving[cheapest]
+    return arrivals, prices, ways

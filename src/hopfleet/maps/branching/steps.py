@@ -1,0 +1,105 @@
+"""The arcs that flows toward each tree took. Routing follows the destination, so these serve every
+vantage that gets to their near end."""
+
+from concurrent.futures import Executor
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from hopfleet.core.probes import Outcome
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, run_starts
+from hopfleet.maps.branching.arcs import arcs_between, gap_of, near_of
+
+REPLIES_PER_TASK = 1 << 20
+
+
+@dataclass(frozen=True)
+class Taken:
+    """The links that replies toward each tree came by, in order of key."""
+
+    key: Array  # tree, row of `Bundles`
+    flows: Array  # how many did
+
+
+def last_hops(index: ix.Index) -> Array:
+    """The sorted keys (tree, address at which one of its paths ends).
+
+    Loops are left out, since a router may answer for them from the way back.
+    """
+    prefixes, onward = index.prefixes, index.onward
+    ended = np.flatnonzero((prefixes.tree != NONE) & (prefixes.last_hop != NONE))
+    ended = ended[~prefixes.loops(ended)]
+    met = ix.pair_key(prefixes.tree[ended], prefixes.last_hop[ended])
+    planned = onward.key[onward.far == NONE]
+    return distinct(np.concatenate([met, planned[~prefixes.loops(ix.high(planned))]]))
+
+
+def find_taken(index: ix.Index, pool: Executor) -> Taken:
+    key, bundles = index.replies.key, index.bundles.key
+    inward = np.sort(ix.pair_key(ix.low(bundles), np.arange(len(bundles))))
+    cuts = [*distinct(key.searchsorted(key[::REPLIES_PER_TASK] >> 16 << 16)), len(key)]
+    parts = pool.map(partial(_taken, index, inward), map(slice, [0, *cuts], cuts))
+    taken, flows = map(np.concatenate, zip(*parts, strict=True))
+    return Taken(*_counted(taken, flows))
+
+
+def _taken(index: ix.Index, inward: Array, part: slice) -> tuple[Array, ...]:
+    """An address with one link into it names that link. Otherwise the flow's hop before does."""
+    replies, prefixes = index.replies, index.prefixes
+    key, address, flow = replies.key[part], replies.address[part], replies.flow[part]
+    tree = prefixes.tree[ix.high(key)]
+    # A loop's replies may be from past its first turn.
+    usable = (key & 0xFF == Outcome.TIME_EXCEEDED) & (tree != NONE) & ~prefixes.loops(ix.high(key))
+    key, address, flow, tree = key[usable], address[usable], flow[usable], tree[usable]
+
+    ways = np.bincount(ix.high(inward), minlength=len(index.nodes.node))
+    only = np.full(len(ways), NONE)
+    only[ix.high(inward)] = ix.low(inward)
+    link = np.where(ways[address] == 1, only[address], NONE)
+
+    unclear = np.flatnonzero(ways[address] > 1)
+    probe = hashed(key, flow)
+    order = probe.argsort()
+    probe = probe[order]
+    for gap in distinct(gap_of(index.arcs.key)).tolist():
+        before = find(probe, hashed(key[unclear] - (gap + 1 << 8), flow[unclear]))
+        rows, near = unclear[before != NONE], address[order[before[before != NONE]]]
+        arc = arcs_between(index, near, address[rows], np.array(gap))
+        link[rows] = np.maximum(
+            link[rows], find(index.bundles.key, ix.pair_key(arc, address[rows]))
+        )
+        unclear = unclear[link[unclear] == NONE]
+
+    once = order[run_starts(probe)]  # of a probe that was repeated
+    once = once[link[once] != NONE]
+    return _counted(ix.pair_key(tree, link)[once], np.ones_like(once))
+
+
+def _counted(key: Array, flows: Array) -> tuple[Array, Array]:
+    order = key.argsort()
+    starts = run_starts(key[order])
+    return key[order[starts]], np.add.reduceat(flows[order], starts)
+
+
+def find_steps(index: ix.Index, taken: Taken, ends: Array) -> tuple[ix.Steps, Array]:
+    """Each tree's steps, and the flows that took each."""
+    onward, node, arcs = index.onward, index.nodes.node, index.arcs.key
+    planned = arcs_between(index, ix.low(onward.key), onward.far, onward.gap)
+    planned = ix.pair_key(ix.high(onward.key), planned)[planned != NONE]
+    arc = ix.high(index.bundles.key[ix.low(taken.key)])
+    key = np.concatenate([ix.pair_key(ix.high(taken.key), arc), planned])
+    flows = np.concatenate([taken.flows, np.zeros_like(planned)])
+    key, flows = _counted(key, flows)
+    arc = ix.low(key)
+    key = ix.pair_key(ix.high(key), near_of(arcs[arc]))
+    # The planner's step is inferred, and gives way to any that replies show.
+    kept = (flows > 0) | (find(distinct(key[flows > 0]), key) == NONE)
+    key, arc, flows = key[kept], arc[kept], flows[kept]
+
+    ends = distinct(ix.pair_key(ix.high(ends), node[ix.low(ends)]))
+    key, arc = np.concatenate([key, ends]), np.concatenate([arc, np.full(len(ends), NONE)])
+    flows = np.concatenate([flows, np.zeros_like(ends)])
+    order = key.argsort(kind="stable")
+    return ix.Steps(key[order], arc[order].astype(np.int32), flows[order] > 0), flows[order]

@@ -1,0 +1,216 @@
+"""From spines to the graphs of all their branches, for many pairs at once."""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    distinct,
+    find,
+    first_rows,
+    last_rows,
+    run_starts,
+    spans,
+)
+from hopfleet.maps.branching.arcs import arc_key, far_of, gap_of, near_of, rows_at, rows_under
+from hopfleet.maps.branching.crowding import in_use
+from hopfleet.maps.branching.diamonds import REACH
+from hopfleet.maps.walk import WIDTH, answering, is_complete
+
+
+@dataclass(frozen=True)
+class Graphs:
+    """A *place* is a node on one pair's path, or its vantage. An *edge* leads to the next."""
+
+    path: Array  # by place, in order
+    node: Array  # NONE for the vantage
+    is_end: Array
+    near: Array  # by edge: places, in order of `near`
+    far: Array
+    gap: Array
+    on_spine: Array
+    edge: Array  # by address that answers at an edge's far end, in order; the spine's comes first
+    address: Array
+
+
+class _Spines:
+    """The answering hops of whole paths that pass no node twice, end to end in flat arrays."""
+
+    def __init__(self, index: ix.Index, cells: Array) -> None:
+        path, column, address = answering(cells)
+        node = index.nodes.node[address]
+        keys = np.sort(ix.pair_key(path, node))
+        usable = is_complete(cells)
+        usable[ix.high(keys[1:][keys[1:] == keys[:-1]])] = False
+        rows = usable[path]
+        self.path, self.address, self.node = path[rows], address[rows], node[rows]
+        self.starts = run_starts(self.path)
+        self.stop = self.path.searchsorted(np.arange(len(cells)), "right")  # by path
+        self.near = np.roll(self.node, 1)
+        self.near[self.starts] = NONE
+        self.gap = np.diff(column[rows], prepend=0) - 1
+        self.gap[self.starts] = column[rows][self.starts]
+        self.arc = find(index.arcs.key, arc_key(self.near, self.node, self.gap))
+
+    def ahead(self, rows: Array, most: int) -> tuple[Array, Array]:
+        """Each of `rows` and those after it on its path, after its position."""
+        return spans(rows, np.minimum(rows + most, self.stop[self.path[rows]]))
+
+
+class _Moves(NamedTuple):
+    """Nodes or arcs on some paths, each with the first row of the spine that lies ahead."""
+
+    row: Array
+    what: Array
+
+    def take(self, rows: Array) -> "_Moves":
+        return _Moves(self.row[rows], self.what[rows])
+
+
+def _together(*moves: _Moves) -> _Moves:
+    return _Moves(*map(np.concatenate, zip(*moves, strict=True)))
+
+
+def widen(index: ix.Index, cells: Array, vantages: Array, prefixes: Array) -> Graphs:
+    """`cells` are the spines, from `walk_masked`. One that cannot be widened gets no places."""
+    growth = _Growth(index, spines := _Spines(index, cells), index.prefixes.tree[prefixes])
+    inner = np.flatnonzero(spines.near != NONE)
+    own = _Moves(inner, spines.arc[inner])
+    arcs, _ = growth.steps(_Moves(inner, spines.near[inner]), on_spine=True)
+    arcs = _together(arcs, growth.twins(own))
+    while len(arcs.row):
+        growth.follow(arcs)
+        arcs = growth.twins(growth.rejoining())
+    return _graphs(index, spines, growth.arcs, np.concatenate(growth.ends), vantages)
+
+
+class _Growth:
+    """The arcs that are found beside the spines."""
+
+    def __init__(self, index: ix.Index, spines: _Spines, trees: Array) -> None:
+        self._index, self._spines, self._trees = index, spines, trees[spines.path]
+        places = ix.pair_key(spines.path, spines.node)
+        self._spine_rows = places.argsort()
+        self._spine_places = self._visited = places[self._spine_rows]
+        self._spine_arcs = np.sort(ix.pair_key(spines.path, spines.arc))
+        self.arcs = np.zeros(0, np.int64)  # keys (path, arc), in order
+        self.ends = [places[spines.stop[spines.path[spines.starts]] - 1]]  # keys (path, node)
+        self._rejoined = self.arcs  # keys (row, arc)
+
+    def _keys(self, moves: _Moves) -> Array:
+        return ix.pair_key(self._spines.path[moves.row], moves.what)
+
+    def follow(self, arcs: _Moves) -> None:
+        """Add these arcs, and a way on from each node that is new."""
+        while len(arcs.row):
+            keys = self._keys(arcs)
+            self.arcs = distinct(np.append(self.arcs, keys[find(self._spine_arcs, keys) == NONE]))
+            nodes = _Moves(arcs.row, far_of(self._index.arcs.key[arcs.what]))
+            rows = first_rows(keys := self._keys(nodes))
+            rows = rows[find(self._visited, keys[rows]) == NONE]
+            self._visited = np.sort(np.append(self._visited, keys[rows]))
+            arcs, lost = self.steps(nodes.take(rows))
+            guessed = _guess(self._index, self._spines, lost)
+            arcs = _together(arcs, guessed)
+
+    def steps(self, nodes: _Moves, on_spine: bool = False) -> tuple[_Moves, _Moves]:
+        """The tree's own arcs from these nodes, and the nodes that it does not have."""
+        steps = self._index.steps
+        owners, rows = rows_at(steps.key, ix.pair_key(self._trees[nodes.row], nodes.what))
+        arcs = _Moves(nodes.row[owners], steps.arc[rows])
+        self.ends.append(self._keys(nodes.take(owners[arcs.what == NONE])))
+        is_lost = np.bincount(owners, minlength=len(nodes.row)) == 0
+        # A step that was only inferred is no reason to leave the spine.
+        return arcs.take(steps.measured[rows] if on_spine else arcs.what != NONE), nodes.take(
+            is_lost
+        )
+
+    def rejoining(self) -> _Moves:
+        """The arcs newly known to lead back to the spine, with the first row that they reach."""
+        key, path = self._index.arcs.key[ix.low(self.arcs)], ix.high(self.arcs)
+        near, far = (
+            self._visited.searchsorted(ix.pair_key(path, f(key))) for f in (near_of, far_of)
+        )
+        nowhere = len(self._spine_rows)
+        row = np.full(len(self._visited), nowhere)
+        row[self._visited.searchsorted(self._spine_places)] = self._spine_rows
+        aside = row[near] == nowhere
+        while (sooner := aside & (row[far] < row[near])).any():
+            np.minimum.at(row, near[sooner], row[far[sooner]])
+        back = row[far] != nowhere
+        found = ix.pair_key(row[far], ix.low(self.arcs))[back]
+        fresh = found[find(self._rejoined, found) == NONE]
+        self._rejoined = np.sort(found)
+        return _Moves(ix.high(fresh), ix.low(fresh))
+
+    def twins(self, arcs: _Moves) -> _Moves:
+        """The other sides of the diamonds that begin with these arcs and end on the spine."""
+        forks, spines = self._index.forks, self._spines
+        owners, ahead = spines.ahead(arcs.row, REACH)
+        which, rows = rows_at(forks.key, ix.pair_key(arcs.what[owners], spines.node[ahead]))
+        return _Moves(ahead[which], forks.arc[rows])
+
+
+def _guess(index: ix.Index, spines: _Spines, nodes: _Moves) -> _Moves:
+    """The way on from nodes that the tree does not have, by other trees' ways to the spine.
+
+    Those part with this tree somewhere. So one arc must lead both furthest along the spine and to
+    the most of its nodes, or else the branch is left open.
+    """
+    owners, ahead = spines.ahead(nodes.row, WIDTH)
+    which, rows = rows_at(index.leads.key, ix.pair_key(nodes.what[owners], spines.node[ahead]))
+    leads = ix.pair_key(owners[which], index.leads.arc[rows])
+    choices, votes = np.unique(leads, return_counts=True)
+    owner, furthest = ix.high(choices), ahead[which][last_rows(leads)]
+    by_reach, by_votes = (
+        np.lexsort((*ranks, owner))[last_rows(owner)] for ranks in ((votes, furthest), (votes,))
+    )
+    best = by_reach[votes[by_reach] == votes[by_votes]]
+    return _Moves(nodes.row[owner[best]], ix.low(choices[best]))
+
+
+def _graphs(index: ix.Index, spines: _Spines, found: Array, ends: Array, vantages: Array) -> Graphs:
+    """`found` and `ends` are keys (path, arc) and (path, node)."""
+    key = index.arcs.key[ix.low(found)]
+    path = np.concatenate([spines.path, ix.high(found)])
+    near = ix.pair_key(path, np.concatenate([spines.near, near_of(key)]) + 1)
+    far = ix.pair_key(path, np.concatenate([spines.node, far_of(key)]) + 1)
+    order = near.argsort(kind="stable")
+    places = distinct(np.concatenate([near, far]))
+    near, far = places.searchsorted(near[order]), places.searchsorted(far[order])
+    arc = np.concatenate([spines.arc, ix.low(found)])[order]
+    own = np.append(spines.address, np.full(len(found), NONE))[order]
+    edge, address = _addresses(index, near, arc, own, vantages[path[order]])
+    is_end = np.zeros(len(places), bool)
+    is_end[places.searchsorted(ends + 1)] = True
+    gap = np.concatenate([spines.gap, gap_of(key)])[order]
+    return Graphs(
+        ix.high(places), ix.low(places) - 1, is_end, near, far, gap, own != NONE, edge, address
+    )
+
+
+def _addresses(
+    index: ix.Index, near: Array, arc: Array, own: Array, vantage: Array
+) -> tuple[Array, Array]:
+    """The addresses at the far end of each edge. `own` is the spine's, or NONE."""
+    edge, links = rows_under(index.bundles.key, arc)
+    address = ix.low(index.bundles.key[links])
+    plain = ~index.nodes.has_faces[address]
+    used = ~plain
+    used[plain] = in_use(index.company, near, arc, edge[plain], links[plain])
+    edge, address = edge[used], address[used]
+    turning = np.flatnonzero(~plain[used])
+    rows = find(index.faces.key, ix.pair_key(vantage[edge[turning]], address[turning]))
+    address[turning] = NONE
+    address[turning[rows != NONE]] = index.faces.face[rows[rows != NONE]]
+    edge, address = edge[address != NONE], address[address != NONE]
+
+    # A spine is joined by routers, so its own address may be another link's. It is a last resort.
+    bare = np.flatnonzero((own != NONE) & (np.bincount(edge, minlength=len(arc)) == 0))
+    edge, address = np.append(edge, bare), np.append(address, own[bare])
+    rows = first_rows(ix.pair_key(edge << 1 | (address != own[edge]), address))
+    return edge[rows], address[rows]

@@ -1,0 +1,175 @@
+"""Prefix 0 is where the branches are measured, and prefix 1 has only its spine."""
+
+import msgspec
+import pytest
+
+from hopfleet.core.findings import Ending, Signals
+from hopfleet.maps import traffic
+from hopfleet.maps.paths import routes
+from tests.support.maps import Sketch, ip, path_of
+
+
+@pytest.fixture
+def sketch():
+    return Sketch(8, vantages=6)
+
+
+def measure(sketch, prefix, *paths, vantage=0):
+    """The first flow is the spine."""
+    sketch.route(vantage, prefix, paths[0])
+    for flow, path in enumerate(paths[1:], 1):
+        sketch.probe(vantage, prefix, path, flow=flow)
+        sketch.link(path)
+
+
+def infer(sketch, prefix, path, vantage=1):
+    sketch.link(path)
+    sketch.join(prefix, vantage, path[:1])
+    sketch.onward(prefix, path)
+    sketch.add("trees", prefix, None)
+    sketch.add("members", prefix, prefix)
+
+
+def one_router(sketch, first, *others):
+    for other in others:
+        sketch.add("aliases", other, Signals.COUNTER, first)
+
+
+def one_budget(sketch, first, *others):
+    for other in others:
+        sketch.add("identities", other, first)
+
+
+def test_parallel_links_serve_every_path_between_their_routers(sketch, tmp_path):
+    measure(sketch, 0, *([1, 2, a, b, 6] for a, b in [(30, 40), (31, 40), (32, 40), (32, 41)]))
+    one_budget(sketch, 30, 31, 32)
+    one_router(sketch, 40, 41)
+    infer(sketch, 1, [11, 2, 31, 5])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 31|30|32 5"
+
+
+def test_a_spine_gives_up_an_address_that_is_another_links(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 30, 4])
+    measure(sketch, 2, [11, 31, 4])
+    one_router(sketch, 30, 31)
+    sketch.join(0, 1, [11, 30])
+    assert path_of(sketch.build(tmp_path), 1, 0) == "11 31 4"
+
+
+def test_two_routers_before_a_loopback_are_no_bundle(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 30, 4], [1, 2, 31, 4])
+    one_budget(sketch, 30, 31)
+    infer(sketch, 1, [11, 2, 30, 5])
+    infer(sketch, 2, [11, 2, 30, 4])
+    map_ = sketch.build(tmp_path)
+    assert (path_of(map_, 1, 1), path_of(map_, 1, 2)) == ("11 2 30 5", "11 2 30|31 4")
+
+
+def test_a_router_that_answers_from_its_egress_shows_only_the_ways_taken(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 30, 4])
+    measure(sketch, 2, [1, 2, 31, 5])
+    one_router(sketch, 30, 31)
+    infer(sketch, 1, [11, 2, 31, 5, 6])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 31 5 6"
+
+
+def test_a_diamond_serves_the_paths_that_run_through_it_to_its_end(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 3, 50, 6], [1, 2, 4, 51, 6])
+    infer(sketch, 1, [11, 2, 4, 51, 6, 7])
+    infer(sketch, 2, [11, 2, 4, 8, 9])
+    map_ = sketch.build(tmp_path)
+    assert (path_of(map_, 1, 1), path_of(map_, 1, 2)) == ("11 2 4|3 51|50 6 7", "11 2 4 8 9")
+
+
+def test_ways_of_two_trees_make_no_diamond(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 3, 50, 6])
+    measure(sketch, 2, [1, 2, 4, 51, 6])
+    infer(sketch, 1, [11, 2, 4, 51, 6])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 4 51 6"
+
+
+def test_many_flows_on_one_side_refute_a_diamond(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 3, 50, 6], [1, 2, 4, 51, 6])
+    infer(sketch, 1, [11, 2, 4, 51, 6])
+    assert path_of(sketch.build(tmp_path / "before"), 1, 1) == "11 2 4|3 51|50 6"
+    for prefix in 2, 3, 4:
+        measure(sketch, prefix, *[[1, 2, 4, 51, 6]] * 6)
+    assert path_of(sketch.build(tmp_path / "after"), 1, 1) == "11 2 4 51 6"
+
+
+def test_a_longer_branch_shifts_every_later_hop(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 50, 6], [1, 2, 4, 51, 6])
+    infer(sketch, 1, [11, 2, 50, 6, 7])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 4|50 51|6 6|7 7"
+
+
+def test_a_branch_goes_on_as_its_own_tree_does(sketch, tmp_path):
+    """Across a border, the other side of a diamond may never come back."""
+    measure(sketch, 0, [1, 2, 3, 50, 6], [1, 2, 4, 51, 6])
+    infer(sketch, 1, [11, 2, 3, 50, 6, 70])
+    sketch.probe(2, 1, [21, 4, 8, 9, 71])
+    sketch.link([21, 4, 8, 9, 71])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|4 50|8 6|9 70|71"
+
+
+def test_a_hop_is_silent_only_if_no_longest_flow_answers_there(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, None, 50, 6, None, 7], [1, 2, 4, 51, 6, None, 7])
+    infer(sketch, 1, [11, 2, None, 50, 6, None, 7])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 4 51|50 6 * 7"
+
+
+def test_a_silence_says_whether_the_pair_met_it(sketch, tmp_path):
+    measure(sketch, 0, [1, None, 3, 4])
+    sketch.add("members", 1, 0)
+    own, like = (route.hops[1] for route in routes(sketch.build(tmp_path), [0, 0], [0, 1]))
+    silent = {"hop": 2, "addresses": (), "evidence": "silent"}
+    assert msgspec.to_builtins([own, like]) == [silent | {"met": True}, silent]
+
+
+def test_a_balancer_leaves_out_the_links_that_it_has_no_room_for(sketch, tmp_path):
+    wide, other = range(100, 112), range(200, 208)
+    one_router(sketch, *wide)
+    one_router(sketch, *other)
+    measure(sketch, 2, *([1, 2, link, 40] for link in wide))
+    sides = [[1, 2, link, 50, 6] for link in wide[:8]] + [[1, 2, link, 51, 6] for link in other]
+    measure(sketch, 0, *sides)
+    sketch.link([100, 40])
+    infer(sketch, 1, [11, 2, 100, 50, 6])
+    infer(sketch, 3, [11, 2, 100, 40])
+    map_ = sketch.build(tmp_path)
+    listed = [set(route.hops[2].addresses) for route in routes(map_, [1, 1], [1, 3])]
+    assert listed == [set(map(ip, [*wide[:8], *other])), set(map(ip, wide))]
+
+
+def test_steps_that_go_round_leave_the_spine_alone(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 3, 4])
+    sketch.probe(2, 0, [21, 3, 8, 2], flow=1)
+    sketch.link([21, 3, 8, 2])
+    sketch.join(0, 1, [11, 2])
+    assert path_of(sketch.build(tmp_path), 1, 0) == "11 2 3 4"
+
+
+def test_a_loop_lends_no_steps(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 3])
+    sketch.route(0, 1, [1, 2, 3, 20, 9], Ending.LOOP)
+    sketch.add("members", 1, 0)
+    sketch.add("ends", 1, Ending.LOOP, 0, 0, 3, 3)
+    sketch.join(0, 1, [11, 2])
+    assert path_of(sketch.build(tmp_path), 1, 0) == "11 2 3"
+
+
+def test_each_vantage_gets_its_own_face_until_one_sees_both(sketch, tmp_path):
+    for vantage in range(4):
+        measure(sketch, 0, [10 + vantage, 2, 30 + vantage % 2, 4], vantage=vantage)
+    infer(sketch, 1, [11, 2, 30, 4, 5])
+    assert path_of(sketch.build(tmp_path / "faces"), 1, 1) == "11 2 31 4 5"
+    sketch.probe(0, 0, [10, 2, 31, 4], flow=1)
+    assert path_of(sketch.build(tmp_path / "links"), 1, 1) == "11 2 30|31 4 5"
+
+
+def test_a_drain_counts_the_branches_that_a_pair_only_shares(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 3, 50, 6], [1, 2, 4, 8, 51, 6])
+    infer(sketch, 1, [11, 2, 3, 50, 6, 7])
+    map_ = sketch.build(tmp_path)
+    aside, after = traffic.through_link(map_, ip(8), ip(51)), traffic.through_router(map_, ip(6))
+    assert (aside.pairs, aside.sole.pairs, after.pairs, after.sole.pairs) == (2, 0, 2, 2)
