@@ -55,6 +55,11 @@ def test_a_per_packet_diamond_is_doubtful_until_a_steady_flow_crosses_it(tmp_pat
     assert verdicts(sketch, tmp_path) == doubted | {(2, 4, 0): None, (6, 7, 0): None}
 
 
+def test_runs_among_many_losses_may_be_chance(tmp_path):
+    sketch = traces(Sketch(), *[[1, None], [None, 2]] * 3, *[[1, 2]] * 4)
+    assert verdicts(sketch, tmp_path) == {(1, 2, 0): "unconfirmed"}
+
+
 def test_one_end_cannot_repeat_for_both(tmp_path):
     sketch = traces(Sketch(), [1, 2], *[[1]] * 30)
     assert verdicts(sketch, tmp_path) == {(1, 2, 0): "unconfirmed"}

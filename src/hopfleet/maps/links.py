@@ -56,7 +56,7 @@ def judge(
         preceded: Array = least[far] < gap
         return preceded
 
-    limited = is_preceded(named & proven & rules.is_limited(lost, asked_again)[near])
+    limited = is_preceded(named & ~scrambled & rules.is_limited(lost, asked_again)[near])
     silent = seen.silences >= rules.silences_needed(is_preceded(named & proven))
     silent |= noted & ~shortcut
 

@@ -25,7 +25,7 @@ class Sightings(NamedTuple):
     """One row for each pair, with the most that any one flow says for it or against it."""
 
     key: Array  # link_key
-    repeats: Array
+    repeats: Array  # or 0, if too few even for a pair that is not suspect
     silences: Array  # the fewest unanswered probes at a hop between its ends
     scrambled: Array  # neither end was steady, and one had several responders
     expired: Array  # the far end got a packet whose hop limit had run out
@@ -134,10 +134,13 @@ class _Hops:
         # Otherwise the route may have changed between the two, or the vantage gone deaf.
         overlap = (self.since[a] < self.until[b]) & (self.since[b] < self.until[a])
         still_heard = np.maximum(self.until[a], self.until[b]) > silent_until[pair]
+        repeats = rules.repeats(self.longest_run[a], self.longest_run[b])
+        patchy = rules.is_patchy(self.unanswered[near] + self.unanswered[far])[pair]
         counts = overlap & ~wavers[pair] & ~self.expired[b]
+        counts &= repeats >= rules.repeats_needed(patchy)
         return Sightings(
             key=link_key(self.responder[a], self.responder[b], (far - near - 1)[pair]),
-            repeats=rules.repeats(self.longest_run[a], self.longest_run[b]) * counts,
+            repeats=repeats * counts,
             silences=silences[pair] * still_heard,
             scrambled=scrambled[pair],
             expired=self.expired[b],

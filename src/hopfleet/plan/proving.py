@@ -200,6 +200,7 @@ class Proving:
         near = _End(pair[0], sighting.near_hop)
         far = _End(pair[1], sighting.near_hop + pair[2] + 1)
         for turn in range(constants.PROOF_TURNS):
+            tainted |= rules.is_patchy(near.unanswered + far.unanswered)
             needed = rules.repeats_needed(tainted or self._is_suspect(pair))
             if rules.repeats(near.longest_run, far.longest_run) >= needed:
                 return True

@@ -64,6 +64,11 @@ def fewest_repeats(needed: int) -> int:
     return math.ceil((needed - 2) / LOPSIDED)
 
 
+def is_patchy(unanswered: Value) -> Value:
+    """Whether a flow's losses at the two ends make it suspect: other branches may be silent."""
+    return unanswered > 1
+
+
 def repeats_needed(suspect: Value) -> Value:
     return REPEATS + (SUSPECT_REPEATS - REPEATS) * suspect
 
