@@ -17,8 +17,9 @@ from hopfleet.core.probes import Method
 from hopfleet.lab.audit import audit
 from hopfleet.lab.audit.paths import judge
 from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.routers import TOKEN
-from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.tables import Fate, Quirk
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.maps.answers import Hop
 from tests.support.lab import tiny
@@ -306,6 +307,14 @@ def test_a_measured_silence_is_false_wherever_it_stands():
     shifted = listed([path[0], None, *path[1:3]])
     assert judge(Flows(NETWORK), 0, prefix, shifted, unanswered={2}).false_silent == 1
     assert judge(Flows(NETWORK), 0, prefix, listed([None, None, *path[2:]])).false_silent == 2
+
+
+@pytest.mark.parametrize(("fate", "hops"), [(Fate.UNREACHABLE, 4), (Fate.DARK, 3)])
+def test_a_last_hop_that_forwards_expired_packets_answers_only_by_refusing(fate, hops):
+    drawing = Drawing().sites("core edge", fates=[fate])
+    path = addresses(drawing.network(), 0, 0)
+    flows = Flows(drawing.set("edge", quirks=Quirk.FORWARDS_EXPIRED).network())
+    assert [n for n in (3, 4) if not judge(flows, 0, 0, listed(path[:n])).mistake] == [hops]
 
 
 def test_a_path_stitched_from_two_flows_is_wrong():

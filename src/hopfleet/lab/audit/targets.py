@@ -44,7 +44,7 @@ def audit_targets(map_: Published, states: Sequence[Flows], examples: Examples) 
             measured[prefix] = True
 
     right = 0
-    true_last = np.where(network.mute[network.prefixes["router"]], -9, network.prefixes["router"])
+    true_last = network.prefixes["router"]
     for prefix, (last_hop, vantage) in claims.items():
         if not measured[prefix]:
             why = "it answered no probe toward this prefix"

@@ -8,9 +8,10 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.lab.emulator.network import Network
-from hopfleet.lab.emulator.tables import Fate, Hashed, Table
+from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Table
 
 END = -1
+_REFUSED = Fate.UNREACHABLE, Fate.LATE_UNREACHABLE, Fate.NO_ROUTE, Fate.PACKET_TOO_BIG
 
 
 class Step(NamedTuple):
@@ -72,7 +73,11 @@ class Flows:
         self._far: list[int] = network.edges["far"].tolist()
         self._mute: list[bool] = network.mute.tolist()
         self._blinding: list[bool] = network.blinding.tolist()
-        self._nameless = set(np.flatnonzero(network.nameless).tolist())
+        quirks = network.routers["quirks"]
+        self._impostors = set(np.flatnonzero(quirks & Quirk.AS_DESTINATION).tolist())
+        # These send no Time Exceeded, but do refuse what they cannot deliver.
+        refusing = (quirks & Quirk.FORWARDS_EXPIRED != 0) & ~network.routers["silent"]
+        self._refusing = set(np.flatnonzero(refusing).tolist())
         self._address = cache(network.address)
 
     def layers(self, vantage: int, prefix: int) -> list[list[Step]]:
@@ -80,12 +85,14 @@ class Flows:
         network = self.network
         start, region = network.vantages[["edge", "region"]][vantage].item()
         last_hop, steps = int(network.prefixes["router"][prefix]), network.forwarder.steps
+        refuses = last_hop in self._refusing and network.prefixes["fate"][prefix] in _REFUSED
         layers, edges = [], {start}
         while edges:
             layer = []
             for edge in edges:
                 router = self._far[edge]
-                mute, last = self._mute[router], router == last_hop or self._blinding[router]
+                mute = self._mute[router] and not (refuses and router == last_hop)
+                last = router == last_hop or self._blinding[router]
                 for interface, onward in steps(edge, prefix, region):
                     layer.append(
                         Step(edge, router, None if mute else interface, END if last else onward)
@@ -95,10 +102,12 @@ class Flows:
         return layers
 
     def sources(self, layer: list[Step], target: Address) -> list[Address | None]:
-        """Where each step's Time Exceeded comes from."""
-        if self._nameless.isdisjoint(step.router for step in layer):
-            return [None if (n := step.interface) is None else self._address(n) for step in layer]
-        return [self.network.source(step.router, step.interface or 0, target) for step in layer]
+        """Where each step's answer comes from."""
+        address, impostors = self._address, self._impostors
+        return [
+            None if interface is None else target if router in impostors else address(interface)
+            for _, router, interface, _ in layer
+        ]
 
     def balanced(self, layers: list[list[Step]], only: Hashed | None = None) -> bool:
         """Whether the flows part somewhere or, with `only`, at such a balancer."""
