@@ -58,6 +58,7 @@ def test_exploring_saved_maps(page, serve, maps):
     page.get_by_label("Vantage", exact=True).fill("v1")
     page.keyboard.press("Enter")
     expect(evidence.first).to_have_text("inferred")
+    expect(evidence.nth(2)).to_have_text("silent, inferred")
 
     page.locator("#path .who").get_by_text(ip(2)).click()
     expect(page.get_by_label("Router", exact=True)).to_have_value(ip(2))

@@ -94,5 +94,8 @@ def test_a_drain_of_a_router_is_close_to_the_truth(changing):
         found += counts.by_prefix.sum(axis=1)
         right += np.minimum(truth[router], counts.by_prefix).sum(axis=1)
     assert true.min() > 100
+    assert (right / true).min() > 0.95
     assert right[usage.ANY] / found[usage.ANY] > 0.97
-    assert (right / true).min() > 0.85
+    assert (
+        right[usage.SOLE] / found[usage.SOLE] > 0.85
+    )  # the others have a branch that is not known

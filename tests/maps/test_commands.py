@@ -59,6 +59,7 @@ def test_one_path_reads_like_a_traceroute(run):
 def test_a_silent_hop_is_explained_by_the_probes_that_met_it(run):
     explained = run("path", "--vantage", "v0", prefix(1), "--explain")
     assert f"did not answer v0 at hop 2 toward {prefix(0)}" in explained
+    assert "silent (inferred)" in explained
 
 
 def test_a_silence_that_another_vantage_met_is_explained_at_its_distance(tmp_path):

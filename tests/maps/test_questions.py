@@ -144,7 +144,7 @@ def test_watched_paths_in_doubt_come_first(tmp_path):
     assert (answer.count, answer.in_doubt) == (3, 2)
     found = [(path.prefix, path.status, path.unmeasured, path.rtt_ms) for path in answer.paths]
     assert found == [
-        (prefix(1), "traced", [1, 3], 4.4),
+        (prefix(1), "traced", [1, 2, 3], 4.4),
         (prefix(2), "unfinished", [1], None),
         (prefix(0), "traced", [], 4.4),
     ]

@@ -54,6 +54,7 @@ class DetailedHop(msgspec.Struct):
     hop: int
     addresses: tuple[str, ...]
     evidence: Evidence
+    met: bool  # as in Hop
     interfaces: list[Interface]  # one for each address
     rtt_ms: float | None  # from this vantage to the first address, toward any prefix
     likely: list[str]  # other branches of the balancer, seen toward other prefixes
@@ -137,7 +138,7 @@ class WatchedPath(msgspec.Struct):
     status: Literal["traced", "unfinished"]
     ending: str
     hops: int
-    unmeasured: list[int]  # the hops that are only inferred, or unknown
+    unmeasured: list[int]  # the hops for which the pair has no reply, and met no silence
     last_hop: Interface | None
     rtt_ms: float | None  # to the last hop
 

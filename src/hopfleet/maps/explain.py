@@ -42,6 +42,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
                 hop.hop,
                 hop.addresses,
                 hop.evidence,
+                hop.met,
                 interfaces=[interfaces[address] for address in hop.addresses],
                 rtt_ms=round(float(replies.rtt_ms[own].min()), 3) if len(own) else None,
                 likely=map_.texts(likely[:MAX_LIKELY]),

@@ -19,7 +19,7 @@ from hopfleet.maps.arrays import NONE
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
 from hopfleet.maps.listing import matching_names, matching_prefixes
-from hopfleet.maps.paths import routes
+from hopfleet.maps.paths import replies_of, routes
 from hopfleet.maps.reader import Map
 
 
@@ -93,18 +93,23 @@ def watched(map_: Map, limit: int = 100, offset: int = 0, match: str = "") -> Wa
     vantages, prefixes = np.array(map_.watched, np.int64).reshape(-1, 2).T
     named = matching_names([vantage.name for vantage in map_.vantages], match)
     chosen = named[vantages] | matching_prefixes(map_, match)[prefixes]
-    found = list(routes(map_, vantages[chosen], prefixes[chosen]))
-    sure = is_traced(map_.index.prefixes.ending[prefixes[chosen]])
-    sure &= np.array([not _unmeasured(route) for route in found], bool)
+    vantages, prefixes = vantages[chosen], prefixes[chosen]
+    found = list(routes(map_, vantages, prefixes))
+    # A hop that the pair's own flow measured may be `inferred` for its other branches' sake.
+    pairs, rows = replies_of(map_.index.replies, vantages, prefixes)
+    answered = set(zip(pairs.tolist(), map_.index.replies.hop(rows).tolist(), strict=True))
+    unmeasured = [
+        [hop.hop for hop in route.hops if not (hop.met or (n, hop.hop) in answered)]
+        for n, route in enumerate(found)
+    ]
+    sure = is_traced(map_.index.prefixes.ending[prefixes])
+    sure &= np.array([not hops for hops in unmeasured], bool)
     shown = np.argsort(sure, kind="stable")[offset : offset + limit]
-    return Watched(len(found), int((~sure).sum()), [_watched(map_, found[n]) for n in shown])
+    paths = [_watched(map_, found[n], unmeasured[n]) for n in shown]
+    return Watched(len(found), int((~sure).sum()), paths)
 
 
-def _unmeasured(route: Route) -> list[int]:
-    return [hop.hop for hop in route.hops if hop.evidence in ("inferred", "unknown")]
-
-
-def _watched(map_: Map, route: Route) -> WatchedPath:
+def _watched(map_: Map, route: Route, unmeasured: list[int]) -> WatchedPath:
     detailed = detailed_route(map_, route.vantage, route.prefix)
     last = next((hop for hop in reversed(detailed.hops) if hop.interfaces), None)
     return WatchedPath(
@@ -113,7 +118,7 @@ def _watched(map_: Map, route: Route) -> WatchedPath:
         detailed.status,
         detailed.ending,
         hops=len(route.hops),
-        unmeasured=_unmeasured(route),
+        unmeasured=unmeasured,
         last_hop=last.interfaces[0] if last else None,
         rtt_ms=last.rtt_ms if last else None,
     )

@@ -66,10 +66,14 @@ def _count(number: int, one: str, many: str = "") -> str:
     return f"{number:,} {one if number == 1 else many or one + 's'}"
 
 
+def _evidence(hop: answers.Hop | answers.DetailedHop) -> str:
+    return "silent (inferred)" if hop.evidence == "silent" and not hop.met else hop.evidence
+
+
 def route(answer: answers.Route) -> Iterator[str]:
     yield f"{answer.vantage} to {answer.prefix}"
     yield from table(
-        (f"{hop.hop:2}", hop.evidence, " ".join(hop.addresses) or _NO_ADDRESS[hop.evidence])
+        (f"{hop.hop:2}", _evidence(hop), " ".join(hop.addresses) or _NO_ADDRESS[hop.evidence])
         for hop in answer.hops
     )
 
@@ -92,7 +96,7 @@ def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str
 
 def _hop_rows(hop: answers.DetailedHop) -> Iterator[Sequence[object]]:
     if not hop.interfaces:
-        yield f"{hop.hop:2}", _NO_ADDRESS[hop.evidence], None, None, None, hop.evidence
+        yield f"{hop.hop:2}", _NO_ADDRESS[hop.evidence], None, None, None, _evidence(hop)
         return
     first, *others = hop.interfaces
     rtt = milliseconds(hop.rtt_ms)

@@ -6,8 +6,9 @@ import { count, exact, milliseconds, plural } from "./format.js";
 import { among, paged, tabs } from "./lists.js";
 import { interfaceLink, pathLink, routerLink } from "./place.js";
 
-export function drawContents({ version, targets }, [watched, unfinished, unseen]) {
+export function drawContents({ version, manifest }, [watched, unfinished, unseen]) {
   const ask = about(version);
+  const missing = Object.entries(manifest.missing.vantages);
   const reasons = Object.entries(unfinished.reasons).map(([why, n]) => `${why}: ${count(n)}`);
   const asked = (question, total, items, row) => async (page) => {
     const answer = await ask(question, page);
@@ -32,6 +33,12 @@ export function drawContents({ version, targets }, [watched, unfinished, unseen]
         ]),
       },
       {
+        label: "vantages missing",
+        total: missing.length,
+        headings: ["Vantage", "Reason"],
+        load: among(missing, (row) => row, (row) => row),
+      },
+      {
         label: "inventory routers unseen",
         total: unseen.length,
         headings: ["Router", ">interfaces"],
@@ -43,7 +50,7 @@ export function drawContents({ version, targets }, [watched, unfinished, unseen]
       },
       {
         label: "targets in all",
-        total: targets,
+        total: manifest.targets,
         headings: ["Prefix"],
         load: asked("names", "prefix_count", "prefixes", (prefix) => [pathLink(prefix)]),
       },

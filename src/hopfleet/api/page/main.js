@@ -46,7 +46,7 @@ async function showMap() {
   preset("path-form", { vantage, target });
   const route = ask("path", { vantage, target, explain: true });
   path.show({ version, vantage, target }, () => route);
-  contents.show({ version, targets: shown.manifest.targets }, () =>
+  contents.show({ version, manifest: shown.manifest }, () =>
     Promise.all([ask("watched", { limit: 0 }), ask("unfinished", { limit: 0 }), ask("unseen")]),
   );
   showChanges(version);

@@ -25,9 +25,12 @@ const UNREACHABLE = [
 const MEANINGS = {
   measured: "answered this vantage toward this prefix",
   inferred: "from other results of this round",
-  silent: "probed again and again, and never answered",
+  silent: "never answered this vantage toward this prefix",
+  "silent, inferred": "never answered other probes of this round",
   unknown: "not probed",
 };
+
+const classOf = (word) => word.replace(",", "");
 
 export function drawPath({ version, vantage, target }, route) {
   const slowest = Math.max(...route.hops.map((hop) => hop.rtt_ms ?? 0));
@@ -54,14 +57,15 @@ export function drawPath({ version, vantage, target }, route) {
 
 function row(hop, slowest) {
   const reasons = [...hop.because, ...hop.unanswered].map((r) => `\n${r.vantage} → ${r.prefix}, hop ${r.hop}`);
-  const title = MEANINGS[hop.evidence] + reasons.join("");
+  const word = hop.evidence === "silent" && !hop.met ? "silent, inferred" : hop.evidence;
+  const title = MEANINGS[word] + reasons.join("");
   return html(
     "li",
     { class: hop.evidence },
     html("span", { class: "number" }, hop.hop),
-    branches(hop),
+    branches(hop, classOf(word)),
     html("div", { class: "who even" }, hop.interfaces.map(who)),
-    html("span", { class: "evidence", title }, hop.evidence),
+    html("span", { class: "evidence", title }, word),
     hop.rtt_ms !== null && [
       bar(hop.rtt_ms / slowest),
       html("span", { class: "number" }, milliseconds(hop.rtt_ms)),
@@ -78,11 +82,11 @@ const who = ({ address, name, asn }) =>
     asn && html("small", {}, `AS${asn}`),
   );
 
-function branches({ addresses, likely, evidence }) {
+function branches({ addresses, likely }, kind) {
   const own = addresses.length ? addresses : [null];
   const lane = Math.min(LANE, (100 - 2 * SPINE) / (own.length + likely.length - 1));
   const places = [
-    ...own.map((address, n) => ({ address, kind: evidence, y: (100 * (n + 0.5)) / own.length })),
+    ...own.map((address, n) => ({ address, kind, y: (100 * (n + 0.5)) / own.length })),
     ...likely.map((address) => ({ address, kind: "likely", y: 50 })),
   ]
     .map((place, n) => ({ ...place, x: SPINE + lane * n }))
@@ -121,6 +125,6 @@ const key = (kind) =>
   html(
     "span",
     { title: MEANINGS[kind] ?? "another branch of the balancer, seen toward other prefixes" },
-    svg("svg", { width: 14, height: 14 }, node(kind, 50, 50)),
+    svg("svg", { width: 14, height: 14 }, node(classOf(kind), 50, 50)),
     kind === "likely" ? "likely branch" : kind,
   );
