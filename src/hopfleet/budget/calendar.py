@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 
 from hopfleet.budget import pools
 from hopfleet.budget._calendar import Account, Clerk, Client
-from hopfleet.budget.limits import Limit, Limits
+from hopfleet.budget.limits import REMEMBERED_PATIENCE, Limit, Limits
 from hopfleet.budget.routers import Router, Routers
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, BEYOND, LONGEST_DELAY_S, Booking, Claim, Miss, Slots
@@ -87,7 +87,15 @@ class Calendar:
         """Limits that were learned before. The last row of an address and kind stands."""
         for (address, kind), (rate, patience) in {row[:2]: row[2:] for row in rows}.items():
             if rate is not None and (limits := self._limits_of(router := self._router(address))):
-                limits.learned[Kind(kind)] = Limit(rate, patience)
+                limits.learned[Kind(kind)] = Limit(rate, max(patience, REMEMBERED_PATIENCE))
+                self._impose(router)
+
+    def excuse(self, address: Address) -> None:
+        """One flow's packets take several paths here, so a miss says nothing of a limit."""
+        if limits := self._limits_of(router := self._router(address)):
+            had_any = bool(limits.learned)
+            limits.excuse()
+            if had_any:
                 self._impose(router)
 
     def book(self, booking: Booking, now: float, authority_until: float) -> Slots:
@@ -138,6 +146,8 @@ class Calendar:
         clerk = self._clerk
         for miss in booking.misses:
             self._miss(miss, now)
+        for address in booking.wavering:
+            self.excuse(address)
         for a, b in booking.siblings:
             self.routers.suspect(a, b)
         clerk.settle(shard, booking.answers, now)

@@ -17,18 +17,20 @@ UNREACHABLES_LADDER = (Kind.UNREACHABLES, 10.0), (Kind.UNREACHABLES, 1.0)
 # A sequential test of the fleet's usual loss against this much.
 LIMITED_LOSS, LEAST_USUAL_LOSS = 0.3, 0.002
 GUILTY_NATS = 11.0
+RELAPSE_NATS = 6.0  # suffice against a doubling, or at 1 a second, where evidence is slow to come
 # A twin may wait long in the queue. So the silence of a probe whose planner was sure counts a
 # little too, though only toward the first rung or against a doubling.
 UNCONFIRMED_NATS = 0.5
 
-# Replies before a doubling: at first, after one has failed, and at most.
-FIRST_PATIENCE, FAILED_PATIENCE, MOST_PATIENCE = 100, 800, 12_800
+# Replies before a doubling: what the limit allows in some seconds, and more after one has failed.
+PATIENT_S, FAILED_PATIENCE, MOST_PATIENCE = 12, 800, 12_800
+REMEMBERED_PATIENCE = 200  # at least, for an earlier round's limit
 REFUSING_MEMORY = 10  # replies
 
 
 class Limit(NamedTuple):
     rate: float
-    patience: int = FIRST_PATIENCE
+    patience: int = 0
 
 
 class Limits:
@@ -66,15 +68,20 @@ class Limits:
         elif self._doubled or not self.learned:
             self._refusals_only = self._refusals_only and bool(self._nats)
             self._nats += UNCONFIRMED_NATS
-        if self._nats < GUILTY_NATS:
+        is_slow = any(self._rate(kind) <= rate for kind, rate in LADDER[1:])
+        if self._nats < (RELAPSE_NATS if self._doubled or is_slow else GUILTY_NATS):
             return False
         if self._doubled:
             kind, (rate, patience) = self._doubled
             self.learned[kind] = Limit(rate, min(max(2 * patience, FAILED_PATIENCE), MOST_PATIENCE))
-        elif not self._step_down():  # so it is a bad link, or a balancer with a silent branch
-            self.learned, self._excused = {}, MOST_PATIENCE
+        elif not self._step_down():
+            self.excuse()
         self._doubled, self._lowered_at, self._clean, self._nats = None, booked_until, 0, 0.0
         return True
+
+    def excuse(self) -> None:
+        """Its misses have another cause: a bad link, or a per-packet balancer."""
+        self.learned, self._doubled, self._excused = {}, None, MOST_PATIENCE
 
     def relax(self, binding: list[Kind]) -> bool:
         """Whether one of the limits that probes wait for has held long enough, and is doubled."""
@@ -82,7 +89,7 @@ class Limits:
             self._doubled = None
         for kind in binding if not self._nats else ():
             limit = self.learned[kind]
-            if self._clean >= limit.patience:
+            if self._clean >= max(limit.patience, PATIENT_S * limit.rate):
                 self._doubled, self._clean = (kind, limit), 0
                 self.learned[kind] = Limit(2 * limit.rate, limit.patience)
                 if 2 * limit.rate >= self._configured:
@@ -90,9 +97,12 @@ class Limits:
                 return True
         return False
 
+    def _rate(self, kind: Kind) -> float:
+        return self.learned[kind].rate if kind in self.learned else self._configured
+
     def _step_down(self) -> bool:
         for kind, rate in (*UNREACHABLES_LADDER, *LADDER) if self._refusals_only else LADDER:
-            if rate < self.learned.get(kind, Limit(self._configured)).rate:
+            if rate < self._rate(kind):
                 self.learned[kind] = Limit(rate)
                 return True
         return False

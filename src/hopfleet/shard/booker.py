@@ -19,6 +19,7 @@ class Booker:
     def __init__(self, shard: int, epoch: int) -> None:
         self.answers: list[Answer] = []
         self.misses: list[Miss] = []
+        self.wavering: list[Address] = []
         self.siblings: list[tuple[Address, Address]] = []
         self.lead_s = 0.0  # the recent peak of the time that Slots took to come
         self.offset_s: float | None = None  # by which our clock is ahead of the calendar's
@@ -44,8 +45,9 @@ class Booker:
             leads = self.lead_s, self.lead_s + self._gap_s + notice_s
             head = self._shard, self._epoch, self._calendar, self._serial
             answers = self.answers[:MOST_ROWS]
-            self._open = Booking(*head, *leads, claims, answers, self.misses, self.siblings)
-            self.misses, self.siblings = [], []
+            self._open = Booking(*head, *leads, claims, answers, self.misses)
+            self._open.wavering, self._open.siblings = self.wavering, self.siblings
+            self.misses, self.wavering, self.siblings = [], [], []
             del self.answers[:MOST_ROWS]
         del self.answers[:-MOST_UNTOLD]
         return self._open

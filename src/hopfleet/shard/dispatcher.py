@@ -245,6 +245,8 @@ class Dispatcher:
                     self.booker.siblings.append((router, other))
             if before and (earlier := self._forget(before)):
                 self._miss(earlier, result)
+            elif before and before.responder and before.responder != result.responder:
+                self.booker.wavering += filter(None, (router, _spender(flow, before)))
         self.tasks.resolve(request, result)
 
     def _settle_late(self, result: Result) -> None:

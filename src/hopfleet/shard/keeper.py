@@ -157,8 +157,11 @@ class Keeper:
 
     def _take_evidence(self, table: str, rows: Sequence[Row]) -> None:
         _weigh(self._identities, table, rows)
-        for near, _, _, is_doubt in rows if table == "links" else ():
-            if not is_doubt:
+        for near, far, _, per_packet in rows if table == "links" else ():
+            if per_packet:
+                self.calendar.excuse(near)
+                self.calendar.excuse(far)
+            else:
                 self.calendar.routers.passed(near)
 
     def _news_for(self, shard: int, cursor: int) -> tuple[int, list[News]]:
