@@ -146,8 +146,8 @@ class Calendar:
         clerk = self._clerk
         for miss in booking.misses:
             self._miss(miss, now)
-        for address in booking.wavering:
-            self.excuse(address)
+        for wavering in booking.wavering:
+            self.excuse(wavering)
         for a, b in booking.siblings:
             self.routers.suspect(a, b)
         clerk.settle(shard, booking.answers, now)
