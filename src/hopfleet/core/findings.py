@@ -150,6 +150,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "tallies": _schema(name=pa.string(), changes=pa.large_binary()),
     # Links that need no search of their own any more, whether or not they exist.
     "searches": _schema(near=ADDRESS, far=ADDRESS),
+    # Hashes that name searches for links which some shard has finished.
+    "searched": _schema(keys=pa.list_(pa.int64())),
     # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.
     "identities": _schema(address=ADDRESS, identity=ADDRESS),
     # Limits that were learned: `kind` is a LimitKind, and `rate` is null for none.

@@ -41,3 +41,55 @@ SAMPLE_LOOK = 4  # silent hops that end a sampled path
 SAMPLE_WAVE = 8  # flows at once, which no bucket minds
 MOST_SAMPLED_FLOWS = 64  # at one hop; enough for 11 branches
 SAMPLED_HEAT = 0.25  # above this a router answers one flow of a pair, and its branches go unchecked
+
+# Heat
+
+HEAT_PRICE = 30  # a reply from the hottest router costs as much as this many from idle ones
+DEAR = 3  # the price from which a router is not asked only to learn whether a flow passed it
+REPRICE_S = 0.5  # prices follow the whole round's load, so they move slowly
+
+# Walks
+
+DOUBT = 0.005  # about a path that is worth a probe at an idle router, in a block of average size
+DOUBTS = 10  # times that, above which a path is probed at any price
+NOVELTY = 0.6  # the weight of the unseen, for each arc seen after a stretch
+HUB_ARCS = 12  # beyond so many, the way into a router says all that can be learned in a round
+HORIZON, CALM_HOPS = 14, 3  # that a forecast covers: at most, and past its last fork
+FADE = 0.85  # for each hop, of what a reply says about a fork before it
+LEAST_WEIGHT = 0.0025  # of a candidate path
+MOST_LIKELIER = 30  # a tree that has a rare router may also have another way to it
+BEAM = 16  # candidates; a core router has about as many usual next hops
+UNLIKELY = 0.03  # a lost reply, or a flow that leaves the way that its tree has
+# By the hops from a fork to a reply: the chance that a way that nobody has seen ends there too.
+CONVERGING = 0, 0.002, 0.02, 0.08, 0.12, 0.17
+OFF_TREE = 0.35  # times that, where the reply is not yet in the tree and so at no funnel
+FOOTPRINT = 6  # routers; the budget learns the rest
+LOOK = 6  # silent hops that end a walk where the census has found no last hop
+PAIRINGS = 3  # links from an interface, after which its router's speak for it
+TRIES, AIMED_TRIES = 3, 12  # flows: where most will do, and where they must pass one router
+FIRST_WALKS, MOST_WALKS = 64, 10_000  # at once in a shard; more would only wait for its CPU
+WALK_GROWTH = 3  # walks that each finished one starts in its tree
+PAIRS_AT_ONCE = 100_000  # of vantage and block, so that timeouts are hidden and trees fit in memory
+SHARED_BY = 4  # vantages, from which on a step is written for the tree and not for each
+
+# Searches
+
+MISS = 0.03  # the chance of missing one of a bundle's links
+STRETCH, STRETCH_FLOWS = 4, 2.5  # routers, and the flows for each known next hop of the first
+PASSING = 0.6  # of flows that are aimed at a router in mid-path
+HOPELESS = 24  # flows for each that passes a router, beyond which another tree must find it
+WIDEST_WAVE, MOST_WAVES = 48, 30  # flows at a router at once, and turns; a diamond is 16 wide
+STEPS_BACK = 5  # from a reply off the tree; few branches are longer
+IDENTITY_S = 1.5  # until the keeper has judged a new link
+DRAWS = 8  # of vantages, among which to find one that sees another face
+FEWEST_FACES = 24  # vantages asked at such a router, however few prefixes lie behind it
+
+# Routing classes
+
+FIRST_ENDS = 12  # of a block, among which one will be fit to trace a tree toward
+NETWORK_BYTES = 6  # an operator numbers its routers from a /48
+USUAL_TAIL = 4  # hops in the last network, where addresses do not tell
+OWN_TREES = 2  # pass a router that serves only its own network
+SORTING_TESTS = 48  # find a class that has a quarter of the prefixes and differs for half the fleet
+DIVIDED_AT_ONCE = 512  # prefixes; the tests are spread over enough routers for that
+MOST_ROUTES = 8  # in a block; few origins have more providers

@@ -1,0 +1,60 @@
+"""Blocks: runs of targets that are likely to be routed alike, and their division among shards.
+
+A block is only a hint. It says where to look first, and everything is then checked by probing.
+"""
+
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from hopfleet.core.job import Job, Targets
+
+Prefixes = NDArray[np.intp]
+
+ALLOCATION_BITS = 32  # registries allocate at least this much to one holder
+MOST_WITHOUT_ORIGIN = 512  # prefixes, when addresses are all there is to go by
+SPARSE_BITS = 5
+
+# Rough costs in probes, to balance shards.
+PREFIX_COST, PAIR_COST = 7, 2.5
+
+
+def blocks_of(job: Job, shard: int) -> list[Prefixes]:
+    """One shard's blocks, largest first: a large one may hold the round up."""
+    blocks = list(_blocks(job.targets))
+    costs = np.array([PREFIX_COST * len(block) for block in blocks]) + PAIR_COST * len(job.vantages)
+    middles = (np.cumsum(costs) - costs / 2) / max(costs.sum(), 1)
+    owners = (middles * job.settings.shards).astype(int)
+    own = [block for block, owner in zip(blocks, owners, strict=True) if owner == shard]
+    return sorted(own, key=len, reverse=True)
+
+
+def _blocks(targets: Targets) -> Iterator[Prefixes]:
+    order = np.argsort(targets.asn, kind="stable")
+    for block in np.split(order, np.flatnonzero(np.diff(targets.asn[order])) + 1):
+        if len(block) and targets.asn[block[0]]:
+            yield block
+        elif len(block):
+            yield from _by_address(block, targets.network[block, :8].view(">u8").ravel())
+
+
+def _by_address(prefixes: Prefixes, networks: NDArray[np.uint64]) -> Iterator[Prefixes]:
+    """Split the address trie until each part is small, and dense enough to have one holder."""
+
+    def common_bits(first: int, end: int) -> int:
+        return 64 - (int(networks[first]) ^ int(networks[end - 1])).bit_length()
+
+    ranges = [(0, len(prefixes))]
+    while ranges:
+        first, end = ranges.pop()
+        bits = common_bits(first, end)
+        if bits < 64:
+            right = int(networks[end - 1]) >> 63 - bits << 63 - bits
+            middle = first + int(networks[first:end].searchsorted(np.uint64(right)))
+            halves = [(middle, end), (first, middle)]
+            sparse = all(b - a > 2 and common_bits(a, b) > bits + SPARSE_BITS for a, b in halves)
+            if bits < ALLOCATION_BITS or end - first > MOST_WITHOUT_ORIGIN or sparse:
+                ranges += halves
+                continue
+        yield prefixes[first:end]

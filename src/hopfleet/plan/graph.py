@@ -1,0 +1,249 @@
+"""What the fleet has measured in this round: links between interfaces, and arcs between routers.
+
+Links are facts. Which interfaces make a router is an opinion, so nodes and arcs are derived from
+the links, and derived again when it changes. The keeper's identities are too generous to infer
+paths from: interfaces share a node only where they share an identity and the links agree.
+"""
+
+from collections import Counter
+from collections.abc import Iterable, Mapping
+from typing import TypeAlias
+
+from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.core.job import Router
+
+# The hops between two interfaces: None where silent, or else an address that names no router.
+Between: TypeAlias = tuple[Address | None, ...]
+
+THE_TARGET: Address = b"target"  # among those: whichever address was probed
+
+
+class Node:
+    """A router, as far as its aliases are known."""
+
+    __slots__ = (
+        "arcs",
+        "before",
+        "interfaces",
+        "is_tentative",
+        "key",
+        "price",
+        "searches",
+        "trees",
+        "version",
+    )
+
+    def __init__(self, identity: Address) -> None:
+        self.key = key_of(identity)
+        self.interfaces: list[Interface] = []
+        self.is_tentative = False  # its interfaces only have not differed so far
+        self.arcs: dict[tuple[Node, Between], Arc] = {}
+        self.before: set[Node] = set()
+        self.version = 0  # of `arcs` and their twins
+        self.price = 1.0  # of a reply
+        self.trees = 0  # routing classes that pass it
+        self.searches = 0  # for its next hops
+
+
+class Interface:
+    __slots__ = ("address", "after", "before", "identity", "node", "seen_by")
+
+    def __init__(self, address: Address, identity: Address, node: Node) -> None:
+        self.address, self.identity, self.node = address, identity, node
+        self.seen_by = 0  # a bit for each vantage
+        self.before: list[Link] = []
+        self.after: dict[tuple[Interface, Between], Link] = {}
+        node.interfaces.append(self)
+
+    @property
+    def is_shared(self) -> bool:
+        """Whether several routers lead to it, as to a loopback."""
+        before = self.before
+        return len(before) > 1 and len({link.near.node for link in before}) > 1
+
+    @property
+    def names_link(self) -> bool:
+        """Whether it is the far end of one link, and so tells which router came before. A router's
+        only known address may be a loopback, whatever has led to it so far."""
+        before = self.before
+        is_direct = bool(before) and not before[0].between
+        return is_direct and len(self.node.interfaces) > 1 and not self.is_shared
+
+
+class Link:
+    """Two interfaces that answered one flow, one after the other."""
+
+    __slots__ = ("arc", "between", "far", "flows", "near")
+    arc: "Arc"
+
+    def __init__(self, near: Interface, far: Interface, between: Between) -> None:
+        self.near, self.far, self.between = near, far, between
+        self.flows = 0
+
+    def cross(self) -> None:
+        self.flows += 1
+        self.arc.flows += 1
+
+
+class Arc:
+    """All links from one router to another. It has none once it has been derived again."""
+
+    __slots__ = ("between", "far", "flows", "interfaces", "length", "links", "near", "twins")
+
+    def __init__(self, near: Node, far: Node, between: Between) -> None:
+        self.near, self.far, self.between = near, far, between
+        self.length = len(between) + 1
+        self.links: list[Link] = []
+        self.interfaces: set[Interface] = set()  # of the far router
+        self.twins: set[Arc] = set()  # over which some tree is balanced along with this one
+        self.flows = 0
+
+
+class Graph:
+    def __init__(self, vantages: int, inventory: Iterable[Router]) -> None:
+        self.end = _marker(0)  # follows the last hop of a tree
+        self.vantages = [_marker(1 + vantage) for vantage in range(vantages)]
+        self.interfaces: dict[Address, Interface] = {}
+        self.moves: list[Node] = []  # each node that has lost an interface, in order
+        self._identities: dict[Address, Address] = {}
+        self._listed: dict[Address, Node] = {}
+        for router in inventory:
+            self._listed |= dict.fromkeys(router.addresses, Node(router.addresses[0]))
+
+    def interface(self, address: Address) -> Interface:
+        found = self.interfaces.get(address)
+        if found is None:
+            identity = self._identities.get(address, address)
+            node = self._listed.get(address) or Node(identity)
+            found = self.interfaces[address] = Interface(address, identity, node)
+        return found
+
+    def link(self, near: Interface, far: Interface, between: Between) -> Link:
+        if link := near.after.get((far, between)):
+            return link
+        link = near.after[far, between] = Link(near, far, between)
+        node = near.node
+        is_new_way = (far.node, between) not in node.arcs
+        self._file(link)
+        if far is self.end:
+            return link
+        far.before.append(link)
+        # An egress shows the way out, so each is a node of its own even if the inventory has it.
+        is_egress = not between and share_a_link(near.address, far.address)
+        if len(node.interfaces) > 1 and (
+            node is far.node
+            or (node.is_tentative and is_new_way)
+            or (is_egress and node is self._listed.get(near.address))
+        ):
+            self._move([near], Node(near.address))
+        self._seat(near, list(near.after.values()) if len(near.node.interfaces) == 1 else [link])
+        return link
+
+    def identify(self, identities: Mapping[Address, Address]) -> None:
+        self._identities.update(identities)
+        changed = [
+            interface
+            for address in identities
+            if address not in self._listed and (interface := self.interfaces.get(address))
+        ]
+        for interface in changed:
+            interface.identity = identities[interface.address]
+        for node in dict.fromkeys(interface.node for interface in changed):
+            if not self._is_leaf(node):
+                [(identity, _)] = Counter(each.identity for each in node.interfaces).most_common(1)
+                node.key = key_of(identity)
+                for each in [each for each in node.interfaces if each.identity != identity]:
+                    self._move([each], Node(each.identity))
+        for interface in changed:
+            self._seat(interface, list(interface.after.values()))
+
+    def join_leaves(self, a: Interface, b: Interface) -> bool:
+        """Take two ends of the paths to one prefix for one router, until either leads on."""
+        if a.node is b.node or a.address in self._listed or b.address in self._listed:
+            return False
+        if not (self._is_leaf(a.node) and self._is_leaf(b.node)):
+            return False
+        self._merge(a.node, b.node).is_tentative = True
+        return True
+
+    def _is_leaf(self, node: Node) -> bool:
+        return all(far is self.end.node for far, _ in node.arcs)
+
+    def _seat(self, interface: Interface, links: list[Link]) -> None:
+        """Merge with other interfaces of its identity that lead to the same ones.
+
+        One common successor may be a loopback, so that is enough only between parallel links.
+        """
+        if interface.address in self._listed:
+            return
+        for link in links:
+            for other in [each.near for each in link.far.before if each.between == link.between]:
+                a, b = interface.node, other.node
+                if a is b or other.identity != interface.identity or other.address in self._listed:
+                    continue
+                if a in b.before or b in a.before:
+                    continue
+                if _common_successors(a, b) > 1:
+                    self._merge(a, b).is_tentative = False
+                elif a.arcs.keys() == b.arcs.keys() and not a.before.isdisjoint(b.before):
+                    self._merge(a, b).is_tentative = True
+
+    def _merge(self, a: Node, b: Node) -> Node:
+        small, large = sorted((a, b), key=lambda node: (len(node.interfaces), node.trees))
+        self._move(small.interfaces[:], large)
+        return large
+
+    def _move(self, interfaces: list[Interface], node: Node) -> None:
+        """Move interfaces of one node to another, with their links."""
+        old = interfaces[0].node
+        self.moves.append(old)
+        node.price = max(node.price, old.price)
+        for interface in interfaces:
+            old.interfaces.remove(interface)
+            node.interfaces.append(interface)
+            interface.node = node
+        links = dict.fromkeys(
+            k for each in interfaces for k in (*each.before, *each.after.values())
+        )
+        for arc in dict.fromkeys(link.arc for link in links):
+            arc.links = [link for link in arc.links if link not in links]
+            arc.interfaces = {link.far for link in arc.links}
+            arc.flows = sum(link.flows for link in arc.links)
+            if not arc.links:
+                del arc.near.arcs[arc.far, arc.between]
+                arc.near.version += 1
+        for link in links:
+            self._file(link)
+
+    def _file(self, link: Link) -> None:
+        near, far = link.near.node, link.far.node
+        arc = near.arcs.get((far, link.between))
+        if arc is None:
+            arc = near.arcs[far, link.between] = Arc(near, far, link.between)
+            near.version += 1
+            if link.far is not self.end:
+                far.before.add(near)
+        link.arc = arc
+        arc.links.append(link)
+        arc.interfaces.add(link.far)
+        arc.flows += link.flows
+
+
+def key_of(address: Address) -> int:
+    """A hash that is the same in every process."""
+    return hash(int.from_bytes(address))
+
+
+def _marker(number: int) -> Interface:
+    address = (0xFF << 120 | number << 64).to_bytes(16)  # multicast, so no router's
+    return Interface(address, address, Node(address))
+
+
+def _common_successors(a: Node, b: Node) -> int:
+    """How many routers answer from the same address after both."""
+    a, b = sorted((a, b), key=lambda node: len(node.arcs))
+    return sum(
+        not arc.between and bool(arc.far.before) and not arc.interfaces.isdisjoint(other.interfaces)
+        for key, arc in a.arcs.items()
+        if (other := b.arcs.get(key))
+    )

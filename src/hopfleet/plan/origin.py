@@ -1,0 +1,161 @@
+"""One block of targets, from its census to the trees of its routing classes."""
+
+from collections import Counter, defaultdict
+from collections.abc import Container
+from dataclasses import dataclass
+from itertools import cycle, islice
+
+from hopfleet.core.addresses import is_identity
+from hopfleet.core.findings import Ending
+from hopfleet.core.tasks import Future, Group
+from hopfleet.plan import constants
+from hopfleet.plan.census import Census, End
+from hopfleet.plan.graph import Interface, Node
+from hopfleet.plan.route import Route
+from hopfleet.plan.sorting import Divider, is_stranger
+from hopfleet.plan.spanning import Spanning
+from hopfleet.plan.spines import Spines
+from hopfleet.plan.tracer import Tracer
+from hopfleet.plan.tree import Destination, Tree, network_of
+
+# Which prefix a tree should be traced toward. Probes past the end of the first two cost no budget.
+_FITNESS = (Ending.REACHED, Ending.DARK, Ending.UNREACHABLE, Ending.PACKET_TOO_BIG, Ending.LOOP)
+
+
+@dataclass(frozen=True)
+class Crew:
+    """What all of a shard's blocks work with."""
+
+    tracer: Tracer
+    census: Census
+    spanning: Spanning
+    spines: Spines
+    placed: Container[int]  # prefixes that a predecessor has put in a tree
+
+
+class Origin:
+    def __init__(self, crew: Crew, prefixes: list[int], destination: Destination) -> None:
+        self.prefixes = prefixes
+        self.routes: list[Route] = []
+        self._crew, self._tracer, self._destination = crew, crew.tracer, destination
+        self._ends: dict[int, End] = {}
+        self._unplaced: list[int] = []
+        self._has_ends: Future[None] = Future()
+        self._census = self._tracer.tasks.spawn(self._count())
+
+    async def sort(self) -> None:
+        """Span a tree for each routing class, as soon as the census has a few ends."""
+        await self._has_ends
+        if self._ends:
+            first = await self._span(min(self._ends, key=self._unfitness))
+            first.members = [prefix for prefix in self.prefixes if prefix not in self._crew.placed]
+            for route in self.routes:
+                while len(self.routes) < constants.MOST_ROUTES and await self._split(route):
+                    pass
+
+    async def place(self) -> None:
+        """Put each prefix in a tree for its class and last hop, as the census finds it."""
+        routes = {prefix: route for route in self.routes for prefix in route.members}
+        group = Group(self._tracer.tasks)
+        while not self._census.done:
+            self._place(routes, group, can_wait=True)
+            await self._tracer.prober.sleep(constants.IDENTITY_S)
+        self._place(routes, group, can_wait=False)
+        await group.finish()
+        for route in self.routes:
+            await route.own.written
+
+    async def extend(self, vantages: list[int]) -> None:
+        """Reach its trees from vantages that were away."""
+        starts = self._tracer.graph.vantages
+        for route in self.routes:
+            if missing := [each for each in vantages if starts[each] not in route.tree.doors]:
+                await self._crew.spanning.span(route.tree, missing)
+                await route.extend()
+
+    async def _count(self) -> None:
+        await self._crew.census.run(self.prefixes, self._destination.rank, self._on_end)
+        self._tracer.tasks.resolve(self._has_ends, None)
+
+    def _on_end(self, prefix: int, end: End) -> None:
+        if end.ending in _FITNESS and end.last_hop and prefix not in self._crew.placed:
+            self._ends[prefix] = end
+            self._unplaced.append(prefix)
+            if goal := self._goal(prefix):
+                self._destination.last_hops[goal] = None
+            if len(self._ends) == constants.FIRST_ENDS:
+                self._tracer.tasks.resolve(self._has_ends, None)
+
+    def _goal(self, prefix: int) -> Interface | None:
+        address = self._ends[prefix].last_hop
+        return self._tracer.graph.interface(address) if address and is_identity(address) else None
+
+    def _unfitness(self, prefix: int) -> int:
+        return _FITNESS.index(self._ends[prefix].ending)
+
+    def _loops(self, prefix: int) -> bool:
+        return self._ends[prefix].ending is Ending.LOOP
+
+    def _tree(self, prefix: int, base: Tree | None = None) -> Tree:
+        goal, loops = self._goal(prefix), self._loops(prefix)
+        return Tree(self._tracer.graph, self._destination, prefix, goal, base, loops=loops)
+
+    async def _span(self, prefix: int) -> Route:
+        crew, destination, tree = self._crew, self._destination, self._tree(prefix)
+        bad = crew.census.vantages.bad
+        await crew.spanning.span(tree, [v for v in range(len(crew.tracer.unlike)) if v not in bad])
+        # A lone last hop may answer from an address of its provider's.
+        counts = Counter(map(network_of, {k.node: k for k in destination.last_hops}.values()))
+        least = max(2, counts.total() // 3)
+        destination.networks |= {network for network, count in counts.items() if count >= least}
+        self.routes.append(Route(self._tracer, crew.spines, tree, len(self.prefixes)))
+        return self.routes[-1]
+
+    async def _split(self, route: Route) -> bool:
+        """Look for members that are routed in another way, and make those a class of their own."""
+        tracer, leaders = self._tracer, {each.tree.prefix for each in self.routes}
+        known = [p for p in route.members if p in self._ends and not self._loops(p)]
+        known = [prefix for prefix in known if prefix not in leaders]
+        vantages = [vantage for [(vantage, _)] in route.tree.doors.values()]
+        tracer.random.shuffle(known)
+        tracer.random.shuffle(vantages)
+        most = constants.SORTING_TESTS + len(route.members) // constants.SORTING_TESTS
+        pairs = zip(cycle(known), cycle(vantages))
+        tests = list(islice(pairs, min(2 * constants.TRIES * len(known), most)))
+        verdicts = await tracer.tasks.gather(is_stranger(tracer, route.tree, *t) for t in tests)
+        strangers = [test[0] for test, verdict in zip(tests, verdicts, strict=True) if verdict]
+        if not strangers:
+            return False
+        new = await self._span(min(strangers, key=self._unfitness))
+        divider, moved = Divider(tracer, route.tree, new.tree), {new.tree.prefix}
+        await divider.calibrate(min(4 + len(route.members) // 4, constants.SORTING_TESTS))
+
+        async def divide(prefix: int) -> None:
+            if prefix not in leaders and await divider.moves(prefix):
+                moved.add(prefix)
+
+        if divider.tests:
+            width = min(len(route.members), constants.DIVIDED_AT_ONCE)
+            await tracer.tasks.each(route.members, divide, width)
+        new.members = [prefix for prefix in route.members if prefix in moved]
+        route.members = [prefix for prefix in route.members if prefix not in moved]
+        return True
+
+    def _place(self, routes: dict[int, Route], group: Group, *, can_wait: bool) -> None:
+        sites: defaultdict[tuple[Route, Node | None], list[int]] = defaultdict(list)
+        unplaced, self._unplaced = self._unplaced, []
+        for prefix in dict.fromkeys(unplaced):
+            goal = self._goal(prefix)
+            sites[routes[prefix], goal.node if goal else None].append(prefix)
+        for (route, _), prefixes in sites.items():
+            leader = min(prefixes, key=self._unfitness)
+            if not (site := route.site(self._goal(leader))):
+                # A prefix whose end was revised may lead a tree already.
+                free = [prefix for prefix in prefixes if not route.leads(prefix)]
+                leader = min(free, key=self._unfitness, default=-1)
+                if not free or (can_wait and self._unfitness(leader) > 1):
+                    self._unplaced += prefixes
+                    continue
+                expected = len(prefixes) * len(self.prefixes) // len(self._ends)
+                site = route.add_site(self._tree(leader, route.tree), expected)
+            group.start(route.join(site, prefixes, next(filter(self._loops, prefixes), None)))

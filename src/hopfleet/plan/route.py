@@ -1,0 +1,82 @@
+"""One routing class: a tree from every vantage, and a tail for each of its other last hops."""
+
+from dataclasses import dataclass
+
+from hopfleet.core.tasks import Task
+from hopfleet.plan import constants
+from hopfleet.plan.faces import ask_for_faces
+from hopfleet.plan.grafting import Border, graft
+from hopfleet.plan.graph import Interface
+from hopfleet.plan.loops import turn_back
+from hopfleet.plan.search import Search
+from hopfleet.plan.spines import Spines
+from hopfleet.plan.tracer import Tracer
+from hopfleet.plan.tree import Tree
+
+
+@dataclass(eq=False)
+class Site:
+    """The prefixes of one routing class behind one last hop."""
+
+    tree: Tree
+    written: Task[None]
+    has_loop: bool = False
+
+
+class Route:
+    """Starts to search `tree`, which has been spanned. It serves about `prefixes` of them."""
+
+    def __init__(self, tracer: Tracer, spines: Spines, tree: Tree, prefixes: int) -> None:
+        self.tree = tree
+        self.members: list[int] = []
+        self._tracer, self._spines = tracer, spines
+        self._border = Border(tree)
+        self._shown: set[Interface] = set()
+        self.own = Site(tree, tracer.tasks.spawn(self._grow(prefixes)))
+        self._sites = {tree.goal: self.own}
+        self._leaders = {tree.prefix}
+
+    def site(self, goal: Interface | None) -> Site | None:
+        aliases = goal.node.interfaces if goal else [goal]
+        return next((self._sites[each] for each in aliases if each in self._sites), None)
+
+    def leads(self, prefix: int) -> bool:
+        return prefix in self._leaders
+
+    def add_site(self, tail: Tree, prefixes: int) -> Site:
+        site = Site(tail, self._tracer.tasks.spawn(self._grow_tail(tail, prefixes)))
+        self._sites[tail.goal] = site
+        self._leaders.add(tail.prefix)
+        return site
+
+    async def join(self, site: Site, prefixes: list[int], looping: int | None) -> None:
+        await site.written
+        if looping is not None and not site.has_loop:
+            site.has_loop = True
+            await turn_back(self._tracer, site.tree, looping)
+        for prefix in prefixes:
+            self._tracer.prober.note("members", prefix, site.tree.prefix)
+
+    async def extend(self) -> None:
+        """Write it all again, after more vantages have reached the tree."""
+        await self._grow(0)
+        tails = [site.tree for site in self._sites.values() if site.tree.base]
+        await self._tracer.tasks.gather(self._grow_tail(tail, 0) for tail in tails)
+
+    async def _grow(self, prefixes: int) -> None:
+        await self._explore(self.tree, prefixes)
+        self._shown |= self._spines.write(self.tree)
+        self._tracer.prober.note("members", self.tree.prefix, self.tree.prefix)
+
+    async def _grow_tail(self, tail: Tree, prefixes: int) -> None:
+        await graft(self._tracer, tail, self._border)
+        await self._explore(tail, prefixes)
+        await self.own.written  # its search may have moved the doors
+        await graft(self._tracer, tail, self._border)
+        self._spines.write_tail(tail, self.tree, self._shown)
+        self._tracer.prober.note("members", tail.prefix, tail.prefix)
+
+    async def _explore(self, tree: Tree, prefixes: int) -> None:
+        if not tree.loops:  # or no reply would tell its hop
+            await Search(self._tracer, tree).run()
+            await ask_for_faces(self._tracer, tree, constants.FEWEST_FACES + 2 * prefixes)

@@ -1,0 +1,192 @@
+"""The MDA's search for further next hops, done once in the fleet for each stretch of routers."""
+
+import math
+from contextlib import suppress
+from dataclasses import dataclass, field
+from functools import cache
+
+from hopfleet.plan import constants
+from hopfleet.plan.graph import Arc, Interface, Node
+from hopfleet.plan.stepping import step_from
+from hopfleet.plan.tracer import Tracer
+from hopfleet.plan.tree import Place, Tree
+from hopfleet.plan.view import Unsent
+
+
+@cache
+def stopping_point(known: int) -> int:
+    """The flows after which one more of equally likely links would have shown, but for the chance
+    MISS (Veitch et al., "Failure control in multipath route tracing", 2009)."""
+    known = max(known, 1)
+    return math.ceil(math.log(constants.MISS / (known + 1)) / math.log(known / (known + 1)))
+
+
+@dataclass(slots=True, eq=False)
+class Aim:
+    """Flows that are sent to pass one router. Balancers before it lead some astray."""
+
+    sent: int = 0
+    hits: int = 0
+
+    @property
+    def is_hopeless(self) -> bool:
+        return self.sent > constants.HOPELESS * (self.hits + 1)
+
+    def wave(self, lacking: float) -> int:
+        """How many to send now."""
+        if lacking <= 0 or self.is_hopeless:
+            return 0
+        flows = min(math.ceil(lacking * (self.sent + 1) / (self.hits + 1)), constants.WIDEST_WAVE)
+        self.sent += flows
+        return flows
+
+
+@dataclass(slots=True, eq=False)
+class _Tally(Aim):
+    at: Interface = field(kw_only=True)
+    claimed: list[int] = field(default_factory=list)
+    has_new_arc: bool = False
+    passed: int = 0  # flows, whatever they were sent for
+    pending: int = 0
+    vantages: int = 0  # a bit for each whose flow has passed
+
+
+class Search:
+    """A router gets flows for two reasons. An arc needs enough to show all its parallel links,
+    counted over all trees. And where the routers that follow make a stretch that no tree has had,
+    the router may balance in a new way: that is worth a few flows, and fewer if they are dear."""
+
+    def __init__(self, tracer: Tracer, tree: Tree) -> None:
+        self._tracer, self._tree = tracer, tree
+        self._tallies: dict[Node, _Tally] = {}
+        self._judged: set[Arc] = set()
+
+    async def run(self) -> None:
+        tracer, tree = self._tracer, self._tree
+        await tracer.prober.sleep(constants.IDENTITY_S)
+        for _ in range(constants.MOST_WAVES):
+            tree.refresh()
+            self._enrol()
+            flows = self._next_wave()
+            loose, tree.loose = (
+                [k for k in dict.fromkeys(tree.loose) if k.node not in tree.next],
+                [],
+            )
+            for each in loose:
+                if place := tracer.draw_place(tree, each.node):
+                    flows.append((_Tally(at=each), place))
+                    tree.loose.append(each)
+            if not flows:
+                break
+            await tracer.tasks.gather(self._send(*each) for each in flows)
+        self._settle()
+
+    def _next_wave(self) -> list[tuple[_Tally, Place]]:
+        """Flows that pass a router go on to serve those after it, so those wait."""
+        tree, tallies, flows = self._tree, self._tallies, []
+        wanted = [
+            n for n, each in tallies.items() if not each.is_hopeless and self._lacks(each) > 0
+        ]
+        served = {arc.far for node in wanted for arc in tree.next[node] if not arc.between}
+        for node in [node for node in wanted if node not in served] or wanted:
+            tally = tallies[node]
+            asked = tally.vantages
+            for _ in range(tally.wave(self._lacks(tally))):
+                if place := self._tracer.draw_place(tree, node, asked * tally.has_new_arc):
+                    asked |= 1 << place[0]
+                    flows.append((tally, place))
+        return flows
+
+    def _keys(self, arc: Arc) -> tuple[int, int]:
+        """Of the arc with its present links, and of the stretch that it begins."""
+        stretch = [arc.near.key, arc.far.key]
+        own = hash((*stretch, arc.length, len(arc.interfaces)))
+        for _ in range(constants.STRETCH - 2):
+            if arcs := self._tree.next.get(arc.far):
+                arc = arcs[0]
+                stretch.append(arc.far.key)
+        return own, hash(tuple(stretch))
+
+    def _enrol(self) -> None:
+        tallies, judged = self._tallies, self._judged
+        searched, end = self._tracer.searched, self._tracer.graph.end.node
+        for node in [node for node, tally in tallies.items() if tally.at.node is not node]:
+            tally = tallies.pop(node)
+            tallies.setdefault(tally.at.node, tally)
+        for arc in [arc for arcs in self._tree.next.values() for arc in arcs if arc not in judged]:
+            judged.add(arc)
+            node = arc.near
+            if arc.far is end or not node.before:
+                continue
+            own, stretch = self._keys(arc)
+            is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
+            if is_new or (stretch not in searched and self._worth(node) >= 1):
+                if node not in tallies:
+                    tallies[node] = _Tally(at=arc.links[0].near)
+                    node.searches += 1
+                tallies[node].has_new_arc |= is_new
+                tallies[node].claimed += [key for key in (own, stretch) if key not in searched]
+                searched.update((own, stretch))
+
+    def _worth(self, node: Node) -> float:
+        """The flows that a new stretch deserves."""
+        arcs, neighbours = self._tree.next[node], len(node.arcs)
+        width = sum([len(arc.interfaces) for arc in arcs])
+        price = max([node.price / 2, *[arc.far.price for arc in arcs]])
+        familiarity = math.sqrt(1 + node.searches / (2 * neighbours))
+        flows = constants.STRETCH_FLOWS * (width + 1) * math.log(2 + neighbours)
+        return flows / price / familiarity
+
+    def _lacks(self, tally: _Tally) -> float:
+        self._tree.refresh()
+        if not (arcs := self._tree.next.get(tally.at.node)):
+            return 0
+        lacking = self._worth(tally.at.node) - tally.passed
+        width = sum([len(arc.interfaces) for arc in arcs])
+        if tally.has_new_arc and tally.passed < 2 * stopping_point(width):
+            for arc in arcs:
+                links = len(arc.interfaces)
+                lacking = max(lacking, (stopping_point(links) - arc.flows) * width / links)
+        return lacking - tally.pending
+
+    async def _send(self, aimed: _Tally, place: Place) -> None:
+        """One flow, for as many hops as have a use for it."""
+        tracer, tallies = self._tracer, self._tallies
+        vantage, hop = place
+        # Some go to the target's own address, which may be routed unlike the rest of its prefix.
+        flow = tracer.flow(self._tree, vantage, roam=bool(tracer.random.getrandbits(3)))
+        passed: set[Node] = set()
+        tally: _Tally | None = aimed
+        with suppress(Unsent):
+            while tally:
+                tally.pending += 1
+                try:
+                    links = await step_from(tracer, self._tree, flow, tally.at.node, hop, "search")
+                finally:
+                    tally.pending -= 1
+                for node in [link.near.node for link in links]:
+                    if node not in passed and node in tallies:
+                        tallies[node].passed += 1
+                        tallies[node].vantages |= 1 << vantage
+                    passed.add(node)
+                last = tracer.hear(flow, flow.results[hop := max(flow.results)])
+                tally = tallies.get(last.node) if last and last.node not in passed else None
+                if tally and self._lacks(tally) <= 0 and not self._is_unlike(tally, vantage):
+                    break
+        aimed.hits += aimed.at.node in passed
+
+    def _is_unlike(self, tally: _Tally, vantage: int) -> bool:
+        met = tally.vantages
+        return tally.has_new_arc and bool(met) and not met & ~self._tracer.unlike[vantage]
+
+    def _settle(self) -> None:
+        tracer, tree, done = self._tracer, self._tree, []
+        for tally in self._tallies.values():
+            if self._lacks(tally) > tally.passed:  # few flows came this way: let another tree try
+                tracer.searched.difference_update(tally.claimed)
+                continue
+            done += tally.claimed
+            for arc in tree.next.get(tally.at.node, ()):
+                if tree.is_measured(arc):
+                    done += self._keys(arc)[not tally.has_new_arc :]
+        tracer.finish_searches(done)

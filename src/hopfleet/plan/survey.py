@@ -1,0 +1,95 @@
+"""A shard's whole plan for a round."""
+
+from collections import deque
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from random import Random
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Findings
+from hopfleet.core.job import Job
+from hopfleet.core.tasks import Group, Turnstile
+from hopfleet.plan import constants
+from hopfleet.plan.blocks import blocks_of
+from hopfleet.plan.census import Census
+from hopfleet.plan.origin import Crew, Origin
+from hopfleet.plan.probing import Prober, Progress, Row
+from hopfleet.plan.sample import Sample
+from hopfleet.plan.spanning import Spanning
+from hopfleet.plan.spines import Spines
+from hopfleet.plan.tracer import Tracer
+from hopfleet.plan.tree import Destination
+
+SHARED = ("links", "searched")  # the findings that other shards, and a successor, follow
+
+
+class Survey:
+    """`saved` is what this shard's earlier owners found, and `previous` the last map."""
+
+    def __init__(
+        self,
+        prober: Prober,
+        job: Job,
+        index: int,
+        random: Random,
+        saved: Findings,
+        previous: Path | None,
+    ) -> None:
+        self._tracer = tracer = Tracer(prober, job, random)
+        self.census = Census(prober, job, tracer.flows, random, saved, previous)
+        placed = set(saved["members"]["prefix"].to_pylist() if "members" in saved else ())
+        self._crew = Crew(tracer, self.census, Spanning(tracer), Spines(tracer), placed)
+        self._blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
+        prefixes = [prefix for block in self._blocks for prefix in block]
+        self._sample = Sample(prober, job, tracer.flows, random, prefixes, saved)
+        self._targets, self._vantages = len(prefixes), len(job.vantages)
+        self._sorted = self._done = 0  # blocks
+        at_once = max(constants.PAIRS_AT_ONCE // self._vantages, 1)
+        self._sorting = Turnstile(tracer.tasks, at_once)
+        self._lacking: deque[Origin] = deque(maxlen=4 * at_once)  # some vantage was away
+
+    async def run(self) -> None:
+        tracer = self._tracer
+        sample, blocks = tracer.tasks.spawn(self._sample.run()), Group(tracer.tasks)
+        for rank, prefixes in enumerate(self._blocks):
+            await self._sorting.enter(rank)
+            blocks.start(self._map(prefixes, rank))
+        await blocks.finish()
+        vantages = list(self.census.trusted())
+        await tracer.tasks.gather(origin.extend(vantages) for origin in self._lacking)
+        await sample
+        await tracer.proving.finish()
+
+    async def _map(self, prefixes: list[int], rank: int) -> None:
+        # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.
+        relative = len(prefixes) * len(self._blocks) / self._targets
+        doubt = constants.DOUBT / max(relative, 1 / constants.TRIES)
+        origin = Origin(self._crew, prefixes, Destination(rank, doubt))
+        await origin.sort()
+        self._sorting.leave()
+        self._sorted += 1
+        await origin.place()
+        self._done += 1
+        if any(len(route.tree.doors) < self._vantages for route in origin.routes):
+            self._lacking.append(origin)
+
+    def follow(self, table: str, rows: Sequence[Row]) -> None:
+        tracer, graph = self._tracer, self._tracer.graph
+        if table == "links":
+            tracer.proving.follow(rows)
+            for near, far, gap, is_doubted in rows:
+                if not is_doubted:
+                    graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
+        elif table == "searched":
+            for (keys,) in rows:
+                tracer.searched.update(keys)
+
+    def identify(self, identities: Mapping[Address, Address]) -> None:
+        self._tracer.graph.identify(identities)
+        self.census.identify(identities)
+
+    def progress(self) -> Progress:
+        """The census, the spanning and the search each take about a third of the probes."""
+        ended, blocks = self.census.ended, max(len(self._blocks), 1)
+        done = ended / max(self._targets, 1) + (self._sorted + self._done) / blocks
+        return Progress(self._targets, ended, done / 3)

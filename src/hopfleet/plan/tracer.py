@@ -1,0 +1,96 @@
+"""What all of a shard's traces share: the graph, the price on heat, and the work already done."""
+
+from collections.abc import Iterable
+from random import Random
+
+from hopfleet.core.job import Job
+from hopfleet.core.probes import Result
+from hopfleet.plan import constants
+from hopfleet.plan.forecast import Forecast
+from hopfleet.plan.graph import Graph, Interface, Link, Node
+from hopfleet.plan.probing import Flow, Flows, Footprint, Prober
+from hopfleet.plan.proving import Proving, router_of
+from hopfleet.plan.stretches import Stretches
+from hopfleet.plan.tree import Evidence, Place, Tree
+from hopfleet.plan.view import Unsent
+
+
+class Tracer:
+    def __init__(self, prober: Prober, job: Job, random: Random) -> None:
+        self.prober, self.tasks, self.random = prober, prober.tasks, random
+        self.flows = Flows(job, random)
+        self.proving = Proving(prober)
+        self.graph = Graph(len(job.vantages), job.inventory)
+        self.stretches = Stretches(self.graph.end.node)
+        self.forecast = Forecast(self.stretches, self.graph.end.node)
+        self.searched: set[int] = set()  # the keys of searches that are done, or under way here
+        self.unlike = [0] * len(job.vantages)  # a bit for each vantage that sees other faces
+        self._dear: set[Node] = set()
+        self._priced_at = prober.now
+
+    def flow(self, tree: Tree, vantage: int, *, roam: bool = True) -> Flow:
+        return self.flows.draw(vantage, tree.prefix, tree.destination.rank, roam=roam)
+
+    async def ask(self, flow: Flow, hop: int, footprint: Footprint, step: str) -> Interface | None:
+        """The router that answers at a hop, if its address names it. Raises Unsent."""
+        result = await self.prober.probe(flow, hop, footprint, (step, flow.prefix))
+        if result is None:
+            raise Unsent
+        return self.hear(flow, result)
+
+    def hear(self, flow: Flow, result: Result | None) -> Interface | None:
+        if (address := router_of(result)) is None:
+            return None
+        interface = self.graph.interface(address)
+        interface.seen_by |= 1 << flow.vantage
+        self._price(interface.node)
+        if self.prober.now > self._priced_at + constants.REPRICE_S:
+            self._priced_at, dear, self._dear = self.prober.now, self._dear, set()
+            for node in dear:
+                self._price(node)
+        return interface
+
+    def _price(self, node: Node) -> None:
+        if node.interfaces:
+            heat = self.prober.heat(node.interfaces[0].address)
+            node.price = 1 + constants.HEAT_PRICE * heat * heat
+            if node.price > 1.2:
+                self._dear.add(node)
+
+    def grow(self, tree: Tree, link: Link, evidence: Evidence) -> bool:
+        """Add a step to a tree, and say whether its arc is new there."""
+        arc = link.arc
+        arc.near.trees += not tree.base and arc.near not in tree.next
+        is_new = tree.add(link, evidence)
+        if evidence is Evidence.MEASURED:
+            tree.answered.add(link.far)
+            link.cross()
+            for other in tree.next[arc.near]:
+                if other is not arc and other not in arc.twins and tree.is_measured(other):
+                    arc.twins.add(other)
+                    other.twins.add(arc)
+                    arc.near.version += 1
+        return is_new
+
+    def draw_place(self, tree: Tree, node: Node, asked: int = 0) -> Place | None:
+        """Prefers a vantage that may see another face than all those with a bit in `asked`."""
+        first = None
+        for _ in range(constants.DRAWS if 0 < asked.bit_count() < constants.DRAWS else 1):
+            place = tree.draw_place(node, self.random)
+            if not place or not asked & ~self.unlike[place[0]]:
+                return place
+            first = first or place
+        return first
+
+    def claim(self, *parts: int) -> int | None:
+        """The key of a search that nobody has begun."""
+        if (key := hash(parts)) in self.searched:
+            return None
+        self.searched.add(key)
+        return key
+
+    def finish_searches(self, keys: Iterable[int]) -> None:
+        """Spare other shards and a successor these."""
+        if keys := list(dict.fromkeys(keys)):
+            self.searched.update(keys)
+            self.prober.note("searched", keys)
