@@ -11,7 +11,7 @@
 #define UNLIKELY 0.25  /* such claims cost a router little, and so go first there */
 #define CALIBRATING_REPLIES 50
 #define ROUNDING_S 1e-7
-enum { MOST_NAMED = 16, MOST_POOLS = 4, MOST_ENTRIES = 128, MOST_WINDOWS = 5, MOVES_PER_TURN = 256 };
+enum { MOST_NAMED = 16, MOST_POOLS = 4, MOST_ENTRIES = 256, MOST_WINDOWS = 5, MOVES_PER_TURN = 256 };
 enum { MOST_SENT = 1 << 18 };
 enum { LIVE = 1, ALIAS = 2 };
 
@@ -37,7 +37,7 @@ typedef struct { PyObject_HEAD PyObject *slots; Claim **sent; double lead_s, que
 typedef struct {
     PyObject_HEAD
     PyObject *interfaces, *pools, *bunches, *hops, *gates, *to_serve, *to_review, *strays, *watched;
-    double unseen, memory_s, least_doubt, until, replies, answering;
+    double unseen, unseen_price, memory_s, least_doubt, most_unforeseen, until, replies, answering;
     long long serial;
 } Clerk;
 
@@ -53,6 +53,7 @@ struct Claim {
     PyObject *wish;
     Client *client;
     long long serial, id, bunch;
+    unsigned long long booked_at; /* a Bloom filter of routers */
     double rank, not_before, delay_s;
     int flags, moves;
     unsigned char hop_limit;
@@ -320,9 +321,9 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         Account *pool = o->pools[i];
         double unseen = clerk->unseen / (recent_trials(clerk, pool, now) + clerk->unseen);
         /* Like probes may all be wrong at once, so a little doubt weighs more in the narrowest. */
-        double chance = unseen * (i ? doubts[i] : sqrt(doubts[i]));
+        double chance = clerk->unseen_price * unseen * (i ? doubts[i] : sqrt(doubts[i]));
         if (pool->left_out) chance += doubts[i] * pool->left_out / pool->trials;
-        entry_of(entries, pool)->chance = smaller(chance, 1);
+        entry_of(entries, pool)->chance = smaller(chance, clerk->most_unforeseen);
     }
     if (o->pooled) {
         /* One vantage's probes toward one prefix: at one hop, and at any, as in a loop. */
@@ -338,10 +339,16 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     return 0;
 }
 
+static unsigned long long bloom(const Account *a) {
+    unsigned long long hash = ((uintptr_t)a >> 4) * 0x9E3779B97F4A7C15;
+    return 1ULL << (hash >> 58) | 1ULL << (hash >> 52 & 63);
+}
+
 static int commit(Claim *claim, const Entries *entries, double arrival, double now) {
     for (int i = 0; i < entries->count; i++) {
         const Entry *entry = &entries->at[i];
         if (!entry->cost_s) continue;
+        if (entry->account->theta) claim->booked_at |= bloom(entry->account);
         /* The invariant: every booking has time of its own, right where it arrives. */
         double end = take(entry->account, grain(arrival), entry->cost_s, now);
         if (end > arrival + entry->cost_s + GRAIN_S + 2 * ROUNDING_S) {
@@ -466,9 +473,9 @@ static int learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries *
     return 0;
 }
 
-static int hear(Clerk *clerk, Interface *responder, double chance, PyObject *answer, double now) {
+static int hear(Clerk *clerk, Interface *responder, int was_booked, PyObject *answer, double now) {
     Account *router = responder->router;
-    if (chance) {
+    if (was_booked) {
         tally(router, 0, 1);
     } else { /* a surprise, for which the router's booked probes make way */
         owe(router, cost_s(router, 1), now);
@@ -498,9 +505,13 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
         Claim *claim = client->sent ? client->sent[number & (MOST_SENT - 1)] : NULL;
         if (claim && claim->id != number) claim = NULL;
         if (learn(clerk, claim ? &claim->outlook : &forgotten, interface, &entries, now)) return NULL;
-        for (int j = 0; j < entries.count; j++) tally(entries.at[j].account, entries.at[j].chance, 0);
-        if (interface && hear(clerk, interface, entry_of(&entries, interface->router)->chance, answer, now))
-            return NULL;
+        for (int j = 0; claim && j < entries.count; j++)
+            if (!(bloom(entries.at[j].account) & ~claim->booked_at)) tally(entries.at[j].account, entries.at[j].chance, 0);
+        if (interface) { /* a pool may have learned of the router only after this booking */
+            int was_booked = claim && !(bloom(interface->router) & ~claim->booked_at);
+            was_booked = was_booked && entry_of(&entries, interface->router)->chance;
+            if (hear(clerk, interface, was_booked, answer, now)) return NULL;
+        }
         Py_XDECREF(interface);
         if (claim) keep_sent(client, number, NULL);
     }
@@ -579,8 +590,8 @@ TYPE(Client, client_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s), N
      FLAG(Client, gone));
 TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools), OBJECT(Clerk, bunches), OBJECT(Clerk, gates),
      OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, strays), OBJECT(Clerk, watched),
-     OBJECT(Clerk, hops), NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen), NUMBER(Clerk, memory_s), NUMBER(Clerk, least_doubt),
-     NUMBER(Clerk, until));
+     OBJECT(Clerk, hops), NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen), NUMBER(Clerk, unseen_price), NUMBER(Clerk, memory_s), NUMBER(Clerk, least_doubt),
+     NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, until));
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL, -1};
 

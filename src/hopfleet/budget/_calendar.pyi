@@ -62,8 +62,10 @@ class Clerk:
     answering: float  # interfaces
     gates: Callable[[Any, Claim], list[Account]]  # further accounts to charge beside a router
     unseen: float
+    unseen_price: float
     memory_s: float
     least_doubt: float
+    most_unforeseen: float  # that one probe is charged at a pool
     until: float  # no probe arrives later
     to_serve: list[Account]  # those with a queue
     to_review: list[Router]

@@ -62,13 +62,13 @@ class Calendar:
         clerk.unseen, clerk.memory_s = pools.UNSEEN, pools.MEMORY_S
         clerk.least_doubt = pools.LEAST_DOUBT
         clerk.to_serve, clerk.to_review, clerk.strays, clerk.watched = [], [], [], []
-        self._pace_bunches()
+        self._pace_clerk(job)
 
     def revise(self, job: Job) -> None:
         self.routers.revise(job)
         self._pools.revise(self.routers.usual.reserve)
         self._paced_for = -1.0
-        self._pace_bunches()
+        self._pace_clerk(job)
 
     def remember(self, replies: Mapping[Address, int]) -> None:
         """Take a head start from the last round. It is small, because routes and aliases change."""
@@ -174,8 +174,13 @@ class Calendar:
         used = router.recent * math.exp((router.tried_at - now) / pools.MEMORY_S) / pools.MEMORY_S
         return self.routers.usual.reserve / reserve * max(2 * used / reserve, 1.0) ** 2
 
-    def _pace_bunches(self) -> None:
-        slot_s = self.routers.usual.slot_s / BUNCH_PART
+    def _pace_clerk(self, job: Job) -> None:
+        usual = self.routers.usual
+        tightest = min([usual.budget.rate, *(each.budget.rate for each in job.inventory)])
+        price = min(usual.budget.rate / tightest, pools.MOST_UNSEEN_PRICE)
+        self._clerk.unseen_price = price
+        self._clerk.most_unforeseen = price * usual.reserve * usual.slot_s / pools.EVEN_PART
+        slot_s = usual.slot_s / BUNCH_PART
         for bunch in self._clerk.bunches:
             bunch.slot_s = slot_s
 

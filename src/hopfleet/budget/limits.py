@@ -24,6 +24,7 @@ UNCONFIRMED_NATS = 0.5
 
 # Replies before a doubling: what the limit allows in some seconds, and more after one has failed.
 PATIENT_S, FAILED_PATIENCE, MOST_PATIENCE = 12, 800, 12_800
+LEAST_PATIENCE = 40  # several bursts
 REMEMBERED_PATIENCE = 200  # at least, for an earlier round's limit
 REFUSING_MEMORY = 10  # replies
 
@@ -89,7 +90,7 @@ class Limits:
             self._doubled = None
         for kind in binding if not self._nats else ():
             limit = self.learned[kind]
-            if self._clean >= max(limit.patience, PATIENT_S * limit.rate):
+            if self._clean >= max(limit.patience, PATIENT_S * limit.rate, LEAST_PATIENCE):
                 self._doubled, self._clean = (kind, limit), 0
                 self.learned[kind] = Limit(2 * limit.rate, limit.patience)
                 if 2 * limit.rate >= self._configured:

@@ -12,8 +12,13 @@ from hopfleet.budget._calendar import Account, Interface
 
 # After n probes have missed a router, it is taken to get this many in every n.
 UNSEEN = 6.0
+# That router may be the inventory's tightest. But one that lies on no path must not set the pace.
+MOST_UNSEEN_PRICE = 2.5
 MEMORY_S = 3.0  # of a pool's trials: about as long as a slow reply takes to be heard
 LEAST_DOUBT = 0.1  # even of a probe whose planner is sure
+# Probes that a pool spaces evenly may have this part of a router's rate, even where its bucket is
+# too small for any random arrivals.
+EVEN_PART = 0.4
 LEAST_TRIALS = 30.0  # that a pool remembers, however long ago
 
 LEAST_SHARE = 0.04  # rarer routers are left out of footprints

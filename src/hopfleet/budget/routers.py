@@ -101,17 +101,19 @@ class Routers(dict[Address, Interface]):
     def identify(self, identities: Mapping[Address, Address]) -> None:
         """Move interfaces to their new identities. The inventory goes before any evidence."""
         changed: dict[Router, None] = {}
+        pieces: list[Router] = []
         for address, identity in identities.items():
             identity = self._listed.get(address) or self._listed.get(identity, identity)
             interface = self[address]
             if (old := interface.router).identity == identity:
                 continue
             new = self._router(identity)
+            pieces += old.hosted
             self._leave(interface, old, new)
             self._join(interface, new)
             self.moved[address] = identity
             changed[old] = changed[new] = None
-        for piece in [each for router in changed for each in (router, *router.hosted)]:
+        for piece in dict.fromkeys([*changed, *pieces]):
             self._rehost(piece)
         for router in changed:
             self.review(router)
@@ -227,7 +229,8 @@ class Routers(dict[Address, Interface]):
             new.remembered += old.remembered
             if new.limits is None and new.name is None:
                 new.limits, new.limited = old.limits, old.limited
-            self._unhost(old)
+            for piece in old, *old.hosted:
+                self._unhost(piece)
             del self.by_identity[old.identity], old.face
 
     def _rehost(self, piece: Router) -> None:

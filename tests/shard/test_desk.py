@@ -8,7 +8,7 @@ import pytest
 from hopfleet.agent.session import MAX_ASK_RESULTS, SETTLE_S, Session
 from hopfleet.core.job import Job, Vantage
 from hopfleet.core.probes import Method, Outcome, Probe, Result
-from hopfleet.planner.desk import DEAD_AFTER_S, NO_VANTAGE, SHARD_GRANTS_PER_S, Desk
+from hopfleet.shard.desk import DEAD_AFTER_S, NO_VANTAGE, SHARD_GRANTS_PER_S, Desk
 
 NAMES = [f"v{index}" for index in range(300)]
 JOB = Job(None, tuple(Vantage(name, bytes(16)) for name in NAMES))

@@ -1,0 +1,281 @@
+"""The calendar and shards' bookers, in the simulator's world but without agents or routers."""
+
+import math
+from collections import defaultdict
+from functools import partial
+from random import Random
+
+import numpy as np
+import pytest
+
+from hopfleet.budget.calendar import Calendar
+from hopfleet.core.bookings import ALIAS, LIVE, Booking
+from hopfleet.core.job import Budget, Job, Router, Settings
+from hopfleet.lab.simulator.faults import Conditions, Mishap
+from hopfleet.lab.simulator.world import Process, World
+from hopfleet.shard.booker import Booker
+
+TICK_S, TERM_S, DELAY_S = 0.02, 2.0, 0.02
+GRAINS_S = 0.02  # by which the calendar may bunch slots
+
+
+def address(n):
+    return bytes([0x20, 1]) + n.to_bytes(14)
+
+
+HUB, SLOW, CRAWLER = [address(n) for n in range(40)], address(50), address(51)
+PIECES = [address(n) for n in range(60, 66)]
+JOB = Job(
+    None,
+    (),
+    (
+        Router("hub", tuple(HUB), Budget()),
+        Router("slow", (SLOW,), Budget(20, 10)),
+        Router("crawler", (CRAWLER,), Budget(1, 1)),
+    ),
+)
+
+
+def claim(number, footprint, flags=0, rank=0, like=b"like", delay_s=0.0):
+    pools = () if flags & ALIAS else (like, b"step")
+    return number, 0, number % 200, flags, 977 * number, rank, 0.0, delay_s, pools, tuple(footprint)
+
+
+def most_excess(times, rate):
+    """The most slots in any window, beyond what the rate gives for its length."""
+    lag = np.arange(len(times)) - rate * np.sort(times)
+    return (lag - np.minimum.accumulate(lag)).max(initial=0)
+
+
+class Keeper(Process):
+    def __init__(self, world, epoch, merged):
+        super().__init__(world)
+        self.calendar = Calendar(JOB, epoch, self.clock())
+        self.calendar.routers.identify(merged)
+        self.ends_at = math.inf  # when its authority does, on its clock
+
+    def book(self, booking):
+        return self.calendar.book(booking, self.clock(), min(self.clock() + TERM_S, self.ends_at))
+
+
+class Shard(Process):
+    """Keeps a few probes waiting for each router, and loses a third of the replies."""
+
+    def __init__(self, fleet, index, epoch):
+        super().__init__(fleet.world)
+        self.fleet, self.booker = fleet, Booker(index, epoch)
+        self.claimed, self.count, self.is_calling = {}, 0, False
+        self.tick()
+
+    def tick(self):
+        self.after(TICK_S, self.tick)
+        if self.is_calling:
+            return
+        random, claims = self.world.random, []
+        waiting = [name for name, _ in self.claimed.values()]
+        for name, addresses in self.fleet.ROUTERS.items() if self.booker.is_ready else ():
+            for _ in range(self.fleet.backlog - waiting.count(name)):
+                self.count += 1
+                footprint, delay_s = [(random.choice(addresses), 1.0)], random.uniform(0, 0.15)
+                claims.append(claim(self.count, footprint, like=name.encode(), delay_s=delay_s))
+                self.claimed[self.count] = name, claims[-1]
+        booking, keeper = self.booker.ask(claims, 0, self.clock(), eager=True), self.fleet.keeper
+        self.is_calling = True
+        self.call(keeper, keeper.book, booking, self.accept, 0.3)
+
+    def accept(self, _, slots):
+        self.is_calling = False
+        if slots is None:
+            return
+        if (booked := self.booker.accept(slots, self.clock())) is None:
+            return self.claimed.clear()
+        for number, slot in booked:
+            name, (*_, delay_s, _, [(responder, _)]) = self.claimed.pop(number)
+            self.fleet.arrivals[name].append((slot - self.offset) / self.rate + delay_s)
+            is_lost = self.world.random.random() < 1 / 3
+            self.booker.answers.append((number, None if is_lost else responder, 0, False))
+
+
+class Fleet:
+    ROUTERS = {"hub": HUB, "slow": [SLOW], "crawler": [CRAWLER], "pieces": PIECES}  # noqa: RUF012
+
+    def __init__(self, seed, shards, conditions):
+        self.world, self.arrivals = World(seed, conditions), defaultdict(list)
+        self.epoch, self.merged, self.backlog = 1, {}, 30 // shards + 2
+        self.keeper = Keeper(self.world, 1, {})
+        self.shards = [Shard(self, index, 1) for index in range(shards)]
+
+    def merge(self):
+        self.merged = dict.fromkeys(PIECES, PIECES[0])
+        self.keeper.calendar.routers.identify(self.merged)
+
+    def replace_shard(self, index):
+        """The old one may carry on."""
+        self.epoch += 1
+        self.shards[index] = Shard(self, index, self.epoch)
+
+    def replace_keeper(self):
+        def appoint():
+            self.epoch += 1
+            self.keeper = Keeper(self.world, self.epoch, self.merged)
+
+        if self.keeper.ends_at == math.inf:
+            self.keeper.ends_at = self.keeper.clock() + TERM_S
+            Process(self.world).after(TERM_S * 1.01, appoint)
+
+
+@pytest.mark.parametrize(("seed", "shards"), list(enumerate([1, 1, 2, 3, 5, 8, 13, 20, 32] * 3)))
+def test_no_routers_slots_exceed_its_share_in_any_window(seed, shards):
+    conditions = Conditions(delay_s=DELAY_S / 2, jitter_s=0.002, loss=0.02, drift=5e-4)
+    fleet, random = Fleet(seed, shards, conditions), Random(seed)
+    for second in range(1, 25):
+        fleet.world.run_until(second)
+        index = random.randrange(shards)
+        victim = random.choice([fleet.keeper, fleet.shards[index], fleet.shards[index]])
+        victim.suffer(mishap := random.choice(list(Mishap)), random.choice([0.2, 0.2, 1.0]))
+        if mishap is Mishap.CRASH or random.random() < 0.1:
+            fleet.replace_keeper() if victim is fleet.keeper else fleet.replace_shard(index)
+        if second == 6:
+            fleet.merge()
+    arrivals = fleet.arrivals | {"pieces": [at for at in fleet.arrivals["pieces"] if at > 7.5]}
+    for name, rate in {"hub": 50, "slow": 10, "crawler": 0.5, "pieces": 50}.items():
+        assert len(arrivals[name]) > rate, name
+        # A shard's reading of the calendar's clock is off by less than a round trip.
+        assert most_excess(arrivals[name], rate * 1.001) <= rate * (GRAINS_S + DELAY_S), name
+
+
+@pytest.mark.parametrize("shards", [1, 8, 32])
+def test_a_bottleneck_gets_nearly_all_its_share(shards):
+    fleet = Fleet(0, shards, Conditions(delay_s=DELAY_S / 2))
+    fleet.world.run_until(12)
+    for name, rate in {"hub": 50, "slow": 10}.items():
+        assert sum(6 < at < 11 for at in fleet.arrivals[name]) >= 5 * 0.95 * rate, name
+
+
+class Counter:
+    """One shard, right beside the calendar."""
+
+    def __init__(self, job=JOB):
+        self.calendar, self.now, self.serial = Calendar(job, 1, -10.0), 0.0, 0
+        self.slots = {}
+
+    def book(self, claims=(), **told):
+        booking = Booking(0, 1, 1, self.serial, 0.0, 0.0, list(claims), **told)
+        self.serial += 1
+        booked = self.calendar.book(booking, self.now, math.inf).slots
+        self.slots |= booked
+        return booked
+
+    def run(self, seconds, answer=lambda number: None):
+        booked = []
+        for _ in range(round(seconds / TICK_S)):
+            self.now += TICK_S
+            booked = self.book(answers=[(n, answer(n), 0, False) for n, _ in booked])
+
+
+def test_a_probe_whose_routers_are_idle_goes_at_once_beside_a_long_queue():
+    counter = Counter()
+    counter.book(claim(n, [(CRAWLER, 1.0)]) for n in range(100))
+    assert counter.book([claim(100, [(HUB[0], 1.0)], like=b"other")]) == [(100, 0.0)]
+
+
+def test_live_probes_go_first_and_then_the_lowest_rank():
+    counter, sure = Counter(), [(SLOW, 1.0)]
+    counter.book(claim(n, sure, rank=5) for n in range(20))
+    counter.book([claim(20, sure, rank=1), claim(21, sure, LIVE, rank=9)])
+    counter.run(3)
+    late = sorted((n for n in counter.slots if n > 5), key=counter.slots.get)
+    assert late == [21, 20, *range(6, 20)]
+
+
+def test_a_probe_that_needs_two_busy_routers_is_not_starved():
+    counter = Counter()
+    counter.book(claim(n, [(SLOW if n % 6 else HUB[0], 1.0)], rank=1) for n in range(600))
+    counter.book([claim(600, [(SLOW, 0.5), (HUB[0], 0.5)])])
+    counter.run(1)
+    assert 600 in counter.slots
+
+
+def test_remote_chances_get_the_rate_that_is_safe_for_random_arrivals():
+    counter = Counter()
+    counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
+    counter.book(claim(n, [(HUB[0], 0.02)]) for n in range(30_000))
+    counter.run(12)
+    assert 22 < 0.02 * sum(8 < at < 11 for at in counter.slots.values()) / 3 < 32
+
+
+def test_probes_that_all_go_astray_alike_are_soon_booked_where_they_land():
+    counter = Counter()
+    counter.book(claim(n, []) for n in range(2_000))
+    counter.run(10, lambda n: SLOW)
+    assert most_excess(list(counter.slots.values()), 10) < 9
+    assert len(counter.slots) > 80
+
+
+def test_chances_that_come_true_too_often_cost_more():
+    counter = Counter()
+    counter.book(claim(n, [(HUB[0], 0.5)]) for n in range(2_000))
+    counter.run(10, lambda n: HUB[0])
+    assert 45 < sum(5 < at < 9 for at in counter.slots.values()) / 4 < 55
+
+
+def test_echoes_are_paced_and_take_no_slot_from_errors():
+    counter = Counter()
+    counter.book(claim(n, [(HUB[n % 40], 1.0)], ALIAS * (n % 2)) for n in range(1_000))
+    counter.run(5)
+    for kind in 0, 1:
+        times = [at for n, at in counter.slots.items() if n % 2 == kind]
+        assert len(times) > 200 and most_excess(times, 50) <= 1
+
+
+def test_heat_counts_queued_probes_and_follows_a_merge():
+    counter = Counter()
+    counter.book(claim(n, [(PIECES[n % 2], 1.0)]) for n in range(1_000))
+    routers = counter.calendar.routers
+    assert routers.heated[PIECES[0]] == pytest.approx(10, rel=0.1)
+    routers.identify({PIECES[1]: PIECES[0]})
+    assert routers.heated[PIECES[0]] == routers.hottest_s == pytest.approx(20, rel=0.1)
+
+
+def test_interfaces_that_answer_in_each_others_place_share_a_calendar_until_placed():
+    counter = Counter()
+    routers = counter.calendar.routers
+    counter.book(siblings=[(piece, PIECES[0]) for piece in PIECES[1:]])
+    assert len({routers[piece].router.whole for piece in PIECES}) == 1
+    for piece in PIECES:
+        routers.passed(piece)
+    counter.run(20)
+    assert len({routers[piece].router.whole for piece in PIECES}) == len(PIECES)
+
+
+def test_a_lower_share_applies_to_probes_that_already_wait():
+    counter = Counter()
+    counter.book(claim(n, [(HUB[0], 1.0)]) for n in range(500))
+    counter.calendar.revise(Job(None, (), JOB.inventory, settings=Settings(share=0.1)))
+    counter.run(5)
+    assert most_excess([at for at in counter.slots.values() if at > 0.5], 10) <= 1
+
+
+def test_a_repeated_booking_is_booked_once():
+    calendar = Calendar(JOB, 1, -10.0)
+    book = partial(calendar.book, now=0.0, authority_until=math.inf)
+    book(Booking(0, 1, 1, 0, 0.0, 0.0))
+    booking = Booking(0, 1, 1, 1, 0.0, 0.0, [claim(1, [(CRAWLER, 1.0)])])
+    assert book(booking).slots == book(booking).slots == [(1, 0.0)]
+    assert not calendar.queues
+    assert not book(Booking(0, 1, 1, 3, 0.0, 0.0)).known
+
+
+def test_no_router_is_left_with_a_host_that_was_merged_away():
+    routers, random = Counter().calendar.routers, Random(1)
+    addresses = [address(n) for n in range(100, 130)]
+    for _ in range(3_000):
+        a, b, c, d = random.choices(addresses, k=4)
+        routers.now += 0.1
+        routers.age()
+        routers.suspect(a, b)
+        routers.identify({c: d, a: random.choice([a, c])})
+        routers.host({d: random.choice([None, b])})
+        for router in routers.by_identity.values():
+            assert router.whole.addresses and router.whole.whole is router.whole
+            assert all(piece.whole is router for piece in router.hosted)

@@ -1,0 +1,69 @@
+import itertools
+
+from hopfleet.budget.limits import FAILED_PATIENCE, PATIENT_S, Limits
+from hopfleet.core.findings import LimitKind as Kind
+
+USUAL_LOSS = 0.01
+_times = itertools.count()
+
+
+def lose_until_noticed(limits, refused=False):
+    """Every other probe. Return the rates that follow, or None if nothing does."""
+    for _ in range(200):
+        at = next(_times)
+        if limits.miss(at, refused, USUAL_LOSS, at):
+            return {kind: limit.rate for kind, limit in limits.learned.items()}
+        limits.hear(bool(refused))
+    return None
+
+
+def answer(limits, replies, binding):
+    for _ in range(replies):
+        limits.hear(False)
+        limits.relax([kind for kind in binding if kind in limits.learned])
+
+
+def test_losses_lead_down_the_ladder_and_are_then_put_down_to_another_cause():
+    limits = Limits(100)
+    assert [lose_until_noticed(limits) for _ in range(5)] == [
+        {Kind.TOTAL: 10},
+        {Kind.TOTAL: 10, Kind.SOURCE: 1},
+        {Kind.TOTAL: 1, Kind.SOURCE: 1},
+        {},
+        None,
+    ]
+
+
+def test_lost_unreachables_limit_only_those():
+    assert lose_until_noticed(Limits(100), refused=True) == {Kind.UNREACHABLES: 10}
+
+
+def test_the_usual_loss_is_no_limit():
+    limits = Limits(100)
+    for at in range(500):
+        assert not limits.miss(at, False, USUAL_LOSS, at)
+        answer(limits, 30, [])
+
+
+def test_silence_without_a_twin_reaches_only_the_first_rung():
+    limits = Limits(100)
+    assert [lose_until_noticed(limits, None) for _ in range(2)] == [{Kind.TOTAL: 10}, None]
+
+
+def test_a_limit_that_no_longer_holds_is_outgrown_only_if_probes_wait_for_it():
+    limits = Limits(100)
+    lose_until_noticed(limits)
+    answer(limits, 5_000, [])
+    assert limits.learned
+    answer(limits, 5_000, [Kind.TOTAL])
+    assert not limits.in_question
+
+
+def test_a_doubling_that_fails_is_undone_and_not_soon_tried_again():
+    limits = Limits(100)
+    lose_until_noticed(limits)
+    answer(limits, 10 * PATIENT_S, [Kind.TOTAL])
+    assert limits.learned[Kind.TOTAL].rate == 20
+    assert lose_until_noticed(limits) == {Kind.TOTAL: 10}
+    answer(limits, FAILED_PATIENCE - 1, [Kind.TOTAL])
+    assert limits.learned[Kind.TOTAL].rate == 10
