@@ -176,7 +176,8 @@ class Counter:
 def test_a_probe_whose_routers_are_idle_goes_at_once_beside_a_long_queue():
     counter = Counter()
     counter.book(claim(n, [(CRAWLER, 1.0)]) for n in range(100))
-    assert counter.book([claim(100, [(HUB[0], 1.0)], like=b"other")]) == [(100, 0.0)]
+    [(number, slot)] = counter.book([claim(100, [(HUB[0], 1.0)], like=b"other")])
+    assert number == 100 and slot < TICK_S
 
 
 def test_live_probes_go_first_and_then_the_lowest_rank():

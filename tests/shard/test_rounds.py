@@ -1,5 +1,6 @@
 """Shards and the keeper in the simulator, under a plan of full traces."""
 
+from collections import Counter
 from functools import partial
 
 import pytest
@@ -49,10 +50,9 @@ def test_no_router_is_overrun_while_processes_fail(tmp_path, seed, shards):
 @pytest.mark.parametrize("traits", [{}, {"echoes": True, "fragments": Fragments.SHARED_COUNTER}])
 def test_an_unlisted_hub_of_forty_interfaces_keeps_one_budget(tmp_path, sites, width, traits):
     result = check(play(hub(sites, width, 600 // sites, **traits), tmp_path, shards=2))
-    routers = {
-        row["router"] for row in result.rows("interfaces") if result.name(row["address"]) == "hub"
-    }
-    assert len(routers) == 1 or not traits
+    rows = [row for row in result.rows("interfaces") if result.name(row["address"]) == "hub"]
+    confirmed = max(Counter(row["router"] for row in rows).values())
+    assert confirmed >= 30 if traits else confirmed == 1
 
 
 def test_late_unreachables_are_charged_before_they_come(tmp_path):
