@@ -5,6 +5,7 @@ import numpy as np
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import (
     Neighbourhood,
@@ -15,7 +16,7 @@ from hopfleet.maps.answers import (
     Watched,
     WatchedPath,
 )
-from hopfleet.maps.arrays import NONE
+from hopfleet.maps.arrays import NONE, find
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
 from hopfleet.maps.listing import matching_names, matching_prefixes
@@ -95,18 +96,27 @@ def watched(map_: Map, limit: int = 100, offset: int = 0, match: str = "") -> Wa
     chosen = named[vantages] | matching_prefixes(map_, match)[prefixes]
     vantages, prefixes = vantages[chosen], prefixes[chosen]
     found = list(routes(map_, vantages, prefixes))
-    # A hop that the pair's own flow measured may be `inferred` for its other branches' sake.
-    pairs, rows = replies_of(map_.index.replies, vantages, prefixes)
-    answered = set(zip(pairs.tolist(), map_.index.replies.hop(rows).tolist(), strict=True))
-    unmeasured = [
-        [hop.hop for hop in route.hops if not (hop.met or (n, hop.hop) in answered)]
-        for n, route in enumerate(found)
-    ]
+    pairs = zip(vantages.tolist(), prefixes.tolist(), found, strict=True)
+    unmeasured = [_unmeasured(map_, *pair) for pair in pairs]
     sure = is_traced(map_.index.prefixes.ending[prefixes])
     sure &= np.array([not hops for hops in unmeasured], bool)
     shown = np.argsort(sure, kind="stable")[offset : offset + limit]
     paths = [_watched(map_, found[n], unmeasured[n]) for n in shown]
     return Watched(len(found), int((~sure).sum()), paths)
+
+
+def _unmeasured(map_: Map, vantage: int, prefix: int, route: Route) -> list[int]:
+    """The hops at which the pair's own probes met neither a router nor a silence.
+
+    Evidence cannot tell: it speaks of all branches, and of the longest, where one flow was traced.
+    """
+    replies, hops = map_.index.replies, np.arange(1, len(route.hops) + 1)
+    _, rows = replies_of(replies, np.array([vantage]), np.array([prefix]))
+    if len(rows) and map_.texts(replies.address[rows[-1:]])[0] in route.hops[-1].addresses:
+        hops = hops[: replies.hop(rows[-1])]
+    silences = ix.reply_key(np.array([prefix]), vantage, hops, Outcome.UNANSWERED)
+    unmet = hops[find(map_.index.misses.key, silences) == NONE]
+    return [int(hop) for hop in np.setdiff1d(unmet, replies.hop(rows))]
 
 
 def _watched(map_: Map, route: Route, unmeasured: list[int]) -> WatchedPath:
