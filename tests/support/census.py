@@ -56,7 +56,9 @@ class TimedProber:
         if answer and answer.router != HOST:
             self.unforeseen[like[-1]] += answer.responder not in dict(footprint)
         if answer and answer.rtt_s < took_s:
-            took_s, self.router_of[flow.prefix, answer.responder] = answer.rtt_s, answer.router
+            took_s = answer.rtt_s
+            if answer.router != HOST:
+                self.router_of[flow.prefix, answer.responder] = answer.router
             reply = answer.outcome, answer.responder, 1000 * took_s, answer.code
             result = Result(*asked, *reply, answer.quoted_hop_limit, answer.reply_hop_limit)
         self.at(self.now + took_s, self._answer, future, flow, result)

@@ -15,22 +15,21 @@ VAIN_TURNS = 3  # without any answer, after which another flow must try
 
 FIRST_GUESS = 18  # hops, before any path is known: a little more than most are long
 START_QUANTILE = 0.8  # of a block's path lengths; probes past the end cost no budget
-WAVE = 3  # hops asked at once on the way down, where time matters more than probes
-SMALL_BLOCK = 64  # prefixes; a larger block has enough under way to hide its waits
+HOPS_AT_ONCE = 3  # on the way down, where time matters more than probes
+LARGE_BLOCK = 64  # prefixes, enough to hide the waits of some behind others
 WINDOW_GROWTH, WIDEST_WINDOW = 8, 4_000  # prefixes under way: more for each length found, at most
-USUAL_LOOK, LONG_LOOK = 2, 9  # hops past a router: for each prefix, and for a few of its prefixes
+SHORT_LOOK, LONG_LOOK = 2, 9  # hops past a router: for each of its prefixes, and for a few
+RECHECK_GROWTH = 8  # what holds for a last hop is checked again at this many times its prefixes
 FALSE_END_RISK = 1e-4  # a tenth of the share of last hops that may be wrong
-FIRST_TRIES, MOST_TRIES = 3, 40  # at the hop after a router where no path has ended, and anywhere
-FICKLE_MISSES = 0.6  # of probes past a router, where a flow has paths of several lengths
-LATE_S = 3.6  # Address Unreachable waits 3 s for neighbour discovery (RFC 4861)
-LATE_SHARE = 0.1  # of targets that seem dark are such
-RETRY_PAUSE_S = 2.0  # at most; the tightest common limit refills in 1 s
+FEW_TRIES, MOST_TRIES = 3, 16  # where one lost reply would mislead, and where most may be lost
+FICKLE_MISSES = 0.6  # of probes past a router, where one flow has paths of several lengths
+DISCOVERY_S = 3.6  # Address Unreachable waits 3 s for neighbour discovery (RFC 4861)
+LATE_SHARE = 0.1  # of probes into a prefix that seem unanswered draw one
+REFILL_S = 1.0  # the tightest common limit gains a token in this time
 OPINIONS = 3  # vantages, the fewest that have a majority
-OWN_HOPS = 2  # lie on a vantage's way to everything, as a rule
-STRIKES = 3  # blocks in a row in which others saw further, that make a vantage bad
+OWN_HOPS = 2  # as a rule, lie on a vantage's way to everything
 FRESH_S = 0.5  # a reply this recent came in while a probe that has just timed out was under way
-OUTAGE_S = 45.0  # is waited out; routing converges sooner
-TWIN_FLOWS, FIRST_TWINS = 3, 8  # toward a prefix, at this many behind an address and each 4 times
+OUTAGE_S = 40.0  # is waited out; routing converges sooner
 RARE_RESPONDER = 0.01  # of a kind of probe's answers, below which a footprint leaves it out
 
 # The sample

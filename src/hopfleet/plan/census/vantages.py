@@ -41,7 +41,7 @@ class Vantages:
     def judge(self, vantage: int, *, saw_less: bool) -> None:
         record = self._records[vantage]
         record.strikes = record.strikes + 1 if saw_less else 0
-        if record.strikes >= constants.STRIKES:
+        if record.strikes >= constants.FEW_TRIES:
             self.bad.add(vantage)
         else:
             self.bad.discard(vantage)
@@ -68,13 +68,13 @@ class Vantages:
                 return prober.now - record.heard_at <= constants.FRESH_S
             if prober.now - latest > constants.OUTAGE_S:
                 return False
-            await prober.sleep(constants.RETRY_PAUSE_S)
+            await prober.sleep(constants.REFILL_S)
         return True
 
     async def _check(self, flow: Flow, record: _Record) -> bool:
         prober, flow = self._prober, replace(flow, results={}, rank=0)
         known = [[record.nearest[0]]] if record.nearest else [[1]]
-        for hops in *known, range(1, 2 * constants.WAVE):
+        for hops in *known, range(1, 2 * constants.HOPS_AT_ONCE):
             nearest = record.nearest or (0, None)
             asked = [
                 prober.probe(flow, hop, [(nearest[1], 1.0)] * (hop == nearest[0]), ("check", hop))

@@ -1,0 +1,147 @@
+"""Sending one vantage's probes into one block, with footprints from those that went before."""
+
+import zlib
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Sequence
+from dataclasses import dataclass, field
+from random import Random
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.job import Job
+from hopfleet.core.probes import MAX_FLOW, Outcome
+from hopfleet.plan import constants
+from hopfleet.plan.census.trace import Trace, is_from_host
+from hopfleet.plan.census.vantages import Vantages
+from hopfleet.plan.probing import Flows, Footprint, Prober
+
+
+class Unsent(Exception):
+    """The target is blocked, or the vantage cannot send to it."""
+
+
+class Unheard(Exception):
+    """The vantage was cut off, or the route changed, so the trace's silences mean nothing."""
+
+
+@dataclass
+class Context:
+    """What all blocks of one census have in common."""
+
+    prober: Prober
+    job: Job
+    flows: Flows
+    random: Random
+    vantages: Vantages
+    identities: dict[Address, Address] = field(default_factory=dict)
+    usual_start: float = constants.FIRST_GUESS
+    repeats: int = 0  # of probes that had been answered, each at another router
+    lost: int = 0  # of those
+    ended: int = 0
+
+    def router(self, address: Address) -> Address:
+        return self.identities.get(address, address)
+
+    @property
+    def loss(self) -> float:
+        """The share of replies that are lost. It is taken to be high until more is known."""
+        return (self.lost + 0.1) / (self.repeats + 10)
+
+
+class _Odds:
+    """Who has answered one kind of probe."""
+
+    __slots__ = ("_footprint", "_guessed", "_others", "_stale_at", "_trials")
+
+    def __init__(self) -> None:
+        self._trials = self._guessed = self._stale_at = 0
+        self._others: dict[Address | None, int] = {}
+        self._footprint: Footprint = ()
+
+    def count(self, responder: Address | None, guess: Address | None) -> None:
+        self._trials += 1
+        if guess and responder == guess:
+            self._guessed += 1
+        else:
+            self._others[responder] = self._others.get(responder, 0) + 1
+
+    def footprint(self, guess: Address | None, least: float, prior: float) -> Footprint:
+        trials = self._trials + 1
+        if trials > self._stale_at:
+            self._stale_at = trials + trials // 8
+            rare = constants.RARE_RESPONDER * trials
+            self._footprint = tuple((a, n / trials) for a, n in self._others.items() if n > rare)
+        if guess is None:
+            return self._footprint
+        return (guess, max(least, (self._guessed + prior) / trials)), *self._footprint
+
+
+class Asker:
+    def __init__(self, context: Context, vantage: int, block: int, rank: int) -> None:
+        self.context, self.vantage = context, vantage
+        self._block, self._rank = block, rank
+        self._odds: defaultdict[Hashable, _Odds] = defaultdict(_Odds)
+        self._least_wait_s = 0.0
+
+    def new_trace(self, prefix: int, *, roam: bool = False) -> Trace:
+        flow = self.context.flows.draw(self.vantage, prefix, self._rank, roam=roam)
+        if not roam:  # the same in every round, so that maps can be compared
+            flow.number = zlib.crc32(flow.target) & MAX_FLOW
+        return Trace(flow)
+
+    async def ask(
+        self,
+        trace: Trace,
+        hops: Iterable[int],
+        kind: Hashable,
+        guess: tuple[Address | None, int] = (None, 0),
+        wait_s: float = 0.0,
+    ) -> None:
+        """Probe several hops at once. `guess` is a likely last hop and its distance."""
+        address, at = guess
+        late = 0.0 if wait_s else constants.LATE_SHARE
+        asks = []
+        for hop in hops:
+            odds = self._odds[key := (kind, hop - at, address is None)]
+            footprint = odds.footprint(address, late, 1.0 if hop == at else 0.5)
+            asks.append((hop, footprint, key, odds))
+        await self._send(trace, asks, wait_s, address)
+
+    async def ask_of(
+        self, trace: Trace, footprints: dict[int, Footprint], kind: str, wait_s: float = 0.0
+    ) -> None:
+        """Probe hops whose responders the caller knows better."""
+        asks = [(hop, footprint, kind, None) for hop, footprint in footprints.items()]
+        await self._send(trace, asks, wait_s, None)
+
+    async def pause(self) -> None:
+        """Before a retry: long enough for a token, and not in step with others."""
+        await self.context.prober.sleep(constants.REFILL_S * (0.5 + self.context.random.random()))
+
+    async def _send(
+        self,
+        trace: Trace,
+        asks: Sequence[tuple[int, Footprint, Hashable, _Odds | None]],
+        wait_s: float,
+        guess: Address | None,
+    ) -> None:
+        prober, vantages, flow = self.context.prober, self.context.vantages, trace.flow
+        since, is_answered, wait_s = prober.now, False, wait_s or self._least_wait_s
+        futures = [
+            prober.probe(flow, hop, footprint, ("census", self._block, self.vantage, key), wait_s)
+            for hop, footprint, key, _ in asks
+        ]
+        for future, (hop, _, _, odds) in zip(futures, asks, strict=True):
+            if (result := await future) is None:
+                raise Unsent
+            if spender := result.responder:
+                is_answered = True
+                vantages.heard(self.vantage)
+                if result.outcome is not Outcome.TIME_EXCEEDED:
+                    spender = None if is_from_host(result) else spender
+                elif hop in trace.misses and result.rtt_ms > 1000 * constants.FRESH_S:
+                    self._least_wait_s = constants.DISCOVERY_S  # it answers too late for others
+            trace.take(result)
+            if odds:
+                odds.count(spender, guess)
+        if not (is_answered or await vantages.was_hearing(flow, since)):
+            raise Unheard

@@ -1,0 +1,100 @@
+"""Paths that loop, and their last router: the last one that is new to the path."""
+
+from collections.abc import Callable
+
+from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.plan import constants
+from hopfleet.plan.census.asker import Asker
+from hopfleet.plan.census.trace import Trace
+
+
+class Loops:
+    """Each loop is walked once in a view, since every probe into it draws a reply."""
+
+    def __init__(self, asker: Asker) -> None:
+        self._asker = asker
+        self._walked: dict[tuple[Address | None, ...], tuple[range, Trace]] = {}
+
+    async def follow(self, trace: Trace) -> None:
+        """Set `trace.turn` if its top router has come round again, and goes on doing so."""
+        routers, top = trace.routers, trace.top
+        # The hop just before does not count: there, a router has forwarded an expired packet.
+        periods = [top - hop for hop in routers if hop < top - 1 and routers[hop] == routers[top]]
+        if not periods:
+            return
+        period = min(periods)
+        # Placed by the hop modulo the period, so that all traces through one loop agree.
+        members = tuple(routers.get(top - (top - phase) % period) for phase in range(period))
+        if members in self._walked:
+            turn, walked = self._walked[members]
+            way_in = walked.routers.get(turn[0] - 1)
+            if turn[0] == 1 or await self._router(trace, turn[0] - 1, way_in, 1) == way_in:
+                trace.routers, trace.turn = walked.routers | routers, turn
+                trace.flow.results |= walked.flow.results
+                return
+        # A longer route, branches of two lengths or a shared address repeat too, but not for long.
+        far = top + period * -(-constants.LONG_LOOK // period)
+        if (
+            far > constants.LONGEST_PATH
+            or await self._router(trace, far, routers[top]) == routers[top]
+        ):
+            trace.turn = await self._first_turn(trace, top, period)
+            self._walked[members] = trace.turn, trace
+
+    async def _first_turn(self, trace: Trace, top: int, period: int) -> range:
+        routers, entry = trace.routers, top - period
+        members = {await self._router(trace, hop, None) for hop in range(entry, top)}
+        # Lost replies can make a period seem a multiple of the true one.
+        again = (n for n in range(2, period) if routers.get(top - n) == routers[top])
+        period = next(again, period)
+        while entry > 1:
+            expected = routers.get(entry - 1 + period)
+            found = await self._router(trace, entry - 1, expected)
+            if found != expected and not (found and found in members):
+                break
+            entry -= 1
+        return range(entry, entry + period)
+
+    async def _router(
+        self, trace: Trace, hop: int, expected: Address | None, tries: int = constants.FEW_TRIES
+    ) -> Address | None:
+        while hop not in trace.routers and trace.misses.get(hop, 0) < tries and not trace.refusal:
+            if hop in trace.misses:
+                await self._asker.pause()
+            await self._asker.ask_of(trace, {hop: [(expected, 1.0)] if expected else []}, "loop")
+        return trace.routers.get(hop)
+
+
+def last_of_loop(
+    trace: Trace, ends_at: Callable[[Address], bool], router: Callable[[Address], Address]
+) -> int:
+    """The hop of the last router that is new to the path.
+
+    In `a b c b c`, `c` is mostly the way back into the router of `a`. It is a new router if `b`
+    answers from one address whichever way a packet comes. No one sign tells.
+    """
+    assert trace.turn
+    turn, routers = trace.turn, trace.routers
+    *earlier, last = (hop for hop in turn if hop in routers)
+    if not earlier or last != turn[-1] or turn[0] - 1 not in routers:
+        return last
+    a, b, c = routers[turn[0] - 1], routers[earlier[-1]], routers[last]
+    if router(a) == router(c):
+        return earlier[-1]
+    if _come_back_unlike(trace, turn[0] - 1, last):
+        return last
+    is_way_back = len(turn) > 2 or share_a_link(b, c)
+    return last if ends_at(c) and not (ends_at(b) and is_way_back) else earlier[-1]
+
+
+def _come_back_unlike(trace: Trace, first: int, second: int) -> bool:
+    """Whether two replies a turn apart are of two routers, by the hop limits that they arrive
+    with. Later turns show how much these change from turn to turn for one router."""
+    results, period = trace.flow.results, second - first
+    left = {hop: result.reply_hop_limit for hop, result in results.items() if result.responder}
+    steps = {left[hop + period] - left[hop] for hop in left if hop > first and hop + period in left}
+    return (
+        len(steps) == 1
+        and {first, second} <= left.keys()
+        and left[second] - left[first] not in steps
+    )

@@ -1,0 +1,263 @@
+"""Last hops as one vantage sees them in one block.
+
+A trace starts just past the likely end, where probes cost no budget, and comes down until a router
+answers. Silence past that router must then hold up, for as many probes as its record demands.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Sequence
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Ending
+from hopfleet.core.tasks import Task, Turnstile
+from hopfleet.plan import constants
+from hopfleet.plan.census.asker import Asker, Unheard
+from hopfleet.plan.census.loops import Loops, last_of_loop
+from hopfleet.plan.census.trace import End, Trace, distance
+from hopfleet.plan.probing import Footprint
+
+
+@dataclass(slots=True)
+class Record:
+    """What paths have done after one router."""
+
+    ends: int = 0
+    passes: int = 0
+    onward: Counter[tuple[int, Address]] = field(default_factory=Counter)  # by hops further
+    look_at: int = 0  # the count of ends at which a long look past it is due again; 0 before one
+    first_looks: Turnstile | None = None
+    recoveries: int = 0  # paths that went on, after a probe had found nothing there
+    recovered_at: float = -math.inf
+    recovering: float = 0.0  # of the latest retries
+    verdict: Task[bool] | None = None  # on whether other vantages see no further
+
+    @property
+    def is_strained(self) -> bool:
+        """Whether a router after it drops too many replies for silence to mean much."""
+        return self.recoveries > 1 + self.passes / 10
+
+
+class View:
+    def __init__(self, asker: Asker, size: int) -> None:
+        self.asker, self.vantage = asker, asker.vantage
+        self.start = 0  # the hop limit of a first probe; 0 until some path's length is known
+        self.window = Turnstile(asker.context.prober.tasks, 1)  # of traces that need `start`
+        self.is_vouched = False  # it has seen some path's true end
+        self._context, self._prober = asker.context, asker.context.prober
+        self._is_large = size > constants.LARGE_BLOCK
+        self._is_fickle = False  # one flow has had two answers at one hop
+        self._lengths: Counter[int] = Counter()
+        self._records: defaultdict[Hashable, Record] = defaultdict(Record)
+        self._loops = Loops(asker)
+
+    def record(self, trace: Trace, address: Address, hop: int) -> Record:
+        return self._records[self._context.router(address) if trace.names_router(address) else hop]
+
+    def end_of(self, trace: Trace) -> End:
+        if not trace.turn:
+            return trace.end()
+        hop = last_of_loop(trace, lambda a: self.record(trace, a, 0).ends > 0, self._context.router)
+        return End(Ending.LOOP, trace.routers[hop], hop, self.vantage)
+
+    async def approach(self, trace: Trace, guess: End | None, *, is_sure: bool = False) -> None:
+        """Come down to a router that answers, and go up from there while routers answer.
+
+        `is_sure` says that `guess` is this very prefix's end in the last map.
+        """
+        ask, at = self.asker.ask, (guess.last_hop, guess.hop) if guess else (None, 0)
+        hop = guess.hop + 1 if guess else self.start or round(self._context.usual_start)
+        if guess and is_sure:
+            hops = [hop, hop - 1] if guess.ending <= Ending.REACHED else [hop]
+            await ask(trace, hops, guess.ending, at)
+        else:
+            # Coming down during neighbour discovery would draw more errors from the last hop.
+            is_patient = self._is_large and self.window.width > constants.LARGE_BLOCK
+            await ask(trace, [hop], "first", at, constants.DISCOVERY_S * is_patient)
+        while not (trace.top or trace.refusal):
+            hop, is_placed = min(trace.misses) - 1, False
+            if trace.arrival and trace.arrival.quoted_hop_limit:
+                hop = min(hop, distance(trace.arrival) - 1)
+                is_placed = hop == distance(trace.arrival) - 1
+            if hop < 1:
+                return
+            is_near = is_placed or (self._lengths and hop >= min(self._lengths) - 1)
+            count = 1 if is_near else constants.HOPS_AT_ONCE
+            await ask(trace, range(hop, max(hop - count, 0), -1), ("down", is_placed), at)
+        await self._climb(trace)
+        self._learn_length(self.end_of(trace).hop)
+
+    def _learn_length(self, hop: int) -> None:
+        context, lengths, window = self._context, self._lengths, self.window
+        if not lengths:  # a running quantile
+            context.usual_start += (constants.START_QUANTILE - (hop < context.usual_start)) / 2
+        lengths[hop] += 1
+        window.width = min(window.width + constants.WINDOW_GROWTH, constants.WIDEST_WINDOW)
+        left = constants.START_QUANTILE * lengths.total()
+        self.start = 1 + next(n for n in sorted(lengths) if (left := left - lengths[n]) <= 0)
+
+    async def _climb(self, trace: Trace) -> None:
+        while trace.is_open():
+            if len(trace.routers) > 1:
+                await self._loops.follow(trace)
+            if not trace.is_open() or trace.top + 1 in trace.misses or trace.is_at_host():
+                return
+            await self._ask_past(trace, [trace.top + 1])
+
+    async def finish(self, trace: Trace, *, as_before: bool = False) -> None:
+        """Probe until the end holds up. `as_before` says that the last map has the same end."""
+        while trace.is_open():
+            top, record = trace.top, self._record_at_top(trace)
+            is_spared = as_before and self._context.random.random() > 1 / constants.RECHECK_GROWTH
+            if not record.look_at and (is_spared or trace.is_at_host()):
+                self._trust(record)
+            if not record.look_at:
+                await self._look_first(trace, record)
+            elif record.ends >= record.look_at and not (trace.arrival or as_before):
+                self._trust(record)
+                await self._look_far(trace)
+            await self._insist(trace, top, 1, 1 if as_before else constants.SHORT_LOOK)
+            if trace.top == top:
+                break
+            as_before = False
+            await self._climb(trace)
+        self._learn(trace)
+
+    def _record_at_top(self, trace: Trace) -> Record:
+        return self.record(trace, trace.routers[trace.top], trace.top)
+
+    def _trust(self, record: Record) -> None:
+        record.look_at = constants.RECHECK_GROWTH * (record.ends + 1)
+
+    async def _look_first(self, trace: Trace, record: Record) -> None:
+        """No path is known to end at this router. One trace at a time finds out, so that a
+        successor with a tight limit can answer."""
+        gate = record.first_looks = record.first_looks or Turnstile(self._prober.tasks, 1)
+        top = trace.top
+        await gate.enter(0)
+        try:
+            if record.look_at:
+                return
+            if record.onward:
+                await self._insist(trace, top, 1, 1)
+            if trace.top == top and trace.is_open():
+                await self._look_far(trace)
+            if trace.top == top and trace.is_open():
+                await self._repeat(trace)
+            await self._insist(trace, top, constants.FEW_TRIES, 1)
+            if trace.top == top and trace.is_open():
+                self._trust(record)
+        finally:
+            gate.leave()
+
+    async def _look_far(self, trace: Trace) -> None:
+        """Look past a long silence, and wait for late replies."""
+        first, last = trace.top + 1, min(trace.top + constants.LONG_LOOK, self._horizon(trace))
+        hops = [hop for hop in range(first, last + 1) if hop == first or hop not in trace.misses]
+        await self._ask_past(trace, hops, constants.DISCOVERY_S)
+
+    async def _repeat(self, trace: Trace) -> None:
+        """Check that the path still is what it was before the silences."""
+        top, address, context = trace.top, trace.routers[trace.top], self._context
+        for tries in range(constants.MOST_TRIES):
+            await self.asker.ask_of(trace, {top: [(address, 1.0)]}, "repeat")
+            if responder := trace.flow.results[top].responder:
+                context.repeats += 1
+                context.lost += tries > 0
+                self._is_fickle |= responder != address
+                return
+            await self.asker.pause()
+        raise Unheard
+
+    async def _insist(self, trace: Trace, top: int, least: int, look: int) -> None:
+        while trace.top == top and trace.is_open() and (hops := self._wanted(trace, least, look)):
+            if trace.misses.get(hops[0], 0) > 1:
+                await self.asker.pause()
+            await self._ask_past(trace, hops)
+
+    def _horizon(self, trace: Trace) -> int:
+        """The last hop at which a router may be."""
+        if trace.arrival is None:
+            return constants.LONGEST_PATH
+        return max(distance(trace.arrival) - 1, trace.top + self._is_fickle)
+
+    def _wanted(self, trace: Trace, least: int, look: int) -> list[int]:
+        """The hops past the top whose silence is not yet convincing.
+
+        The odds that the path goes on are those of the router's other paths. Each silence
+        multiplies them by the share of probes that find nothing where a path does go on.
+        """
+        top, record = trace.top, self._record_at_top(trace)
+        odds = (record.passes + 0.5) / (record.ends + 0.5)
+        missing = constants.FICKLE_MISSES if self._is_fickle else min(self._context.loss, 0.5)
+        tries = math.log(constants.FALSE_END_RISK / odds) / math.log(missing)
+        tries = max(least, min(tries, constants.MOST_TRIES))
+        wanted = dict.fromkeys(range(1, look + 1), 1.0) | {1: tries}
+        for further, _ in record.onward:
+            wanted[further] = tries
+        most = self._horizon(trace) - top
+        return [top + n for n in wanted if n <= most and trace.misses.get(top + n, 0) < wanted[n]]
+
+    def is_in_doubt(self, trace: Trace) -> bool:
+        """Whether what has been learned since calls for another probe past this end."""
+        if not trace.is_open() or self._horizon(trace) <= trace.top:
+            return False
+        is_stale = trace.asked_at <= self._record_at_top(trace).recovered_at
+        return is_stale or bool(self._wanted(trace, 1, 1))
+
+    async def ask_again(self, trace: Trace) -> bool:
+        """Whether the path goes on after all. Then the trace must be finished anew."""
+        top, record, most = trace.top, self._record_at_top(trace), self._horizon(trace)
+        hops = {top + 1, *(top + further for further, _ in record.onward)}
+        await self._ask_past(trace, [hop for hop in sorted(hops) if hop <= most])
+        await self._insist(trace, top, 1, 1)
+        if goes_on := trace.top > top or not trace.is_open():
+            record.ends -= 1
+            await self._climb(trace)
+        return goes_on
+
+    async def _ask_past(self, trace: Trace, hops: Sequence[int], wait_s: float = 0.0) -> None:
+        top, record = trace.top, self._record_at_top(trace)
+        address = trace.routers[top] if trace.names_router(trace.routers[top]) else None
+        missed = {hop for hop in hops if hop in trace.misses}
+        if not (missed or record.onward or wait_s):
+            kind = "past", bool(trace.misses), record.ends > 0
+            return await self.asker.ask(trace, hops, kind, (address, top))
+        passing = (record.passes + 0.5) / (record.passes + record.ends + 1)
+        if missed:  # twice what retries find, so that their pace falls until none is dropped
+            trace.asked_at, passing = (
+                self._prober.now,
+                min(2 * record.recovering + passing / 4, 1.0),
+            )
+        # Late errors come together or not at all, so a look at many hops books them in full.
+        own = address, 1.0 if len(hops) > constants.HOPS_AT_ONCE else constants.LATE_SHARE
+        footprints: dict[int, Footprint] = {}
+        for hop in hops:
+            fars = [(far, n) for (further, far), n in record.onward.items() if further == hop - top]
+            onward = [(far, passing * n / record.passes) for far, n in fars]
+            footprints[hop] = [own, *onward, (None, 1 - passing)]
+        await self.asker.ask_of(trace, footprints, "again" if missed else "onward", wait_s)
+        if missed:
+            refused = trace.refusal is not None and distance(trace.refusal) > top
+            recovered = refused or not missed.isdisjoint(trace.routers)
+            record.recovering += (recovered - record.recovering) / constants.RECHECK_GROWTH
+            if recovered:
+                record.recoveries += 1
+                record.recovered_at = self._prober.now
+
+    def _learn(self, trace: Trace) -> None:
+        end = self.end_of(trace)
+        if end.last_hop is None or trace.turn:
+            return
+        record = self.record(trace, end.last_hop, end.hop)
+        record.ends += 1
+        if trace.refusal and not record.look_at:
+            self._trust(record)
+        hops = trace.routers | {end.hop: end.last_hop}
+        for (hop, near), (far_hop, far) in pairwise(sorted(hops.items())):
+            if far_hop <= end.hop and near != far:
+                record = self.record(trace, near, hop)
+                record.passes += 1
+                record.onward[far_hop - hop, far] += 1
