@@ -58,16 +58,22 @@ class Block:
     async def _review(self) -> None:
         """Ask past the doubtful ends again, until a whole sweep finds nothing. A router with a
         tight limit would have answered at least one probe of it."""
-        while doubtful := [p for p, (view, trace) in self._open.items() if view.is_in_doubt(trace)]:
+        if self._context.loss > 10 * constants.FALSE_END_RISK:
+            for view in {view for view, _ in self._open.values()}:
+                view.doubt_all()
+        while doubtful := self._doubtful(widely=False) or self._doubtful(widely=True):
             await self._prober.sleep(constants.REFILL_S)
             await self._prober.tasks.each(doubtful, self._revisit, constants.LARGE_BLOCK)
         for view, trace in list(self._open.values()):
             self._note(view, trace)  # the others' ends may have changed the reading of a loop
 
+    def _doubtful(self, *, widely: bool) -> list[int]:
+        return [p for p, (view, t) in self._open.items() if view.is_in_doubt(t, widely=widely)]
+
     async def _revisit(self, prefix: int) -> None:
         view, trace = self._open[prefix]
         with suppress(Unsent, Unheard):
-            if not await view.ask_again(trace):
+            if await view.ask_again(trace):
                 return
             await view.finish(trace)
             if await self._views.holds(view, trace):
@@ -114,11 +120,12 @@ class Block:
         prefix, end, flow = trace.flow.prefix, view.end_of(trace), trace.flow
         assert end.last_hop
         self._open.pop(prefix, None)
-        if trace.turn or (trace.is_open() and not trace.is_at_host()):
+        if trace.turn or trace.is_open():
             self._open[prefix] = view, trace
         if not trace.turn:  # the prober compares a retry with the result before it
             flow.results = {hop: r for hop, r in flow.results.items() if hop == trace.top + 1}
-        if prefix in self._open and view.record(trace, end.last_hop, end.hop).is_strained:
+        is_strained = view.record(trace, end.last_hop, end.hop).is_strained
+        if is_strained and trace.is_open() and not trace.is_at_host():
             return
         self._note(view, trace)
         if not trace.turn and trace.names_router(end.last_hop):

@@ -15,6 +15,9 @@ class Loops:
         self._asker = asker
         self._walked: dict[tuple[Address | None, ...], tuple[range, Trace]] = {}
 
+    def forget(self) -> None:
+        self._walked.clear()
+
     async def follow(self, trace: Trace) -> None:
         """Set `trace.turn` if its top router has come round again, and goes on doing so."""
         routers, top = trace.routers, trace.top

@@ -56,6 +56,11 @@ class Trace:
             ):
                 self.arrival = result
 
+    @property
+    def has_two_lengths(self) -> bool:
+        """Whether a router has answered from as far as the destination, or further."""
+        return self.arrival is not None and distance(self.arrival) <= self.top
+
     def is_open(self) -> bool:
         """Whether only silence or the destination says that the top router is the last."""
         return 0 < self.top < LONGEST_PATH and not (self.refusal or self.turn)

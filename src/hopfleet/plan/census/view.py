@@ -30,7 +30,7 @@ class Record:
     look_at: int = 0  # the count of ends at which a long look past it is due again; 0 before one
     first_looks: Turnstile | None = None
     recoveries: int = 0  # paths that went on, after a probe had found nothing there
-    recovered_at: float = -math.inf
+    rested_at: float = -math.inf  # when the router that answered the last has a token again
     recovering: float = 0.0  # of the latest retries
     verdict: Task[bool] | None = None  # on whether other vantages see no further
 
@@ -48,10 +48,12 @@ class View:
         self.is_vouched = False  # it has seen some path's true end
         self._context, self._prober = asker.context, asker.context.prober
         self._is_large = size > constants.LARGE_BLOCK
-        self._is_fickle = False  # one flow has had two answers at one hop
+        self._is_fickle = False  # one flow has taken two paths
         self._lengths: Counter[int] = Counter()
         self._records: defaultdict[Hashable, Record] = defaultdict(Record)
         self._loops = Loops(asker)
+        self._rested_at: dict[int, float] = {}  # by hop
+        self._doubted_at = -math.inf
 
     def record(self, trace: Trace, address: Address, hop: int) -> Record:
         return self._records[self._context.router(address) if trace.names_router(address) else hop]
@@ -110,8 +112,9 @@ class View:
         """Probe until the end holds up. `as_before` says that the last map has the same end."""
         while trace.is_open():
             top, record = trace.top, self._record_at_top(trace)
+            self._is_fickle |= trace.has_two_lengths
             is_spared = as_before and self._context.random.random() > 1 / constants.RECHECK_GROWTH
-            if not record.look_at and (is_spared or trace.is_at_host()):
+            if not record.look_at and (is_spared or (trace.is_at_host() and not record.passes)):
                 self._trust(record)
             if not record.look_at:
                 await self._look_first(trace, record)
@@ -133,7 +136,7 @@ class View:
 
     async def _look_first(self, trace: Trace, record: Record) -> None:
         """No path is known to end at this router. One trace at a time finds out, so that a
-        successor with a tight limit can answer."""
+        successor with a tight limit can answer, and more once it has."""
         gate = record.first_looks = record.first_looks or Turnstile(self._prober.tasks, 1)
         top = trace.top
         await gate.enter(0)
@@ -150,6 +153,7 @@ class View:
             if trace.top == top and trace.is_open():
                 self._trust(record)
         finally:
+            gate.width = 1 if record.is_strained and not record.look_at else gate.width + 1
             gate.leave()
 
     async def _look_far(self, trace: Trace) -> None:
@@ -181,7 +185,8 @@ class View:
         """The last hop at which a router may be."""
         if trace.arrival is None:
             return constants.LONGEST_PATH
-        return max(distance(trace.arrival) - 1, trace.top + self._is_fickle)
+        is_doubtful = self._is_fickle or self._record_at_top(trace).passes > 0
+        return max(distance(trace.arrival) - 1, trace.top + is_doubtful)
 
     def _wanted(self, trace: Trace, least: int, look: int) -> list[int]:
         """The hops past the top whose silence is not yet convincing.
@@ -200,23 +205,48 @@ class View:
         most = self._horizon(trace) - top
         return [top + n for n in wanted if n <= most and trace.misses.get(top + n, 0) < wanted[n]]
 
-    def is_in_doubt(self, trace: Trace) -> bool:
-        """Whether what has been learned since calls for another probe past this end."""
-        if not trace.is_open() or self._horizon(trace) <= trace.top:
+    def is_in_doubt(self, trace: Trace, *, widely: bool) -> bool:
+        """Whether what has been learned since calls for another probe past this end. A tight
+        router may lie behind any other at its hop, so `widely` doubts them all."""
+        if not self._silent_hops(trace):
             return False
-        is_stale = trace.asked_at <= self._record_at_top(trace).recovered_at
+        since = self._rested_at.get(self.end_of(trace).hop, -math.inf)
+        if widely and trace.asked_at < max(since, self._doubted_at):
+            return True
+        if trace.turn:
+            return False
+        is_stale = trace.asked_at < self._record_at_top(trace).rested_at
         return is_stale or bool(self._wanted(trace, 1, 1))
 
+    def doubt_all(self) -> None:
+        self._doubted_at = self._prober.now
+
+    def _silent_hops(self, trace: Trace) -> list[int]:
+        """Where an answer would change the end."""
+        if turn := trace.turn:
+            return [hop for hop in (turn[0] - 1, *turn) if hop and hop not in trace.routers]
+        top, onward = trace.top, self._record_at_top(trace).onward
+        look = min(constants.SHORT_LOOK, max(self._lengths, default=0) - top)
+        further = {1, look, *(further for further, _ in onward)}
+        return [top + n for n in sorted(further) if 0 < n <= self._horizon(trace) - top]
+
     async def ask_again(self, trace: Trace) -> bool:
-        """Whether the path goes on after all. Then the trace must be finished anew."""
-        top, record, most = trace.top, self._record_at_top(trace), self._horizon(trace)
-        hops = {top + 1, *(top + further for further, _ in record.onward)}
-        await self._ask_past(trace, [hop for hop in sorted(hops) if hop <= most])
+        """Whether the end still holds. If not, the trace goes on, or is void if it loops."""
+        top, record, hops = trace.top, self._record_at_top(trace), self._silent_hops(trace)
+        trace.asked_at = self._prober.now
+        if trace.turn:
+            await self.asker.ask(trace, hops, "loop")
+            if trace.routers.keys().isdisjoint(hops):
+                return True
+            self._loops.forget()
+            raise Unheard
+        await self._ask_past(trace, hops)
         await self._insist(trace, top, 1, 1)
-        if goes_on := trace.top > top or not trace.is_open():
-            record.ends -= 1
-            await self._climb(trace)
-        return goes_on
+        if trace.top == top and trace.is_open():
+            return True
+        record.ends -= 1
+        await self._climb(trace)
+        return False
 
     async def _ask_past(self, trace: Trace, hops: Sequence[int], wait_s: float = 0.0) -> None:
         top, record = trace.top, self._record_at_top(trace)
@@ -245,9 +275,10 @@ class View:
             record.recovering += (recovered - record.recovering) / constants.RECHECK_GROWTH
             if recovered:
                 record.recoveries += 1
-                record.recovered_at = self._prober.now
+                record.rested_at = self._rested_at[top] = self._prober.now + constants.REFILL_S
 
     def _learn(self, trace: Trace) -> None:
+        self._is_fickle |= trace.has_two_lengths
         end = self.end_of(trace)
         if end.last_hop is None or trace.turn:
             return
