@@ -47,7 +47,9 @@ class Block:
         if again := [p for p, end in self._noted.items() if end.ending is Ending.INCONCLUSIVE]:
             await self._prober.sleep(constants.OUTAGE_S)
             self._views.forget()
-            await self._survey_all(again)
+            await self._survey_all(again[: constants.FEW_TRIES])
+            if any(self._noted[prefix].last_hop for prefix in again):
+                await self._survey_all(again[constants.FEW_TRIES :])
         await self._review()
         await self._twins.finish()
 

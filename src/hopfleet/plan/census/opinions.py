@@ -56,6 +56,7 @@ class Views:
                 await view.finish(trace, as_before=hint is not None and view.end_of(trace) == hint)
             except Unheard:
                 if not await self._vantages.recovers(trace.flow):
+                    view.widen()  # nothing will be learned here by going slowly
                     break
             else:
                 return trace

@@ -91,12 +91,15 @@ class View:
         await self._climb(trace)
         self._learn_length(self.end_of(trace).hop)
 
+    def widen(self) -> None:
+        self.window.width += constants.WINDOW_GROWTH
+
     def _learn_length(self, hop: int) -> None:
-        context, lengths, window = self._context, self._lengths, self.window
+        context, lengths = self._context, self._lengths
         if not lengths:  # a running quantile
             context.usual_start += (constants.START_QUANTILE - (hop < context.usual_start)) / 2
         lengths[hop] += 1
-        window.width = min(window.width + constants.WINDOW_GROWTH, constants.WIDEST_WINDOW)
+        self.widen()
         left = constants.START_QUANTILE * lengths.total()
         self.start = 1 + next(n for n in sorted(lengths) if (left := left - lengths[n]) <= 0)
 
