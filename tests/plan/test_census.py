@@ -9,7 +9,6 @@ from hopfleet.core.job import Prefix
 from hopfleet.lab.emulator import SIZES, generate
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Quirk, Source
-from hopfleet.maps.build import build
 from tests.support.census import Count
 
 SEEDS = range(5)
@@ -147,9 +146,7 @@ def test_a_blackout_is_waited_out(seed):
 
 
 def test_without_any_reply_nothing_is_traced():
-    count = Count(
-        Drawing(loss=1).sites(SITE, 5).set("gw# up# core agg# edge#", silent=True).network()
-    )
+    count = Count(Drawing(blackout_at_s=0, blackout_s=3600).sites(SITE, 5).network())
     assert set(count.unfinished().values()) <= {Ending.NO_REPLY}
     assert len(count.unfinished()) == 50
     assert count.prober.now < 120

@@ -21,6 +21,7 @@ WINDOW_GROWTH, WIDEST_WINDOW = 8, 4_000  # prefixes under way: more for each len
 SHORT_LOOK, LONG_LOOK = 2, 9  # hops past a router: for each of its prefixes, and for a few
 RECHECK_GROWTH = 8  # what holds for a last hop is checked again at this many times its prefixes
 FALSE_END_RISK = 1e-4  # a tenth of the share of last hops that may be wrong
+SLIGHT_LOSS = 0.003  # above it, every silent end is asked about once more when its block is quiet
 FEW_TRIES, MOST_TRIES = 3, 16  # where one lost reply would mislead, and where most may be lost
 FICKLE_MISSES = 0.6  # of probes past a router, where one flow has paths of several lengths
 DISCOVERY_S = 3.6  # Address Unreachable waits 3 s for neighbour discovery (RFC 4861)

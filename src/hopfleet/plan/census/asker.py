@@ -98,7 +98,7 @@ class Asker:
     ) -> None:
         """Probe several hops at once. `guess` is a likely last hop and its distance."""
         address, at = guess
-        late = 0.0 if wait_s else constants.LATE_SHARE
+        late = 0.0 if wait_s or trace.awaited > at else constants.LATE_SHARE
         asks = []
         for hop in hops:
             odds = self._odds[key := (kind, hop - at, address is None)]
@@ -107,10 +107,10 @@ class Asker:
         await self._send(trace, asks, wait_s, address)
 
     async def ask_of(
-        self, trace: Trace, footprints: dict[int, Footprint], kind: str, wait_s: float = 0.0
+        self, trace: Trace, footprints: list[tuple[int, Footprint]], kind: str, wait_s: float = 0.0
     ) -> None:
         """Probe hops whose responders the caller knows better."""
-        asks = [(hop, footprint, kind, None) for hop, footprint in footprints.items()]
+        asks = [(hop, footprint, kind, None) for hop, footprint in footprints]
         await self._send(trace, asks, wait_s, None)
 
     async def pause(self) -> None:
@@ -140,6 +140,8 @@ class Asker:
                     spender = None if is_from_host(result) else spender
                 elif hop in trace.misses and result.rtt_ms > 1000 * constants.FRESH_S:
                     self._least_wait_s = constants.DISCOVERY_S  # it answers too late for others
+            elif wait_s:
+                trace.awaited = max(trace.awaited, hop)
             trace.take(result)
             if odds:
                 odds.count(spender, guess)

@@ -60,10 +60,11 @@ class Block:
     async def _review(self) -> None:
         """Ask past the doubtful ends again, until a whole sweep finds nothing. A router with a
         tight limit would have answered at least one probe of it."""
-        if self._context.loss > 10 * constants.FALSE_END_RISK:
+        if self._context.loss > constants.SLIGHT_LOSS:
             for view in {view for view, _ in self._open.values()}:
                 view.doubt_all()
         while doubtful := self._doubtful(widely=False) or self._doubtful(widely=True):
+            self._context.random.shuffle(doubtful)
             await self._prober.sleep(constants.REFILL_S)
             await self._prober.tasks.each(doubtful, self._revisit, constants.LARGE_BLOCK)
         for view, trace in list(self._open.values()):

@@ -31,7 +31,7 @@ class Loops:
         if members in self._walked:
             turn, walked = self._walked[members]
             way_in = walked.routers.get(turn[0] - 1)
-            if turn[0] == 1 or await self._router(trace, turn[0] - 1, way_in, 1) == way_in:
+            if turn[0] == 1 or await self._router(trace, turn[0] - 1, way_in) == way_in:
                 trace.routers, trace.turn = walked.routers | routers, turn
                 trace.flow.results |= walked.flow.results
                 return
@@ -58,13 +58,12 @@ class Loops:
             entry -= 1
         return range(entry, entry + period)
 
-    async def _router(
-        self, trace: Trace, hop: int, expected: Address | None, tries: int = constants.FEW_TRIES
-    ) -> Address | None:
+    async def _router(self, trace: Trace, hop: int, expected: Address | None) -> Address | None:
+        tries = constants.FEW_TRIES if expected else 1
         while hop not in trace.routers and trace.misses.get(hop, 0) < tries and not trace.refusal:
             if hop in trace.misses:
                 await self._asker.pause()
-            await self._asker.ask_of(trace, {hop: [(expected, 1.0)] if expected else []}, "loop")
+            await self._asker.ask_of(trace, [(hop, [(expected, 1.0)] if expected else [])], "loop")
         return trace.routers.get(hop)
 
 

@@ -30,7 +30,17 @@ def distance(result: Result) -> int:
 
 
 class Trace:
-    __slots__ = ("arrival", "asked_at", "flow", "misses", "refusal", "routers", "top", "turn")
+    __slots__ = (
+        "arrival",
+        "asked_at",
+        "awaited",
+        "flow",
+        "misses",
+        "refusal",
+        "routers",
+        "top",
+        "turn",
+    )
 
     def __init__(self, flow: Flow) -> None:
         self.flow = flow
@@ -40,6 +50,7 @@ class Trace:
         self.refusal: Result | None = None  # a router's Unreachable or Packet Too Big
         self.arrival: Result | None = None  # the nearest reply from the destination
         self.turn: range | None = None  # the hops of a loop's first turn
+        self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
         self.asked_at = 0.0  # when a silence past the top was last put to the test again
 
     def take(self, result: Result) -> None:

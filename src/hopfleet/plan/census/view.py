@@ -73,7 +73,8 @@ class View:
         hop = guess.hop + 1 if guess else self.start or round(self._context.usual_start)
         if guess and is_sure:
             hops = [hop, hop - 1] if guess.ending <= Ending.REACHED else [hop]
-            await ask(trace, hops, guess.ending, at)
+            is_late = self._is_large and guess.ending is Ending.UNREACHABLE
+            await ask(trace, hops, guess.ending, at, constants.DISCOVERY_S * is_late)
         else:
             # Coming down during neighbour discovery would draw more errors from the last hop.
             is_patient = self._is_large and self.window.width > constants.LARGE_BLOCK
@@ -121,10 +122,11 @@ class View:
                 self._trust(record)
             if not record.look_at:
                 await self._look_first(trace, record)
-            elif record.ends >= record.look_at and not (trace.arrival or as_before):
+            await self._insist(trace, top, 1, 1 if as_before else constants.SHORT_LOOK)
+            is_due = record.ends >= record.look_at and not (trace.arrival or as_before)
+            if is_due and trace.top == top and trace.is_open():
                 self._trust(record)
                 await self._look_far(trace)
-            await self._insist(trace, top, 1, 1 if as_before else constants.SHORT_LOOK)
             if trace.top == top:
                 break
             as_before = False
@@ -146,8 +148,8 @@ class View:
         try:
             if record.look_at:
                 return
-            if record.onward:
-                await self._insist(trace, top, 1, 1)
+            if record.onward or gate.width > 1:
+                await self._insist(trace, top, 1, constants.SHORT_LOOK)
             if trace.top == top and trace.is_open():
                 await self._look_far(trace)
             if trace.top == top and trace.is_open():
@@ -169,7 +171,7 @@ class View:
         """Check that the path still is what it was before the silences."""
         top, address, context = trace.top, trace.routers[trace.top], self._context
         for tries in range(constants.MOST_TRIES):
-            await self.asker.ask_of(trace, {top: [(address, 1.0)]}, "repeat")
+            await self.asker.ask_of(trace, [(top, [(address, 1.0)])], "repeat")
             if responder := trace.flow.results[top].responder:
                 context.repeats += 1
                 context.lost += tries > 0
@@ -180,9 +182,10 @@ class View:
 
     async def _insist(self, trace: Trace, top: int, least: int, look: int) -> None:
         while trace.top == top and trace.is_open() and (hops := self._wanted(trace, least, look)):
-            if trace.misses.get(hops[0], 0) > 1:
+            tries = trace.misses.get(hops[0], 0)
+            if tries > 1:
                 await self.asker.pause()
-            await self._ask_past(trace, hops)
+            await self._ask_past(trace, hops * (max(tries, 1) if self._is_fickle else 1))
 
     def _horizon(self, trace: Trace) -> int:
         """The last hop at which a router may be."""
@@ -196,11 +199,14 @@ class View:
 
         The odds that the path goes on are those of the router's other paths. Each silence
         multiplies them by the share of probes that find nothing where a path does go on.
+        While none has gone on, all their silences count together.
         """
         top, record = trace.top, self._record_at_top(trace)
-        odds = (record.passes + 0.5) / (record.ends + 0.5)
         missing = constants.FICKLE_MISSES if self._is_fickle else min(self._context.loss, 0.5)
+        odds = record.passes / (record.ends + 0.5) or 1.0
         tries = math.log(constants.FALSE_END_RISK / odds) / math.log(missing)
+        if not record.passes:
+            tries /= record.ends + 1
         tries = max(least, min(tries, constants.MOST_TRIES))
         wanted = dict.fromkeys(range(1, look + 1), 1.0) | {1: tries}
         for further, _ in record.onward:
@@ -264,13 +270,14 @@ class View:
                 self._prober.now,
                 min(2 * record.recovering + passing / 4, 1.0),
             )
-        # Late errors come together or not at all, so a look at many hops books them in full.
-        own = address, 1.0 if len(hops) > constants.HOPS_AT_ONCE else constants.LATE_SHARE
-        footprints: dict[int, Footprint] = {}
+        # Late errors come together or not at all, so each of several probes is charged for all.
+        late = min(len(hops) * constants.LATE_SHARE, 1.0)
+        own = address, 0.0 if trace.arrival or trace.awaited > top else late
+        footprints: list[tuple[int, Footprint]] = []
         for hop in hops:
             fars = [(far, n) for (further, far), n in record.onward.items() if further == hop - top]
             onward = [(far, passing * n / record.passes) for far, n in fars]
-            footprints[hop] = [own, *onward, (None, 1 - passing)]
+            footprints.append((hop, [own, *onward, (None, 1 - passing)]))
         await self.asker.ask_of(trace, footprints, "again" if missed else "onward", wait_s)
         if missed:
             refused = trace.refusal is not None and distance(trace.refusal) > top
