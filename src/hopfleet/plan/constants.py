@@ -14,7 +14,7 @@ VAIN_TURNS = 3  # without any answer, after which another flow must try
 # The census
 
 FIRST_GUESS = 18  # hops, before any path is known: a little more than most are long
-START_QUANTILE = 0.8  # of a block's path lengths; probes past the end cost no budget
+START_QUANTILE = 0.95  # of a block's path lengths; probes past the end cost no budget
 HOPS_AT_ONCE = 3  # on the way down, where time matters more than probes
 LARGE_BLOCK = 64  # prefixes, enough to hide the waits of some behind others
 WINDOW_GROWTH, WIDEST_WINDOW = 8, 4_000  # prefixes under way: more for each length found, at most
@@ -31,7 +31,7 @@ OPINIONS = 3  # vantages, the fewest that have a majority
 OWN_HOPS = 2  # as a rule, lie on a vantage's way to everything
 FRESH_S = 0.5  # a reply this recent came in while a probe that has just timed out was under way
 OUTAGE_S = 40.0  # is waited out; routing converges sooner
-RARE_RESPONDER = 0.01  # of a kind of probe's answers, below which a footprint leaves it out
+MOST_FORESEEN = 8  # routers in a footprint; the budget keeps a reserve for rarer ones
 
 # The sample
 

@@ -1,14 +1,15 @@
 """Sending one vantage's probes into one block, with footprints from those that went before."""
 
 import zlib
-from collections import defaultdict
-from collections.abc import Hashable, Iterable, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 from hopfleet.core.probes import MAX_FLOW, Outcome
+from hopfleet.core.tasks import Tasks, Turnstile
 from hopfleet.plan import constants
 from hopfleet.plan.census.trace import Trace, is_from_host
 from hopfleet.plan.census.vantages import Vantages
@@ -50,11 +51,12 @@ class Context:
 class _Odds:
     """Who has answered one kind of probe."""
 
-    __slots__ = ("_footprint", "_guessed", "_others", "_stale_at", "_trials")
+    __slots__ = ("_footprint", "_guessed", "_others", "_stale_at", "_trials", "window")
 
-    def __init__(self) -> None:
+    def __init__(self, tasks: Tasks) -> None:
+        self.window = Turnstile(tasks, constants.LARGE_BLOCK)
         self._trials = self._guessed = self._stale_at = 0
-        self._others: dict[Address | None, int] = {}
+        self._others: Counter[Address | None] = Counter()
         self._footprint: Footprint = ()
 
     def count(self, responder: Address | None, guess: Address | None) -> None:
@@ -62,14 +64,14 @@ class _Odds:
         if guess and responder == guess:
             self._guessed += 1
         else:
-            self._others[responder] = self._others.get(responder, 0) + 1
+            self._others[responder] += 1
 
     def footprint(self, guess: Address | None, least: float, prior: float) -> Footprint:
         trials = self._trials + 1
         if trials > self._stale_at:
             self._stale_at = trials + trials // 8
-            rare = constants.RARE_RESPONDER * trials
-            self._footprint = tuple((a, n / trials) for a, n in self._others.items() if n > rare)
+            common = self._others.most_common(constants.MOST_FORESEEN)
+            self._footprint = tuple((a, n / trials) for a, n in common)
         if guess is None:
             return self._footprint
         return (guess, max(least, (self._guessed + prior) / trials)), *self._footprint
@@ -79,7 +81,7 @@ class Asker:
     def __init__(self, context: Context, vantage: int, block: int, rank: int) -> None:
         self.context, self.vantage = context, vantage
         self._block, self._rank = block, rank
-        self._odds: defaultdict[Hashable, _Odds] = defaultdict(_Odds)
+        self._odds: defaultdict[Hashable, _Odds] = defaultdict(lambda: _Odds(context.prober.tasks))
         self._least_wait_s = 0.0
 
     def new_trace(self, prefix: int, *, roam: bool = False) -> Trace:
@@ -91,7 +93,7 @@ class Asker:
     async def ask(
         self,
         trace: Trace,
-        hops: Iterable[int],
+        hops: Sequence[int],
         kind: Hashable,
         guess: tuple[Address | None, int] = (None, 0),
         wait_s: float = 0.0,
@@ -99,12 +101,19 @@ class Asker:
         """Probe several hops at once. `guess` is a likely last hop and its distance."""
         address, at = guess
         late = 0.0 if wait_s or trace.awaited > at else constants.LATE_SHARE
-        asks = []
-        for hop in hops:
-            odds = self._odds[key := (kind, hop - at, address is None)]
-            footprint = odds.footprint(address, late, 1.0 if hop == at else 0.5)
-            asks.append((hop, footprint, key, odds))
-        await self._send(trace, asks, wait_s, address)
+        keys = [(kind, hop - at, address is None) for hop in hops]
+        # A footprint is fixed while its probe queues, so few go before their odds are known.
+        window = self._odds[keys[0]].window
+        await window.enter(0)
+        try:
+            asks = []
+            for hop, key in zip(hops, keys, strict=True):
+                odds, prior = self._odds[key], 1.0 if hop == at else 2 * constants.LATE_SHARE
+                asks.append((hop, odds.footprint(address, late, prior), key, odds))
+            await self._send(trace, asks, wait_s, address)
+        finally:
+            window.width += constants.WINDOW_GROWTH
+            window.leave()
 
     async def ask_of(
         self, trace: Trace, footprints: list[tuple[int, Footprint]], kind: str, wait_s: float = 0.0
@@ -125,6 +134,7 @@ class Asker:
         guess: Address | None,
     ) -> None:
         prober, vantages, flow = self.context.prober, self.context.vantages, trace.flow
+        router = self.context.router
         since, is_answered, wait_s = prober.now, False, wait_s or self._least_wait_s
         futures = [
             prober.probe(flow, hop, footprint, ("census", self._block, self.vantage, key), wait_s)
@@ -144,6 +154,6 @@ class Asker:
                 trace.awaited = max(trace.awaited, hop)
             trace.take(result)
             if odds:
-                odds.count(spender, guess)
+                odds.count(spender and router(spender), guess and router(guess))
         if not (is_answered or await vantages.was_hearing(flow, since)):
             raise Unheard

@@ -94,14 +94,17 @@ class Views:
         """Others may end at another address of the same router, or at another router before a
         silent one. So a difference alone proves nothing."""
         tried, others = [view.vantage], list[tuple[End, Trace]]()
-        while len(tried) < constants.OPINIONS and (other := await self.best(tried)):
-            tried.append(other.vantage)
-            with suppress(Unsent):
-                seen = await self.trace(other, trace.flow.prefix)
-                if (its := other.end_of(seen)).last_hop and not seen.is_rewritten():
-                    if self._agree(end, its) and not trace.is_rewritten():
-                        return self._vouch(view)
-                    others.append((its, seen))
+        at_once = constants.OPINIONS - 1 if self._is_odd(view, trace, end) else 1
+        while len(tried) < constants.OPINIONS:
+            asked = []
+            while len(asked) < at_once and (other := await self.best(tried)):
+                tried.append(other.vantage)
+                asked.append(self._opinion(other, trace.flow.prefix))
+            if not asked:
+                break
+            others += filter(None, await self._prober.tasks.gather(asked))
+            if any(self._agree(end, its) for its, _ in others) and not trace.is_rewritten():
+                return self._vouch(view)
         if not others:
             return True
         ends = [its for its, _ in others]
@@ -113,6 +116,13 @@ class Views:
             return False
         is_usual = view.is_vouched and not self._is_odd(view, trace, end)
         return (is_usual or not (is_outvoted or missed_host)) and self._vouch(view)
+
+    async def _opinion(self, view: View, prefix: int) -> tuple[End, Trace] | None:
+        with suppress(Unsent):
+            trace = await self.trace(view, prefix)
+            if (end := view.end_of(trace)).last_hop and not trace.is_rewritten():
+                return end, trace
+        return None
 
     def _agree(self, one: End, other: End) -> bool:
         assert one.last_hop and other.last_hop
