@@ -152,7 +152,7 @@ class Walk:
         tracer, flow = self._tracer, self._flow
         further = []
         if not last and advice.hop == free > hop + 1:  # silences are waited out together
-            look = constants.USUAL_LOOK if free <= hop + constants.USUAL_LOOK else constants.LOOK
+            look = constants.SHORT_LOOK if free <= hop + constants.USUAL_LOOK else constants.LOOK
             further = [
                 tracer.prober.probe(flow, later, [(None, 0.8)], (self._step, flow.prefix))
                 for later in range(free + 1, min(hop + look + 1, self._beyond))
@@ -176,7 +176,7 @@ class Walk:
         is_likely = at in tree.destination.last_hops or bool(
             goal and not at.after and not at.node.before.isdisjoint(goal.before)
         )
-        look = constants.USUAL_LOOK if is_likely else constants.LOOK
+        look = constants.SHORT_LOOK if is_likely else constants.LOOK
         return free >= self._beyond or free - max(named, default=hop) > look
 
     def _last_leg(self, at: Interface, hop: int, free: int) -> _Leg:

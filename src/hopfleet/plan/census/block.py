@@ -82,6 +82,7 @@ class Block:
             if await self._views.holds(view, trace):
                 return self._conclude(view, trace)
         del self._open[prefix]
+        self._views.discard(trace)
         await self._survey(prefix)
 
     async def _survey(self, prefix: int) -> None:

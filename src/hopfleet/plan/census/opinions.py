@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
+from hopfleet.core.tasks import Work
 from hopfleet.plan import constants
 from hopfleet.plan.census.asker import Asker, Context, Unheard, Unsent
 from hopfleet.plan.census.trace import End, Trace
@@ -14,9 +15,13 @@ class Views:
         self._context, self._prober, self._vantages = context, context.prober, context.vantages
         self._prefixes, self._rank = prefixes, rank
         self._views: dict[int, View] = {}  # the best first
+        self._compared: dict[tuple[int, int], Trace] = {}  # by vantage and prefix
+
+    def discard(self, trace: Trace) -> None:
+        self._compared.pop((trace.flow.vantage, trace.flow.prefix), None)
 
     def forget(self) -> None:
-        self._views = {}
+        self._views, self._compared = {}, {}
 
     async def best(self, tried: Sequence[int], last: End | None = None) -> View | None:
         """Of those not yet tried, keeping to the vantage of the last map's end."""
@@ -42,6 +47,8 @@ class Views:
         guess: Callable[[int, int], End | None] = lambda _, __: None,
     ) -> Trace:
         """A finished trace, which is empty if the vantage stays cut off."""
+        if self._compared and (known := self._compared.get((view.vantage, prefix))):
+            return known
         for _ in range(constants.FEW_TRIES):
             trace = view.asker.new_trace(prefix)
             try:
@@ -94,9 +101,10 @@ class Views:
         """Others may end at another address of the same router, or at another router before a
         silent one. So a difference alone proves nothing."""
         tried, others = [view.vantage], list[tuple[End, Trace]]()
+        self._compared[view.vantage, trace.flow.prefix] = trace
         at_once = constants.OPINIONS - 1 if self._is_odd(view, trace, end) else 1
         while len(tried) < constants.OPINIONS:
-            asked = []
+            asked: list[Work[tuple[End, Trace] | None]] = []
             while len(asked) < at_once and (other := await self.best(tried)):
                 tried.append(other.vantage)
                 asked.append(self._opinion(other, trace.flow.prefix))
@@ -119,7 +127,7 @@ class Views:
 
     async def _opinion(self, view: View, prefix: int) -> tuple[End, Trace] | None:
         with suppress(Unsent):
-            trace = await self.trace(view, prefix)
+            trace = self._compared[view.vantage, prefix] = await self.trace(view, prefix)
             if (end := view.end_of(trace)).last_hop and not trace.is_rewritten():
                 return end, trace
         return None
