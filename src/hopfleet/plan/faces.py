@@ -10,10 +10,10 @@ from itertools import islice
 
 from hopfleet.plan import constants
 from hopfleet.plan.graph import Arc, Interface, Link, Node, key_of
+from hopfleet.plan.probing import Unsent
 from hopfleet.plan.stepping import step_from
 from hopfleet.plan.tracer import Tracer
 from hopfleet.plan.tree import Place, Tree
-from hopfleet.plan.view import Unsent
 
 _TESTED, _PLAIN = 1 << 32, 1 << 33  # in the keys of searches, where others have a vantage
 

@@ -4,10 +4,10 @@ from contextlib import suppress
 
 from hopfleet.plan import constants
 from hopfleet.plan.graph import Interface, Link, Node
+from hopfleet.plan.probing import Unsent
 from hopfleet.plan.stepping import step_from
 from hopfleet.plan.tracer import Tracer
 from hopfleet.plan.tree import Place, Tree
-from hopfleet.plan.view import Unsent
 
 
 class Border:

@@ -4,10 +4,10 @@ from contextlib import suppress
 
 from hopfleet.plan import constants
 from hopfleet.plan.graph import Arc, Interface
+from hopfleet.plan.probing import Unsent
 from hopfleet.plan.search import Aim, stopping_point
 from hopfleet.plan.tracer import Tracer
 from hopfleet.plan.tree import Place, Tree
-from hopfleet.plan.view import Unsent
 
 
 async def turn_back(tracer: Tracer, tree: Tree, prefix: int) -> None:

@@ -32,6 +32,10 @@ class Flow:
     results: dict[int, Result] = field(default_factory=dict)  # the latest, by hop limit
 
 
+class Unsent(Exception):
+    """The target is blocked, or the vantage cannot send to it."""
+
+
 class Prober(Protocol):
     """What a shard offers its planner."""
 

@@ -16,9 +16,8 @@ from hopfleet.core.findings import Findings, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import MAX_FLOW, Result
 from hopfleet.plan import constants
-from hopfleet.plan.probing import Flow, Flows, Footprint, Prober
+from hopfleet.plan.probing import Flow, Flows, Footprint, Prober, Unsent
 from hopfleet.plan.trace import Trace, is_from_host
-from hopfleet.plan.view import Unsent
 from hopfleet.topology import rules
 
 

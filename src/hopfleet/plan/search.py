@@ -7,10 +7,10 @@ from functools import cache
 
 from hopfleet.plan import constants
 from hopfleet.plan.graph import Arc, Interface, Node
+from hopfleet.plan.probing import Unsent
 from hopfleet.plan.stepping import step_from
 from hopfleet.plan.tracer import Tracer
 from hopfleet.plan.tree import Place, Tree
-from hopfleet.plan.view import Unsent
 
 
 @cache

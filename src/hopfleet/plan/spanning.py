@@ -4,9 +4,9 @@ from contextlib import suppress
 
 from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.plan import constants
+from hopfleet.plan.probing import Unsent
 from hopfleet.plan.tracer import Tracer
 from hopfleet.plan.tree import Tree
-from hopfleet.plan.view import Unsent
 from hopfleet.plan.walk import Walk
 
 

@@ -8,11 +8,10 @@ from hopfleet.core.probes import Result
 from hopfleet.plan import constants
 from hopfleet.plan.forecast import Forecast
 from hopfleet.plan.graph import Graph, Interface, Link, Node
-from hopfleet.plan.probing import Flow, Flows, Footprint, Prober
+from hopfleet.plan.probing import Flow, Flows, Footprint, Prober, Unsent
 from hopfleet.plan.proving import Proving, router_of
 from hopfleet.plan.stretches import Stretches
 from hopfleet.plan.tree import Evidence, Place, Tree
-from hopfleet.plan.view import Unsent
 
 
 class Tracer:

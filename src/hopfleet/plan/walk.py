@@ -152,7 +152,7 @@ class Walk:
         tracer, flow = self._tracer, self._flow
         further = []
         if not last and advice.hop == free > hop + 1:  # silences are waited out together
-            look = constants.SHORT_LOOK if free <= hop + constants.USUAL_LOOK else constants.LOOK
+            look = constants.SHORT_LOOK if free <= hop + constants.SHORT_LOOK else constants.LOOK
             further = [
                 tracer.prober.probe(flow, later, [(None, 0.8)], (self._step, flow.prefix))
                 for later in range(free + 1, min(hop + look + 1, self._beyond))

@@ -13,11 +13,7 @@ from hopfleet.core.tasks import Tasks, Turnstile
 from hopfleet.plan import constants
 from hopfleet.plan.census.trace import Trace, is_from_host
 from hopfleet.plan.census.vantages import Vantages
-from hopfleet.plan.probing import Flows, Footprint, Prober
-
-
-class Unsent(Exception):
-    """The target is blocked, or the vantage cannot send to it."""
+from hopfleet.plan.probing import Flows, Footprint, Prober, Unsent
 
 
 class Unheard(Exception):

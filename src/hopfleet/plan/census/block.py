@@ -10,10 +10,11 @@ from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Group
 from hopfleet.plan import constants
-from hopfleet.plan.census.asker import Context, Unheard, Unsent
+from hopfleet.plan.census.asker import Context, Unheard
 from hopfleet.plan.census.opinions import Views
 from hopfleet.plan.census.trace import End, Trace
 from hopfleet.plan.census.view import View
+from hopfleet.plan.probing import Unsent
 
 
 class Block:

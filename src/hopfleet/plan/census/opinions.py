@@ -5,9 +5,10 @@ from contextlib import suppress
 
 from hopfleet.core.tasks import Work
 from hopfleet.plan import constants
-from hopfleet.plan.census.asker import Asker, Context, Unheard, Unsent
+from hopfleet.plan.census.asker import Asker, Context, Unheard
 from hopfleet.plan.census.trace import End, Trace
 from hopfleet.plan.census.view import View
+from hopfleet.plan.probing import Unsent
 
 
 class Views:

@@ -272,7 +272,10 @@ class View:
             )
         # Late errors come together or not at all, so each of several probes is charged for all.
         late = min(len(hops) * constants.LATE_SHARE, 1.0)
-        own = address, 0.0 if trace.arrival or trace.awaited > top else late
+        own = (
+            address,
+            0.0 if trace.arrival or trace.awaited > top or top <= constants.OWN_HOPS else late,
+        )
         footprints: list[tuple[int, Footprint]] = []
         for hop in hops:
             fars = [(far, n) for (further, far), n in record.onward.items() if further == hop - top]
