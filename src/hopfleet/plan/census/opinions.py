@@ -115,7 +115,7 @@ class Views:
             if any(self._agree(end, its) for its, _ in others) and not trace.is_rewritten():
                 return self._vouch(view)
         if not others:
-            return True
+            return len(tried) == 1 or not self._is_odd(view, trace, end)
         ends = [its for its, _ in others]
         is_outvoted = len(ends) > 1 and self._agree(*ends) and all(e.hop > end.hop for e in ends)
         missed_host = not trace.arrival and any(seen.arrival for _, seen in others)
