@@ -16,8 +16,8 @@ from hopfleet.core.findings import Findings, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import MAX_FLOW, Result
 from hopfleet.plan import constants
+from hopfleet.plan.census.trace import Trace, is_from_host
 from hopfleet.plan.probing import Flow, Flows, Footprint, Prober, Unsent
-from hopfleet.plan.trace import Trace, is_from_host
 from hopfleet.topology import rules
 
 
@@ -87,7 +87,7 @@ class Sample:
                 last_hop, last_responder = hop, hops[0].responder
             elif hop - last_hop == patience or all(result.responder for result in results):
                 return
-            if trace.top == hop and trace.period():
+            if trace.top == hop and trace.names_router(trace.routers[hop]) and trace.period():
                 return
 
     async def _branch_out(

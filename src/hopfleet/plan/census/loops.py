@@ -21,11 +21,8 @@ class Loops:
     async def follow(self, trace: Trace) -> None:
         """Set `trace.turn` if its top router has come round again, and goes on doing so."""
         routers, top = trace.routers, trace.top
-        # The hop just before does not count: there, a router has forwarded an expired packet.
-        periods = [top - hop for hop in routers if hop < top - 1 and routers[hop] == routers[top]]
-        if not periods:
+        if not (period := trace.period()):
             return
-        period = min(periods)
         # Placed by the hop modulo the period, so that all traces through one loop agree.
         members = tuple(routers.get(top - (top - phase) % period) for phase in range(period))
         if members in self._walked:

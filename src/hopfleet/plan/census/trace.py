@@ -80,6 +80,13 @@ class Trace:
         """Whether the destination is right behind the top router."""
         return self.arrival is not None and distance(self.arrival) == self.top + 1
 
+    def period(self) -> int:
+        """How many hops earlier the top router has answered too, or 0. The hop just before does
+        not count: there, a router has forwarded an expired packet."""
+        routers, top = self.routers, self.top
+        again = [top - hop for hop in routers if hop < top - 1 and routers[hop] == routers[top]]
+        return min(again, default=0)
+
     def is_rewritten(self) -> bool:
         """Whether something on the way has raised the hop limit, and so hides routers."""
         reply = self.refusal or self.arrival
