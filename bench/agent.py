@@ -1,38 +1,50 @@
-"""What one agent costs: the codec, the fence, and a whole process that serves several shards.
+"""What agents, relays and desks cost, and how long a lease takes to come back as a result.
 
-python -m bench.agent [--shards 8] [--rate 100] [--fleet 600]
+python -m bench.agent [--agents 600] [--shards 14] [--rate 80] [--receipts]
+
+Every process is real, but shards only lease at random and gateways answer at once.
 """
 
 import argparse
 import asyncio
+import gc
 import itertools
+import json
 import os
 import random
-import signal
 import socket
-import sys
+import statistics
 import tempfile
+import time
 import timeit
 from collections import Counter
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from time import monotonic
 
+import psutil
+
 from hopfleet.agent.fence import Fence, clock
-from hopfleet.agent.process import EXCHANGE, LOOK_UP
+from hopfleet.agent.process import run_agent
+from hopfleet.coordinator.processes import fork, kill
 from hopfleet.core import addresses
 from hopfleet.core.directory import Directory
 from hopfleet.core.job import Job, Settings, Vantage
-from hopfleet.core.probes import Method, Probe
-from hopfleet.net import Server, TlsNetwork, coordinator_file
+from hopfleet.core.probes import Method, Outcome, Probe
+from hopfleet.net import Server, TlsNetwork, agent_file, coordinator_file, free_addresses
 from hopfleet.net.authority import make_credentials
 from hopfleet.packets import wire
 from hopfleet.packets.probes import build
 from hopfleet.packets.replies import parse
-from hopfleet.planner import desk as desks
+from hopfleet.relay.relay import Relay
+from hopfleet.relay.trunks import Trunks
+from hopfleet.shard.desk import Desk
 
 SOURCE, TARGET, ROUTER = (addresses.parse(f"2001:db8:{n}::1") for n in "af1")
-WARM_UP_S, MEASURE_S, TICK_S = 8.0, 20.0, 0.02
+WARM_UP_S, MEASURE_S, TICK_S, SAVE_S = 15.0, 10.0, 0.02, 0.6
+RELAYS, GATEWAYS = 3, 4
+NAMES = {-1: "expired"} | {outcome: outcome.name for outcome in Outcome}
 
 
 def time_exceeded(packet):
@@ -56,90 +68,123 @@ def time_pieces():
             print(f"{name:12}{min(timeit.repeat(call, number=10_000)) * 100:5.1f} us")
 
 
-class Gateway(asyncio.DatagramProtocol):
-    def connection_made(self, transport):
-        self.transport = transport
-
-    def datagram_received(self, packet, agent):
-        asyncio.get_running_loop().call_later(
-            0.05, self.transport.sendto, time_exceeded(packet), agent
-        )
+def answer(gateway):
+    while True:
+        packet, agent = gateway.recvfrom(2_000)
+        gateway.sendto(time_exceeded(packet), agent)
 
 
-async def serve_shard(network, job, rate, outcomes, tasks):
-    desk = desks.Desk(job, 1, 1, monotonic())
+async def serve_shard(home, address, job, rate, begin):
+    """Lease as a calendar would: within the tick that follows an agent's notice."""
+    desk, server = Desk(job, 1, 1, monotonic()), Server(TlsNetwork(coordinator_file(home)))
+    leased_at, waits, outcomes, ids = {}, [], Counter(), itertools.count()
 
-    def receive(ask, _, send):
-        outcomes.update(result.outcome.name for result in desk.receive(ask, send, monotonic())[1])
+    def receive(ask, send):
+        for result in desk.receive(ask, send, now := monotonic())[1]:
+            if (at := leased_at.pop(result.id, 0)) > begin:
+                waits.append(now - at)
+                outcomes[result.outcome] += 1
 
-    async def lease():
-        ids, slot = itertools.count(), monotonic() + random.random() / rate
-        while True:
-            now = monotonic()
-            outcomes["expired"] += len(desk.expire(now))
-            while slot < now + desk.lead_s + 2 * TICK_S:
-                if slot >= now + desk.lead_s:
-                    desk.lease(0, Probe(next(ids), Method.UDP, TARGET, 0, 5, slot, 1.0))
-                slot += 1 / rate
-            desk.dispatch(monotonic())
+    trunks = Trunks(server, receive, lambda: True)
+    await server.listen(address)
+    saved_at = ticked_at = monotonic()
+    gathered_at = None
+    while (now := monotonic()) < begin + MEASURE_S + 1:
+        outcomes[-1] += len(desk.expire(now)) * (now > begin)
+        if len(desk.alive) == len(job.vantages):
+            gathered_at = gathered_at or now
+            count = int(rate * min(now - ticked_at, 2 * TICK_S) + random.random())
+            for vantage in random.choices(desk.alive, k=count):
+                slot = now + desk.notice_s(vantage) + random.random() * TICK_S
+                desk.lease(vantage, Probe(id := next(ids), Method.UDP, TARGET, 0, 5, slot, 1.0))
+                leased_at[id] = now
+        desk.dispatch(monotonic())
+        trunks.flush()
+        if now > saved_at + SAVE_S:
             desk.cut()
             desk.mark_saved()
-            await asyncio.sleep(TICK_S)
-
-    tasks.append(asyncio.create_task(lease()))
-    server = Server(network)
-    server.handle_stream(EXCHANGE, receive)
-    return await server.listen()
+            saved_at = now
+        await asyncio.sleep((ticked_at := now) + TICK_S - monotonic())
+    (home / f"{os.getpid()}.json").write_text(json.dumps([waits, outcomes, gathered_at]))
 
 
-def cpu_s(pid):
-    return int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
+async def serve_relay(home, address, shards):
+    network = TlsNetwork(coordinator_file(home))
+    server, relay = Server(network), Relay(address, network, lambda: Directory(1, shards))
+    relay.mount(server)
+    await server.listen(address)
+    await relay.run()
 
 
-async def measure_process(options, directory):
-    make_credentials(directory, ["v0"])
-    network, outcomes, tasks = TlsNetwork(coordinator_file(directory)), Counter(), []
-    vantages = tuple(Vantage(f"v{n}", SOURCE) for n in range(options.fleet))
-    job = Job(None, vantages, settings=Settings(shards=options.shards))
-    rate = options.rate / options.shards
-    shards = [await serve_shard(network, job, rate, outcomes, tasks) for _ in range(options.shards)]
-    server = Server(network)
-    server.handle(LOOK_UP, lambda *_: Directory(1, tuple(shards)))
-    loop = asyncio.get_running_loop()
-    gateway, _ = await loop.create_datagram_endpoint(Gateway, ("127.0.0.1", 0))
-    agent = await asyncio.create_subprocess_exec(
-        *(sys.executable, "-m", "hopfleet", "agent", "--name=v0"),
-        f"--address={addresses.text(SOURCE)}",
-        f"--gateway=127.0.0.1:{gateway.get_extra_info('sockname')[1]}",
-        f"--coordinator={await server.listen()}",
-        f"--credentials={directory}",
-        f"--receipts={directory / 'receipts'}",
-    )
-    try:
-        await asyncio.sleep(WARM_UP_S)
-        outcomes.clear()
-        before = cpu_s(agent.pid)
-        await asyncio.sleep(MEASURE_S)
-        share = (cpu_s(agent.pid) - before) / MEASURE_S
-        pages = int(Path(f"/proc/{agent.pid}/statm").read_text().split()[1])
-        print(f"{share:.1%} of a core, {pages * os.sysconf('SC_PAGESIZE') / 1e6:.0f} MB resident")
-        print(f"in {MEASURE_S:.0f} s: {dict(outcomes)}")
-    finally:
-        agent.send_signal(signal.SIGTERM)
-        await agent.wait()
+def serve_agent(home, vantage, relays, receipts):
+    network = TlsNetwork(agent_file(home, vantage.name))
+    return run_agent(vantage, relays, network, home / "receipts" if receipts else None)
+
+
+def cpu_s(pids):
+    threads = (each for pid in pids for each in Path(f"/proc/{pid}/task").glob("*/schedstat"))
+    return sum(int(thread.read_text().split()[0]) for thread in threads) / 1e9
+
+
+def start(options, home):
+    gateways = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(GATEWAYS)]
+    for gateway in gateways:
+        gateway.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        gateway.bind(("127.0.0.1", 0))
+    ports = itertools.cycle(gateway.getsockname()[1] for gateway in gateways)
+    vantages = [Vantage(f"v{n}", SOURCE, f"127.0.0.1:{next(ports)}") for n in range(options.agents)]
+    make_credentials(home, [vantage.name for vantage in vantages])
+    job = Job(None, tuple(vantages), settings=Settings(shards=options.shards))
+    places = free_addresses(RELAYS + options.shards)
+    relays, shards = places[:RELAYS], tuple(places[RELAYS:])
+    rate, begin = options.rate * options.agents / options.shards, monotonic() + WARM_UP_S
+    work = {
+        "shards": [partial(serve_shard, home, each, job, rate, begin) for each in shards],
+        "relays": [partial(serve_relay, home, each, shards) for each in relays],
+        "agents": [partial(serve_agent, home, each, relays, options.receipts) for each in vantages],
+    }
+    gc.freeze()
+    for gateway in gateways:  # they die with this process
+        fork("gateway", partial(answer, gateway), keep=(gateway.fileno(),))
+    return begin, {kind: [fork(kind, each) for each in work[kind]] for kind in work}
+
+
+def measure(options, home):
+    begin, pids = start(options, home)
+    time.sleep(begin - monotonic())
+    before = {kind: cpu_s(pids[kind]) for kind in pids}
+    time.sleep(MEASURE_S)
+    cores = {kind: (cpu_s(pids[kind]) - before[kind]) / MEASURE_S for kind in pids}
+    memory = psutil.Process(pids["agents"][0]).memory_full_info()
+    waits, outcomes, gathered_at = [], Counter(), 0.0
+    for pid in pids["shards"]:
+        os.waitpid(pid, 0)
+        report = json.loads((home / f"{pid}.json").read_text())
+        waits += report[0]
+        outcomes += report[1]
+        gathered_at = max(gathered_at, report[2])
+    for pid in pids["agents"]:
+        kill(pid)
+    rate = len(waits) / (MEASURE_S + 1 - statistics.fmean(waits))
+    print(f"all agents were alive at every shard after {gathered_at - begin + WARM_UP_S:.1f} s")
+    print(f"{rate:,.0f} probes a second; load {os.getloadavg()[0]:.0f}")
+    print("outcomes:", {NAMES[int(outcome)]: count for outcome, count in outcomes.items()})
+    for kind, used in cores.items():
+        print(f"{kind}: {used:.2f} cores, {1e6 * used / rate:.0f} us a probe")
+    cuts = statistics.quantiles(waits, n=100)
+    print(f"lease to result: median {1e3 * cuts[49]:.0f} ms, 99% within {1e3 * cuts[98]:.0f} ms")
+    print(f"an agent: {memory.rss / 1e6:.0f} MB resident, {memory.uss / 1e6:.0f} MB its own")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--shards", type=int, default=8)
-    parser.add_argument("--rate", type=float, default=100, help="the agent's probes a second")
-    parser.add_argument("--fleet", type=int, default=600, help="agents like it")
-    options = parser.parse_args()
-    desks.SHARD_GRANTS_PER_S /= options.fleet  # this agent's part of them
-    desks.FLEET_GRANTS_PER_S /= options.fleet
+    parser.add_argument("--agents", type=int, default=600)
+    parser.add_argument("--shards", type=int, default=14)
+    parser.add_argument("--rate", type=float, default=80, help="each agent's probes a second")
+    parser.add_argument("--receipts", action="store_true")
     time_pieces()
-    with tempfile.TemporaryDirectory() as directory:
-        asyncio.run(measure_process(options, Path(directory)))
+    with tempfile.TemporaryDirectory() as home:
+        measure(parser.parse_args(), Path(home))
 
 
 if __name__ == "__main__":

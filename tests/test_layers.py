@@ -23,6 +23,7 @@ LAYERS = [
     {"topology"},
     {"store"},
     {"agent", "packets"},
+    {"relay"},
     {"control", "net"},
     {"inputs"},
     {"core", "__init__"},

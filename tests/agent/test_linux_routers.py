@@ -16,7 +16,7 @@ from hopfleet.agent import fence, links, sender, session
 from hopfleet.core import addresses, probes
 
 async def main(source, target, plan):
-    agent = sender.Sender(source, links.raw(source))
+    agent = sender.Sender(source, links.raw(source), flush=lambda: None)
     shard = session.Session("a", 1, random.Random())
     for method, hop_limit in plan:
         while not shard.unsaved or (result := shard.unsaved.pop()).outcome.name == "NOT_SENT":

@@ -5,19 +5,24 @@ import json
 import socket
 import subprocess
 import sys
+from random import Random
 from time import monotonic
 
 import pytest
 
-from hopfleet.agent.process import EXCHANGE, LOOK_UP, run_agent
+from hopfleet.agent.process import run_agent
 from hopfleet.agent.receipts import ReceiptFile
+from hopfleet.agent.session import Session
 from hopfleet.core import addresses
 from hopfleet.core.directory import Directory
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Vantage
 from hopfleet.core.probes import Method, Outcome, Probe, Result
-from hopfleet.net import Role, Server
-from hopfleet.planner.desk import Desk
+from hopfleet.net import Client, Denied, Role, Server
+from hopfleet.relay.calls import LINE
+from hopfleet.relay.relay import Relay
+from hopfleet.relay.trunks import Trunks
+from hopfleet.shard.desk import Desk
 from tests.support.network import Switch
 
 SOURCE, TARGET = addresses.parse("2001:db8:a::1"), addresses.parse("2001:db8:f::1")
@@ -26,29 +31,32 @@ SOURCE, TARGET = addresses.parse("2001:db8:a::1"), addresses.parse("2001:db8:f::
 class Fleet:
     def __init__(self, vantage):
         self.job, self.switch = Job(None, (vantage,)), Switch()
-        self.directory = Directory(0, ())
+        self.directory, self.relays = Directory(), []
 
     async def coordinator(self, host, stale=None):
-        server = Server(self.switch.network(host))
-        server.handle(LOOK_UP, lambda *_: stale or self.directory)
+        server = Server(network := self.switch.network(host))
+        relay = Relay(host, network, lambda: stale or self.directory)
+        relay.mount(server)
+        self.relays.append(asyncio.create_task(relay.run()))
         return await server.listen(f"{host}:1")
 
     async def shard(self, host, round, epoch):
         desk = self.desk = Desk(self.job, round, epoch, monotonic())
         results = self.results = []
 
-        def receive(ask, _, send):
+        def receive(ask, send):
             results.extend(desk.receive(ask, send, monotonic())[1])
 
         async def tick():
             while True:
                 desk.expire(monotonic())
                 desk.dispatch(monotonic())
+                trunks.flush()
                 await asyncio.sleep(0.02)
 
         self.ticking = asyncio.create_task(tick())
         server = Server(self.switch.network(host))
-        server.handle_stream(EXCHANGE, receive)
+        trunks = Trunks(server, receive, lambda: True)
         self.directory = Directory(round, (await server.listen(f"{host}:1"),))
 
     def sent(self):
@@ -100,10 +108,64 @@ def test_an_agent_joins_late_and_follows_failovers_and_rounds(tmp_path):
         assert fleet.sent() == {5}
         agent.cancel()
 
+    play(scenario)
+
+
+def play(scenario):
     with socket.socket(type=socket.SOCK_DGRAM) as gateway:
         gateway.bind(("127.0.0.1", 0))
         vantage = Vantage("oslo", SOURCE, f"127.0.0.1:{gateway.getsockname()[1]}")
         asyncio.run(asyncio.wait_for(scenario(vantage), 60))
+
+
+@pytest.mark.parametrize("fault", ["crash", "silence", "cut from the shard"])
+def test_an_agent_goes_round_a_failed_relay_and_loses_no_result(fault):
+    def called():
+        return {
+            pipe.other.host for pipe in switch.pipes if pipe.host == "oslo" and not pipe.closing
+        }
+
+    async def scenario(vantage):
+        nonlocal switch
+        fleet = Fleet(vantage)
+        switch = fleet.switch
+        coordinators = [await fleet.coordinator(host) for host in "abc"]
+        await fleet.shard("shard", round=1, epoch=1)
+        network = switch.network("oslo", Role.AGENT)
+        agent = asyncio.create_task(run_agent(vantage, coordinators, network))
+        await fleet.probe(1)
+        while len(called()) > 1:
+            await asyncio.sleep(0.05)
+        (first,) = called()
+        if fault == "crash":
+            switch.reset(first)
+        elif fault == "silence":
+            switch.isolate(first)
+        else:
+            switch.cut(first, "shard")
+        await fleet.probe(2)
+        await fleet.save()
+        assert len({result.id for result in fleet.results}) == len(fleet.results)
+        if fault != "crash":
+            switch.heal()
+            while called() != {first}:  # so that the relays stay evenly loaded
+                await asyncio.sleep(0.05)
+        await fleet.probe(3)
+        agent.cancel()
+
+    switch = None
+    play(scenario)
+
+
+def test_a_relay_takes_asks_only_in_the_agents_own_name():
+    async def scenario(vantage):
+        fleet = Fleet(vantage)
+        address = await fleet.coordinator("relay")
+        client = Client(fleet.switch.network("bergen", Role.AGENT), address)
+        with pytest.raises(Denied, match="for bergen, not oslo"):
+            await client.call(LINE, [(0, Session("oslo", 1, Random(0)).ask(0.0))])
+
+    play(scenario)
 
 
 def test_a_real_network_is_never_probed_by_default():

@@ -31,7 +31,7 @@ def after_a_pause(packets_for):
     async def run(gateway):
         link = links.tunnel(f"127.0.0.1:{gateway.getsockname()[1]}")
         link.receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 20_000)
-        with closing(Sender(SOURCE, link)) as sender:
+        with closing(Sender(SOURCE, link, flush=lambda: None)) as sender:
             session = Session("a", 1, Random(0))
             session.clock.observe(now := clock(), 0.0, 0.0, now)
             while sender.prober.timeout_at == float("inf"):  # a loaded machine may miss a slot

@@ -8,7 +8,7 @@ import pytest
 from hopfleet.agent.session import MAX_ASK_RESULTS, SETTLE_S, Session
 from hopfleet.core.job import Job, Vantage
 from hopfleet.core.probes import Method, Outcome, Probe, Result
-from hopfleet.shard.desk import DEAD_AFTER_S, NO_VANTAGE, SHARD_GRANTS_PER_S, Desk
+from hopfleet.shard.desk import DEAD_AFTER_S, FLEET_MESSAGES_PER_S, NO_VANTAGE, Desk
 
 NAMES = [f"v{index}" for index in range(300)]
 JOB = Job(None, tuple(Vantage(name, bytes(16)) for name in NAMES))
@@ -25,6 +25,7 @@ class Bench:
         self.desk = Desk(JOB, 1, 1, self.now)
         self.sessions, self.deaf = {}, False  # and the delay of each
         self.leased, self.received, self.saved, self.expired = [], [], [], []
+        self.grants, self.held_s = [], 0.0
         self.session = self.join("v0")
 
     def join(self, name, delay_s=0.0):
@@ -36,8 +37,10 @@ class Bench:
 
     def accept(self, name, grant):
         session, delay_s = self.sessions[name]
+        self.grants.append(grant)
+        grant.held_s = min(self.held_s, grant.spare_s)
         if not self.deaf:
-            probes, saved = session.accept(grant, self.now + delay_s)
+            probes, saved = session.accept(grant, self.now + delay_s + grant.held_s)
             self.leased += probes
             self.saved += [each.id for each in saved]
 
@@ -90,21 +93,29 @@ def test_an_idle_pair_speaks_once_a_beat_and_stays_in_touch(bench):
     assert bench.desk.alive == [0] and bench.session.silent_at > bench.now
 
 
-def test_many_leases_share_grants_and_still_come_in_time(bench):
+def test_many_leases_may_be_held_but_never_past_their_slots(bench):
     for name in NAMES[1:]:
         bench.join(name)
-    for tick in range(400):
-        if tick == 300:
-            bench.desk.counters.clear()
-        for id in range(100 * tick, 100 * tick + 100):
-            bench.lease(id, bench.desk.lead_s, bench.random.randrange(len(NAMES)))
-        bench.leased.clear()
+    for tick in range(300):
+        for id in range(400 * tick, 400 * tick + 400):
+            vantage = bench.random.randrange(len(NAMES))
+            bench.lease(id, bench.random.uniform(0.5, 2) * bench.desk.notice_s(vantage), vantage)
+        bench.grants.clear()
         bench.wait()
-        assert all(probe.slot >= bench.now - TICK_S for probe in bench.leased)
-    assert 0.8 < bench.desk.counters["grants"] / 2 / SHARD_GRANTS_PER_S < 1.2
+        assert all(p.slot >= g.clock + g.spare_s for g in bench.grants for p in g.probes)
+    hold_s, gap_s = max(g.spare_s for g in bench.grants if g.probes), len(NAMES) / 400 * TICK_S
+    assert len(NAMES) / (hold_s + gap_s) == pytest.approx(FLEET_MESSAGES_PER_S, rel=0.2)
     assert bench.desk.counters["leases_missed"] == 0
     bench.wait(4)
     assert bench.desk.lead_s < 0.01
+
+
+def test_a_relays_hold_does_not_skew_the_clock_or_lengthen_the_lead(bench):
+    bench.held_s = 0.2
+    session = bench.join("v1")
+    bench.wait(5)
+    assert session.clock.offset_s == pytest.approx(0, abs=0.002)
+    assert bench.desk.is_alive(1) and bench.desk.lead_s < 0.01
 
 
 def test_only_results_in_a_saved_batch_are_acknowledged(bench):

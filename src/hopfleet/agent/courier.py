@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 from hopfleet.agent.prober import Prober
-from hopfleet.agent.session import Session
+from hopfleet.agent.session import SOONEST, Session
 from hopfleet.core.probes import Ask, Grant, Result
 
 
@@ -16,34 +16,45 @@ class Courier:
         self.listening = True  # a reply is a reason to `dispatch`
         self._prober = prober
         self._lines: dict[Session, Callable[[Ask], None]] = {}
-        self._due_at = math.inf
+        self._ask_at, self._reported_at, self._hold_s = math.inf, -math.inf, 0.0
 
     @property
     def due_at(self) -> float:
         """When to `dispatch`, if no reply comes."""
-        return min(self._due_at, self._prober.timeout_at) if self.listening else self._due_at
+        news_at = self._prober.timeout_at if self.listening else self._reported_at + self._hold_s
+        return min(self._ask_at, news_at)
+
+    def is_ready(self, now: float) -> bool:
+        """Whether an agent that is awake anyway should `dispatch`."""
+        hold_until = self._reported_at + SOONEST * self._hold_s
+        return self.listening or now >= self._ask_at or now >= hold_until
 
     def connect(self, session: Session, send: Callable[[Ask], None], now: float) -> None:
         self._lines[session] = send
-        self._due_at = session.ask_at = now
+        self._ask_at = session.ask_at = now
 
     def disconnect(self, session: Session) -> None:
-        del self._lines[session]
+        self._lines.pop(session, None)
 
     def accept(self, session: Session, grant: Grant, now: float) -> list[Result]:
         """Schedule the Grant's probes, and return the results that it confirms as saved."""
         probes, saved = session.accept(grant, now)
         if probes:
             self._prober.schedule(session, probes)
-        self._due_at = min(self._due_at, session.ask_at)
+            self._hold_s = grant.hold_s
+        if session.ask_at < self._ask_at:
+            self._ask_at = session.ask_at
         return saved
 
     def dispatch(self, now: float) -> None:
         """Send the Asks that are due. First bring the prober's results up to date."""
-        ask_at = hold_until = math.inf
+        if not self.is_ready(now):
+            return
+        self._ask_at, self.listening = math.inf, True
         for session, send in self._lines.items():
             if session.is_due(now):
-                send(session.ask(now))
-            ask_at = min(ask_at, session.ask_at)
-            hold_until = min(hold_until, session.hold_until(now))
-        self._due_at, self.listening = min(ask_at, hold_until), hold_until == math.inf
+                send(ask := session.ask(now))
+                if ask.results:
+                    self._reported_at, self.listening = now, False
+            if session.ask_at < self._ask_at:
+                self._ask_at = session.ask_at

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 import os
+from collections.abc import Callable
 from random import Random
 
 from hopfleet.agent.courier import Courier
@@ -21,16 +22,16 @@ log = logging.getLogger(__name__)
 
 
 class Sender:
-    """Owns the link. Make it inside the event loop.
+    """Owns the link. Make it inside the event loop. `flush` sends the Asks that have gathered.
 
     While the courier is not listening, replies wait in the socket with the kernel's timestamps,
     unless the socket has ever overflowed.
     """
 
-    def __init__(self, source: Address, link: Link) -> None:
+    def __init__(self, source: Address, link: Link, flush: Callable[[], None]) -> None:
         self.prober = Prober(Random())
         self.courier = Courier(self.prober)
-        self._source, self._link = source, link
+        self._source, self._link, self._flush = source, link, flush
         self._key = os.urandom(KEY_BYTES)  # so that replies to an earlier process are foreign
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
@@ -71,15 +72,10 @@ class Sender:
 
     def _ring(self) -> None:
         self._timer, self._timer_at = None, math.inf
-        missed = self.prober.counters["missed"]
         while self._unread < SENDS_BETWEEN_READS and (flight := self.prober.due(clock())):
             self._unread += 1
             self._send(flight)
-        if (
-            self._unread >= SENDS_BETWEEN_READS
-            or self.prober.counters["missed"] > missed
-            or clock() >= self.courier.due_at
-        ):
+        if self._unread >= SENDS_BETWEEN_READS or self.courier.is_ready(clock()):
             self._hear()
         else:
             self.arm()
@@ -87,6 +83,7 @@ class Sender:
     def _hear(self) -> None:
         self.settle()
         self.courier.dispatch(clock())
+        self._flush()
         self.arm()
 
     def _send(self, flight: Flight) -> None:

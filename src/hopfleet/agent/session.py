@@ -32,9 +32,9 @@ class Session:
         self.ask_at = -math.inf  # even without results
         self.silent_at = -math.inf  # unless another Grant comes
         self._random = random
-        self._asked_at = self._reported_at = -math.inf
+        self._asked_at = -math.inf
         self._settled_at = math.inf
-        self._delay_s = self._hold_s = 0.0
+        self._delay_s = 0.0
         self._beat_s = FIRST_BEAT_S
         self._epoch, self._id, self._heard = NO_EPOCH, random.getrandbits(63), 0
         self._sent = self._saved = 0  # counts of this session's results
@@ -44,21 +44,16 @@ class Session:
         return self._sent < self._saved + len(self.unsaved) and self._epoch != NO_EPOCH
 
     def is_due(self, now: float) -> bool:
-        if self._has_news and now >= self._reported_at + SOONEST * self._hold_s:
-            return True
-        return now >= min(self.ask_at, self._asked_at + SOONEST * self._beat_s)
-
-    def hold_until(self, now: float) -> float:
-        """When results may next go up, or infinity if the next one may do so at once."""
-        until = self._reported_at + self._hold_s
-        return until if now < until or self._has_news else math.inf
+        return (
+            self._has_news or now >= self.ask_at or now >= self._asked_at + SOONEST * self._beat_s
+        )
 
     def ask(self, now: float) -> Ask:
         first, results = self._sent, []
         if self._has_news:
             start = first - self._saved
             results = self.unsaved[start : start + MAX_ASK_RESULTS]
-            self._sent, self._reported_at = first + len(results), now
+            self._sent = first + len(results)
         self._asked_at = now
         self.ask_at = now if self._has_news else now + self._beat_s
         if self.clock.doubt_s <= GOOD_DOUBT_S:
@@ -84,10 +79,10 @@ class Session:
             self._restart(grant.epoch, now)
         elif grant.serial <= self._heard:
             return [], []
-        self._heard, self._hold_s, self._beat_s = grant.serial, grant.hold_s, grant.beat_s
+        self._heard, self._beat_s = grant.serial, grant.beat_s
         self.silent_at = now + grant.beat_s + SILENT_AFTER_S
-        self.clock.observe(grant.asked_at, grant.heard_at, grant.clock, now)
-        delay_s = now - self.clock.offset_s - grant.clock
+        self.clock.observe(grant.asked_at, grant.heard_at, grant.clock + grant.held_s, now)
+        delay_s = now - self.clock.offset_s - grant.clock - min(grant.held_s, grant.spare_s)
         self._delay_s = max(delay_s, self._delay_s * _DELAY_DECAY)
         if self._asked_at < self._settled_at:
             wait_s = SETTLING_ASK_S if self.clock.doubt_s > GOOD_DOUBT_S else 0.0

@@ -8,13 +8,13 @@ from pathlib import Path
 from time import monotonic
 from typing import Any, NoReturn
 
-from hopfleet.agent.process import EXCHANGE
 from hopfleet.coordinator import calls, worker
 from hopfleet.core.bookings import Slots
 from hopfleet.core.errors import InputError
 from hopfleet.core.reports import RouterLoad
 from hopfleet.maps.reader import Map
 from hopfleet.net import Client, Peer, RpcError, Unavailable
+from hopfleet.relay.trunks import Trunks
 from hopfleet.shard.keeper import FOLLOWED, RESOLVE_S, Keeper
 from hopfleet.shard.reports import Advice
 from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
@@ -83,7 +83,7 @@ class ShardWorker(_Recalling, worker._ShardWorker):
         self.planner = Shard(self.job, duty.round, index, epoch, monotonic(), saved, previous)
         self._traces = 0
         self._ticked = asyncio.Event()
-        self.server.handle_stream(EXCHANGE, self._receive)
+        self._trunks = Trunks(self.server, self._receive, self._is_in_office)
         self.server.handle(calls.DONE, self._done)
         self.server.handle(calls.SHARD_STATUS, self._status)
         self.server.handle(calls.SHARD_IDENTITIES, self._ask_identities)
@@ -112,6 +112,7 @@ class ShardWorker(_Recalling, worker._ShardWorker):
     def _dispatch(self) -> None:
         if (now := monotonic()) < self.mandate.tenure.held_until:
             self.planner.dispatch(now)
+            self._trunks.flush()
 
     async def _call(self, talk: Callable[[Client], Coroutine[Any, Any, NoReturn]]) -> NoReturn:
         """Talk to whoever is the keeper."""

@@ -1,4 +1,4 @@
-"""A coordinator replica: a result store, a candidate for leader, and a host for workers."""
+"""A coordinator replica: a result store, a relay, a candidate for leader, a host for workers."""
 
 import asyncio
 import logging
@@ -11,7 +11,6 @@ from typing import NoReturn, TypeVar
 
 import msgspec
 
-from hopfleet.agent.process import LOOK_UP
 from hopfleet.control.tenure import TERM_S, TenureLost, Vacancy, claim, wait_for_vacancy
 from hopfleet.coordinator import calls, loading
 from hopfleet.coordinator.config import Config
@@ -23,16 +22,15 @@ from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
 from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.coordinator.worker import run_worker
-from hopfleet.core.directory import Directory, Lookup
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.status import Forecast
 from hopfleet.net import Peer, Refused, Server, Unavailable
+from hopfleet.relay.relay import Relay
 from hopfleet.store import Fenced, StoreServer
 
 STAGGER_S = 0.4  # between one replica's turn to take a vacant role and the next one's
 
 GLANCE_S = 0.05  # between looks at what this process already knows
-HOLD_S = 0.6  # less than an agent waits for a directory
 REPEAT_S = 1.0  # an unchanged note
 
 T = TypeVar("T")
@@ -73,7 +71,8 @@ class _Replica:
         view, store = self._view, self._store
         server = Server(view.network)
         store.mount(server)
-        server.handle(LOOK_UP, self._look_up)
+        relay = Relay(self._name, view.network, view.directory)
+        relay.mount(server)
         server.handle(calls.HEALTH, lambda *_: self._health())
         server.handle(calls.FINGERPRINT, lambda *_: asyncio.to_thread(self._fingerprint))
         server.handle(calls.STAGE, lambda round, _: self._aside("stager", loading.stage, round))
@@ -87,6 +86,7 @@ class _Replica:
             await asyncio.gather(
                 store.run(),
                 view.follow(),
+                relay.run(),
                 self._children.watch(),
                 self._stand_for_leader(),
                 self._host_workers(),
@@ -118,13 +118,6 @@ class _Replica:
             await asyncio.wait_for(self._own_member.get(STATE_KEY), ASK_TIMEOUT_S / 2)
             return self._store.serving
         return False
-
-    async def _look_up(self, _request: Lookup, _peer: Peer) -> Directory:
-        """Hold back an answer that would only be asked for again."""
-        if not self._view.staffed.is_set():
-            with suppress(TimeoutError):
-                await asyncio.wait_for(self._view.staffed.wait(), HOLD_S)
-        return self._view.directory()
 
     async def _command(self, command: calls.Command, _: Peer) -> calls.Obeyed:
         if self._leader is None or not self._leader.ready:

@@ -33,7 +33,6 @@ class View:
         self.state = State()
         self.seats: dict[str, Seat] = {}
         self.tallies = Tallies()
-        self.staffed = asyncio.Event()  # set while every shard has an owner
         self._read_at = -math.inf
         self._clients: dict[str, Client] = {}
 
@@ -48,10 +47,6 @@ class View:
         self.state = await read_state(self.mirror)
         self.seats = await read_seats(self.mirror)
         self._read_at = time.monotonic()
-        if (seats := self.shards()) and all(seats):
-            self.staffed.set()
-        else:
-            self.staffed.clear()
 
     @property
     def fresh(self) -> bool:

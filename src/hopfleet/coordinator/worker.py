@@ -8,7 +8,6 @@ from contextlib import closing
 from time import monotonic
 from typing import Any, NoReturn
 
-from hopfleet.agent.process import EXCHANGE
 from hopfleet.control.tenure import Vacancy
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.chores import saved_job
@@ -21,7 +20,6 @@ from hopfleet.core.probes import Ask, Grant, Result
 from hopfleet.core.reports import Advice, RouterLoad
 from hopfleet.net import (
     Client,
-    Denied,
     Peer,
     Refused,
     RpcError,
@@ -33,6 +31,7 @@ from hopfleet.net.ports import reserve
 from hopfleet.planner.keeper import FOLLOWED, Keeper
 from hopfleet.planner.memory import Memory
 from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
+from hopfleet.relay.trunks import Trunks
 from hopfleet.shard import switch
 from hopfleet.store import Fenced, Lost
 
@@ -174,19 +173,18 @@ class _ShardWorker(_Worker):
         saved = self._log.saved if self._log else ()
         self.planner = Shard(self.job, duty.round, index, epoch, monotonic(), saved, previous)
         self._traces = 0
-        self.server.handle_stream(EXCHANGE, self._receive)
+        self._trunks = Trunks(self.server, self._receive, self._is_in_office)
         self.server.handle(calls.DONE, self._done)
         self.server.handle(calls.SHARD_STATUS, self._status)
         self.server.handle(calls.SHARD_IDENTITIES, self._identities)
         self.server.handle(calls.TRACE, self._trace)
         return [self._plan(), self._save(), self._report()]
 
-    def _receive(self, ask: Ask, peer: Peer, send: Callable[[Grant], None]) -> None:
-        if ask.vantage != peer.name:
-            raise Denied(f"these credentials are for {peer.name}, not {ask.vantage}")
-        # Silence sends the agents to look for a successor.
-        if (now := monotonic()) < self.mandate.tenure.held_until:
-            self.planner.receive(ask, send, now)
+    def _is_in_office(self) -> bool:
+        return monotonic() < self.mandate.tenure.held_until
+
+    def _receive(self, ask: Ask, send: Callable[[Grant], None]) -> None:
+        self.planner.receive(ask, send, monotonic())
 
     def _done(self, round: int, _: Peer) -> bool:
         self.check_round(round)
@@ -226,6 +224,7 @@ class _ShardWorker(_Worker):
             self.planner.tick(began := monotonic(), self.mandate.authority_until)
             if (now := monotonic()) < self.mandate.tenure.held_until:
                 self.planner.dispatch(now)
+                self._trunks.flush()
             is_busy = self.planner.busy
             for _ in range(TURNS_PER_TICK):
                 await asyncio.sleep(0)

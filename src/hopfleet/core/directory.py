@@ -1,18 +1,13 @@
-"""How an agent finds the shards of the current round."""
+"""Where the shards of the current round are."""
 
 import msgspec
-
-# Names of the remote calls that agents make.
-LOOK_UP = "look_up"  # to any coordinator: Lookup -> Directory
-EXCHANGE = "exchange"  # with a shard: a stream of Asks, and one of Grants
-
-
-class Lookup(msgspec.Struct):
-    vantage: str
 
 
 class Directory(msgspec.Struct, frozen=True):
     """A hint that may be stale: it is a shard's own authority that keeps its grants safe."""
 
-    round: int  # between rounds, the standby round's; 0 only when no shards are meant to run
-    shards: tuple[str | None, ...]  # each one's host:port, or None while it has no owner
+    round: int = 0  # between rounds, the standby round's; 0 only when no shards are meant to run
+    shards: tuple[str | None, ...] = ()  # each one's host:port, or None while it has no owner
+
+    def address(self, round: int, shard: int) -> str | None:
+        return self.shards[shard] if round == self.round and shard < len(self.shards) else None

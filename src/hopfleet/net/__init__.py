@@ -1,13 +1,13 @@
 """Typed calls between the fleet's processes, over mutual TLS.
 
-    LOOK_UP = Method("look_up", Lookup, Directory, callers={Role.AGENT})
+    GREET = Method("greet", str, str, callers={Role.AGENT})
 
     server = Server(TlsNetwork(coordinator_file(directory)))
-    server.handle(LOOK_UP, lambda lookup, peer: view.directory())
+    server.handle(GREET, lambda word, peer: f"{word}, {peer.name}")
     address = await server.listen()
 
     client = Client(TlsNetwork(agent_file(directory, "oslo")), address)
-    found = await client.call(LOOK_UP, Lookup("oslo"), timeout_s=1)
+    answer = await client.call(GREET, "hello", timeout_s=1)
 
 Agents import this package, so only `hopfleet.net.authority`, which issues the credentials, may
 need more than msgspec.

@@ -16,17 +16,19 @@ MAX_GRANT_PROBES = 16_384
 NO_VANTAGE = -1
 
 # A message costs more than a probe. So leases and results leave at once while they are few, and
-# are otherwise held back just long enough for the Grants to stay within these.
-SHARD_GRANTS_PER_S, FLEET_GRANTS_PER_S = 600, 8_000
-MIN_HOLD_S, MAX_HOLD_S = 0.01, 0.8
-MOST_HOLD_STEP = 1.25  # at each review
+# are otherwise held back just long enough for each agent's messages, and all agents', to stay
+# within these rates. Relays hold the Grants, since only they see those of every shard.
+AGENT_MESSAGES_PER_S, FLEET_MESSAGES_PER_S = 40, 6_000
+MAX_HOLD_S = 0.2
+LEAST_REPORT_S = 0.01  # between an agent's Asks with results
+BEAT_SPARE_S = 0.25
 
 MIN_BEAT_S, MAX_BEAT_S = 0.5, 2.0
 SHARD_BEATS_PER_S = 250
 
 LEAD_MARGIN_S = 0.005
 DELAY_QUANTILE = 0.9
-PEAK_MEMORY_S = 1.0
+RATE_MEMORY_S = 1.0
 REVIEW_S = 0.2
 SAVE_LIMITS_MS = (300, 500, 1_000, 2_000, 5_000)  # results are counted by how long saving took
 STALL_S = 0.5  # a longer gap between ticks was the shard's own pause
@@ -55,11 +57,9 @@ class _Seat:
     alive: bool = False
     heard_at: float = 0.0
     sent_at: float = 0.0  # the last Grant
-    granted_at: float = 0.0  # the last with leases
     delay_s: float = 0.0
     doubt_s: float = 0.0
     transit_s: float = 0.0  # that a Grant is given to reach its agent
-    due_at: float = math.inf  # of the next Grant
     queued: list[Probe] = field(default_factory=list)
     open: set[int] = field(default_factory=set)  # ids leased, and neither answered nor expired
 
@@ -78,12 +78,11 @@ class Desk:
         self.counters: Counter[str] = Counter()
         self._seats = [_Seat(vantage) for vantage in range(len(job.vantages))]
         self._by_name = {v.name: seat for v, seat in zip(job.vantages, self._seats, strict=True)}
-        self._grants_per_s = min(SHARD_GRANTS_PER_S, FLEET_GRANTS_PER_S / job.settings.shards)
+        self._shards = job.settings.shards
         self.beat_s = min(max(len(job.vantages) / SHARD_BEATS_PER_S, MIN_BEAT_S), MAX_BEAT_S)
-        self._hold_s = MIN_HOLD_S
-        self._grants = 0  # with leases, since the last review
-        self._gap_s = 0.0  # the recent peak between two dispatches
-        self._due: list[tuple[float, int]] = []  # a heap of times and vantages
+        self._hold_s = self._leases_per_s = 0.0
+        self._leases = 0  # since the last review
+        self._due: dict[_Seat, float] = {}  # who gets a Grant, and the time that it has to spare
         self._expired: list[int] = []
         self._deadlines: list[tuple[float, int, _Seat, list[Probe]]] = []
         self._uncut: set[_Session] = set()
@@ -91,22 +90,21 @@ class Desk:
         self._uncut_since = self._cut_since = math.inf  # when the oldest result of each came
         # Agents are judged by a clock that stands still while the shard itself is stalled.
         self._stalled_s = 0.0
-        self._ticked_at = self._dispatched_at = self._reviewed_at = now
+        self._ticked_at = self._reviewed_at = now
         self._review(now)
 
     def is_alive(self, vantage: int) -> bool:
         return self._seats[vantage].alive
 
-    def notice_s(self, vantage: int, at: float) -> float:
-        """From `at` until the agent could send a probe that is leased then. An agent that has had
-        no Grant lately gets one at once, and any other's probes wait for its next."""
-        seat = self._seats[vantage]
-        return max(seat.granted_at + self._hold_s - MIN_HOLD_S - at, 0.0) + seat.transit_s
+    def notice_s(self, vantage: int) -> float:
+        """From a lease until the agent could send its probe."""
+        return self._hold_s + self._seats[vantage].transit_s
 
     def lease(self, vantage: int, probe: Probe) -> None:
         seat = self._seats[vantage]
         if seat.alive and len(seat.queued) < MAX_GRANT_PROBES:
-            self._call_on(seat, min(seat.granted_at + self._hold_s, probe.slot - seat.transit_s))
+            self._due[seat] = self._hold_s
+            self._leases += 1
             seat.queued.append(probe)
             seat.open.add(probe.id)
         else:
@@ -150,14 +148,9 @@ class Desk:
         return seat.vantage, fresh
 
     def dispatch(self, now: float) -> None:
-        """Send the Grants that cannot wait for the next call."""
-        gap_s, self._dispatched_at = min(now - self._dispatched_at, STALL_S), now
-        self._gap_s = max(gap_s, self._gap_s * PEAK_MEMORY_S / (PEAK_MEMORY_S + gap_s))
-        due = self._due
-        while due and due[0][0] <= now + self._gap_s:
-            at, vantage = heapq.heappop(due)
-            if (seat := self._seats[vantage]).due_at == at and seat.session:
-                self._send(seat, now)
+        due, self._due = self._due, {}
+        for seat, spare_s in due.items():
+            self._send(seat, now, spare_s)
 
     def expire(self, now: float) -> list[int]:
         """Ids of leases to plan again, each once. Call every tick."""
@@ -193,11 +186,6 @@ class Desk:
         sessions = (seat.session for seat in self._seats if seat.alive and seat.session)
         return any(each.told < each.saved or each.ask.heard < each.told_in for each in sessions)
 
-    def _call_on(self, seat: _Seat, at: float) -> None:
-        if at < seat.due_at:
-            seat.due_at = at
-            heapq.heappush(self._due, (at, seat.vantage))
-
     def _switch(self, seat: _Seat, session: _Session) -> _Session:
         """The agent has restarted, so nothing that it was handed will be sent or answered."""
         self._drop(seat, seat.open.difference(p.id for p in seat.queued), "leases_restarted")
@@ -207,25 +195,26 @@ class Desk:
             del seat.sessions[next(iter(seat.sessions))]
         return session
 
-    def _send(self, seat: _Seat, now: float) -> None:
+    def _send(self, seat: _Seat, now: float, spare_s: float = 0.0) -> None:
         session = seat.session
         assert session
         session.serial += 1
-        seat.due_at = math.inf
         seat.sent_at = now
-        if seat.queued:
-            seat.granted_at, self._grants = now, self._grants + 1
         if session.told < session.saved:
             session.told, session.told_in = session.saved, session.serial
         grant = self._grant(session, now)
         grant.probes, grant.saved = self._hand_out(seat, now), session.saved
+        for probe in grant.probes:
+            spare_s = min(spare_s, probe.slot - seat.transit_s - now)
+        grant.spare_s = max(spare_s, 0.0)
         if session.ask.first > session.received:
             grant.resend_from = session.received
         self.counters["grants"] += 1
         session.send(grant)
 
     def _grant(self, session: _Session, now: float) -> Grant:
-        ask, times = session.ask, (session.heard_at, now, self._hold_s, self.beat_s)
+        ask = session.ask
+        times = session.heard_at, now, max(self._hold_s, LEAST_REPORT_S), self.beat_s
         return Grant(self.round, self.epoch, ask.session, session.serial, ask.clock, *times)
 
     def _hand_out(self, seat: _Seat, now: float) -> list[Probe]:
@@ -269,26 +258,31 @@ class Desk:
             self.alive = [seat.vantage for seat in living]
         self._keep_in_touch(living, now)
 
-        # One step toward the hold at which the Grants allowed are just enough.
-        excess = self._grants / elapsed_s / self._grants_per_s if elapsed_s else 1.0
-        self._grants = 0
-        hold_s = self._hold_s * min(max(excess, 1 / MOST_HOLD_STEP), MOST_HOLD_STEP)
-        self._hold_s = min(max(hold_s, MIN_HOLD_S), MAX_HOLD_S)
+        weight = RATE_MEMORY_S + elapsed_s
+        self._leases_per_s = (self._leases_per_s * RATE_MEMORY_S + self._leases) / weight
+        self._leases = 0
+        self._hold_s = _hold_s(len(living), self._leases_per_s * self._shards)
         # One agent's hiccup should not slow every trace, but a distant one must get its turn.
         delays = sorted([seat.delay_s for seat in living]) or [0.0]
         usual_s = delays[math.ceil(DELAY_QUANTILE * len(delays)) - 1]
         for seat in living:
             seat.transit_s = max(usual_s, _least_transit_s(seat)) + LEAD_MARGIN_S
         transit_s = max([seat.transit_s for seat in living], default=0.0)
-        self.lead_s = min(self._hold_s - MIN_HOLD_S + transit_s, MAX_LEAD_S)
+        self.lead_s = min(self._hold_s + transit_s, MAX_LEAD_S)
 
     def _keep_in_touch(self, living: list[_Seat], now: float) -> None:
         """Word of saved results rides on other Grants, until there are none to come."""
         idle = not any(seat.open for seat in living)
         for seat in living:
             owed = idle and seat.session and seat.session.told < seat.session.saved
-            if not seat.queued and (owed or now >= seat.sent_at + self.beat_s):
-                self._call_on(seat, now)
+            if owed or now >= seat.sent_at + self.beat_s:
+                self._due.setdefault(seat, 0.0 if owed else BEAT_SPARE_S)
+
+
+def _hold_s(agents: int, leases_per_s: float) -> float:
+    """A message follows the last by the wait for a first lease, and then the hold."""
+    period_s = max(1 / AGENT_MESSAGES_PER_S, agents / FLEET_MESSAGES_PER_S)
+    return min(max(period_s - agents / max(leases_per_s, 1.0), 0.0), MAX_HOLD_S)
 
 
 def _least_transit_s(seat: _Seat) -> float:

@@ -204,7 +204,6 @@ class Dispatcher:
 
     def _claims(self, now: float) -> list[Claim]:
         desk, delay_s, blocklist = self.desk, self.gauges.delay_s, self.blocklist or ()
-        booked_at = now + 2 * self.booker.lead_s
         claims: list[Claim] = []
         while self._unclaimed and len(claims) < MOST_ROWS:
             request = self._unclaimed.popleft()
@@ -217,7 +216,7 @@ class Dispatcher:
                 self._claimed[claim] = request
                 hop = request.hop_limit
                 order = claim, vantage, hop, request.flags, _bunch(flow), flow.rank
-                timing = desk.notice_s(vantage, booked_at), delay_s(flow, hop, footprint)
+                timing = desk.notice_s(vantage), delay_s(flow, hop, footprint)
                 claims.append((*order, *timing, request.pools, footprint))
             elif request.flags & ALIAS or self._is_lost(vantage):
                 self.tasks.resolve(request, None)

@@ -8,7 +8,6 @@ from random import Random
 
 from hopfleet.agent.courier import Courier
 from hopfleet.agent.prober import Prober
-from hopfleet.agent.process import RETRY_S
 from hopfleet.agent.receipts import is_hop
 from hopfleet.agent.session import Session
 from hopfleet.core.probes import Ask, Grant, Method, Probe
@@ -17,6 +16,8 @@ from hopfleet.lab.simulator.coordinators import Fleet, Post, ShardProcess
 from hopfleet.lab.simulator.world import Process
 from hopfleet.packets.probes import KEY_BYTES, build, flow_label, flow_port
 from hopfleet.packets.replies import Reply
+
+RETRY_S = 0.2  # for word of a shard's new owner to arrive
 
 
 class AgentProcess(Process):
@@ -73,7 +74,7 @@ class AgentProcess(Process):
         if now < self._wake_at:  # an earlier wake took this one's place
             return
         self._send_due(now)
-        if courier.listening or now >= courier.due_at:
+        if courier.is_ready(now):
             while inbox and inbox[0][0] <= now:
                 at, _, reply = heappop(inbox)
                 prober.receive(reply, at)

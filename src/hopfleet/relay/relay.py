@@ -1,0 +1,136 @@
+"""The part of a replica that agents talk to."""
+
+import asyncio
+import heapq
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import NoReturn
+
+from hopfleet.core.directory import Directory
+from hopfleet.core.probes import Ask, Grant
+from hopfleet.net import Denied, Network, Peer, Server, Unavailable
+from hopfleet.relay.calls import LINE, TRUNK, Delivery, Forwarded, Outbox
+from hopfleet.relay.stream import Stream
+
+TICK_S = 0.01  # Asks gather for up to this long
+GLANCE_S = 0.05  # between looks at the directory
+
+
+class _Line:
+    """One agent."""
+
+    def __init__(self, send: Callable[[Delivery], None], clock: Callable[[], float]) -> None:
+        self.send, self._clock = send, clock
+        self.outbox: Outbox[tuple[int, Grant]] = Outbox(self._deliver)
+        self.due_at = math.inf
+
+    def _deliver(self, grants: list[tuple[int, Grant]]) -> None:
+        now, self.due_at = self._clock(), math.inf
+        for _, grant in grants:
+            grant.held_s += now
+        self.send(Delivery(grants))
+
+
+class _Trunk:
+    """One shard's owner."""
+
+    def __init__(self, relay: "Relay", shard: int, address: str) -> None:
+        hear = partial(relay._hear_grants, shard)
+        self.stream = Stream(TRUNK, Forwarded(relay.name, []), hear, relay._announce)
+        self.outbox: Outbox[Ask] = Outbox(
+            lambda each: self.stream.send(Forwarded(relay.name, each))
+        )
+        self.task = relay._tasks.create_task(self.stream.run(relay._network, address))
+
+
+class Relay:
+    """`find` gives the directory, or raises Unavailable. Make it inside the event loop."""
+
+    def __init__(self, name: str, network: Network, find: Callable[[], Directory]) -> None:
+        self.name, self._network, self._find = name, network, find
+        self._loop, self._tasks = asyncio.get_running_loop(), asyncio.TaskGroup()
+        self._found = self._announced = Directory()
+        self._trunks: dict[int, _Trunk] = {}
+        self._lines: dict[str, _Line] = {}
+        self._due: list[tuple[float, str]] = []  # a heap of lines
+        self._ticked_at, self._ticking = -math.inf, False
+
+    def mount(self, server: Server) -> None:
+        server.handle_stream(LINE, self._hear_asks)
+
+    async def run(self) -> NoReturn:
+        """Follow the shards. While the directory cannot be read, they stay where they were."""
+        async with self._tasks:
+            while True:
+                with suppress(Unavailable):
+                    if (found := self._find()) != self._found:
+                        self._follow(found)
+                await asyncio.sleep(GLANCE_S)
+
+    def _follow(self, found: Directory) -> None:
+        before, self._found = self._found, found
+        for shard in list(self._trunks):
+            if found.address(before.round, shard) != before.shards[shard]:
+                self._trunks.pop(shard).task.cancel()
+        for shard, address in enumerate(found.shards):
+            if address and shard not in self._trunks:
+                self._trunks[shard] = _Trunk(self, shard, address)
+        self._announce()
+
+    def _announce(self) -> None:
+        answering = {shard for shard, trunk in self._trunks.items() if trunk.stream.answers}
+        shards = (each if i in answering else None for i, each in enumerate(self._found.shards))
+        if (directory := Directory(self._found.round, tuple(shards))) != self._announced:
+            self._announced = directory
+            for line in self._lines.values():
+                line.send(Delivery([], directory))
+
+    def _hear_asks(
+        self, asks: list[tuple[int, Ask]], peer: Peer, send: Callable[[Delivery], None]
+    ) -> None:
+        if line := self._lines.get(peer.name):
+            line.send = send
+        else:
+            self._lines[peer.name] = _Line(send, self._loop.time)
+        if not asks:
+            return send(Delivery([], self._announced))
+        for shard, ask in asks:
+            if ask.vantage != peer.name:
+                raise Denied(f"these credentials are for {peer.name}, not {ask.vantage}")
+            if trunk := self._trunks.get(shard):
+                trunk.outbox.add(ask, len(ask.results))
+        self._tick_soon()
+
+    def _hear_grants(self, shard: int, grants: list[tuple[str, Grant]]) -> None:
+        """An agent's Grants wait for each other, until one of them has no time to spare."""
+        now = self._loop.time()
+        for vantage, grant in grants:
+            if line := self._lines.get(vantage):
+                grant.held_s = -now
+                if (due_at := now + grant.spare_s) < line.due_at:
+                    line.due_at = due_at
+                    heapq.heappush(self._due, (due_at, vantage))
+                line.outbox.add((shard, grant), len(grant.probes))
+        self._deliver(max(now, self._ticked_at + TICK_S))
+        self._tick_soon()
+
+    def _deliver(self, until: float) -> None:
+        while self._due and self._due[0][0] <= until:
+            due_at, vantage = heapq.heappop(self._due)
+            if (line := self._lines[vantage]).due_at == due_at:
+                line.outbox.flush()
+
+    def _tick_soon(self) -> None:
+        if not self._ticking:
+            self._ticking = True
+            self._loop.call_at(self._ticked_at + TICK_S, self._tick)
+
+    def _tick(self) -> None:
+        self._ticked_at, self._ticking = self._loop.time(), False
+        for trunk in self._trunks.values():
+            trunk.outbox.flush()
+        self._deliver(self._ticked_at + TICK_S)
+        if self._due:
+            self._tick_soon()

@@ -1,0 +1,80 @@
+"""The calling end of a line or a trunk."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import closing
+from typing import Generic
+
+from hopfleet.net import Client, Method, Network, RpcError
+from hopfleet.net.wire import Reply, Request
+from hopfleet.relay.calls import PING_S, SILENT_S
+
+RETRY_S = 0.1
+
+log = logging.getLogger(__name__)
+
+
+class Stream(Generic[Request, Reply]):
+    """Stays connected for as long as `run` runs, and knows whether the other end answers.
+
+    A connection outlives silence. If a slow server were answered with new handshakes, it would
+    never have time for anything else again.
+    """
+
+    def __init__(
+        self,
+        method: Method[Request, Reply],
+        ping: Request,
+        hear: Callable[[Reply], None],
+        changed: Callable[[], None],
+    ) -> None:
+        self.answers = False
+        self.error: RpcError | None = None  # that ended the last connection
+        self._method, self._ping, self._hear, self._changed = method, ping, hear, changed
+        self._send: Callable[[Request], None] | None = None
+        self._connected = False
+        self._unanswered = 0  # turns of PING_S since the last reply
+
+    def send(self, request: Request) -> None:
+        """It is lost if there is no connection."""
+        if self._send and self._connected:
+            self._send(request)
+
+    async def run(self, network: Network, address: str) -> None:
+        self.error = None
+        with closing(Client(network, address)) as client:
+            while True:
+                self._send, ended = client.stream(self._method, self._listen)
+                self._send(self._ping)
+                try:
+                    await self._watch(ended)
+                except RpcError as error:
+                    log.debug("%s", error)
+                    self.error = error
+                finally:
+                    ended.cancel()
+                    self._send, self._connected = None, False
+                    self._set(False)
+                await asyncio.sleep(RETRY_S)
+
+    async def _watch(self, ended: asyncio.Future[None]) -> None:
+        """Silence is counted in pings, so that our own pause is not taken for theirs."""
+        while not ended.done():
+            self._unanswered += 1
+            await asyncio.wait([ended], timeout=PING_S)
+            if self._unanswered and self._send:
+                self._send(self._ping)
+            if self._unanswered * PING_S >= SILENT_S:
+                self._set(False)
+        ended.result()
+
+    def _listen(self, reply: Reply) -> None:
+        self._connected, self._unanswered = True, 0
+        self._hear(reply)
+        self._set(True)
+
+    def _set(self, answers: bool) -> None:
+        if answers != self.answers:
+            self.answers = answers
+            self._changed()
