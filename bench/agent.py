@@ -18,14 +18,12 @@ import tempfile
 import time
 import timeit
 from collections import Counter
-from contextlib import closing
 from functools import partial
 from pathlib import Path
 from time import monotonic
 
 import psutil
 
-from hopfleet.agent.fence import Fence, clock
 from hopfleet.agent.process import run_agent
 from hopfleet.coordinator.processes import fork, kill
 from hopfleet.core import addresses
@@ -56,16 +54,11 @@ def time_pieces():
     probe, key = Probe(1, Method.UDP, TARGET, 1, 5, 0.0, 1.0), b"four"
     packet = build(SOURCE, key, probe, 7)
     reply = time_exceeded(packet)
-    with socket.socket(type=socket.SOCK_DGRAM) as sock, closing(Fence(sock)) as fence:
-        sock.bind(("127.0.0.1", 0))
-        to = sock.getsockname()
-        for name, call in {
-            "build": lambda: build(SOURCE, key, probe, 7),
-            "parse": lambda: parse(reply, SOURCE, key),
-            "plain send": lambda: sock.sendto(packet, to),
-            "fenced send": lambda: fence.send(packet, to, clock() + 0.03),
-        }.items():
-            print(f"{name:12}{min(timeit.repeat(call, number=10_000)) * 100:5.1f} us")
+    for name, call in {
+        "build": lambda: build(SOURCE, key, probe, 7),
+        "parse": lambda: parse(reply, SOURCE, key),
+    }.items():
+        print(f"{name}: {min(timeit.repeat(call, number=10_000)) * 100:.1f} us")
 
 
 def answer(gateway):

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from hopfleet.agent import process
-from hopfleet.agent.fence import clock
+from hopfleet.agent.links import clock
 from hopfleet.agent.session import Session
 from hopfleet.cli import main
 

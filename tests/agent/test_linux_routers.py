@@ -12,7 +12,7 @@ from tests.support.namespaces import ANSWERING, LINKS, ROUTERS, VANTAGES, addres
 # Sends each (method, hop limit) of its argument in turn, and prints what came of it.
 PROBE = """
 import asyncio, json, random, sys
-from hopfleet.agent import fence, links, sender, session
+from hopfleet.agent import links, sender, session
 from hopfleet.core import addresses, probes
 
 async def main(source, target, plan):
@@ -20,11 +20,11 @@ async def main(source, target, plan):
     shard = session.Session("a", 1, random.Random())
     for method, hop_limit in plan:
         while not shard.unsaved or (result := shard.unsaved.pop()).outcome.name == "NOT_SENT":
-            shard.clock.observe(fence.clock(), 0.0, 0.0, fence.clock())
+            shard.clock.observe(links.clock(), 0.0, 0.0, links.clock())
             wait_s = 0.1 if method == probes.Method.TOO_BIG else 5.0
             probe = probes.Probe(1, method, target, 0, hop_limit, 0.0, wait_s)
             agent.prober.schedule(shard, [probe])
-            agent.arm()
+            agent.attend()
             while not shard.unsaved:
                 await asyncio.sleep(0.02)
                 agent.settle()

@@ -9,7 +9,7 @@ from random import Random
 import pytest
 
 from hopfleet.agent import links
-from hopfleet.agent.fence import clock
+from hopfleet.agent.links import clock
 from hopfleet.agent.sender import Sender
 from hopfleet.agent.session import Session
 from hopfleet.core.errors import InputError
@@ -38,8 +38,10 @@ def after_a_pause(packets_for):
                 session.unsaved.clear()
                 probe = Probe(1, Method.UDP, TARGET, 0, 1, clock() - now, WAIT_S)
                 sender.prober.schedule(session, [probe])
-                sender.arm()
-                await asyncio.sleep(0.001)
+                sender.attend()
+                while not session.unsaved and sender.prober.timeout_at == float("inf"):
+                    await asyncio.sleep(0.001)
+                    sender.settle()
             packet, agent = gateway.recvfrom(2000)
             for reply in packets_for(packet):
                 gateway.sendto(reply, agent)

@@ -4,8 +4,11 @@ import math
 from collections.abc import Callable
 
 from hopfleet.agent.prober import Prober
-from hopfleet.agent.session import SOONEST, Session
+from hopfleet.agent.session import Session
 from hopfleet.core.probes import Ask, Grant, Result
+
+# Of a hold. Grants come about a hold apart, so results mostly leave when the agent is awake anyway.
+SOONEST, LATEST = 0.5, 1.5
 
 
 class Courier:
@@ -21,8 +24,8 @@ class Courier:
     @property
     def due_at(self) -> float:
         """When to `dispatch`, if no reply comes."""
-        news_at = self._prober.timeout_at if self.listening else self._reported_at + self._hold_s
-        return min(self._ask_at, news_at)
+        hold_until = self._reported_at + LATEST * self._hold_s
+        return min(self._ask_at, self._prober.timeout_at if self.listening else hold_until)
 
     def is_ready(self, now: float) -> bool:
         """Whether an agent that is awake anyway should `dispatch`."""

@@ -4,10 +4,11 @@ import ctypes
 import socket
 import struct
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
-from hopfleet.agent.fence import Fence, clock
+from hopfleet.agent._pacer import Pacer
 from hopfleet.core import addresses
 from hopfleet.core.addresses import Address
 from hopfleet.core.errors import HopfleetError, InputError
@@ -17,6 +18,7 @@ from hopfleet.packets.probes import TCP_PORT
 
 MAX_PACKET_BYTES = 9_216
 RECEIVE_BUFFER_BYTES = 4 << 20  # the kernel caps it at net.core.rmem_max
+SENDS_BETWEEN_READS = 32  # so that a burst's replies do not overflow the socket
 
 # Linux constants that Python lacks.
 _SO_ATTACH_FILTER, _SO_TIMESTAMPNS, _SO_MEMINFO = 26, 35, 55
@@ -26,35 +28,42 @@ _TIMESPEC = struct.Struct("ll")
 _ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
 
 
+def clock() -> float:
+    """The agent's clock. It is never stepped, and it runs on while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
 class Link:
     """`next_hop` gives the socket address that leads to a target."""
 
     def __init__(
-        self, sender: socket.socket, receiver: socket.socket, next_hop: Callable[[Address], Any]
+        self, sender: socket.socket, receiver: socket.socket, next_hop: Callable[[Address], bytes]
     ) -> None:
         sender.setblocking(False)
         receiver.setblocking(False)
         receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
         receiver.setsockopt(socket.SOL_SOCKET, _SO_TIMESTAMPNS, 1)
         self._sender, self.receiver, self._next_hop = sender, receiver, next_hop
-        self._fence = Fence(sender)
+        self.pacer = Pacer(sender.fileno(), SENDS_BETWEEN_READS)
         self._drops = 0
 
-    def send(self, packet: bytes, deadline: float) -> float | None:
-        """When the packet left, or None if it was too late."""
-        return self._fence.send(packet, self._next_hop(packet[24:40]), deadline)
+    def send(self, ticket: int, packet: bytes, at: float, deadline: float) -> None:
+        """The pacer will say how it went."""
+        self.pacer.add(ticket, packet, self._next_hop(packet[24:40]), at, deadline)
 
-    def receive(self) -> Iterator[tuple[bytes, float]]:
+    def receive(self) -> list[tuple[bytes, float]]:
         """Every waiting packet, with the time at which the kernel got it."""
-        while True:
-            try:
+        packets = []
+        # Stamps are wall time. Only their age is used, so a step spoils only those now waiting.
+        ahead_s = time.time_ns() / 1e9 - clock()
+        try:
+            while True:
                 packet, ancillary, _, _ = self.receiver.recvmsg(MAX_PACKET_BYTES, _ANCILLARY_BYTES)
-            except BlockingIOError:
-                return
-            # The stamp is wall time. Only its age is used, so a step can spoil one RTT at most.
-            seconds, nanoseconds = _TIMESPEC.unpack(ancillary[0][2])
-            age_ns = time.time_ns() - seconds * 1_000_000_000 - nanoseconds
-            yield packet, clock() - max(age_ns, 0) / 1e9
+                seconds, nanoseconds = _TIMESPEC.unpack(ancillary[0][2])
+                packets.append((packet, seconds + nanoseconds / 1e9 - ahead_s))
+        except BlockingIOError:
+            now = clock()
+        return [(packet, at if at < now else now) for packet, at in packets]
 
     def overflowed(self) -> bool:
         """Whether the kernel has dropped a packet for want of room since the last call."""
@@ -63,7 +72,7 @@ class Link:
         return self._drops != before
 
     def close(self) -> None:
-        self._fence.close()
+        self.pacer.close()
         self._sender.close()
         self.receiver.close()
 
@@ -81,7 +90,8 @@ def tunnel(gateway: str) -> Link:
         raise InputError(f"gateway {gateway}: {error.strerror}") from None
     sock = socket.socket(family, socket.SOCK_DGRAM)
     sock.bind((host, 0, *scope))
-    return Link(sock, sock, lambda _: to)
+    packed = socket_address(family, socket.inet_pton(family, str(to[0]).partition("%")[0]), *to[1:])
+    return Link(sock, sock, lambda _: packed)
 
 
 def raw(source: Address) -> Link:
@@ -100,7 +110,15 @@ def raw(source: Address) -> Link:
     pinned = ctypes.create_string_buffer(program)
     header = struct.pack("HP", len(program) // 8, ctypes.addressof(pinned))
     receiver.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, header)
-    return Link(sender, receiver, lambda target: (addresses.text(target), 0))
+    return Link(sender, receiver, partial(socket_address, socket.AF_INET6))
+
+
+def socket_address(family: int, host: bytes, port: Any = 0, flow: Any = 0, scope: Any = 0) -> bytes:
+    """A `struct sockaddr_in` or `sockaddr_in6`."""
+    head = struct.pack("H", family) + struct.pack("!H", port)
+    if family == socket.AF_INET:
+        return head + host + bytes(8)
+    return head + struct.pack("!I", flow) + host + struct.pack("I", scope)
 
 
 def _reply_filter(source: Address) -> bytes:

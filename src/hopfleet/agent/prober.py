@@ -49,7 +49,7 @@ class Prober:
         self._waiting: list[tuple[float, int, Flight]] = []
         self._timeouts: list[tuple[float, int, Flight]] = []
         self._remembered: deque[tuple[float, bytes]] = deque()
-        self._flights: dict[bytes, Flight | None] = {}  # by `_key`; None once it is answered
+        self._flights: dict[bytes, Flight | None] = {}  # by `_key`; None unless a reply is awaited
         self._deaf_at = -math.inf
         self._failing: dict[int, tuple[float, float]] = {}  # by errno: since when, and when last
 
@@ -84,13 +84,14 @@ class Prober:
                 heappush(waiting, (start, next(self._order), flight))
 
     def due(self, now: float) -> Flight | None:
-        """The next probe to send. Call `sent`, `missed` or `failed` before asking for another."""
+        """The next probe to send at `now`. Follow it with `sent`, `missed` or `failed`."""
         waiting = self._waiting
         while waiting and waiting[0][0] <= now:
             flight = heappop(waiting)[2]
             flight.tag = self._tag = self._tag % MAX_TAG + 1
-            flight.key = _key(flight.probe.target, flight.tag)
-            if now <= flight.deadline and flight.key not in self._flights:
+            key = _key(flight.probe.target, flight.tag)
+            if now <= flight.deadline and key not in self._flights:
+                flight.key, self._flights[key] = key, None
                 return flight
             self.missed(flight)
         return None
@@ -102,8 +103,7 @@ class Prober:
 
     def missed(self, flight: Flight) -> None:
         """A missed slot is lost. Catching up would bunch probes at the routers."""
-        self.counters["missed"] += 1
-        _report_silence(flight, Outcome.NOT_SENT)
+        self._give_up(flight, Outcome.NOT_SENT)
 
     def failed(self, flight: Flight, error: int, now: float) -> None:
         """The kernel refused the packet, with this errno."""
@@ -114,8 +114,7 @@ class Prober:
         if error in _CONGESTION or now < since + FLAP_S:
             self.missed(flight)
         else:
-            self.counters["missed"] += 1
-            _report_silence(flight, Outcome.UNSENDABLE, error)
+            self._give_up(flight, Outcome.UNSENDABLE, error)
 
     def receive(self, reply: Reply, at: float) -> None:
         flight = self._flights.get(key := _key(reply.target, reply.tag))
@@ -169,6 +168,11 @@ class Prober:
         forgotten = now - REMEMBER_S
         while remembered and remembered[0][0] < forgotten:
             del self._flights[remembered.popleft()[1]]
+
+    def _give_up(self, flight: Flight, outcome: Outcome, code: int = 0) -> None:
+        self.counters["missed"] += 1
+        self._flights.pop(flight.key, None)
+        _report_silence(flight, outcome, code)
 
     def _remember(self) -> Flight:
         """End the first wait. Of an answered probe only the key stays, so bursts cost little."""

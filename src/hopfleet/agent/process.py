@@ -9,7 +9,7 @@ from random import Random
 from typing import NoReturn
 
 from hopfleet.agent import links
-from hopfleet.agent.fence import clock
+from hopfleet.agent.links import clock
 from hopfleet.agent.receipts import ReceiptFile
 from hopfleet.agent.routes import Line, Routes
 from hopfleet.agent.sender import Sender
@@ -85,7 +85,7 @@ class _Agent:
             elif route != self._taken.get(session):
                 self._taken[session] = route
                 self.sender.courier.connect(session, partial(route[0].ask, shard), clock())
-        self.sender.arm()
+        self.sender.attend()
 
     def _keep_only(self, kept: int) -> None:
         for key in [key for key in self._sessions if key[0] != kept]:
@@ -102,6 +102,6 @@ class _Agent:
                     self._round = grant.round
                     self._keep_only(grant.round)
                     log.debug("in round %d: %s", grant.round, dict(self.sender.prober.counters))
-        self.sender.arm()
+        self.sender.attend()
         if saved and self._receipts:
             self._receipts.append(saved)

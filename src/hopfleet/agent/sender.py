@@ -1,6 +1,8 @@
 """A prober and its courier at work on a real link, in real time."""
 
 import asyncio
+import errno
+import itertools
 import logging
 import math
 import os
@@ -8,14 +10,13 @@ from collections.abc import Callable
 from random import Random
 
 from hopfleet.agent.courier import Courier
-from hopfleet.agent.fence import clock
-from hopfleet.agent.links import Link
+from hopfleet.agent.links import Link, clock
 from hopfleet.agent.prober import Flight, Prober
 from hopfleet.core.addresses import Address
 from hopfleet.packets.probes import KEY_BYTES, build
 from hopfleet.packets.replies import Reply, parse
 
-SENDS_BETWEEN_READS = 32  # so that a burst's replies do not overflow the socket
+GLANCE_S = 0.2  # at the pacer, for probes that nothing answers
 TIMER_S = 0.001  # the event loop's resolution
 
 log = logging.getLogger(__name__)
@@ -33,78 +34,87 @@ class Sender:
         self.courier = Courier(self.prober)
         self._source, self._link, self._flush = source, link, flush
         self._key = os.urandom(KEY_BYTES)  # so that replies to an earlier process are foreign
+        self._tickets = itertools.count()
+        self._paced: dict[int, Flight] = {}  # by ticket
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
-        self._unread = 0  # sends since the socket was last read
         self._watching = self._overflowed = False
-        self._errors: set[int | None] = set()
+        self._errors: set[int] = set()
+        self._loop.add_reader(link.pacer.bell, self._hear)
 
-    def arm(self) -> None:
-        """Wake for what is due next. Call after giving the prober or the courier work."""
-        if (at := min(self.prober.send_at, self.courier.due_at)) < self._timer_at:
-            if self._timer:
-                self._timer.cancel()
-            wait_s = max(math.ceil((at - clock()) / TIMER_S), 0) * TIMER_S
-            self._timer, self._timer_at = self._loop.call_later(wait_s, self._ring), at
-        if self._watching != (wanted := self.courier.listening or self._overflowed):
-            self._watching = wanted
-            if wanted:
-                self._loop.add_reader(self._link.receiver, self._hear)
-            else:
-                self._loop.remove_reader(self._link.receiver)
+    def attend(self) -> None:
+        """Call after giving the prober or the courier work."""
+        prober = self.prober
+        while (at := prober.send_at) < math.inf:
+            while flight := prober.due(at):
+                self._paced[ticket := next(self._tickets)] = flight
+                packet = build(self._source, self._key, flight.probe, flight.tag)
+                self._link.send(ticket, packet, at, flight.deadline)
+        if self.courier.is_ready(clock()):
+            self._hear()
+        else:
+            self._arm()
 
     def settle(self) -> None:
         """Bring every session's results up to date."""
-        now = clock()
-        self._read()
+        prober, now = self.prober, clock()
+        packets = self._link.receive()
+        for ticket, at, error in self._link.pacer.take():  # second, so that it covers every reply
+            if error:
+                self._fail(self._paced.pop(ticket), error, now)
+            else:
+                prober.sent(self._paced.pop(ticket), at)
+        for packet, at in packets:
+            reply = parse(packet, self._source, self._key)
+            if isinstance(reply, Reply):
+                prober.receive(reply, at)
+            else:
+                prober.counters[reply.value] += 1
         # However long we were paused, a reply that came by `now` was read or counted as lost.
-        if self.prober.timeout_at <= now and self._link.overflowed():
-            self.prober.deafened(clock())
+        if prober.timeout_at <= now and self._link.overflowed():
+            prober.deafened(clock())
             self._overflowed = True
-        self.prober.expire(now)
+        prober.expire(now)
 
     def close(self) -> None:
         if self._timer:
             self._timer.cancel()
-        self._loop.remove_reader(self._link.receiver)
+        self._loop.remove_reader(self._link.receiver.fileno())
+        self._loop.remove_reader(self._link.pacer.bell)
         self._link.close()
+
+    def _arm(self) -> None:
+        at, now = self.courier.due_at, clock()
+        if self._paced and self.courier.listening:
+            at = min(at, now + GLANCE_S)
+        if at != self._timer_at:
+            if self._timer:
+                self._timer.cancel()
+            self._timer_at = at
+            if at < math.inf:
+                self._timer = self._loop.call_later(at - now + TIMER_S, self._ring)
+        if self._watching != (wanted := self.courier.listening or self._overflowed):
+            self._watching = wanted
+            if wanted:
+                self._loop.add_reader(self._link.receiver.fileno(), self._hear)
+            else:
+                self._loop.remove_reader(self._link.receiver.fileno())
 
     def _ring(self) -> None:
         self._timer, self._timer_at = None, math.inf
-        while self._unread < SENDS_BETWEEN_READS and (flight := self.prober.due(clock())):
-            self._unread += 1
-            self._send(flight)
-        if self._unread >= SENDS_BETWEEN_READS or self.courier.is_ready(clock()):
-            self._hear()
-        else:
-            self.arm()
+        self._hear()
 
     def _hear(self) -> None:
         self.settle()
         self.courier.dispatch(clock())
         self._flush()
-        self.arm()
+        self._arm()
 
-    def _send(self, flight: Flight) -> None:
-        packet = build(self._source, self._key, flight.probe, flight.tag)
-        try:
-            sent_at = self._link.send(packet, flight.deadline)
-        except OSError as error:
-            if error.errno not in self._errors:
-                self._errors.add(error.errno)
-                log.warning("cannot send probes: %s", error)
-            return self.prober.failed(flight, error.errno or 0, clock())
-        if sent_at is None:
-            self.prober.missed(flight)
-        else:
-            self.prober.sent(flight, sent_at)
-
-    def _read(self) -> None:
-        self._unread = 0
-        for packet, at in self._link.receive():
-            reply = parse(packet, self._source, self._key)
-            if isinstance(reply, Reply):
-                self.prober.receive(reply, at)
-            else:
-                self.prober.counters[reply.value] += 1
+    def _fail(self, flight: Flight, error: int, now: float) -> None:
+        if error == errno.ETIME:
+            return self.prober.missed(flight)
+        if error not in self._errors:
+            self._errors.add(error)
+            log.warning("cannot send probes: %s", OSError(error, os.strerror(error)))
+        self.prober.failed(flight, error, now)

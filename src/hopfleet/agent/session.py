@@ -12,7 +12,7 @@ NO_EPOCH = -1
 
 FIRST_BEAT_S = 1.0  # until the shard has named its own
 SILENT_AFTER_S = 1.5  # beyond a beat, the shard may have a successor
-SOONEST = 0.75  # of a beat or a hold: an agent that is awake anyway asks a little early
+SOONEST = 0.75  # of a beat: an agent that is awake anyway asks a little early
 
 # First exchanges wait amid every other agent's handshake. Until this long after them, only a
 # good reading of the shard's clock is owned up to.

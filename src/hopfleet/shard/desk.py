@@ -80,7 +80,7 @@ class Desk:
         self._by_name = {v.name: seat for v, seat in zip(job.vantages, self._seats, strict=True)}
         self._shards = job.settings.shards
         self.beat_s = min(max(len(job.vantages) / SHARD_BEATS_PER_S, MIN_BEAT_S), MAX_BEAT_S)
-        self._hold_s = self._leases_per_s = 0.0
+        self._hold_s = self._report_s = self._leases_per_s = 0.0
         self._leases = 0  # since the last review
         self._due: dict[_Seat, float] = {}  # who gets a Grant, and the time that it has to spare
         self._expired: list[int] = []
@@ -214,7 +214,7 @@ class Desk:
 
     def _grant(self, session: _Session, now: float) -> Grant:
         ask = session.ask
-        times = session.heard_at, now, max(self._hold_s, LEAST_REPORT_S), self.beat_s
+        times = session.heard_at, now, self._report_s, self.beat_s
         return Grant(self.round, self.epoch, ask.session, session.serial, ask.clock, *times)
 
     def _hand_out(self, seat: _Seat, now: float) -> list[Probe]:
@@ -261,7 +261,11 @@ class Desk:
         weight = RATE_MEMORY_S + elapsed_s
         self._leases_per_s = (self._leases_per_s * RATE_MEMORY_S + self._leases) / weight
         self._leases = 0
-        self._hold_s = _hold_s(len(living), self._leases_per_s * self._shards)
+        # A message follows the last by the wait for a first lease, and then by the hold.
+        period_s = max(1 / AGENT_MESSAGES_PER_S, len(living) / FLEET_MESSAGES_PER_S)
+        gap_s = len(living) / max(self._leases_per_s * self._shards, 1.0)
+        self._hold_s = min(max(period_s - gap_s, 0.0), MAX_HOLD_S)
+        self._report_s = min(period_s, LEAST_REPORT_S + 2 * self._hold_s)
         # One agent's hiccup should not slow every trace, but a distant one must get its turn.
         delays = sorted([seat.delay_s for seat in living]) or [0.0]
         usual_s = delays[math.ceil(DELAY_QUANTILE * len(delays)) - 1]
@@ -277,12 +281,6 @@ class Desk:
             owed = idle and seat.session and seat.session.told < seat.session.saved
             if owed or now >= seat.sent_at + self.beat_s:
                 self._due.setdefault(seat, 0.0 if owed else BEAT_SPARE_S)
-
-
-def _hold_s(agents: int, leases_per_s: float) -> float:
-    """A message follows the last by the wait for a first lease, and then the hold."""
-    period_s = max(1 / AGENT_MESSAGES_PER_S, agents / FLEET_MESSAGES_PER_S)
-    return min(max(period_s - agents / max(leases_per_s, 1.0), 0.0), MAX_HOLD_S)
 
 
 def _least_transit_s(seat: _Seat) -> float:

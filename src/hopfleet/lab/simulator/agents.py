@@ -59,6 +59,7 @@ class AgentProcess(Process):
     def _accept(self, session: Session, grant: Grant) -> None:
         if saved := self._courier.accept(session, grant, self.clock()):
             self.receipts.extend([result.id for result in saved if is_hop(result)])
+        self._report()
         self._arm()
 
     def _arm(self) -> None:
@@ -70,18 +71,21 @@ class AgentProcess(Process):
             self.at(at, self._wake)
 
     def _wake(self) -> None:
-        now, inbox, prober, courier = self.clock(), self._inbox, self._prober, self._courier
-        if now < self._wake_at:  # an earlier wake took this one's place
+        if (now := self.clock()) < self._wake_at:  # an earlier wake took this one's place
             return
         self._send_due(now)
-        if courier.is_ready(now):
-            while inbox and inbox[0][0] <= now:
-                at, _, reply = heappop(inbox)
-                prober.receive(reply, at)
-            prober.expire(now)
-            courier.dispatch(now)
+        if self._courier.listening or now >= self._courier.due_at:
+            self._report()
         self._wake_at = math.inf
         self._arm()
+
+    def _report(self) -> None:
+        if self._courier.is_ready(now := self.clock()):
+            while self._inbox and self._inbox[0][0] <= now:
+                at, _, reply = heappop(self._inbox)
+                self._prober.receive(reply, at)
+            self._prober.expire(now)
+            self._courier.dispatch(now)
 
     def _send_due(self, now: float) -> None:
         prober, world = self._prober, self.world

@@ -1,0 +1,18 @@
+class Pacer:
+    """Sends packets from a thread of its own. Times are on CLOCK_BOOTTIME.
+
+    No packet leaves after its deadline, even if the process is paused just after it read the clock.
+    Delay after the system call has begun is not covered.
+    """
+
+    bell: int
+    """A file that is readable once a packet has failed, or `ring_after` can be taken."""
+
+    def __init__(self, socket: int, ring_after: int, /) -> None: ...
+    def add(self, ticket: int, packet: bytes, to: bytes, at: float, deadline: float, /) -> None:
+        """`to` is a `struct sockaddr`."""
+
+    def take(self) -> list[tuple[int, float, int]]:
+        """Each finished packet's ticket, when it left, and 0 or an errno: ETIME if too late."""
+
+    def close(self) -> None: ...
