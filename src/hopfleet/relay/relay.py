@@ -38,7 +38,7 @@ class _Trunk:
 
     def __init__(self, relay: "Relay", shard: int, address: str) -> None:
         hear = partial(relay._hear_grants, shard)
-        self.stream = Stream(TRUNK, Forwarded(relay.name, []), hear, relay._announce)
+        self.stream = Stream(TRUNK, Forwarded(relay.name, []), hear)
         self.outbox: Outbox[Ask] = Outbox(
             lambda each: self.stream.send(Forwarded(relay.name, each))
         )
@@ -67,6 +67,7 @@ class Relay:
                 with suppress(Unavailable):
                     if (found := self._find()) != self._found:
                         self._follow(found)
+                self._announce()
                 await asyncio.sleep(GLANCE_S)
 
     def _follow(self, found: Directory) -> None:
@@ -77,7 +78,6 @@ class Relay:
         for shard, address in enumerate(found.shards):
             if address and shard not in self._trunks:
                 self._trunks[shard] = _Trunk(self, shard, address)
-        self._announce()
 
     def _announce(self) -> None:
         answering = {shard for shard, trunk in self._trunks.items() if trunk.stream.answers}

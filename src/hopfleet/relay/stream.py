@@ -27,7 +27,7 @@ class Stream(Generic[Request, Reply]):
         method: Method[Request, Reply],
         ping: Request,
         hear: Callable[[Reply], None],
-        changed: Callable[[], None],
+        changed: Callable[[], None] = lambda: None,
     ) -> None:
         self.answers = False
         self.error: RpcError | None = None  # that ended the last connection
