@@ -2,62 +2,105 @@ import pytest
 
 from hopfleet.core.findings import Purpose
 from hopfleet.maps.estimate import wilson
-from hopfleet.maps.manifest import Interval
 from tests.support.maps import Sketch, path_of
 
+PREFIXES = 100
 
-@pytest.fixture
-def sketch():
-    """One vantage with whole paths to eight of ten prefixes."""
-    sketch = Sketch(10, vantages=1)
-    for prefix in range(8):
-        sketch.route(0, prefix, [1, 2, 10 + prefix])
+
+def routed(prefixes=PREFIXES, flows=4):
+    """One vantage with whole paths, on which several flows met each address."""
+    sketch = Sketch(PREFIXES, vantages=1)
+    for prefix in range(prefixes):
+        sketch.route(0, prefix, [1, 2, 1000 + prefix])
+        for flow in range(1, flows):
+            sketch.hop(0, prefix, 3, 1000 + prefix, flow=flow)
     return sketch
 
 
+def sample(sketch, prefix, *paths, flows=9):
+    for number, path in enumerate(paths * flows):
+        sketch.probe(0, prefix, [*path, None], purpose=Purpose.SAMPLE, flow=100 + number)
+    sketch.add("full_traces", 0, prefix, False)
+
+
+def estimate(sketch, directory):
+    return sketch.build(directory).manifest.estimate
+
+
 def test_the_interval_is_wilsons():
-    assert wilson(98, 100) == Interval(0.98, 0.93, 0.9945)
-    assert wilson(0, 10) == Interval(0, 0, 0.2775)
+    assert (wilson(98, 100).low, wilson(98, 100).high) == pytest.approx((0.93, 0.9945), abs=1e-4)
+    assert (wilson(0, 10).low, wilson(0, 10).high) == pytest.approx((0, 0.2775), abs=1e-4)
 
 
-def test_a_round_without_checks_claims_nothing(sketch, tmp_path):
-    assert sketch.build(tmp_path).manifest.estimate is None
+def test_a_round_without_a_sample_claims_nothing(tmp_path):
+    sketch = routed(1)
+    sketch.add("full_traces", 0, 0, True)
+    assert estimate(sketch, tmp_path) is None
 
 
-def test_accuracy_counts_unknown_paths_and_only_standing_checks(sketch, tmp_path):
-    sketch.add("checks", 0, 0, 0, False)
-    for prefix in range(4):
-        sketch.add("checks", 0, prefix, prefix, prefix != 3)
-    sketch.add("checks", 0, 5, 4, False)  # of a tree that the prefix has left
-    estimate = sketch.build(tmp_path).manifest.estimate
-    assert estimate.pairs == 4
-    assert estimate.path_accuracy.value == pytest.approx(3 / 4 * 8 / 10, abs=0.01)
-    assert estimate.link_coverage is None
+def test_paths_with_unknown_hops_are_wrong_without_a_probe(tmp_path):
+    sketch = routed(80)
+    for prefix in range(40):
+        sample(sketch, prefix, [1, 2, 1000 + prefix])
+    found = estimate(sketch, tmp_path)
+    assert found.pairs == 40
+    assert found.path_accuracy.value == pytest.approx(0.8, abs=0.01)
+    assert 0.7 < found.path_accuracy.low < found.path_accuracy.high < 0.82
 
 
-def test_a_withdrawn_silence_counts_as_unknown(tmp_path):
-    sketch = Sketch(2, vantages=1)
-    sketch.route(0, 0, [1, 2, 3])
-    sketch.approach(0, [1, None, 4])
-    sketch.link([1, None, 4])
-    sketch.onward(1, [4, 5])
-    sketch.add("crossings", 1, 0, 3, 4)
-    sketch.add("members", 1, 1)
-    sketch.hop(0, 1, 2, 6)
-    sketch.add("checks", 0, 0, 0, True)
-    estimate = sketch.build(tmp_path).manifest.estimate
-    assert estimate.path_accuracy.value == pytest.approx(0.5, abs=0.02)
+@pytest.mark.parametrize(
+    ("paths", "flows", "is_refuted"),
+    [
+        ([[1, 7, 1000]], 9, True),
+        ([[1, 2, 1000, 8]], 9, True),
+        ([[1, 2]], 9, True),
+        ([[1, 7, 1000]], 1, False),  # perhaps a branch that the path does not list
+        ([[1, 7, 1000], [1, 2, 1000]], 9, False),
+    ],
+)
+def test_a_path_is_refuted_by_enough_flows_that_miss_a_hop(tmp_path, paths, flows, is_refuted):
+    sketch = routed()
+    sample(sketch, 0, *paths, flows=flows)
+    sample(sketch, 1, [1, 2, 1001])
+    assert estimate(sketch, tmp_path).path_accuracy.value == (0.5 if is_refuted else 1)
 
 
-def test_coverage_is_that_of_rare_links_in_full_traces(sketch, tmp_path):
-    sketch.add("checks", 0, 0, 0, True)
-    sketch.link([3, 10])
-    for prefix, path in enumerate([[1, 2, 10], [1, 2, 11], [1, 2, 99], [1, None, 3, 13]]):
-        sketch.probe(0, prefix, path, purpose=Purpose.SAMPLE, flow=1)
-    sketch.hop(0, 4, 2, 2, purpose=Purpose.SAMPLE, flow=2)
-    sketch.hop(0, 4, 3, 14, purpose=Purpose.SAMPLE, flow=2)
+def test_a_listed_branch_that_no_flow_takes_refutes_a_path(tmp_path):
+    sketch = routed()
+    for prefix in 0, 1:
+        sketch.probe(0, prefix, [1, 7, 1000 + prefix], flow=9)
+    sample(sketch, 0, [1, 2, 1000])
+    sample(sketch, 1, [1, 2, 1001], [1, 7, 1001])
+    assert estimate(sketch, tmp_path).path_accuracy.value == 0.5
+
+
+def test_a_sample_that_could_refute_little_promises_little(tmp_path):
+    lows = []
+    for flows in 1, 9:
+        sketch = routed()
+        for prefix in range(30):
+            sample(sketch, prefix, [1, 2, 1000 + prefix], flows=flows)
+        lows.append(estimate(sketch, tmp_path / str(flows)).path_accuracy.low)
+    assert lows[0] == 0
+    assert lows[1] > 0.85
+
+
+def test_links_that_only_the_sample_crossed_lower_the_coverage_and_stay_out(tmp_path):
+    sketch = routed()
+    for prefix in range(40):
+        sample(sketch, prefix, [1, 2, (1000 if prefix % 2 else 2000) + prefix], flows=1)
     map_ = sketch.build(tmp_path)
     coverage = map_.manifest.estimate.link_coverage
-    # 3 > 13 is held only if 3 and 2, which both lead to 10, are one router.
-    assert (coverage.value, coverage.low) == (3 / 4, wilson(2, 4).low)
-    assert path_of(map_, 0, 2) == "1! 2! 12!"
+    assert coverage.low == pytest.approx(wilson(20, 40).low, abs=1e-4)
+    assert coverage.high == pytest.approx(101 / 121, abs=1e-4)
+    assert path_of(map_, 0, 2) == "1! 2! 1002!"
+
+
+def test_addresses_that_few_flows_met_stand_for_unfound_ones(tmp_path):
+    lows = []
+    for flows in 1, 4:
+        sketch = routed(flows=flows)
+        for prefix in range(PREFIXES):
+            sample(sketch, prefix, [1, 2, 1000 + prefix], flows=1)
+        lows.append(estimate(sketch, tmp_path / str(flows)).link_coverage.low)
+    assert lows[0] < 0.5 < 0.9 < lows[1]

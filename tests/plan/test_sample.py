@@ -39,6 +39,13 @@ def test_every_branch_is_listed_but_a_hot_router_answers_once():
     assert {flow.purpose for flow, _ in prober.sent} == {Purpose.SAMPLE}
 
 
+def test_a_hot_router_is_left_out_once_it_is_foreseen():
+    job = Sketch(10_000, vantages=1).job
+    prober = run(job, lambda _: "a hot b", range(10_000), heat=lambda at: at == address("hot"))
+    assert len(answers(prober, 2)) <= len(sample_of(job)) / 2
+    assert len({f.prefix for f, r in prober.sent if r.hop_limit == 3}) == len(sample_of(job))
+
+
 def test_a_loop_ends_the_trace():
     prober = run(Sketch(1).job, lambda _: "a " + "b c " * 30, [0])
     assert max(result.hop_limit for _, result in prober.sent) == 4

@@ -63,9 +63,9 @@ def build(
         }
         for name, table in tables.items():
             pq.write_table(table, out_dir / f"{name}.parquet", compression="zstd")
-        quality = estimate(index, len(job.vantages), found["checks"], tally.sample, book)
         write_limits(out_dir, found["limits"])
         missing = find_missing(index, job.vantages, tally.probes, tally.answers, cancelled)
+        quality = estimate(index, len(job.vantages), found, tally, missing, book)
         stored.result()
         checksum = write_checksums(out_dir, pool)
     manifest = Manifest(

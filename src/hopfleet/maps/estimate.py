@@ -1,95 +1,141 @@
-"""The map's estimate of its own quality, from the sample that planner/sample.py measured."""
+"""The map's estimate of its own quality. journal/self-estimate.md has the reasons."""
 
 import math
-from collections import Counter
-from itertools import groupby
-from operator import itemgetter
 
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import replace
 
-from hopfleet.core.probes import Outcome
+from hopfleet.core.findings import Ending, Findings
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import distinct, last_rows, to_numpy
+from hopfleet.maps.arrays import NONE, Array, distinct, find, to_numpy
 from hopfleet.maps.compact import AddressBook
-from hopfleet.maps.manifest import Estimate, Interval
+from hopfleet.maps.hops import Tally, answers_of, flow_hashes
+from hopfleet.maps.labels import is_traced
+from hopfleet.maps.manifest import Estimate, Interval, Missing
 from hopfleet.maps.paths import infer
-from hopfleet.maps.walk import is_complete
+from hopfleet.maps.sightings import NO_HOP, Answers, link_of, sight
+from hopfleet.maps.trials import Claims, Probes, claims_of
+from hopfleet.maps.walk import WIDTH, is_complete
+from hopfleet.topology import rules
 
 PAIRS_WALKED = 10_000  # to find the share of paths without an unknown hop
 Z_95 = 1.96
 
+# An address that so few flows met was found by luck, and stands for others that were not found:
+# for up to twice as many in the rounds that were audited.
+FEW_FLOWS, MOST_UNFOUND_PER_LUCKY = 3, 2.5
 
-def wilson(hits: int, trials: int, scale: float = 1.0) -> Interval:
-    """Wilson's score interval, which unlike the normal one holds near 100%."""
+
+def wilson(hits: float, trials: int) -> Interval:
+    """Wilson's score interval, which unlike the normal one holds near 0 and 100%."""
     share, spread = hits / trials, Z_95**2 / trials
     centre = (share + spread / 2) / (1 + spread)
     half = math.sqrt(spread * (share * (1 - share) + spread / 4)) / (1 + spread)
-    return Interval(
-        *(round(scale * value, 4) for value in (share, max(centre - half, 0), centre + half))
-    )
+    return Interval(share, centre - half, centre + half)
 
 
 def estimate(
-    index: ix.Index, vantage_count: int, checks: pa.Table, sample: pa.Table, book: AddressBook
+    index: ix.Index,
+    vantage_count: int,
+    found: Findings,
+    tally: Tally,
+    missing: Missing,
+    book: AddressBook,
 ) -> Estimate | None:
-    """None when the round checked no path."""
-    vantage, prefix, tree, right = (to_numpy(column) for column in checks.columns)
-    # A check of a tree that the prefix later left says nothing about the map.
-    rows = np.flatnonzero(index.prefixes.tree[prefix] == tree)
-    rows = rows[last_rows(ix.pair_key(prefix[rows], vantage[rows]))]
-    rows = rows[is_complete(infer(index, vantage[rows], prefix[rows]).cells)]
-    if not len(rows):
+    """None if the round traced no pair of its sample."""
+    traces, checks = found["full_traces"], found["checks"]
+    sampled = traces.filter(~to_numpy(traces["watched"])), checks
+    pairs = distinct(np.concatenate(list(map(_pair_keys, sampled))))
+    if not len(pairs):
         return None
-    # Only whole paths can be checked. How many are whole takes no probes to find out.
-    random = np.random.default_rng(0)
-    drawn = (
-        random.integers(n, size=PAIRS_WALKED) for n in (vantage_count, len(index.prefixes.key))
-    )
-    whole = float(is_complete(infer(index, *drawn).cells).mean())
+    pair = find(pairs, _pair_keys(tally.sample))
+    sample, pair = tally.sample.filter(pair != NONE), pair[pair != NONE]
+    responder = book.ids(sample["responder"])
+    answers = answers_of(sample, responder, flow_hashes(sample))
+
+    vantages, prefixes = ix.low(pairs), ix.high(pairs)
+    paths = infer(index, vantages, prefixes)
+    is_hop = rules.is_hop(*(to_numpy(sample[c]) for c in ("outcome", "code", "quoted_hop_limit")))
+    # Some routers answer from the probe's target, which differs from flow to flow.
+    own = find(book.address, index.prefixes.address[prefixes])[pair]
+    responder = np.where(is_hop & (answers.responder == NO_HOP), own, responder)
+    probes = Probes(pair * WIDTH + answers.hop - 1, responder, is_hop & ~answers.expired)
+    claims = claims_of(index, vantages, prefixes, paths, probes)
+
+    endings = index.prefixes.ending
+    reached = is_traced(endings).sum() / max((endings != Ending.BLOCKED).sum(), 1)
+    reached *= 1 - len(missing.vantages) / vantage_count
     return Estimate(
-        pairs=len(rows),
-        path_accuracy=wilson(int(right[rows].sum()), len(rows), whole),
-        link_coverage=_link_coverage(index, _rare_links(index, sample, book)),
+        pairs=len(pairs),
+        path_accuracy=_path_accuracy(
+            _whole_paths(index, vantage_count), claims, is_complete(paths.cells)
+        ),
+        link_coverage=_link_coverage(index, tally.habits.met, answers, pair, reached),
     )
 
 
-def _rare_links(index: ix.Index, sample: pa.Table, book: AddressBook) -> list[tuple[int, int]]:
-    """The (router, next interface) of the links whose far end just one full trace met.
+def _pair_keys(table: pa.Table) -> Array:
+    return ix.pair_key(to_numpy(table["prefix"]), to_numpy(table["vantage"]))
 
-    Random traces mostly cross busy links, which no map misses. The rare ones stand for the rest.
+
+def _rounded(*shares: float) -> Interval:
+    value, low, high = (round(min(max(float(share), 0), 1), 4) for share in shares)
+    return Interval(min(max(value, low), high), low, high)
+
+
+def _whole_paths(index: ix.Index, vantage_count: int) -> Interval:
+    """Only whole paths can be right, and how many are takes no probes to find out."""
+    random, counts = np.random.default_rng(0), (vantage_count, len(index.prefixes.key))
+    cells = infer(index, *(random.integers(n, size=PAIRS_WALKED) for n in counts)).cells
+    return wilson(is_complete(cells).sum(), PAIRS_WALKED)
+
+
+def _path_accuracy(whole: Interval, claims: Claims, is_whole: Array) -> Interval:
+    """The sample can refute only some claims, and now and then refutes a true one. The low end
+    supposes that the others are wrong as often. The high end excuses all that chance could."""
+    if not (count := int(is_whole.sum())):
+        return _rounded(whole.value, 0, whole.high)
+    counted = is_whole[claims.path]
+    tested = counted & (claims.unseen_odds < rules.MISSED_BRANCH)
+    refuted = wilson(len(distinct(claims.path[tested & ~claims.seen])), count)
+    # A wrong branch makes two false claims or more: where it leaves, and where it comes back.
+    power = 1 - (1 - max(tested.sum(), 1) / counted.sum()) ** 2
+    by_chance = claims.unseen_odds[tested].sum() / count
+    return _rounded(
+        whole.value * (1 - refuted.value),
+        whole.low * (1 - refuted.high / power),
+        whole.high * (1 - max(refuted.low - by_chance, 0)),
+    )
+
+
+def _link_coverage(
+    index: ix.Index, met: Array, sample: Answers, pair: Array, reached: float
+) -> Interval | None:
+    """Random traces miss the same rare links as the map, so they cannot bound it alone. The low
+    end is the lower of theirs and of the one that the map's own lucky finds suggest.
+
+    `met` has an address for each flow that met it, and `reached` is the share of the pairs that
+    no outage kept the round from.
     """
-    columns = book.columns(sample.select(["prefix", "vantage", "flow", "hop_limit", "responder"]))
-    exceeded = to_numpy(sample["outcome"]) == Outcome.TIME_EXCEEDED
-    results = sorted(zip(*(each.tolist() for each in (*columns.values(), exceeded)), strict=True))
-    router = index.addresses.router
-    links: list[tuple[int, int]] = []
-    for _, rows in groupby(results, itemgetter(0, 1, 2)):
-        flow = [row[3:] for row in rows]
-        # A flow that begins midway was picked for following the map.
-        if flow[0][0] == 1:
-            hops = {hop: at for hop, at, is_router in flow if is_router and book.is_identity[at]}
-            links += {
-                (int(router[hops[hop - 1]]), far)
-                for hop, far in hops.items()
-                if hop - 1 in hops and router[hops[hop - 1]] != router[far]
-            }
-    met = Counter(far for _, far in links)
-    return [(near, far) for near, far in links if met[far] == 1]
-
-
-def _link_coverage(index: ix.Index, links: list[tuple[int, int]]) -> Interval | None:
-    """The map may hold a link under an unconfirmed alias of its near end.
-
-    Routers that share a successor are taken for one, except in the interval's low end.
-    """
-    if not links:
+    links = index.links
+    held = (links.gap == 0) & (links.doubt <= ix.PER_PACKET)
+    if not (size := len(distinct(links.far[held]))):  # most interfaces end one link
         return None
-    table = index.links
-    plain = (table.doubt == 0) & (table.gap == 0)
-    near, far = index.addresses.router[table.near[plain]], table.far[plain]
-    forward, backward = distinct(ix.pair_key(near, far)), distinct(ix.pair_key(far, near))
-    surely = sum(router in ix.partners(backward, address) for router, address in links)
-    likely = sum(ix.joins(forward, backward, router, address) for router, address in links)
-    return replace(wilson(likely, len(links)), low=wilson(surely, len(links)).low)
+    flows = np.bincount(met, minlength=len(index.addresses.address))
+    lucky = np.count_nonzero((flows > 0) & (flows <= FEW_FLOWS))
+    unfound = MOST_UNFOUND_PER_LUCKY * (lucky + Z_95 * math.sqrt(lucky) + Z_95**2)
+    low = size / (size + float(unfound))
+
+    router, heard = index.addresses.router, sample.responder >= 0
+    pairs_met = np.bincount(
+        ix.low(distinct(ix.pair_key(pair[heard], sample.responder[heard]))), minlength=len(flows)
+    )
+    near, far, gap = link_of(sight(sample)[0].key)
+    rare = (gap == 0) & (pairs_met[far] == 1)
+    if crossed := distinct(ix.pair_key(router[near[rare]], far[rare])).tolist():
+        ends = router[links.near[held]], links.far[held]
+        forward, backward = distinct(ix.pair_key(*ends)), distinct(ix.pair_key(*ends[::-1]))
+        hits = sum(ix.joins(forward, backward, *divmod(link, 1 << 32)) for link in crossed)
+        low = min(low, wilson(hits, len(crossed)).low)
+    unheard = np.count_nonzero(flows[distinct(far[gap == 0])] == 0)
+    return _rounded(size / (size + lucky), low * reached, size / (size + unheard))

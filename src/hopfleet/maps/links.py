@@ -24,7 +24,7 @@ def judge(
     by a per-packet balancer only if both its ends change."""
     seen, noted, noted_doubt = _with_verdicts(sightings, verdicts, book)
     near, far, gap = link_of(seen.key)
-    wavering, asked_again, lost, quoting = (np.bincount(a, minlength=len(book)) for a in habits)
+    wavering, asked_again, lost, quoting = (np.bincount(a, minlength=len(book)) for a in habits[1:])
     named = book.is_identity[near] & book.is_identity[far]
     wavers = (wavering[near] > 0) | (wavering[far] > 0)
     scrambled = seen.scrambled | noted_doubt

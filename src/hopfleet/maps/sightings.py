@@ -34,6 +34,7 @@ class Sightings(NamedTuple):
 class Habits(NamedTuple):
     """Addresses, each as often as it was seen so."""
 
+    met: Array  # once for each flow and hop
     wavering: Array  # another one answered the same probe
     asked_again: Array
     lost: Array  # the same probe also went unanswered
@@ -151,6 +152,7 @@ class _Hops:
         wavers = self.responders[self.reply_hop] > 1
         lost = self.unanswered[self.reply_hop] * (is_router & ~wavers)
         return Habits(
+            met=self.responder[is_router],
             wavering=self.responder[is_router & wavers],
             asked_again=self.responder.repeat(lost + (self.times - 1) * is_router),
             lost=self.responder.repeat(lost),

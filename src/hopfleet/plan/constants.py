@@ -35,12 +35,12 @@ MOST_FORESEEN = 8  # routers in a footprint; the budget keeps a reserve for rare
 
 # The sample
 
-SAMPLE_SCALE, LARGEST_SAMPLE = 1.25, 1_000  # pairs: times the root of the targets; 2 points wide
+SAMPLE_SCALE, LARGEST_SAMPLE = 2, 1_500  # pairs: so many times the root of the targets, at most
 SAMPLE_TURNS, FEWEST_SAMPLED_AT_ONCE = 2, 64  # a pair takes 10 to 20 s, and must not be the tail
 SAMPLE_LOOK = 4  # silent hops that end a sampled path
 SAMPLE_WAVE = 8  # flows at once, which no bucket minds
 MOST_SAMPLED_FLOWS = 64  # at one hop; enough for 11 branches
-SAMPLED_HEAT = 0.25  # above this a router answers one flow of a pair, and its branches go unchecked
+SAMPLED_HEAT = 0.25  # a router above this is left out where it is foreseen, and else asked once
 
 # Heat
 

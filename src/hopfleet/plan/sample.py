@@ -73,6 +73,9 @@ class Sample:
         for hop in range(1, constants.LONGEST_PATH + 1):
             before: Hashable = last_responder or first.vantage, hop - last_hop
             footprint = _shares(self._after[before])
+            if not is_watched and footprint and self._is_hot(footprint[0][0]):
+                last_hop, last_responder = hop, footprint[0][0]
+                continue
             results = await self._ask([first], hop, footprint, before)
             if hop == last_hop + 1:
                 for _ in range(rules.SILENCES - 1 if is_watched else 1):
@@ -94,17 +97,20 @@ class Sample:
         self, flows: list[Flow], hop: int, results: list[Result], before: Hashable
     ) -> list[Result]:
         """More flows at this hop, until a further branch is unlikely or a hot router answers."""
-        first, heat = flows[0], self._prober.heat
+        first = flows[0]
         while True:
             seen = Counter(map(_spender, results))
             wanted = min(rules.flows_needed(len(seen)), constants.MOST_SAMPLED_FLOWS)
-            if len(results) >= wanted or any(a and heat(a) > constants.SAMPLED_HEAT for a in seen):
+            if len(results) >= wanted or any(map(self._is_hot, seen)):
                 return results
             wanted = min(wanted, len(results) + constants.SAMPLE_WAVE)
             while len(flows) < wanted:
                 flows.append(self._flows.draw(first.vantage, first.prefix, first.rank))
                 flows[-1].purpose = Purpose.SAMPLE
             results += await self._ask(flows[len(results) : wanted], hop, _shares(seen), before)
+
+    def _is_hot(self, address: Address | None) -> bool:
+        return address is not None and self._prober.heat(address) > constants.SAMPLED_HEAT
 
     async def _ask(
         self, flows: list[Flow], hop: int, footprint: Footprint, before: Hashable

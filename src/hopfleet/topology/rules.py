@@ -22,7 +22,7 @@ LOPSIDED = 4  # lets a hot end give only 1 and 4 of those
 # Unanswered probes that make a hop silent. It is suspect where a router is known to answer.
 SILENCES, SUSPECT_SILENCES = 4, 10
 
-MISSED_BRANCH = 0.05  # the chance that `flows_needed` leaves
+MISSED_BRANCH = 0.005  # the chance that `flows_needed` leaves
 
 LIMITED_SHARE = 0.1  # of the replies; a network that loses more is out of order
 
