@@ -1,41 +1,25 @@
 """Compare a map's estimate of its own quality with the audit, in the simulator.
 
-    python -m bench.estimate --size medium --seeds 11 12 --set core_routers=20
-    python -m bench.estimate --size small --pairs 1000 --careless
-
-`--careless` degrades the inference: prefixes behind one last hop share a tree unchecked, and one
-in ten joins a tree picked at random.
+python -m bench.estimate --size medium --profile plain operators --seeds 11 12 --jobs 4
 """
 
 import argparse
-import random
 import tempfile
 from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from itertools import product
 from pathlib import Path
-from unittest.mock import patch
 
 import pyarrow.parquet as pq
 
 from hopfleet.core.addresses import parse
 from hopfleet.core.job import Settings
-from hopfleet.lab.emulator import SIZES, Network, generate
+from hopfleet.lab.audit.score import Ratio
+from hopfleet.lab.emulator import SIZES, Network
+from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.manifest import Interval
-from hopfleet.planner import sample, sites
-from hopfleet.planner.forest import Forest
-from hopfleet.planner.tree import Tree
-
-
-def be_careless() -> None:
-    join, rng = Forest.join, random.Random(0)
-
-    def join_any(self: Forest, prefix: int, tree: Tree) -> None:
-        if prefix != tree.prefix and rng.random() < 0.1:
-            tree = rng.choice(list(self.trees.values()))
-        join(self, prefix, tree)
-
-    patch.object(Forest, "join", join_any).start()
-    patch.object(sites, "SITE_TRUST", 0).start()
 
 
 def costs(network: Network, map_dir: Path) -> tuple[float, float]:
@@ -51,41 +35,43 @@ def costs(network: Network, map_dir: Path) -> tuple[float, float]:
     return sampled.total() / len(hops), sampled[hottest] / replies[hottest]
 
 
-def percent(interval: Interval | None) -> str:
-    return f"{interval.value:.1%} ({interval.low:.1%} to {interval.high:.1%})" if interval else "-"
+def verdict(claim: Interval | None, truth: Ratio) -> str:
+    if claim is None:
+        return "no claim"
+    holds = "holds" if claim.low <= truth.share <= claim.high else "MISSES"
+    return f"{claim.low:.1%} to {claim.high:.1%} {holds} {truth.share:.1%}"
+
+
+def measure(options: argparse.Namespace, case: tuple[str, int]) -> str:
+    profile, seed = case
+    network = Profile.named(profile, SIZES[options.size], options.set).network(seed)
+    job = network.job(settings=Settings(shards=options.shards, seed=seed))
+    with tempfile.TemporaryDirectory() as folder:
+        run = simulate(network, job, Path(folder), seed=seed)
+        (cost, hot_cost), score = costs(network, run.map_dir), run.score
+    estimate = run.manifest.estimate
+    assert estimate
+    return (
+        f"{profile} {seed}: paths {verdict(estimate.path_accuracy, score.paths.accuracy)}; "
+        f"links {verdict(estimate.link_coverage, score.links.recall)}; "
+        f"{estimate.pairs} pairs, {cost:.1%} of probes, {hot_cost:.1%} at the hottest router; "
+        f"false links {score.links.false}, gaps {score.links.false_gaps}, "
+        f"silent hops {score.paths.false_silent}"
+    )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--size", choices=SIZES, default="small")
+    parser.add_argument("--profile", nargs="+", default=["plain"])
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
     parser.add_argument("--shards", type=int, default=1)
-    parser.add_argument("--pairs", type=int, help="sample this many, whatever it costs")
-    parser.add_argument("--rough", action="store_true")
-    parser.add_argument("--careless", action="store_true")
+    parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()
-    if options.pairs is not None:
-        patch.multiple(sample, MOST_PAIRS=options.pairs, PREFIXES_PER_PAIR=1).start()
-    if options.careless:
-        be_careless()
-    for seed in options.seeds:
-        shape = SIZES[options.size].changed(options.set)
-        network = generate(shape.rough() if options.rough else shape, seed)
-        job = network.job(settings=Settings(shards=options.shards))
-        with tempfile.TemporaryDirectory() as folder:
-            run = simulate(network, job, Path(folder), seed=seed)
-            cost, hot_cost = costs(network, run.map_dir)
-            print(f"seed {seed}: {run.round_s:.0f} s, {run.score.load.overruns} overruns", end="")
-            if estimate := run.manifest.estimate:
-                print(
-                    f"; {estimate.pairs} pairs, {cost:.1%} of probes"
-                    f", {hot_cost:.1%} at the hottest router"
-                    f"; paths {percent(estimate.path_accuracy)}, audit {run.score.paths.accuracy}"
-                    f"; links {percent(estimate.link_coverage)}, audit {run.score.links.recall}",
-                    end="",
-                )
-            print(flush=True)
+    with ProcessPoolExecutor(options.jobs) as pool:
+        for line in pool.map(partial(measure, options), product(options.profile, options.seeds)):
+            print(line, flush=True)
 
 
 if __name__ == "__main__":
