@@ -37,7 +37,7 @@ typedef struct { PyObject_HEAD PyObject *slots; Claim **sent; double lead_s, que
 typedef struct {
     PyObject_HEAD
     PyObject *interfaces, *pools, *bunches, *hops, *gates, *to_serve, *to_review, *strays, *watched;
-    double unseen, unseen_price, memory_s, least_doubt, most_unforeseen, until, replies, answering;
+    double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, until, replies, answering;
     long long serial;
 } Clerk;
 
@@ -319,7 +319,8 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     }
     for (int i = 0; i < o->pooled; i++) {
         Account *pool = o->pools[i];
-        double unseen = clerk->unseen / (recent_trials(clerk, pool, now) + clerk->unseen);
+        double unseen = i ? clerk->unseen : clerk->narrow_unseen;
+        unseen /= recent_trials(clerk, pool, now) + unseen;
         /* Like probes may all be wrong at once, so a little doubt weighs more in the narrowest. */
         double chance = clerk->unseen_price * unseen * (i ? doubts[i] : sqrt(doubts[i]));
         if (pool->left_out) chance += doubts[i] * pool->left_out / pool->trials;
@@ -590,7 +591,7 @@ TYPE(Client, client_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s), N
      FLAG(Client, gone));
 TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools), OBJECT(Clerk, bunches), OBJECT(Clerk, gates),
      OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, strays), OBJECT(Clerk, watched),
-     OBJECT(Clerk, hops), NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen), NUMBER(Clerk, unseen_price), NUMBER(Clerk, memory_s), NUMBER(Clerk, least_doubt),
+     OBJECT(Clerk, hops), NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen), NUMBER(Clerk, narrow_unseen), NUMBER(Clerk, unseen_price), NUMBER(Clerk, memory_s), NUMBER(Clerk, least_doubt),
      NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, until));
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL, -1};

@@ -62,6 +62,7 @@ class Clerk:
     answering: float  # interfaces
     gates: Callable[[Any, Claim], list[Account]]  # further accounts to charge beside a router
     unseen: float
+    narrow_unseen: float
     unseen_price: float
     memory_s: float
     least_doubt: float

@@ -60,7 +60,7 @@ class Calendar:
         clerk.bunches = [Account() for _ in range(BUNCHES)]
         clerk.gates = self._gates
         clerk.unseen, clerk.memory_s = pools.UNSEEN, pools.MEMORY_S
-        clerk.least_doubt = pools.LEAST_DOUBT
+        clerk.narrow_unseen, clerk.least_doubt = pools.NARROW_UNSEEN, pools.LEAST_DOUBT
         clerk.to_serve, clerk.to_review, clerk.strays, clerk.watched = [], [], [], []
         self._pace_clerk(job)
 

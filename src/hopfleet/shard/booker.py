@@ -18,7 +18,7 @@ class Booker:
 
     def __init__(self, shard: int, epoch: int) -> None:
         self.answers: list[Answer] = []
-        self.misses: list[Miss] = []
+        self._misses: list[Miss] = []
         self.wavering: list[Address] = []
         self.siblings: list[tuple[Address, Address]] = []
         self.lead_s = 0.0  # the recent peak of the time that Slots took to come
@@ -34,6 +34,10 @@ class Booker:
     def is_ready(self) -> bool:
         return self._open is None and self._serial >= READINGS
 
+    def miss(self, router: Address, refused: bool | None, slot: float) -> None:
+        if self.offset_s is not None:
+            self._misses.append((router, refused, slot - self.offset_s))
+
     def ask(self, claims: list[Claim], notice_s: float, now: float, eager: bool) -> Booking | None:
         """The Booking to send, if one is due. Give `claims` only while `is_ready`."""
         if self._open is None:
@@ -45,9 +49,9 @@ class Booker:
             leads = self.lead_s, self.lead_s + self._gap_s + notice_s
             head = self._shard, self._epoch, self._calendar, self._serial
             answers = self.answers[:MOST_ROWS]
-            self._open = Booking(*head, *leads, claims, answers, self.misses)
+            self._open = Booking(*head, *leads, claims, answers, self._misses)
             self._open.wavering, self._open.siblings = self.wavering, self.siblings
-            self.misses, self.wavering, self.siblings = [], [], []
+            self._misses, self.wavering, self.siblings = [], [], []
             del self.answers[:MOST_ROWS]
         del self.answers[:-MOST_UNTOLD]
         return self._open

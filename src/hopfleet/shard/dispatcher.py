@@ -7,7 +7,6 @@ from collections.abc import Hashable, Iterable, Sequence
 
 import msgspec
 
-from hopfleet.core.addresses import Address
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.bookings import (
     ALIAS,
@@ -28,42 +27,12 @@ from hopfleet.shard.booker import MOST_ROWS, Booker
 from hopfleet.shard.desk import Desk
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.notebook import Notebook
+from hopfleet.shard.requests import Request, bunch
+from hopfleet.shard.witness import Witness
 
 GRACE_S = 10.0  # that a probe waits for an absent agent
-# A router that cannot reach a neighbour says so after 3 s (RFC 4861). Until then, silence does not
-# show that a probe cost nothing.
-LATE_S = 3.3
-LATE_MEMORY_S = 20.0
-SURE = 0.85  # the silence of such a probe is a sign of a limit, if probes like it were answered
-
-NAMELESS = bytes(16)  # all routers that answer from the probe's own target, which share a budget
-
-ERRORS = frozenset({Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG})
 
 _encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
-
-
-class Request(Future[Result | None]):
-    __slots__ = (
-        "claim",
-        "flags",
-        "flow",
-        "footprint",
-        "hop_limit",
-        "pools",
-        "slot",
-        "told",
-        "wait_s",
-    )
-    flow: Flow
-    hop_limit: int
-    wait_s: float
-    flags: int
-    pools: Pools
-    footprint: Chances
-    claim: int
-    slot: float
-    told: bool  # the calendar has heard how it ended
 
 
 class Dispatcher:
@@ -82,11 +51,7 @@ class Dispatcher:
         self._unclaimed: deque[Request] = deque()
         self._claimed: dict[int, Request] = {}
         self._leased: dict[int, Request] = {}
-        self._silent: deque[Request] = deque()  # until LATE_S has passed
-        self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
-        self._last_met: dict[bytes | int, Address] = {}  # by `like`
-        self._first_met: dict[int, Address] = {}  # by bunch
-        self._forget_at = now
+        self._witness = Witness(self.booker, self.gauges, now)
         self._absent_since = dict.fromkeys(range(len(job.vantages)), now)
         self._held: defaultdict[int, list[Request]] = defaultdict(list)
         self._sleepers: list[tuple[float, int, Future[None]]] = []
@@ -146,15 +111,7 @@ class Dispatcher:
             self._unclaimed += self._held.pop(vantage)
         while self._sleepers and self._sleepers[0][0] <= now:
             self.tasks.resolve(heapq.heappop(self._sleepers)[2], None)
-        while self._silent and self._silent[0].slot < now - LATE_S:
-            if not (request := self._silent.popleft()).told:
-                self._tell_silence(request)
-        if now >= self._forget_at:
-            self._forget_at = now + LATE_MEMORY_S
-            self._unanswered = ({}, self._unanswered[0])
-            self._first_met.clear()
-            self._last_met.clear()
-            self.gauges.fade()
+        self._witness.tick(now)
 
     def booking(self, now: float, may_claim: bool) -> Booking | None:
         claims = self._claims(now) if may_claim and self.booker.is_ready else []
@@ -182,7 +139,8 @@ class Dispatcher:
         for result in results:
             outcome = result.outcome
             if outcome is Outcome.LATE:
-                self._settle_late(result)
+                self.desk.counters["late_errors"] += 1
+                self._witness.take_late(result)
                 continue
             request = self._leased.pop(result.id, None)
             if outcome is Outcome.NOT_SENT:
@@ -194,7 +152,9 @@ class Dispatcher:
                 if request:
                     self.tasks.resolve(request, None)
             elif request:
-                self._settle(request, result)
+                self._witness.take(request, result, self.now)
+                request.flow.results[result.hop_limit] = result
+                self.tasks.resolve(request, result)
                 self._record(vantage, request.flow.prefix, request.flow.purpose, result)
             else:  # leased by an earlier owner, or given up on; the agent will be told it is saved
                 self._record(vantage, NO_PREFIX, None if result.live else Purpose.MAP, result)
@@ -215,7 +175,7 @@ class Dispatcher:
                 request.claim = claim = next(self._order)
                 self._claimed[claim] = request
                 hop = request.hop_limit
-                order = claim, vantage, hop, request.flags, _bunch(flow), flow.rank
+                order = claim, vantage, hop, request.flags, bunch(flow), flow.rank
                 timing = desk.notice_s(vantage), delay_s(flow, hop, footprint)
                 claims.append((*order, *timing, request.pools, footprint))
             elif request.flags & ALIAS or self._is_lost(vantage):
@@ -224,65 +184,6 @@ class Dispatcher:
                 self._held[vantage].append(request)
         return claims
 
-    def _settle(self, request: Request, result: Result) -> None:
-        flow, request.told = request.flow, False
-        before = flow.results.get(result.hop_limit)
-        flow.results[result.hop_limit] = result
-        router = _spender(flow, result)
-        self.gauges.take(flow, result, router, self.now)
-        if result.outcome is Outcome.UNANSWERED:
-            self._unanswered[0][result.id] = request
-            self._silent.append(request)
-            if before and request.pools:
-                self._miss(request, before)
-        else:
-            self._tell(request, router, result.outcome is Outcome.UNREACHABLE)
-            if router and not request.flags & ALIAS:
-                self._last_met[request.pools[0]] = router
-                other = self._first_met.setdefault(_bunch(flow) + result.hop_limit, router)
-                if not self.gauges.are_one(router, other):
-                    self.booker.siblings.append((router, other))
-            if before and (earlier := self._forget(before)):
-                self._miss(earlier, result)
-            elif before and before.responder and before.responder != result.responder:
-                self.booker.wavering += filter(None, (router, _spender(flow, before)))
-        self.tasks.resolve(request, result)
-
-    def _settle_late(self, result: Result) -> None:
-        self.desk.counters["late_errors"] += 1
-        self.gauges.take_late(result)
-        if (request := self._forget(result)) and (router := _spender(request.flow, result)):
-            self.gauges.count(router, request.flow.vantage)
-            self._tell(request, router, result.quoted_hop_limit > 1 or result.code != 0)
-
-    def _forget(self, result: Result) -> Request | None:
-        """The request, if it went unanswered."""
-        newer, older = self._unanswered
-        return newer.pop(result.id, None) or older.pop(result.id, None)
-
-    def _miss(self, request: Request, twin: Result) -> None:
-        """A probe drew nothing, although it waited as long as its twin's answer took."""
-        waited_s = max(request.wait_s, self.gauges.wait_s)
-        if (router := _spender(request.flow, twin)) and twin.rtt_ms < 1000 * waited_s:
-            refused, slot = twin.outcome is Outcome.UNREACHABLE, self._on_calendar(request.slot)
-            self.booker.misses.append((router, refused, slot))
-
-    def _tell_silence(self, request: Request) -> None:
-        self._tell(request, None, False)
-        if request.flags & ALIAS or self.gauges.heard_at[request.flow.vantage] < request.slot:
-            return
-        for address, chance in request.footprint:
-            if address and chance >= SURE and self._last_met.get(request.pools[0]) == address:
-                self.booker.misses.append((address, None, self._on_calendar(request.slot)))
-
-    def _tell(self, request: Request, router: Address | None, refused: bool) -> None:
-        request.told = True
-        if request.pools:
-            self.booker.answers.append((request.claim, router, request.flow.vantage, refused))
-
-    def _on_calendar(self, time: float) -> float:
-        return time - offset_s if (offset_s := self.booker.offset_s) is not None else 0.0
-
     def _record(self, vantage: int, prefix: int, purpose: Purpose | None, r: Result) -> None:
         self.sent += 1
         if purpose is not None:
@@ -290,17 +191,3 @@ class Dispatcher:
             answer = (r.outcome, r.responder, r.rtt_ms, r.code)
             remarks = (r.quoted_hop_limit, r.reply_hop_limit, r.mpls_labels)
             self._notebook.rows["hops"].append(sent + answer + remarks)
-
-
-def _bunch(flow: Flow) -> int:
-    toward = flow.prefix if flow.prefix != NO_PREFIX else int.from_bytes(flow.target)
-    return hash((flow.vantage, toward))
-
-
-def _spender(flow: Flow, result: Result) -> Address | None:
-    """The router that spent an error. An Unreachable from a traced address itself is a host's."""
-    if result.outcome not in ERRORS and result.outcome is not Outcome.LATE:
-        return None
-    if result.responder != result.target or flow.purpose is Purpose.ALIAS:
-        return result.responder
-    return NAMELESS if result.outcome is Outcome.TIME_EXCEEDED else None

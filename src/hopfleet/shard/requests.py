@@ -1,0 +1,40 @@
+"""A probe that a planner has asked for."""
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import Chances, Pools
+from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.tasks import Future
+from hopfleet.plan.probing import Flow
+
+NAMELESS = bytes(16)  # all routers that answer from the probe's own target, which share a budget
+
+_ERRORS = frozenset(
+    {Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG, Outcome.LATE}
+)
+
+
+class Request(Future[Result | None]):
+    __slots__ = ("claim", "flags", "flow", "footprint", "hop_limit", "pools", "slot", "wait_s")
+    flow: Flow
+    hop_limit: int
+    wait_s: float
+    flags: int
+    pools: Pools
+    footprint: Chances
+    claim: int  # its latest
+    slot: float
+
+
+def bunch(flow: Flow) -> int:
+    toward = flow.prefix if flow.prefix != NO_PREFIX else int.from_bytes(flow.target)
+    return hash((flow.vantage, toward))
+
+
+def spender(flow: Flow, result: Result) -> Address | None:
+    """The router that spent an error. An Unreachable from a traced address itself is a host's."""
+    if result.outcome not in _ERRORS:
+        return None
+    if result.responder != result.target or flow.purpose is Purpose.ALIAS:
+        return result.responder
+    return NAMELESS if result.outcome is Outcome.TIME_EXCEEDED else None

@@ -1,0 +1,112 @@
+"""What results tell the calendar: who answered, who may be one router, and who lost a reply."""
+
+from collections import deque
+
+from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.core.bookings import ALIAS
+from hopfleet.core.probes import Outcome, Result
+from hopfleet.shard.booker import Booker
+from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.requests import Request, bunch, spender
+
+# A router that cannot reach a neighbour says so after 3 s (RFC 4861). Until then, silence does not
+# show that a probe cost nothing.
+LATE_S = 3.3
+MEMORY_S = 20.0
+SURE = 0.85  # the silence of such a probe is a sign of a limit, if probes like it were answered
+SITE_BYTES = 6  # of an address; an operator numbers its links from few such blocks
+
+
+class Witness:
+    def __init__(self, booker: Booker, gauges: Gauges, now: float) -> None:
+        self._booker, self._gauges = booker, gauges
+        self._forget_at = now
+        self._silent: deque[tuple[int, Request]] = deque()  # until LATE_S has passed
+        self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
+        self._answered_late: set[int] = set()
+        self._last_met: dict[bytes | int, Address] = {}  # by `like`
+        self._first_met: dict[int | bytes, Address] = {}  # by bunch and hop; an egress by its block
+
+    def tick(self, now: float) -> None:
+        while self._silent and self._silent[0][1].slot < now - LATE_S:
+            probe_id, request = self._silent.popleft()
+            if probe_id not in self._answered_late:
+                self._tell_silence(request)
+        if now >= self._forget_at:
+            self._forget_at = now + MEMORY_S
+            self._unanswered = ({}, self._unanswered[0])
+            self._answered_late.intersection_update(each for each, _ in self._silent)
+            self._first_met.clear()
+            self._last_met.clear()
+            self._gauges.fade()
+
+    def take(self, request: Request, result: Result, now: float) -> None:
+        """Call before the result goes into its flow."""
+        flow, twin = request.flow, request.flow.results.get(result.hop_limit)
+        router = spender(flow, result)
+        self._gauges.take(flow, result, router, now)
+        if not request.pools:
+            return
+        if result.outcome is Outcome.UNANSWERED:
+            self._unanswered[0][result.id] = request
+            self._silent.append((result.id, request))
+            if twin:
+                self._miss(request, twin)
+            return
+        self._tell(request, router, result.outcome is Outcome.UNREACHABLE)
+        if router and not request.flags & ALIAS:
+            self._relate(request, router)
+        if twin and (earlier := self._forget(twin)):
+            self._miss(earlier, result)
+        elif twin and twin.responder and twin.responder != result.responder:
+            self._booker.wavering += filter(None, (router, spender(flow, twin)))
+
+    def take_late(self, result: Result) -> None:
+        self._gauges.take_late(result)
+        if (request := self._forget(result)) and (router := spender(request.flow, result)):
+            self._answered_late.add(result.id)
+            self._gauges.count(router, request.flow.vantage)
+            self._tell(request, router, result.quoted_hop_limit > 1 or result.code != 0)
+
+    def _relate(self, request: Request, router: Address) -> None:
+        """Parallel links answer in each other's place. And a router that answers from its egress
+        shows a new address for each way out, which the far end of that link gives away."""
+        hop, results = request.hop_limit, request.flow.results
+        self._last_met[request.pools[0]] = router
+        self._suspect(bunch(request.flow) + hop, router)
+        for other_hop in hop - 1, hop + 1:
+            other = results[other_hop].responder if other_hop in results else None
+            if (
+                other
+                and other[:8] == router[:8]
+                and other != router
+                and share_a_link(other, router)
+            ):
+                egress = other if other_hop < hop else router
+                self._suspect(egress[:SITE_BYTES], egress)
+
+    def _suspect(self, place: int | bytes, router: Address) -> None:
+        if not self._gauges.are_one(router, first := self._first_met.setdefault(place, router)):
+            self._booker.siblings.append((router, first))
+
+    def _forget(self, result: Result) -> Request | None:
+        """The request, if it went unanswered."""
+        newer, older = self._unanswered
+        return newer.pop(result.id, None) or older.pop(result.id, None)
+
+    def _miss(self, request: Request, twin: Result) -> None:
+        """A probe drew nothing, although it waited as long as its twin's answer took."""
+        waited_s = max(request.wait_s, self._gauges.wait_s)
+        if (router := spender(request.flow, twin)) and twin.rtt_ms < 1000 * waited_s:
+            self._booker.miss(router, twin.outcome is Outcome.UNREACHABLE, request.slot)
+
+    def _tell_silence(self, request: Request) -> None:
+        self._tell(request, None, False)
+        if request.flags & ALIAS or self._gauges.heard_at[request.flow.vantage] < request.slot:
+            return
+        for address, chance in request.footprint:
+            if address and chance >= SURE and self._last_met.get(request.pools[0]) == address:
+                self._booker.miss(address, None, request.slot)
+
+    def _tell(self, request: Request, router: Address | None, refused: bool) -> None:
+        self._booker.answers.append((request.claim, router, request.flow.vantage, refused))
