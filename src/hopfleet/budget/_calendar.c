@@ -319,10 +319,10 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     }
     for (int i = 0; i < o->pooled; i++) {
         Account *pool = o->pools[i];
-        double unseen = i ? clerk->unseen : clerk->narrow_unseen;
-        unseen /= recent_trials(clerk, pool, now) + unseen;
+        double recent = recent_trials(clerk, pool, now);
+        double chance = doubts[i] * clerk->unseen_price * clerk->unseen / (recent + clerk->unseen);
         /* Like probes may all be wrong at once, so a little doubt weighs more in the narrowest. */
-        double chance = clerk->unseen_price * unseen * (i ? doubts[i] : sqrt(doubts[i]));
+        if (!i) chance = larger(chance, sqrt(o->doubt) * clerk->narrow_unseen / (recent + clerk->narrow_unseen));
         if (pool->left_out) chance += doubts[i] * pool->left_out / pool->trials;
         entry_of(entries, pool)->chance = smaller(chance, clerk->most_unforeseen);
     }
