@@ -9,7 +9,7 @@
 #define WINDOW_S 0.1   /* how far beyond its earliest slot a claim may book */
 #define MOST_DEBT_S 3.0
 #define UNLIKELY 0.25  /* such claims cost a router little, and so go first there */
-#define CALIBRATING_REPLIES 50
+#define CALIBRATING_REPLIES 30
 #define ROUNDING_S 1e-7
 enum { MOST_NAMED = 16, MOST_POOLS = 4, MOST_ENTRIES = 256, MOST_WINDOWS = 5, MOVES_PER_TURN = 256 };
 enum { MOST_SENT = 1 << 18 };
@@ -129,13 +129,14 @@ static void owe(Account *a, double cost_s, double now) {
     if (cost_s > 0 && owed_s(a, now) < MOST_DEBT_S) take(a, now, cost_s, now);
 }
 
-/* The larger of a probe's part of the share, and its effective bandwidth at the bucket. */
 static double cost_s(const Account *a, double chance) {
-    double cost = chance * a->slot_s;
-    if (a->theta && cost < a->token_s)
+    if (!a->theta) return chance * a->slot_s;
+    double came_true = a->booked ? a->heard / a->booked : 1, root = sqrt(chance);
+    /* Its part of the share. A wave of chances may all be too low, so small ones are marked up. */
+    double cost = a->slot_s * larger(chance * came_true, root * sqrt(root));
+    if (cost < a->token_s) /* its effective bandwidth at the bucket */
         cost = larger(cost, log1p(chance * expm1(a->theta)) / a->theta * a->token_s);
-    double came_true = a->booked ? a->heard / a->booked : 1;
-    return larger(cost * larger(came_true, 1), chance * a->allowance_s * came_true);
+    return larger(cost, chance * came_true * a->allowance_s);
 }
 
 /* Queues */
