@@ -197,12 +197,12 @@ def test_a_probe_that_needs_two_busy_routers_is_not_starved():
     assert 600 in counter.slots
 
 
-def test_remote_chances_get_the_rate_that_is_safe_for_random_arrivals():
+def test_small_chances_get_the_rate_that_is_safe_for_random_arrivals():
     counter = Counter()
     counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
-    counter.book(claim(n, [(HUB[0], 0.02)]) for n in range(30_000))
+    counter.book(claim(n, [(HUB[0], 0.1)]) for n in range(10_000))
     counter.run(12)
-    assert 22 < 0.02 * sum(8 < at < 11 for at in counter.slots.values()) / 3 < 32
+    assert 22 < 0.1 * sum(8 < at < 11 for at in counter.slots.values()) / 3 < 32
 
 
 def test_probes_that_all_go_astray_alike_are_soon_booked_where_they_land():

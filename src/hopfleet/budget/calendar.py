@@ -115,6 +115,7 @@ class Calendar:
             return Slots(self._epoch, now, known=False)
         if booking.serial <= shard.serial:
             return shard.last
+        shard.last = Slots(self._epoch, now, known=False)  # for a repeat, should this one raise
         shard.serial, shard.heard_at, shard.lead_s = booking.serial, now, booking.lead_s
         # All that wait aim at one time of arrival, or those from afar would leave gaps.
         shard.queue_lead_s = self._lead_s = booking.queue_lead_s + LONGEST_DELAY_S
