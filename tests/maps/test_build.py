@@ -8,7 +8,7 @@ import pytest
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Ending, Purpose
 from hopfleet.core.probes import Method, Outcome
-from hopfleet.maps import compact, hops
+from hopfleet.maps import compact, selection
 from hopfleet.maps.reader import Map
 from tests.support.maps import Sketch, ip, path_of, prefix
 
@@ -82,7 +82,7 @@ def test_parts_and_batch_sizes_change_nothing(tmp_path, monkeypatch):
         sketch.route(p % 3, 19 - p, [1 + p % 3, 10, 100 + p])
     sketch.hop(0, NO_PREFIX, 1, 1)
     sketch.build(tmp_path / "whole")
-    monkeypatch.setattr(hops, "ROWS_PER_PART", 7)
+    monkeypatch.setattr(selection, "ROWS_PER_PART", 7)
     monkeypatch.setattr(compact, "MAX_LOOSE_BATCHES", 4)
     map_ = sketch.build(tmp_path / "parts")
     assert len(list((tmp_path / "parts/hops.parquet").iterdir())) == 9

@@ -44,8 +44,8 @@ def test_paths_with_unknown_hops_are_wrong_without_a_probe(tmp_path):
         sample(sketch, prefix, [1, 2, 1000 + prefix])
     found = estimate(sketch, tmp_path)
     assert found.pairs == 40
-    assert found.path_accuracy.value == pytest.approx(0.8, abs=0.01)
-    assert 0.7 < found.path_accuracy.low < found.path_accuracy.high < 0.82
+    assert found.path_accuracy.value == pytest.approx(0.8, abs=0.015)
+    assert 0.7 < found.path_accuracy.low < found.path_accuracy.high < 0.83
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,7 @@
 """Turn a sealed round's findings into a map directory."""
 
 from collections.abc import Iterable
-from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -17,13 +17,14 @@ from hopfleet.maps.branching.learning import with_branches
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.estimate import estimate
-from hopfleet.maps.hops import Selection, Tally, add_up, find_witnesses, select, write_hops
+from hopfleet.maps.hops import Tally, add_up, find_witnesses, write_hops
 from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage
 from hopfleet.maps.limits import write_limits
 from hopfleet.maps.links import judge
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
 from hopfleet.maps.merges import find_merges
 from hopfleet.maps.omissions import find_missing, withdraw_unheard_ends
+from hopfleet.maps.selection import Selection, select
 from hopfleet.maps.spelling import prefix_column
 
 # Arrow and numpy release the GIL. A thread holds about 200 MB while it writes a part of the hops.
@@ -47,26 +48,17 @@ def build(
     out_dir.mkdir(parents=True, exist_ok=True)
     found = compact.collect(batches)
     with ThreadPoolExecutor(min(MAX_THREADS, pa.cpu_count())) as pool:
-        # Taking rows from a chunked column would join its chunks anew each time.
-        joined = pool.map(pa.ChunkedArray.combine_chunks, found["hops"].columns)
-        selection = pool.submit(select, joined, job)
         book = AddressBook(found, job, pool)
-        del found["hops"]
+        selection = select(found.pop("hops"), job, pool)
         index, labels, tally = _index(job, found, selection, book, out_dir, pool)
         del selection
         fleet = ix.Fleet(job.vantages, job.inventory, job.settings, job.watched, job.origins)
         stored = pool.submit(ix.write_index, out_dir, index, fleet)
-        tables = {
-            "destinations": _destinations(index.prefixes, book, labels, cancelled),
-            "interfaces": _interfaces(index.addresses, book, job),
-            **_links(index.links, book),
-        }
-        for name, table in tables.items():
-            pq.write_table(table, out_dir / f"{name}.parquet", compression="zstd")
+        writing = pool.submit(_write_tables, out_dir, index, book, labels, job, cancelled)
         write_limits(out_dir, found["limits"])
         missing = find_missing(index, job.vantages, tally.probes, tally.answers, cancelled)
-        quality = estimate(index, len(job.vantages), found, tally, missing, book)
-        stored.result()
+        quality = estimate(index, len(job.vantages), found, tally, missing, book, pool)
+        tables, _ = writing.result(), stored.result()
         checksum = write_checksums(out_dir, pool)
     manifest = Manifest(
         format=FORMAT,
@@ -93,7 +85,7 @@ def build(
 def _index(
     job: Job,
     found: Findings,
-    selection: Future[Selection],
+    selection: Selection,
     book: AddressBook,
     out_dir: Path,
     pool: Executor,
@@ -106,9 +98,9 @@ def _index(
         vantages=pa.array([vantage.name for vantage in job.vantages], pa.string()),
         prefixes=prefix_column(prefixes.key),
     )
-    written = write_hops(out_dir, selection.result(), book, labels, pool)
-    tally = add_up(selection.result(), written, book)
-    withdraw_unheard_ends(prefixes, tally.replies)
+    written = write_hops(out_dir, selection, book, labels, pool)
+    tally = add_up(selection, written, book)
+    vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
     links, wiring = judge(tally.sightings, tally.habits, found["links"], book, router)
     stand_ins = spines.stand_ins(found["stand_ins"], book)
     silences = spines.Silences(links, stand_ins)
@@ -119,6 +111,7 @@ def _index(
     merges = find_merges(wiring)
     approaches = begun.result().approaches
     find_witnesses(tally.replies, approaches, pool)
+    vouching.result()
     seen = tally.seen.copy()
     seen[links.near] = seen[links.far] = True
     index = ix.Index(
@@ -139,6 +132,19 @@ def _index(
     )
     index = with_branches(index, compact.identities(found["identities"], book), pool)
     return index, labels, tally
+
+
+def _write_tables(
+    out_dir: Path, index: ix.Index, book: AddressBook, labels: Labels, job: Job, cancelled: bool
+) -> dict[str, pa.Table]:
+    tables = {
+        "destinations": _destinations(index.prefixes, book, labels, cancelled),
+        "interfaces": _interfaces(index.addresses, book, job),
+        **_links(index.links, book),
+    }
+    for name, table in tables.items():
+        pq.write_table(table, out_dir / f"{name}.parquet", compression="zstd")
+    return tables
 
 
 def _destinations(

@@ -28,6 +28,7 @@ from hopfleet.maps.spelling import address_column
 # Batches can be a few rows each, and an Arrow table costs kilobytes however small it is.
 MAX_LOOSE_BATCHES = 256
 LARGE_ROWS = 1 << 18  # in that many, which are then not worth copying
+ROWS_AT_ONCE = 4_000_000  # of a column of addresses, for one thread
 
 
 def collect(batches: Iterable[Findings]) -> Findings:
@@ -61,7 +62,10 @@ class AddressBook:
         if found["stand_ins"]["shown"].null_count:  # a path may then show any target
             columns.append(to_arrow(strings(job.targets.address)))
         listed = _listed(job.inventory)
-        known = pa.chunked_array([listed, *pool.map(pc.unique, columns)]).unique().drop_null()
+        pieces = (
+            c.slice(at, ROWS_AT_ONCE) for c in columns for at in range(0, len(c), ROWS_AT_ONCE)
+        )
+        known = pa.chunked_array([listed, *pool.map(pc.unique, pieces)]).unique().drop_null()
         self.address = np.sort(to_numpy(known))
         self.values = to_arrow(self.address)
         self.text = address_column(self.address)

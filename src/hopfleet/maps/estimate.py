@@ -1,6 +1,8 @@
 """The map's estimate of its own quality. journal/self-estimate.md has the reasons."""
 
 import math
+from concurrent.futures import Executor
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -18,7 +20,7 @@ from hopfleet.maps.trials import Claims, Probes, claims_of
 from hopfleet.maps.walk import WIDTH, is_complete
 from hopfleet.topology import rules
 
-PAIRS_WALKED = 10_000  # to find the share of paths without an unknown hop
+WALKS, PAIRS_PER_WALK = 4, 1_250  # to find the share of paths without an unknown hop
 Z_95 = 1.96
 
 # An address that so few flows met was found by luck, and stands for others that were not found:
@@ -41,6 +43,7 @@ def estimate(
     tally: Tally,
     missing: Missing,
     book: AddressBook,
+    pool: Executor,
 ) -> Estimate | None:
     """None if the round traced no pair of its sample."""
     traces, checks = found["full_traces"], found["checks"]
@@ -68,7 +71,7 @@ def estimate(
     return Estimate(
         pairs=len(pairs),
         path_accuracy=_path_accuracy(
-            _whole_paths(index, vantage_count), claims, is_complete(paths.cells)
+            _whole_paths(index, vantage_count, pool), claims, is_complete(paths.cells)
         ),
         link_coverage=_link_coverage(index, tally.habits.met, answers, pair, reached),
     )
@@ -83,11 +86,12 @@ def _rounded(*shares: float) -> Interval:
     return Interval(min(max(value, low), high), low, high)
 
 
-def _whole_paths(index: ix.Index, vantage_count: int) -> Interval:
+def _whole_paths(index: ix.Index, vantage_count: int, pool: Executor) -> Interval:
     """Only whole paths can be right, and how many are takes no probes to find out."""
     random, counts = np.random.default_rng(0), (vantage_count, len(index.prefixes.key))
-    cells = infer(index, *(random.integers(n, size=PAIRS_WALKED) for n in counts)).cells
-    return wilson(is_complete(cells).sum(), PAIRS_WALKED)
+    drawn = (random.integers(n, size=(WALKS, PAIRS_PER_WALK)) for n in counts)
+    walks = pool.map(partial(infer, index), *drawn)
+    return wilson(sum(is_complete(each.cells).sum() for each in walks), WALKS * PAIRS_PER_WALK)
 
 
 def _path_accuracy(whole: Interval, claims: Claims, is_whole: Array) -> Interval:

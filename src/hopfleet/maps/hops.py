@@ -1,6 +1,5 @@
 """The round's results: each one once in hops.parquet, and the routers' replies in the index."""
 
-from collections.abc import Iterable
 from concurrent.futures import Executor, Future
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,20 +9,18 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
-from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Purpose
-from hopfleet.core.job import Job
-from hopfleet.core.probes import HOP_METHODS, PORT_UNREACHABLE, Method, Outcome
+from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts, spans, to_numpy
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.labels import Labels, words
+from hopfleet.maps.selection import ROWS_PER_PART, Selection
 from hopfleet.maps.sightings import NO_HOP, Answers, Habits, Sightings, merge, sight
 from hopfleet.maps.spelling import address_column
 from hopfleet.topology import rules
 
 HOPS = "hops.parquet"
-# Parts are written and exported in parallel. Each holds a range of prefixes.
-ROWS_PER_PART = 500_000
 
 # Where replies are being lost, fewer unanswered probes among answers are no sign of a silence.
 LEAST_MISSES, LEAST_MISSED_SHARE = 2, 0.1
@@ -31,16 +28,6 @@ LOSSY_SHARE = 2e-4  # of probes, that went unanswered where their own flow was a
 
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # Knuth's multiplicative hash
 _ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
-
-
-@dataclass(frozen=True)
-class Selection:
-    hops: pa.Table
-    parts: list[Array]  # the rows of each
-    probes: Array  # by vantage
-    answers: Array  # by vantage
-    late: pa.ChunkedArray  # the responders of errors that came after the wait
-    sample: pa.Table
 
 
 @dataclass(frozen=True)
@@ -67,22 +54,6 @@ class _Part:
     misses: Array
     sightings: Sightings
     habits: Habits
-
-
-def select(columns: Iterable[pa.Array], job: Job) -> Selection:
-    """Which rows of the `hops` findings count, and in which part they go."""
-    hops = pa.table(list(columns), schema=SCHEMAS["hops"])
-    outcome, prefix = to_numpy(hops["outcome"]), to_numpy(hops["prefix"])
-    sent = _once(hops, (outcome != Outcome.NOT_SENT) & (outcome != Outcome.LATE))
-    late = hops["responder"].filter(_once(hops, outcome == Outcome.LATE)).drop_null()
-    kept = sent & np.isin(to_numpy(hops["method"]), HOP_METHODS, kind="sort")
-    sample = hops.take(np.flatnonzero(kept & (to_numpy(hops["purpose"]) == Purpose.SAMPLE)))
-    vantage = to_numpy(hops["vantage"])
-    probes, answers = (
-        np.bincount(vantage[rows], minlength=len(job.vantages))
-        for rows in (sent, sent & (outcome != Outcome.UNANSWERED))
-    )
-    return Selection(hops, _parts(prefix, kept, len(job.targets)), probes, answers, late, sample)
 
 
 def write_hops(
@@ -146,33 +117,6 @@ def find_witnesses(replies: ix.Replies, approaches: ix.Approaches, pool: Executo
         approaches.witness[rows] = prefixes
 
 
-def _once(hops: pa.Table, chosen: Array) -> Array:
-    """`chosen` without repeats of a (vantage, id). A copy that knows its prefix is preferred."""
-    ids = to_numpy(hops["id"])
-    ordered = ids[chosen]
-    ordered.sort()
-    repeated = pa.array(ordered[1:][ordered[1:] == ordered[:-1]])
-    if not len(repeated):
-        return chosen
-    rows = np.flatnonzero(chosen & to_numpy(pc.is_in(hops["id"], repeated)))
-    vantage = to_numpy(hops["vantage"])
-    rows = rows[np.lexsort((to_numpy(hops["prefix"])[rows], vantage[rows], ids[rows]))]
-    copies = (ids[rows[1:]] == ids[rows[:-1]]) & (vantage[rows[1:]] == vantage[rows[:-1]])
-    result = chosen.copy()
-    result[rows[1:][copies]] = False
-    return result
-
-
-def _parts(prefix: Array, kept: Array, prefix_count: int) -> list[Array]:
-    """The rows of each part. There is always one, so that the folder has a schema."""
-    rows = np.flatnonzero(kept)
-    slots = np.minimum(prefix[rows], prefix_count)
-    sizes = np.bincount(slots, minlength=1)
-    part = ((sizes.cumsum() - sizes) // ROWS_PER_PART).astype(np.uint16)[slots]
-    order = part.argsort(kind="stable")
-    return np.split(rows[order], run_starts(part[order])[1:])
-
-
 def _misses(keys: Array, flows: Array, answered: Array) -> Array:
     """Of reply keys in order, one for each hop at which a vantage met a silence."""
     starts = run_starts(keys >> 8)
@@ -219,11 +163,11 @@ def answers_of(hops: pa.Table, responder: Array, flows: Array) -> Answers:
 def _write_part(
     path: Path,
     hops: pa.Table,
-    rows: Array,
+    rows: list[Array],
     book: AddressBook,
     labels: Labels,
 ) -> _Part:
-    table, keys = hops.take(rows), ("prefix", "vantage", "hop_limit", "outcome")
+    table, keys = hops.take(np.concatenate(rows)), ("prefix", "vantage", "hop_limit", "outcome")
     key = ix.reply_key(*(to_numpy(table[name]) for name in keys))
     order = key.view(np.uint64).argsort()  # unsigned, so that NO_PREFIX sorts last
     key, table = key[order], table.take(order)
