@@ -9,7 +9,7 @@ import numpy as np
 from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
-from hopfleet.maps.arrays import NONE, Array, distinct, find, run_starts, search, spans
+from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts, search, spans
 from hopfleet.maps.branching.layers import lay_out
 from hopfleet.maps.branching.widening import widen
 from hopfleet.maps.reader import Map
@@ -124,12 +124,17 @@ def _merging(merges: ix.Merges, flat: Array) -> tuple[Array, Array]:
 def _sightings(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, Array, Array]:
     """Each reply's flat position and address, and whether it fixes the responder's distance.
 
-    An Unreachable does not: it comes back for every hop limit from the responder's on.
+    An Unreachable does not: it comes back for every hop limit from the responder's on. Nor
+    does a reply from the probe's own target, which names no branch.
     """
     replies = index.replies
     pairs, rows = replies_of(replies, vantages, prefixes)
     places = pairs * WIDTH + replies.hop(rows) - 1
-    return places, replies.address[rows], replies.outcome(rows) == Outcome.TIME_EXCEEDED
+    address, fixes = replies.address[rows], replies.outcome(rows) == Outcome.TIME_EXCEEDED
+    if len(index.stand_ins.address):  # flows vary the last two bytes of their target
+        sender, target = octets(index.addresses.address[address]), index.prefixes.address
+        fixes &= (sender[:, :14] != octets(target[prefixes[pairs]])[:, :14]).any(axis=1)
+    return places, address, fixes
 
 
 def _fill_in(cells: Array, places: Array, addresses: Array) -> None:

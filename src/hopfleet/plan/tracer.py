@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from random import Random
 
+from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Result
 from hopfleet.plan import constants
@@ -24,6 +25,7 @@ class Tracer:
         self.forecast = Forecast(self.stretches, self.graph.end.node)
         self.searched: set[int] = set()  # the keys of searches that are done, or under way here
         self.unlike = [0] * len(job.vantages)  # a bit for each vantage that sees other faces
+        self._stands_in: dict[Address | None, bool] = {}
         self._dear: set[Node] = set()
         self._priced_at = prober.now
 
@@ -35,10 +37,28 @@ class Tracer:
         result = await self.prober.probe(flow, hop, footprint, (step, flow.prefix))
         if result is None:
             raise Unsent
+        if (address := router_of(result)) and not result.quoted_hop_limit:
+            await self._place(flow, hop, address)
         return self.hear(flow, result)
 
+    async def _place(self, flow: Flow, hop: int, address: Address) -> None:
+        """A quoted hop limit of 0 is a habit of some routers. From others it means that the
+        router before has forwarded an expired packet, and they answer the next hop too."""
+        for _ in range(constants.TRIES):
+            if address in self._stands_in:
+                return
+            after = await self.prober.probe(flow, hop + 1, [(address, 0.9)], ("place",))
+            if after and after.responder:
+                is_again = after.responder == address
+                self._stands_in[address] = is_again and bool(after.quoted_hop_limit)
+        self._stands_in.setdefault(address, False)
+
+    def is_early(self, result: Result) -> bool:
+        """Whether its sender answered for the router before it."""
+        return not result.quoted_hop_limit and self._stands_in.get(result.responder, False)
+
     def hear(self, flow: Flow, result: Result | None) -> Interface | None:
-        if (address := router_of(result)) is None:
+        if result is None or (address := router_of(result)) is None or self.is_early(result):
             return None
         interface = self.graph.interface(address)
         interface.seen_by |= 1 << flow.vantage

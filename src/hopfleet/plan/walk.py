@@ -64,7 +64,9 @@ class Walk:
             return True
         if (tree.goal and leg.near.node is tree.goal.node) or leg.near.node in tree.next:
             return True
-        if not hop:
+        is_before_goal = tree.goal is not None and leg.near.node in tree.goal.node.before
+        is_own = hop <= constants.OWN_HOPS and leg.near not in tree.destination.last_hops
+        if not hop or is_own or is_before_goal:
             return False
         await self._tracer.ask(self._flow, hop + len(leg.between) + 1, [(None, 0.9)], self._step)
         footprint = [(leg.near.address, 0.9)]
@@ -77,7 +79,7 @@ class Walk:
         for hop, result in results.items():
             if address := router_of(result):
                 # The router before one that answers twice forwards expired packets.
-                if hop + 1 in results and router_of(results[hop + 1]) == address:
+                if self._tracer.is_early(result) or router_of(results.get(hop + 1)) == address:
                     nameless[hop] = None
                 else:
                     replies[hop] = self._graph.interface(address)

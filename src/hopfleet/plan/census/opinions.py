@@ -78,6 +78,8 @@ class Views:
         end = view.end_of(trace)
         assert end.last_hop
         record = view.record(trace, end.last_hop, end.hop)
+        if record.has_host:
+            return self._vouch(view)
         if record.verdict is None:
             is_odd = self._is_odd(view, trace, end)
             if not is_odd and (view.is_vouched or trace.is_at_host()):
@@ -85,7 +87,7 @@ class Views:
             if meanwhile and not is_odd:
                 meanwhile(trace.flow.prefix, end)
             record.verdict = self._prober.tasks.spawn(self._compare(view, trace, end))
-        return await record.verdict
+        return await record.verdict or record.has_host
 
     def _is_odd(self, view: View, trace: Trace, end: End) -> bool:
         is_short = end.hop <= constants.OWN_HOPS or end.hop < view.start - constants.LONG_LOOK // 2

@@ -87,6 +87,12 @@ class Trace:
         again = [top - hop for hop in routers if hop < top - 1 and routers[hop] == routers[top]]
         return min(again, default=0)
 
+    def is_quoted(self) -> bool:
+        """Whether the destination has said how much of the hop limit was left."""
+        return (
+            self.arrival is not None and 0 < self.arrival.quoted_hop_limit <= self.arrival.hop_limit
+        )
+
     def is_rewritten(self) -> bool:
         """Whether something on the way has raised the hop limit, and so hides routers."""
         reply = self.refusal or self.arrival

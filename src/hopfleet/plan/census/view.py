@@ -5,8 +5,8 @@ answers. Silence past that router must then hold up, for as many probes as its r
 """
 
 import math
-from collections import Counter, defaultdict
-from collections.abc import Hashable, Sequence
+from collections import Counter
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from itertools import pairwise
 
@@ -32,6 +32,7 @@ class Record:
     recoveries: int = 0  # paths that went on, after a probe had found nothing there
     rested_at: float = -math.inf  # when the router that answered the last has a token again
     recovering: float = 0.0  # of the latest retries
+    has_host: bool = False  # a destination's own quote has put it right behind
     verdict: Task[bool] | None = None  # on whether other vantages see no further
 
     @property
@@ -50,13 +51,18 @@ class View:
         self._is_large = size > constants.LARGE_BLOCK
         self._is_fickle = False  # one flow has taken two paths
         self._lengths: Counter[int] = Counter()
-        self._records: defaultdict[Hashable, Record] = defaultdict(Record)
+        self._records: dict[Address | int, Record] = {}
         self._loops = Loops(asker)
         self._rested_at: dict[int, float] = {}  # by hop
         self._doubted_at = -math.inf
 
     def record(self, trace: Trace, address: Address, hop: int) -> Record:
-        return self._records[self._context.router(address) if trace.names_router(address) else hop]
+        key = address if trace.names_router(address) else hop
+        # An address keeps its record, though it may prove to be another router's.
+        if key not in self._records:
+            first = self._context.router(key) if isinstance(key, bytes) else key
+            self._records[key] = self._records.setdefault(first, Record())
+        return self._records[key]
 
     def end_of(self, trace: Trace) -> End:
         if not trace.turn:
@@ -253,7 +259,7 @@ class View:
         await self._insist(trace, top, 1, 1)
         if trace.top == top and trace.is_open():
             return True
-        record.ends -= 1
+        record.ends = max(record.ends - 1, 0)
         await self._climb(trace)
         return False
 
@@ -297,6 +303,7 @@ class View:
             return
         record = self.record(trace, end.last_hop, end.hop)
         record.ends += 1
+        record.has_host |= trace.is_at_host() and trace.is_quoted()
         if trace.refusal and not record.look_at:
             self._trust(record)
         hops = trace.routers | {end.hop: end.last_hop}
