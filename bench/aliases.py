@@ -32,11 +32,12 @@ from hopfleet.core.probes import Outcome
 from hopfleet.lab.emulator import SIZES, generate
 from hopfleet.lab.emulator.graphs import from_operators, read_graphs
 from hopfleet.lab.simulator import simulate
-from hopfleet.planner.shard import REPORT_S, Shard
+from hopfleet.shard.shard import Shard
 
 HOTTEST = 20
 FIRST_STRETCH_S = 5
 TRACES_PER_S = 200
+RESOLVE_S = 0.25
 ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE)
 
 
@@ -48,13 +49,13 @@ class Watched(Shard):
         self.replies, self.router_of, self.began = replies, router_of, args[4]
 
     def receive(self, ask, send, now):
-        second = self.replies[int(now - self.began)]
+        second, identities = self.replies[int(now - self.began)], self.prober.gauges.identities
         for result in ask.results:
             if (
                 result.outcome in ERRORS
                 and (router := self.router_of(result.responder)) is not None
             ):
-                second[router, self.tracer.ledger.identity(result.responder)] += 1
+                second[router, identities.get(result.responder, result.responder)] += 1
         super().receive(ask, send, now)
 
 
@@ -127,7 +128,7 @@ def replay(network, traces, seed):
                 identities.add_step(*step)
         for hop in answers[-1:]:
             identities.add_siblings(last_hops.setdefault(prefix, hop.address), hop.address, True)
-        if count % (TRACES_PER_S * REPORT_S) == 0:
+        if count % round(TRACES_PER_S * RESOLVE_S) == 0:
             began = time.process_time()
             known |= identities.resolve()
             calls_s.append(time.process_time() - began)

@@ -16,7 +16,7 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.emulator import evolve
 from hopfleet.lab.emulator.truth import visible_links
 from hopfleet.lab.simulator import simulate
-from hopfleet.planner.shard import Shard, shard_count
+from hopfleet.shard.shard import Shard, shard_count
 
 TOOLS = {
     "ark": lambda **options: partial(ark, **options),
@@ -102,9 +102,9 @@ class Timed(Shard):
         self._log = log
         self._began = self._now = arguments[4]
 
-    def tick(self, now, authority_until):
+    def tick(self, now):
         self._now = now
-        super().tick(now, authority_until)
+        super().tick(now)
 
     def take_findings(self):
         if (batch := super().take_findings()) is not None:

@@ -1,10 +1,5 @@
-"""Each case is one simulated round on a drawn network, judged on three claims apart.
+"""Each case is one simulated round on a drawn network, judged on three claims apart."""
 
-To try another planner, set HOPFLEET_SHARD=module:name to a `make_shard` for `simulate`.
-"""
-
-import os
-import pkgutil
 import signal
 from contextlib import contextmanager
 
@@ -15,7 +10,6 @@ from tests.support.scripted import Round
 
 LIMIT_S = 600  # of virtual time
 CPU_LIMIT_S = 20  # for a planner that spins while virtual time stands still
-SHARD = os.environ.get("HOPFLEET_SHARD")
 
 
 def nothing_false(result, also):
@@ -70,8 +64,6 @@ def play(tmp_path_factory):
     """Runs a round on a drawing."""
 
     def run(drawing, **options):
-        if SHARD:
-            options["make_shard"] = pkgutil.resolve_name(SHARD)
         network, out = drawing.network(), tmp_path_factory.mktemp("map")
         options |= {"limit_s": LIMIT_S, "seed": network.seed}
         with _cpu_limit():

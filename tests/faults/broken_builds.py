@@ -14,7 +14,7 @@ from hopfleet.cli import main
 from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.coordinator.config import JobFiles
 from hopfleet.core.job import Budget
-from hopfleet.planner.shard import Shard
+from hopfleet.shard.shard import Shard
 from hopfleet.store import ShardLog
 
 

@@ -1,30 +1,26 @@
 """The whole fleet with its leases off, which only this test can arrange, fails the audit."""
 
-from hopfleet.budget.ledger import Ledger
+from msgspec.structs import replace
+
+from hopfleet.budget.calendar import Calendar
 from tests.support.lab import tiny
 from tests.support.scripted import Round
 
 
-class NoLeases(Ledger):
+class NoLeases(Calendar):
     """Lets every probe go at once."""
 
-    def __init__(self, *arguments):
-        super().__init__(*arguments)
-        self.claims = []
-
-    def submit(self, claim):
-        self.claims.append(claim)
-
-    def book(self, start, until):
-        claims, self.claims, self.cursor = self.claims, [], until
-        return [(claim, start) for claim in claims]
+    def book(self, booking, now, authority_until):
+        slots = super().book(replace(booking, claims=[], answers=[]), now, authority_until)
+        at_once = now + booking.queue_lead_s
+        return replace(slots, slots=[(id, at_once) for id, *_ in booking.claims])
 
 
 def test_without_leases_the_audit_finds_overruns(tmp_path, monkeypatch):
     network = tiny(1, agents=12, prefixes=400)
     Round(network, network.job(), tmp_path / "leased").check_promises()
 
-    monkeypatch.setattr("hopfleet.planner.shard.Ledger", NoLeases)
+    monkeypatch.setattr("hopfleet.shard.keeper.Calendar", NoLeases)
     score = Round(network, network.job(), tmp_path / "unleased").score
     assert "overruns" in score.failures()
     assert score.load.overruns_known > 0
@@ -33,6 +29,6 @@ def test_without_leases_the_audit_finds_overruns(tmp_path, monkeypatch):
 def test_without_leases_the_audit_finds_false_silent_hops(tmp_path, monkeypatch):
     """The routers are tight, so that even the planner's retries find their buckets empty."""
     network = tiny(1, agents=12, prefixes=400, rate=3, burst=2)
-    monkeypatch.setattr("hopfleet.planner.shard.Ledger", NoLeases)
+    monkeypatch.setattr("hopfleet.shard.keeper.Calendar", NoLeases)
     score = Round(network, network.job(), tmp_path).score
     assert {"overruns", "false silent hops"} <= set(score.failures())

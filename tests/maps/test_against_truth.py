@@ -1,12 +1,14 @@
 """An engineer's questions about simulated rounds, judged by the emulator's truth."""
 
 from collections import defaultdict
+from dataclasses import replace
 from itertools import product
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
+from hopfleet.core import addresses
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator import evolve
 from hopfleet.lab.emulator.truth import Flows
@@ -14,6 +16,8 @@ from hopfleet.lab.simulator import simulate
 from hopfleet.maps import traffic, usage
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.diff import diff
+from hopfleet.maps.paths import routes
+from hopfleet.maps.questions import watched
 from hopfleet.maps.reader import Map
 from tests.support.lab import tiny
 
@@ -99,3 +103,15 @@ def test_a_drain_of_a_router_is_close_to_the_truth(changing):
     assert (
         right[usage.SOLE] / found[usage.SOLE] > 0.85
     )  # the others have a branch that is not known
+
+
+def test_watched_paths_are_measured_in_full_and_right(tmp_path):
+    network = network_of(2)
+    pairs = tuple(product(range(3), range(0, 199, 20)))
+    map_ = Map(simulate(network, replace(network.job(), watched=pairs), tmp_path).map_dir)
+    answer = watched(map_)
+    assert (answer.count, [path for path in answer.paths if path.unmeasured]) == (len(pairs), [])
+    for pair, route in zip(pairs, routes(map_, *zip(*pairs, strict=True)), strict=True):
+        for hop, layer in zip(route.hops, Flows(network).layers(*pair), strict=False):
+            answering = {network.router_of(addresses.parse(text)) for text in hop.addresses}
+            assert not answering or answering & {step.router for step in layer}

@@ -12,17 +12,17 @@ from hopfleet.lab.emulator.tables import Fate, Fragments
 from hopfleet.lab.simulator import Conditions, random_conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.maps.limits import read_limits
-from hopfleet.shard import traces
-from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.shard import Shard
+from tests.support import traces
 from tests.support.scripted import Round
 
 
 def play(drawing, out, shards=1, plan=traces.Survey, **options):
     network = drawing.network()
     job = network.job(settings=Settings(shards=shards))
-    makers = {"make_shard": partial(Shard, make_plan=plan), "make_keeper": Keeper}
-    return Round(network, job, out, drawing.names, **makers, **options)
+    return Round(
+        network, job, out, drawing.names, make_shard=partial(Shard, make_plan=plan), **options
+    )
 
 
 def hub(sites, width, targets, **traits):

@@ -58,8 +58,8 @@ def test_under_faults_nothing_is_lost_and_no_probe_leaves_late(sweep, monkeypatc
     slots, sends, send = defaultdict(list), [], Routers.probe
 
     class Watched(SweepShard):
-        def tick(self, now, authority_until):
-            super().tick(now, authority_until)
+        def booking(self, now, authority_until):
+            super().booking(now, authority_until)
             self.until = authority_until
 
         def receive(self, ask, send, now):

@@ -6,8 +6,8 @@ import msgspec
 
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe
-from hopfleet.planner.desk import Desk
-from hopfleet.planner.notebook import Notebook, to_findings
+from hopfleet.shard.desk import Desk
+from hopfleet.shard.notebook import Notebook, to_findings
 
 HOPS = range(1, 11)
 
@@ -34,8 +34,11 @@ class SweepShard:
     def done(self):
         return not (self.work or self.leased or len(self.notebook) or self.saving)
 
-    def tick(self, now, authority_until):
+    def tick(self, now):
         self.work.extend(self.leased.pop(id) for id in self.desk.expire(now))
+
+    def booking(self, now, authority_until):
+        """It asks no calendar, and leases its own slots."""
         self.slot = max(self.slot, now + self.desk.lead_s)
         until = min(now + self.desk.lead_s + 0.03, authority_until - LATEST_SEND_S)
         while self.work and self.slot < until:
@@ -91,7 +94,7 @@ class IdleKeeper:
     def __init__(self, job, epoch, now, saved, previous):
         pass
 
-    def exchange(self, report, now, authority_until):
+    def exchange(self, report, now):
         return IdleAdvice()
 
     def tick(self, now):

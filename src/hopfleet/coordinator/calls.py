@@ -7,10 +7,10 @@ import msgspec
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.probes import Result
-from hopfleet.core.reports import Advice, Report, RouterLoad, ShardStatus
+from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import FleetStatus, Forecast
 from hopfleet.net import Method, Role
-from hopfleet.shard import reports
+from hopfleet.shard.reports import Advice, Report
 
 MAX_NEWS_BYTES = 256 << 20
 MAX_LISTING_BYTES = 256 << 20
@@ -43,11 +43,6 @@ class Health(msgspec.Struct):
     disk_bytes: int | None = None
 
 
-class RoundReport(msgspec.Struct):
-    round: int
-    report: Report
-
-
 class RoundBooking(msgspec.Struct, array_like=True):
     round: int
     booking: Booking
@@ -55,7 +50,7 @@ class RoundBooking(msgspec.Struct, array_like=True):
 
 class Consultation(msgspec.Struct):
     round: int
-    report: reports.Report
+    report: Report
 
 
 class WorkerStatus(msgspec.Struct):
@@ -77,9 +72,8 @@ FINGERPRINT = Method("replica.fingerprint", type(None), str)
 STAGE = Method("replica.stage", int, str)
 
 # Workers. The number is the round that the caller means.
-REPORT = Method("keeper.report", RoundReport, Advice, max_bytes=MAX_NEWS_BYTES)
 BOOK = Method("keeper.book", RoundBooking, Slots, max_bytes=MAX_NEWS_BYTES)
-CONSULT = Method("keeper.consult", Consultation, reports.Advice, max_bytes=MAX_NEWS_BYTES)
+CONSULT = Method("keeper.consult", Consultation, Advice, max_bytes=MAX_NEWS_BYTES)
 DONE = Method("shard.done", int, bool)
 SHARD_STATUS = Method("shard.status", int, WorkerStatus)
 SHARD_IDENTITIES = Method("shard.identities", int, list[RouterLoad], max_bytes=MAX_LISTING_BYTES)

@@ -16,7 +16,7 @@ from hopfleet.core.job import Budget, Job, Schedule, Settings, Vantage
 from hopfleet.inputs import load_job, read_vantages
 from hopfleet.net import TlsNetwork, coordinator_file, join_address, split_address
 from hopfleet.net.identity import etcd_file
-from hopfleet.planner.shard import shard_count
+from hopfleet.shard.shard import shard_count
 from hopfleet.store import KeptMaps, Store
 
 MAX_SHARDS = 64

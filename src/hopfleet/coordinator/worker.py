@@ -4,7 +4,8 @@ import asyncio
 import gc
 import logging
 from collections.abc import Callable, Coroutine
-from contextlib import closing
+from contextlib import AsyncExitStack, closing
+from pathlib import Path
 from time import monotonic
 from typing import Any, NoReturn
 
@@ -14,25 +15,27 @@ from hopfleet.coordinator.chores import saved_job
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mandate import Mandate
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
+from hopfleet.core.bookings import Slots
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Result
-from hopfleet.core.reports import Advice, RouterLoad
+from hopfleet.core.reports import RouterLoad
+from hopfleet.maps.reader import Map
 from hopfleet.net import (
     Client,
     Peer,
     Refused,
     RpcError,
     Server,
+    Unavailable,
     join_address,
     split_address,
 )
 from hopfleet.net.ports import reserve
-from hopfleet.planner.keeper import FOLLOWED, Keeper
-from hopfleet.planner.memory import Memory
-from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
 from hopfleet.relay.trunks import Trunks
-from hopfleet.shard import switch
+from hopfleet.shard.keeper import FOLLOWED, RESOLVE_S, Keeper
+from hopfleet.shard.reports import Advice
+from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
 from hopfleet.store import Fenced, Lost
 
 # Between the starts of two batches. Reading costs by the batch, so a long round saves less often.
@@ -50,12 +53,10 @@ async def run_worker(config: Config, replica: str, duty: Duty, vacancy: Vacancy)
     if not duty.standby:
         gc.disable()  # see _Worker._collect
     kind: type[_Worker] = _KeeperWorker if vacancy.role == KEEPER else _ShardWorker
-    if switch.IS_ON:
-        from hopfleet.coordinator.next_worker import KeeperWorker, ShardWorker
-
-        kind = KeeperWorker if vacancy.role == KEEPER else ShardWorker
+    worker = kind(config, replica, duty, vacancy)
     try:
-        await kind(config, replica, duty, vacancy).run()
+        async with worker.held:
+            await worker.run()
     except Fenced as error:
         log.info("stopping: %s", error)
 
@@ -71,8 +72,9 @@ class _Worker:
         self.network = config.network()
         self.server = Server(self.network)
         self.store = config.store(replica)
+        self.held = AsyncExitStack()
 
-    async def start(self, previous: Memory | None) -> list[Coroutine[Any, Any, NoReturn]]:
+    async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, NoReturn]]:
         """Recover the planner, answer calls, and return the loops that drive it."""
         raise NotImplementedError
 
@@ -103,15 +105,17 @@ class _Worker:
         job = await saved_job(self.store, self.duty.round % STANDBY)
         return job.without_targets() if self.duty.standby else job
 
-    async def _recall(self) -> Memory | None:
+    async def _recall(self) -> Path | None:
+        """The last map's directory, which stays for as long as the worker does."""
         if not (version := self.mandate.state.version):
             return None
         try:
-            async with self.store.open_map(version) as directory:
-                return await asyncio.to_thread(Memory, directory, self.job)
+            directory = await self.held.enter_async_context(self.store.open_map(version))
+            Map(directory, lazy=True)
         except (InputError, Lost) as error:  # such as a format from before an upgrade
             log.warning("this round is cold: %s", error)
             return None
+        return directory
 
     async def _collect(self) -> NoReturn:
         """A planner makes no cycles, and walking its objects would stall it for seconds. But a
@@ -139,7 +143,7 @@ class _Worker:
 class _KeeperWorker(_Worker):
     planner: Keeper
 
-    async def start(self, previous: Memory | None) -> list[Coroutine[Any, Any, NoReturn]]:
+    async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, NoReturn]]:
         duty, epoch = self.duty, self.mandate.tenure.epoch
         if duty.standby:
             self.planner = Keeper(self.job, epoch, monotonic(), (), previous)
@@ -148,37 +152,45 @@ class _KeeperWorker(_Worker):
             await self.store.take_over(duty.round, duty.shards, epoch)
             saved = (await self.store.read(duty.round)).only(FOLLOWED)
             self.planner = Keeper(self.job, epoch, monotonic(), saved, previous)
-        self.server.handle(calls.REPORT, self._advise)
+        self.server.handle(calls.BOOK, self._book)
+        self.server.handle(calls.CONSULT, self._advise)
+        self.server.handle(calls.SHARD_IDENTITIES, self._identities)
         return [self._resolve()]
 
-    def _advise(self, post: calls.RoundReport, _: Peer) -> Advice:
+    def _book(self, post: calls.RoundBooking, _: Peer) -> Slots:
         self.check_round(post.round)
-        now, until = monotonic(), self.mandate.tenure.authority_until
-        if now >= until:  # another keeper's leases may live, but identities and news are safe
-            post.report.demand, until = {}, now
-        return self.planner.exchange(post.report, now, until)
+        return self.planner.book(post.booking, monotonic(), self.mandate.authority_until)
+
+    def _advise(self, post: calls.Consultation, _: Peer) -> Advice:
+        self.check_round(post.round)
+        return self.planner.exchange(post.report, monotonic())
+
+    def _identities(self, round: int, _: Peer) -> list[RouterLoad]:
+        self.check_round(round)
+        return self.planner.identities(monotonic())
 
     async def _resolve(self) -> NoReturn:
         while True:
-            self.planner.tick(monotonic())
-            await asyncio.sleep(TICK_S if self.planner.busy else REPORT_S)
+            self.planner.tick(began := monotonic())
+            await asyncio.sleep(monotonic() - began if self.planner.busy else RESOLVE_S)
 
 
 class _ShardWorker(_Worker):
     planner: Shard
 
-    async def start(self, previous: Memory | None) -> list[Coroutine[Any, Any, NoReturn]]:
+    async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, NoReturn]]:
         duty, index, epoch = self.duty, self.place - 1, self.mandate.tenure.epoch
         self._log = None if duty.standby else await self.store.take_over(duty.round, index, epoch)
         saved = self._log.saved if self._log else ()
         self.planner = Shard(self.job, duty.round, index, epoch, monotonic(), saved, previous)
         self._traces = 0
+        self._ticked = asyncio.Event()
         self._trunks = Trunks(self.server, self._receive, self._is_in_office)
         self.server.handle(calls.DONE, self._done)
         self.server.handle(calls.SHARD_STATUS, self._status)
         self.server.handle(calls.SHARD_IDENTITIES, self._identities)
         self.server.handle(calls.TRACE, self._trace)
-        return [self._plan(), self._save(), self._report()]
+        return [self._plan(), self._save(), self._call(self._book), self._call(self._consult)]
 
     def _is_in_office(self) -> bool:
         return monotonic() < self.mandate.tenure.held_until
@@ -195,9 +207,13 @@ class _ShardWorker(_Worker):
         names = [vantage.name for vantage in self.job.vantages]
         return calls.WorkerStatus(self.planner.status(monotonic()), names, self.job.settings.share)
 
-    def _identities(self, round: int, _: Peer) -> list[RouterLoad]:
-        self.check_round(round)
-        return self.planner.identities()
+    async def _identities(self, round: int, _: Peer) -> list[RouterLoad]:
+        if self.place > 1:
+            return []
+        if not (address := self.mandate.keeper):
+            raise Unavailable("the round has no keeper just now")
+        with closing(Client(self.network, address)) as keeper:
+            return await keeper.call(calls.SHARD_IDENTITIES, round, REPORT_TIMEOUT_S)
 
     async def _trace(self, trace: calls.Trace, _: Peer) -> list[Result]:
         if self.mandate.state.paused:
@@ -221,15 +237,19 @@ class _ShardWorker(_Worker):
 
     async def _plan(self) -> NoReturn:
         while True:
-            self.planner.tick(began := monotonic(), self.mandate.authority_until)
-            if (now := monotonic()) < self.mandate.tenure.held_until:
-                self.planner.dispatch(now)
-                self._trunks.flush()
+            self.planner.tick(began := monotonic())
+            self._ticked.set()
+            self._dispatch()
             is_busy = self.planner.busy
             for _ in range(TURNS_PER_TICK):
                 await asyncio.sleep(0)
             if not is_busy:
                 await asyncio.sleep(began + TICK_S - monotonic())
+
+    def _dispatch(self) -> None:
+        if self._is_in_office():
+            self.planner.dispatch(monotonic())
+            self._trunks.flush()
 
     async def _save(self) -> NoReturn:
         born = monotonic()
@@ -242,24 +262,40 @@ class _ShardWorker(_Worker):
             every_s = min(max(SAVE_SHARE * (began - born), LEAST_SAVE_S), MOST_SAVE_S)
             await asyncio.sleep(began + every_s - monotonic())
 
-    async def _report(self) -> NoReturn:
+    async def _call(self, talk: Callable[[Client], Coroutine[Any, Any, NoReturn]]) -> NoReturn:
+        """Talk to whoever is the keeper."""
         while True:
             if address := self.mandate.keeper:
                 with closing(Client(self.network, address)) as keeper:
                     async with asyncio.TaskGroup() as tasks:
-                        consulting = tasks.create_task(self._consult(keeper))
+                        talking = tasks.create_task(talk(keeper))
                         while address == self.mandate.keeper:
                             await asyncio.sleep(REPORT_S)
-                        consulting.cancel()
+                        talking.cancel()
             else:
                 await asyncio.sleep(TICK_S)
+
+    async def _book(self, keeper: Client) -> NoReturn:
+        while True:
+            await self._ticked.wait()
+            self._ticked.clear()
+            if booking := self.planner.booking(monotonic(), self.mandate.authority_until):
+                try:
+                    slots = await keeper.call(
+                        calls.BOOK, calls.RoundBooking(self.duty.round, booking)
+                    )
+                except RpcError as error:
+                    log.debug("no slots: %s", error)
+                else:
+                    self.planner.lease(slots, monotonic(), self.mandate.authority_until)
+                    self._dispatch()
 
     async def _consult(self, keeper: Client) -> NoReturn:
         while True:
             began = monotonic()
-            post = calls.RoundReport(self.duty.round, self.planner.report(began))
+            post = calls.Consultation(self.duty.round, self.planner.report(began))
             try:
-                advice = await keeper.call(calls.REPORT, post, REPORT_TIMEOUT_S)
+                advice = await keeper.call(calls.CONSULT, post, REPORT_TIMEOUT_S)
             except RpcError as error:
                 log.debug("no advice: %s", error)
             else:

@@ -63,16 +63,6 @@ class Signals(IntFlag):
     OWN_SOURCE = 8
 
 
-class Stage(IntEnum):
-    """Work on a tree that follows its spanning or grafting."""
-
-    EXPLORED = 0
-    LOOPED = 1
-    REVIEWED = 2
-    SEARCHING = 3  # for branches; EXPLORED follows
-    REVIEWING = 4  # REVIEWED follows
-
-
 def _schema(**columns: pa.DataType) -> pa.Schema:
     return pa.schema(columns.items())
 
@@ -144,12 +134,6 @@ SCHEMAS: dict[str, pa.Schema] = {
         target=ADDRESS,
         flow=_U16,
     ),
-    # The next three spare a successor work. This one has what was done for a tree.
-    "stages": _schema(tree=_U32, stage=_U8),
-    # The entries of a planner's running count that have changed; see `planner/tallies.py`.
-    "tallies": _schema(name=pa.string(), changes=pa.large_binary()),
-    # Links that need no search of their own any more, whether or not they exist.
-    "searches": _schema(near=ADDRESS, far=ADDRESS),
     # Hashes that name searches for links which some shard has finished.
     "searched": _schema(keys=pa.list_(pa.int64())),
     # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.

@@ -7,8 +7,8 @@ from typing import Generic, TypeVar
 import msgspec
 
 from hopfleet.plan.probing import Row
+from hopfleet.plan.survey import SHARED
 from hopfleet.shard.reports import News
-from hopfleet.shard.switch import SHARED
 
 EVIDENCE = "links", "siblings", "aliases"  # from which the keeper draws identities
 TABLES = tuple(dict.fromkeys((*EVIDENCE, *SHARED)))

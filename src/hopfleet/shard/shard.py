@@ -19,6 +19,7 @@ from hopfleet.core.probes import Ask, Grant, Method, Result
 from hopfleet.core.reports import ShardStatus
 from hopfleet.core.tasks import Future
 from hopfleet.plan.probing import Flow, Plan, Prober, Row
+from hopfleet.plan.survey import Survey
 from hopfleet.shard.aliasing import Aliasing
 from hopfleet.shard.desk import Desk
 from hopfleet.shard.dispatcher import Dispatcher
@@ -27,7 +28,6 @@ from hopfleet.shard.live import trace_live
 from hopfleet.shard.news import TABLES
 from hopfleet.shard.notebook import Notebook, gather, to_findings, to_rows
 from hopfleet.shard.reports import Advice, Report
-from hopfleet.shard.switch import Survey
 
 TICK_S = 0.02
 REPORT_S = 0.1

@@ -2,7 +2,8 @@
 
 from collections.abc import Callable
 from functools import partial
-from typing import Any, Generic, TypeVar
+from pathlib import Path
+from typing import Generic, TypeVar
 
 import msgspec
 
@@ -11,15 +12,12 @@ from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant
-from hopfleet.core.reports import Advice, Report
 from hopfleet.lab.simulator.world import Process, World
-from hopfleet.planner.keeper import Keeper
-from hopfleet.planner.shard import REPORT_S, TICK_S, Shard
-from hopfleet.shard import keeper as next_keeper
-from hopfleet.shard import shard as next_shard
+from hopfleet.shard.keeper import RESOLVE_S, Keeper
+from hopfleet.shard.reports import Advice, Report
+from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
 
 TAKE_OVER_S = TERM_S * (1 + MAX_DRIFT)  # after the last renewal
-KEEPER_STEP_S = 0.08  # about what one takes a real keeper that is catching up
 CALL_TIMEOUT_S = 1.0
 BUSY_TICK_S = 0.001
 SAVE_EVERY_S = 0.1
@@ -37,10 +35,9 @@ class Fleet:
         world: World,
         job: Job,
         round: int,
-        previous: object,
+        previous: Path | None,
         make_shard: Callable[..., Shard],
         make_keeper: Callable[..., Keeper],
-        books: bool = False,
     ) -> None:
         self.world, self.job, self.round, self.previous = world, job, round, previous
         self.make_shard, self.make_keeper = make_shard, make_keeper
@@ -48,10 +45,8 @@ class Fleet:
         indices = range(job.settings.shards)
         self.saved: list[list[Findings]] = [[] for _ in indices]
         self.unfinished = set(indices)
-        keeper: type[KeeperProcess] = NextKeeperProcess if books else KeeperProcess
-        shard: type[ShardProcess] = NextShardProcess if books else ShardProcess
-        self.keeper = Post(self, keeper)
-        self.shards = [Post(self, partial(shard, index=index)) for index in indices]
+        self.keeper = Post(self, KeeperProcess)
+        self.shards = [Post(self, partial(ShardProcess, index=index)) for index in indices]
 
     @property
     def batches(self) -> list[Findings]:
@@ -110,14 +105,15 @@ class KeeperProcess(Holder):
         )
         self._tick()
 
-    def exchange(self, report: Report) -> Advice | None:
-        if (now := self.clock()) >= self.authority_until:
-            return None
-        return _carried(self.keeper.exchange(report, now, self.authority_until))
+    def book(self, booking: Booking) -> Slots:
+        return self.keeper.book(_carried(booking), self.clock(), self.authority_until)
+
+    def exchange(self, report: Report) -> Advice:
+        return _carried(self.keeper.exchange(report, self.clock()))
 
     def _tick(self) -> None:
         self.keeper.tick(self.clock())
-        self.after(KEEPER_STEP_S if self.keeper.busy else REPORT_S, self._tick)
+        self.after(RESOLVE_S, self._tick)
 
 
 class ShardProcess(Holder):
@@ -128,6 +124,7 @@ class ShardProcess(Holder):
         self.shard = fleet.make_shard(
             fleet.job, fleet.round, index, self.epoch, self.clock(), self._log[:], fleet.previous
         )
+        self._is_booking = False
         for loop in (self._tick, self._report, self._take_batch):
             self.after(self.world.random.uniform(0, TICK_S), loop)
 
@@ -136,12 +133,25 @@ class ShardProcess(Holder):
             self.shard.receive(ask, send, now)
 
     def _tick(self) -> None:
-        self.shard.tick(now := self.clock(), self.authority_until)
-        if now < self.authority_until:
-            self.shard.dispatch(now)
+        self.shard.tick(now := self.clock())
+        if not self._is_booking and (booking := self.shard.booking(now, self.authority_until)):
+            keeper = self.fleet.keeper.holder
+            self._is_booking = True
+            self.call(keeper, keeper.book, booking, self._lease, CALL_TIMEOUT_S)
+        self._dispatch()
         if self.shard.done and self.epoch == self._post.epoch:
             self.fleet.unfinished.discard(self._index)
         self.after(BUSY_TICK_S if self.shard.busy else TICK_S, self._tick)
+
+    def _lease(self, _: Booking, slots: Slots | None) -> None:
+        self._is_booking = False
+        if slots is not None:
+            self.shard.lease(slots, self.clock(), self.authority_until)
+            self._dispatch()
+
+    def _dispatch(self) -> None:
+        if (now := self.clock()) < self.authority_until:
+            self.shard.dispatch(now)
 
     def _report(self) -> None:
         keeper, now = self.fleet.keeper.holder, self.clock()
@@ -149,7 +159,8 @@ class ShardProcess(Holder):
         def follow(_: Report, advice: Advice | None) -> None:
             if advice is not None:
                 self.shard.follow(advice, self.clock())
-            self.at(now + (REPORT_S if advice is None or advice.current else TICK_S), self._report)
+            is_current = advice is None or advice.current
+            self.at(now + (REPORT_S if is_current else BUSY_TICK_S), self._report)
 
         report = _carried(self.shard.report(now))
         self.call(keeper, keeper.exchange, report, follow, CALL_TIMEOUT_S)
@@ -177,58 +188,6 @@ class ShardProcess(Holder):
         elif stored:
             self.after(SAVE_S, self.shard.mark_saved)
             self.after(SAVE_EVERY_S, self._take_batch)
-
-
-class NextKeeperProcess(KeeperProcess):
-    keeper: next_keeper.Keeper  # type: ignore[assignment]
-
-    def book(self, booking: Booking) -> Slots:
-        return self.keeper.book(_carried(booking), self.clock(), self.authority_until)
-
-    def exchange(self, report: Any) -> Any:
-        return _carried(self.keeper.exchange(report, self.clock()))
-
-    def _tick(self) -> None:
-        self.keeper.tick(self.clock())
-        self.after(next_keeper.RESOLVE_S, self._tick)
-
-
-class NextShardProcess(ShardProcess):
-    shard: next_shard.Shard  # type: ignore[assignment]
-    _is_booking = False
-
-    def _tick(self) -> None:
-        self.shard.tick(now := self.clock())
-        if not self._is_booking and (booking := self.shard.booking(now, self.authority_until)):
-            keeper: Any = self.fleet.keeper.holder
-            self._is_booking = True
-            self.call(keeper, keeper.book, booking, self._lease, CALL_TIMEOUT_S)
-        self._dispatch()
-        if self.shard.done and self.epoch == self._post.epoch:
-            self.fleet.unfinished.discard(self._index)
-        self.after(BUSY_TICK_S if self.shard.busy else next_shard.TICK_S, self._tick)
-
-    def _lease(self, _: Booking, slots: Slots | None) -> None:
-        self._is_booking = False
-        if slots is not None:
-            self.shard.lease(slots, self.clock(), self.authority_until)
-            self._dispatch()
-
-    def _dispatch(self) -> None:
-        if (now := self.clock()) < self.authority_until:
-            self.shard.dispatch(now)
-
-    def _report(self) -> None:
-        keeper, now = self.fleet.keeper.holder, self.clock()
-
-        def follow(_: Any, advice: Any) -> None:
-            if advice is not None:
-                self.shard.follow(advice, self.clock())
-            is_current = advice is None or advice.current
-            self.at(now + (next_shard.REPORT_S if is_current else BUSY_TICK_S), self._report)
-
-        report: Any = _carried(self.shard.report(now))
-        self.call(keeper, keeper.exchange, report, follow, CALL_TIMEOUT_S)
 
 
 def _carried(message: Message) -> Message:

@@ -8,7 +8,6 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import cached_property, partial
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 
@@ -23,12 +22,8 @@ from hopfleet.lab.simulator.faults import Conditions, Incident, Mishap
 from hopfleet.lab.simulator.world import Process, World
 from hopfleet.maps.build import build
 from hopfleet.maps.manifest import Manifest, read_manifest
-from hopfleet.planner.keeper import Keeper
-from hopfleet.planner.memory import Memory
-from hopfleet.planner.shard import Shard
-from hopfleet.shard import switch
-from hopfleet.shard.keeper import Keeper as NextKeeper
-from hopfleet.shard.shard import Shard as NextShard
+from hopfleet.shard.keeper import Keeper
+from hopfleet.shard.shard import Shard
 
 ROUND_LIMIT_S = 6 * 3600.0
 STEP_S = 0.1
@@ -50,7 +45,7 @@ class Run:
     failovers: int
     batches: list[Findings]
     shards: list[Shard]  # the last holders
-    keeper: Any
+    keeper: Keeper
 
     @cached_property
     def score(self) -> Score:
@@ -78,8 +73,8 @@ def simulate(
     limit_s: float = ROUND_LIMIT_S,
     progress: Callable[[float, list[ShardStatus]], object] | None = None,
     progress_every_s: float = 10.0,
-    make_shard: Callable[..., Any] = NextShard if switch.IS_ON else Shard,
-    make_keeper: Callable[..., Any] = NextKeeper if switch.IS_ON else Keeper,
+    make_shard: Callable[..., Shard] = Shard,
+    make_keeper: Callable[..., Keeper] = Keeper,
 ) -> Run:
     """Run a round and write its map to the empty or absent `out_dir`. Computing takes no time.
 
@@ -87,12 +82,10 @@ def simulate(
     """
     began, cpu_before = time.time(), time.process_time()
     round = read_manifest(previous_map).version + 1 if previous_map else 1
-    books = hasattr(make_keeper, "book")
-    previous = Memory(previous_map, job) if previous_map and not books else previous_map
     world, routers = World(seed, conditions), Routers(network, seed)
     receipts = array("q")
     with _rare_collections():
-        fleet = Fleet(world, job, round, previous, make_shard, make_keeper, books)
+        fleet = Fleet(world, job, round, previous_map, make_shard, make_keeper)
         _Stage(fleet, partial(AgentProcess, fleet, routers=routers, receipts=receipts))
         progress_at = progress_every_s
         while fleet.unfinished and world.now < limit_s:

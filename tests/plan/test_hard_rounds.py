@@ -7,8 +7,6 @@ import pytest
 from hopfleet.core.addresses import parse
 from hopfleet.core.job import Budget, Prefix, Settings
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.planner.lookout import Lookout
-from hopfleet.planner.trace import Abandoned
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -132,15 +130,6 @@ def test_without_any_agent_every_target_is_unfinished_with_a_reason(tmp_path):
     death = Conditions(incidents=(Incident(0, Mishap.CRASH, "agent", 0, 1e6),))
     result = script.run(tmp_path, conditions=death).check_promises()
     assert {row["reason"] for row in result.rows("destinations")} == {"no_vantage"}
-
-
-def test_a_target_given_up_while_agents_live_is_not_blamed_on_them(tmp_path, monkeypatch):
-    async def give_up(*_):
-        raise Abandoned
-
-    monkeypatch.setattr(Lookout, "_find", give_up)
-    result = Script("v a b", vantages="v", prefixes={"b": 5}).run(tmp_path)
-    assert {row["reason"] for row in result.rows("destinations")} == {"inconclusive"}
 
 
 @pytest.mark.parametrize("seed", [1, 2])

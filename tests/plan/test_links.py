@@ -4,7 +4,6 @@ import pytest
 
 from hopfleet.lab.emulator.tables import Fate, Source
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.planner.brackets import Bracket
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -46,18 +45,13 @@ def test_a_successor_finds_the_same_links_and_repeats_little(tmp_path, crash_at)
     assert resumed.score.links.recall.share > 0.99
 
 
-def test_a_hot_router_that_answers_from_its_egress_shows_more_links_for_fewer_replies(
-    tmp_path, monkeypatch
-):
+def test_a_hot_router_that_answers_from_its_egress_shows_its_links(tmp_path):
     vantages = [f"v{n}" for n in range(10)]
     ways_in = [f"{v} a{v} b{v} hub" for v in vantages]
     ways_out = [link for n in range(4) for link in [*[f"hub c{n}"] * 6, f"c{n} d{n}"]]
     prefixes = {f"d{n}": 5 for n in range(4)}
     script = Script(*ways_in, *ways_out, vantages=" ".join(vantages), prefixes=prefixes)
     script.set("hub", source=Source.TO_DESTINATION)
-    spared = script.run(tmp_path / "spared").check_promises()
-    monkeypatch.setattr(Bracket, "pays", lambda *_: False)
-    asked = script.run(tmp_path / "asked")
-    assert spared.score.links.recall.whole > 10 * 24
-    assert spared.score.links.recall.share > max(0.9, asked.score.links.recall.share)
-    assert spared.tally("hub")["requests"] < 0.8 * asked.tally("hub")["requests"]
+    result = script.run(tmp_path).check_promises()
+    assert result.score.links.recall.whole > 10 * 24
+    assert result.score.links.recall.share > 0.9

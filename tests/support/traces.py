@@ -12,7 +12,6 @@ from hopfleet.core.probes import Outcome
 from hopfleet.plan.constants import LONGEST_PATH
 from hopfleet.plan.probing import Flows, Prober, Progress, Row
 
-SHARED = ("links",)
 AT_ONCE, GAP_LIMIT, TRIES, MOST_NAMED = 2_000, 3, 2, 8
 
 

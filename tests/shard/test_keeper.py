@@ -1,0 +1,69 @@
+"""The keeper, and what shards do when one takes over from another."""
+
+from hopfleet.core.addresses import parse
+from hopfleet.core.job import Settings
+from hopfleet.shard.keeper import Keeper
+from hopfleet.shard.news import write_news
+from hopfleet.shard.notebook import to_findings
+from hopfleet.shard.reports import Cursors, Report
+from tests.support.lab import tiny
+
+JOB = tiny(1).job(settings=Settings(shards=2))
+EPOCH = 2
+
+
+def addresses(kind, count):
+    return [parse(f"2001:db8:{kind}:{n:x}::1") for n in range(count)]
+
+
+def links(nears, fars):
+    return [(near, far, 0, False) for near in nears for far in fars]
+
+
+def advice(keeper, news=(), shard=0):
+    blank = {"cursors": Cursors(), "sightings": {}, "replies": {}, "traced": False}
+    report = Report(shard=shard, keeper=EPOCH, informed=False, news=list(news), **blank)
+    return keeper.exchange(report, 0.0)
+
+
+def caught_up(keeper):
+    """Its identities after a few ticks, with news between any two."""
+    for turn in range(30):
+        news = links(addresses(f"c{turn}", 2), addresses(f"d{turn}", 1))
+        advice(keeper, write_news({"links": news}))
+        keeper.tick(0.0)
+    assert not keeper.busy
+    return advice(keeper).identities
+
+
+def test_a_new_keeper_weighs_the_saved_evidence_while_news_keeps_coming():
+    a, b = addresses("a", 2)
+    saved = to_findings({"links": links([a, b], addresses("b", 4))})
+    identities = caught_up(Keeper(JOB, EPOCH, 0.0, [saved]))
+    assert identities.get(a, a) == identities.get(b, b)
+
+
+def test_a_predecessors_wrong_guess_serves_only_until_the_evidence_is_weighed():
+    a, b = addresses("a", 2)
+    apart = links([a], addresses("e", 2)) + links([b], addresses("f", 2))
+    keeper = Keeper(JOB, EPOCH, 0.0, [to_findings({"links": apart, "identities": [(b, a)]})])
+    assert advice(keeper).identities[b] == a
+    assert keeper.busy
+    assert caught_up(keeper).get(b, b) == b
+
+
+def test_a_router_keeps_the_name_that_its_leases_and_tallies_go_by():
+    a, b = addresses("a", 2)
+    together = links([a, b], addresses("b", 4))
+    for address, name in (a, b), (b, a):
+        saved = to_findings({"links": together, "identities": [(address, name)]})
+        identities = caught_up(Keeper(JOB, EPOCH, 0.0, [saved]))
+        assert (identities[address], identities.get(name, name)) == (name, name)
+
+
+def test_a_successor_is_told_only_the_news_of_other_shards():
+    keeper = Keeper(JOB, EPOCH, 0.0)
+    news = list(write_news({"links": links(addresses("a", 1), addresses("b", 1))}))
+    advice(keeper, news)
+    for shard, told in (0, []), (1, news):
+        assert advice(keeper, shard=shard).news == told
