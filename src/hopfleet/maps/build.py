@@ -22,7 +22,6 @@ from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage
 from hopfleet.maps.limits import write_limits
 from hopfleet.maps.links import judge
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
-from hopfleet.maps.merges import find_merges
 from hopfleet.maps.omissions import find_missing, withdraw_unheard_ends
 from hopfleet.maps.selection import Selection, select
 from hopfleet.maps.spelling import prefix_column
@@ -108,7 +107,6 @@ def _index(
     onward = pool.submit(spines.onward, found["onward"], silences, book)
     crossings = pool.submit(spines.crossings, begun, onward)
     passages = compact.passages(found["passages"], links, book)
-    merges = find_merges(wiring)
     approaches = begun.result().approaches
     find_witnesses(tally.replies, approaches, pool)
     vouching.result()
@@ -126,7 +124,7 @@ def _index(
         passages=passages,
         siblings=siblings.result(),
         faces=ix.Faces(),
-        merges=merges,
+        merges=ix.Merges(),
         aliases=aliases,
         stand_ins=stand_ins,
     )

@@ -245,8 +245,10 @@ class Faces:
 
 @dataclass(frozen=True)
 class Merges:
-    key: Array  # a per-packet balancer, and an interface two hops on; repeats
-    other: Array  # that another branch leads to
+    """Only in maps without `Arcs`."""
+
+    key: Array = field(default_factory=_no_rows)  # a per-packet balancer, an interface two hops on
+    other: Array = field(default_factory=_no_rows)  # that another branch leads to
 
 
 @dataclass(frozen=True)
@@ -305,10 +307,10 @@ class Leads:
 
 @dataclass(frozen=True)
 class Company:
-    """Whether a balancer that uses an arc uses a link beside it, where that is in question."""
+    """The other arcs of its node that a link was in use with, or is not, where that may matter."""
 
-    key: Array = field(default_factory=_no_rows)  # row of `Bundles`, arc
-    together: Array = field(default_factory=_no_rows)
+    key: Array = field(default_factory=_no_rows)  # row of `Bundles`, then a bit for "with"; repeats
+    arcs: Array = field(default_factory=_no_rows)  # a bit for each
 
 
 @dataclass(frozen=True)

@@ -3,7 +3,7 @@
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, run_starts
 from hopfleet.maps.branching.arcs import near_of, rows_at, rows_under
 from hopfleet.maps.branching.steps import Taken
 
@@ -12,41 +12,57 @@ from hopfleet.maps.branching.steps import Taken
 SURE_WIDTH = 16
 LEAST_CHANCE = 0.02  # of a link in use having been missed
 
+_WITHOUT, _WITH = 0, 1
+
 
 def find_company(index: ix.Index, taken: Taken) -> ix.Company:
-    arc = ix.high(index.bundles.key)
+    steps, arc = index.steps, ix.high(index.bundles.key)
     near, width = near_of(index.arcs.key[arc]), np.bincount(arc)
     is_wide = (np.bincount(near) > SURE_WIDTH)[near]
     chosen = (is_wide | (width[arc] > 1))[ix.low(taken.key)]
     tree, link = ix.high(taken.key[chosen]), ix.low(taken.key[chosen])
-    owners, rows = rows_at(index.steps.key, ix.pair_key(tree, near[link]))
-    link, other, flows = link[owners], index.steps.arc[rows], taken.flows[chosen][owners]
-    beside = (other != NONE) & (other != arc[link])
-    together = distinct(ix.pair_key(link, other)[beside])
+    owners, rows = rows_at(steps.key, ix.pair_key(tree, near[link]))
+    beside = (steps.arc[rows] != NONE) & (steps.arc[rows] != arc[link[owners]])
+    owners, other = owners[beside], steps.arc[rows[beside]]
+    starts = run_starts(owners)
+    seen, fellows = link[owners[starts]], np.bitwise_or.reduceat(_bits(other), starts)
+    rows = first_rows(hashed(seen, fellows))
+    rows = rows[is_wide[seen[rows]]]
 
     # A loopback hides how wide its bundle is, so a balancer can be crowded without looking it.
-    pairs, which = np.unique(ix.pair_key(arc[link], other)[beside], return_inverse=True)
-    chance = (1 - 1 / width[ix.high(pairs)]) ** np.bincount(which, flows[beside])
-    pairs = pairs[chance < LEAST_CHANCE]
-    owners, links = rows_under(index.bundles.key, ix.high(pairs))
-    apart = np.setdiff1d(ix.pair_key(links, ix.low(pairs[owners])), together)
-    key = np.sort(np.append(together[is_wide[ix.high(together)]], apart))
-    return ix.Company(key, find(apart, key) == NONE)
+    pairs, which = np.unique(ix.pair_key(arc[link[owners]], other), return_inverse=True)
+    flows = np.bincount(which, taken.flows[chosen][owners])
+    pairs = pairs[(1 - 1 / width[ix.high(pairs)]) ** flows < LEAST_CHANCE]
+    which, links = rows_under(index.bundles.key, ix.high(pairs))
+    apart = ix.pair_key(links, ix.low(pairs[which]))
+    apart = apart[find(distinct(ix.pair_key(link[owners], other)), apart) == NONE]
+
+    key = np.concatenate([seen[rows] << 1 | _WITH, ix.high(apart) << 1 | _WITHOUT])
+    order = key.argsort()
+    return ix.Company(key[order], np.concatenate([fellows[rows], _bits(ix.low(apart))])[order])
 
 
 def in_use(company: ix.Company, balancer: Array, arc: Array, owners: Array, links: Array) -> Array:
     """Whether each link is in use. `links` are rows of `Bundles`, after their position in `arc`.
 
-    Arcs with an equal `balancer`, which is sorted, leave one node on one path.
+    Arcs with an equal `balancer` leave one node on one path.
     """
+    arcs = np.zeros(balancer.max(initial=0) + 1, np.uint64)
+    np.bitwise_or.at(arcs, balancer[arc != NONE], _bits(arc[arc != NONE]))
     own = balancer[owners]
-    forked = np.flatnonzero(np.bincount(balancer)[own] > 1)
-    which, others = rows_at(balancer, own[forked])
-    beside = (others != owners[forked[which]]) & (arc[others] != NONE)
-    which, others = forked[which[beside]], others[beside]
-    rows = find(company.key, ix.pair_key(links[which], arc[others]))
-    together = np.bincount(own)[own[which]] <= SURE_WIDTH
-    together[rows != NONE] = company.together[rows[rows != NONE]]
-    used = np.ones(len(links), bool)
-    used[which[~together]] = False
+    others = arcs[own] & ~_bits(arc[owners])
+    used = (np.bincount(own)[own] <= SURE_WIDTH) | (others == 0)
+
+    crowded = np.flatnonzero(~used)
+    which, rows = rows_at(company.key, links[crowded] << 1 | _WITH)
+    used[crowded[which[others[crowded[which]] & ~company.arcs[rows] == 0]]] = True
+    forked = np.flatnonzero(others)
+    which, rows = rows_at(company.key, links[forked] << 1 | _WITHOUT)
+    used[forked[which[others[forked[which]] & company.arcs[rows] != 0]]] = False
     return used
+
+
+def _bits(arcs: Array) -> Array:
+    """A node's arcs are numbered in a row, so its first 64 each have their own."""
+    bits: Array = np.uint64(1) << (arcs % 64).astype(np.uint64)
+    return bits
