@@ -68,9 +68,10 @@ def neighbours(keys: Array) -> tuple[Array, Array, Array]:
     return high[rows], low[rows], low[rows + 1]
 
 
-def pairs_in_runs(values: Array) -> tuple[Array, Array]:
+def pairs_in_runs(values: Array, most_apart: int = 1 << 32) -> tuple[Array, Array]:
     """Every two positions at which a sorted array has the same value, the lower first."""
-    return spans(np.arange(len(values)) + 1, values.searchsorted(values, "right"))
+    after = np.arange(len(values)) + 1
+    return spans(after, np.minimum(values.searchsorted(values, "right"), after + most_apart))
 
 
 def hashed(*columns: Array) -> Array:

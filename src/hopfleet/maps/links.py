@@ -19,9 +19,8 @@ from hopfleet.topology.links import Links
 
 def judge(
     sightings: Sightings, habits: Habits, verdicts: pa.Table, book: AddressBook, router: Array
-) -> tuple[ix.Links, ix.Links]:
-    """Every pair with its doubt, and the likely wiring for inferring paths. That doubts a pair
-    by a per-packet balancer only if both its ends change."""
+) -> ix.Links:
+    """Every pair with its doubt."""
     seen, noted, noted_doubt = _with_verdicts(sightings, verdicts, book)
     near, far, gap = link_of(seen.key)
     wavering, asked_again, lost, quoting = (np.bincount(a, minlength=len(book)) for a in habits[1:])
@@ -69,9 +68,7 @@ def judge(
         ("same_router", router[near] == router[far]),
     ]
     doubt = np.select([rows for _, rows in doubts], [ix.DOUBTS.index(why) for why, _ in doubts], 0)
-    judged = ix.Links(near, far, gap, doubt.astype(np.uint8))
-    wiring = ix.Links(near, far, gap, judged.doubt * ((doubt != ix.PER_PACKET) | seen.scrambled))
-    return judged, wiring.take(doubt < ix.UNCONFIRMED)
+    return ix.Links(near, far, gap, doubt.astype(np.uint8))
 
 
 def _with_verdicts(

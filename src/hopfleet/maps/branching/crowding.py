@@ -51,7 +51,7 @@ def in_use(company: ix.Company, balancer: Array, arc: Array, owners: Array, link
     np.bitwise_or.at(arcs, balancer[arc != NONE], _bits(arc[arc != NONE]))
     own = balancer[owners]
     others = arcs[own] & ~_bits(arc[owners])
-    used = (np.bincount(own)[own] <= SURE_WIDTH) | (others == 0)
+    used: Array = (np.bincount(own)[own] <= SURE_WIDTH) | (others == 0)
 
     crowded = np.flatnonzero(~used)
     which, rows = rows_at(company.key, links[crowded] << 1 | _WITH)

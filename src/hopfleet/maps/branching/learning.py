@@ -25,5 +25,5 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     steps, flows = find_steps(index, taken, ends)
     index = replace(index, steps=steps)
     company = pool.submit(find_company, index, taken)
-    forks, leads = find_diamonds(index, flows)
+    forks, leads = find_diamonds(index, flows, pool)
     return replace(index, forks=forks, leads=leads, company=company.result())

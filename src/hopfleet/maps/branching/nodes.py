@@ -11,6 +11,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, components, distinct, find, neighbours, pairs_in_runs
 from hopfleet.maps.branching.arcs import rows_under
 
+MOST_COMPARED = 4  # of the others before the same address; the rest follow from those
 LEAST_VIEWERS = 4  # of two addresses together, for them to be faces
 
 _ID_HABITS = Signals.COUNTER | Signals.RANDOM_IDS
@@ -48,19 +49,18 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
 def _faces(router: Array, near: Array, far: Array, views: Array) -> tuple[Array, Array]:
     """Pairs of addresses between one router and one address, of which no vantage saw both."""
     before = distinct(ix.pair_key(far, near)[~varies(router, views)[near]])
-    one, other = pairs_in_runs(ix.high(before))
+    one, other = pairs_in_runs(ix.high(before), MOST_COMPARED)
     pairs = distinct(ix.pair_key(ix.low(before[one]), ix.low(before[other])))
     a, b = ix.high(pairs), ix.low(pairs)
 
-    def in_common(keys: Array) -> Array:
+    for keys, wanted in (distinct(ix.pair_key(far, router[near])), True), (views, False):
         owners, rows = rows_under(keys, a)
         shared = find(keys, ix.pair_key(b[owners], ix.low(keys[rows]))) != NONE
-        return np.bincount(owners[shared], minlength=len(a)) > 0
-
+        kept = (np.bincount(owners[shared], minlength=len(a)) > 0) == wanted
+        a, b = a[kept], b[kept]
     viewers = np.bincount(ix.high(views), minlength=len(router))
-    apart = ~in_common(views) & (viewers[a] + viewers[b] >= LEAST_VIEWERS)
-    apart &= in_common(distinct(ix.pair_key(far, router[near])))
-    return a[apart], b[apart]
+    enough = viewers[a] + viewers[b] >= LEAST_VIEWERS
+    return a[enough], b[enough]
 
 
 def varies(node: Array, views: Array) -> Array:
@@ -72,7 +72,7 @@ def varies(node: Array, views: Array) -> Array:
 def _alike(near: Array, far: Array, node: Array, telling: Array) -> tuple[Array, Array]:
     """Routers before one address, if they share that of another node too or lead nowhere else."""
     before = distinct(ix.pair_key(far, near)[telling])
-    one, other = pairs_in_runs(ix.high(before))
+    one, other = pairs_in_runs(ix.high(before), MOST_COMPARED)
     key = ix.pair_key(ix.low(before[one]), ix.low(before[other]))
     pairs = distinct(key)
     shared = distinct(ix.pair_key(pairs.searchsorted(key), node[ix.high(before[one])]))
