@@ -36,8 +36,8 @@ def collect(batches: Iterable[Findings]) -> Findings:
     joined = {name: [schema.empty_table()] for name, schema in SCHEMAS.items()}
     loose: dict[str, list[pa.Table]] = {name: [] for name in SCHEMAS}
     for batch in batches:
-        for name, table in batch.items():
-            loose[name].append(table)
+        for name in batch.keys() & SCHEMAS:  # the first release's planner saved further notes
+            loose[name].append(batch[name])
             if len(loose[name]) == MAX_LOOSE_BATCHES:
                 whole = pa.concat_tables(loose[name])
                 joined[name].append(whole.combine_chunks() if len(whole) < LARGE_ROWS else whole)
