@@ -27,6 +27,7 @@ typedef struct {
     double slot_s, allowance_s, token_s, theta, opens_at, turn_at;
     double replies, queued, review_replies, review_load, booked, heard; /* of a router */
     double trials, passed, recent, tried_at, left_out; /* of a pool */
+    unsigned long long bits; /* see `bloom` */
     PyObject *host, *likely;
     char limited, listed_to_serve;
 } Account;
@@ -341,16 +342,20 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     return 0;
 }
 
-static unsigned long long bloom(const Account *a) {
-    unsigned long long hash = ((uintptr_t)a >> 4) * 0x9E3779B97F4A7C15;
-    return 1ULL << (hash >> 58) | 1ULL << (hash >> 52 & 63);
+/* An account's two bits in a Bloom filter. They come from the first claim that needs them, and not
+ * from its address, so that a simulated round replays exactly. */
+static unsigned long long bloom(Account *a, const Claim *claim, int entry) {
+    unsigned long long hash = (claim->serial * MOST_ENTRIES + entry) * 0x9E3779B97F4A7C15ULL;
+    return a->bits ? a->bits : (a->bits = 1ULL << (hash >> 58) | 1ULL << (hash >> 52 & 63));
 }
+
+static int is_booked_at(const Claim *claim, const Account *a) { return a->bits && !(a->bits & ~claim->booked_at); }
 
 static int commit(Claim *claim, const Entries *entries, double arrival, double now) {
     for (int i = 0; i < entries->count; i++) {
         const Entry *entry = &entries->at[i];
         if (!entry->cost_s) continue;
-        if (entry->account->theta) claim->booked_at |= bloom(entry->account);
+        if (entry->account->theta) claim->booked_at |= bloom(entry->account, claim, i);
         /* The invariant: every booking has time of its own, right where it arrives. */
         double end = take(entry->account, grain(arrival), entry->cost_s, now);
         if (end > arrival + entry->cost_s + GRAIN_S + 2 * ROUNDING_S) {
@@ -508,9 +513,9 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
         if (claim && claim->id != number) claim = NULL;
         if (learn(clerk, claim ? &claim->outlook : &forgotten, interface, &entries, now)) return NULL;
         for (int j = 0; claim && j < entries.count; j++)
-            if (!(bloom(entries.at[j].account) & ~claim->booked_at)) tally(entries.at[j].account, entries.at[j].chance, 0);
+            if (is_booked_at(claim, entries.at[j].account)) tally(entries.at[j].account, entries.at[j].chance, 0);
         if (interface) { /* a pool may have learned of the router only after this booking */
-            int was_booked = claim && !(bloom(interface->router) & ~claim->booked_at);
+            int was_booked = claim && is_booked_at(claim, interface->router);
             was_booked = was_booked && entry_of(&entries, interface->router)->chance;
             if (hear(clerk, interface, was_booked, answer, now)) return NULL;
         }
