@@ -8,10 +8,20 @@ import numpy as np
 
 from hopfleet.core.findings import Signals
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, components, distinct, find, neighbours, pairs_in_runs
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    components,
+    distinct,
+    find,
+    hashed,
+    neighbours,
+    pairs_in_runs,
+)
 from hopfleet.maps.branching.arcs import rows_under
 
 MOST_COMPARED = 4  # of the others before the same address; the rest follow from those
+LEAST_OVERLAP = 3  # vantages that would have seen both of two addresses, were they not faces
 LEAST_VIEWERS = 4  # of two addresses together, for them to be faces
 
 _ID_HABITS = Signals.COUNTER | Signals.RANDOM_IDS
@@ -25,11 +35,11 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     """
     links = index.links
     near, far, gap = (column[links.doubt == 0] for column in (links.near, links.far, links.gap))
-    kinds = _Kinds(index, identity)
+    kinds, faces = _Kinds(index, identity), _FaceSearch(index, identity, views)
 
     def nodes(router: Array) -> Array:
         router = _with_last_hops(kinds, router, near, ends)
-        a, b = _faces(router, near, far, views)
+        a, b = faces.pairs(router)
         router = _joined(router, a, b)
         node = _by_way_out(router, near, ix.pair_key(gap, router[far]), ends)
         has_faces = np.isin(router, router[a]) & ~varies(router, views)
@@ -43,24 +53,66 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     is_ingress = varies(generous, views)[after]  # it is neither a loopback nor a face
     router = _joined(kinds.router, a[is_ingress], b[is_ingress])
     rows = (gap == 0) & np.isin(far, after)
-    return nodes(_joined(router, *_alike(router[near], far, generous, rows)))
+    return nodes(
+        _joined(
+            router,
+            *_alike(router[near], far, _joined(generous, np.arange(len(router)), identity), rows),
+        )
+    )
 
 
-def _faces(router: Array, near: Array, far: Array, views: Array) -> tuple[Array, Array]:
-    """Pairs of addresses between one router and one address, of which no vantage saw both."""
-    before = distinct(ix.pair_key(far, near)[~varies(router, views)[near]])
-    one, other = pairs_in_runs(ix.high(before), MOST_COMPARED)
-    pairs = distinct(ix.pair_key(ix.low(before[one]), ix.low(before[other])))
-    a, b = ix.high(pairs), ix.low(pairs)
+class _FaceSearch:
+    """Finds pairs of addresses behind one router that lead on alike, and share no vantage."""
 
-    for keys, wanted in (distinct(ix.pair_key(far, router[near])), True), (views, False):
-        owners, rows = rows_under(keys, a)
-        shared = find(keys, ix.pair_key(b[owners], ix.low(keys[rows]))) != NONE
-        kept = (np.bincount(owners[shared], minlength=len(a)) > 0) == wanted
+    def __init__(self, index: ix.Index, identity: Array, views: Array) -> None:
+        links, replies, self._views = index.links, index.replies, views
+        self._near, self._far = links.near[links.doubt == 0], links.far[links.doubt == 0]
+        self._identity, self._links = identity, distinct(ix.pair_key(self._near, self._far))
+        self._goes_on = np.bincount(self._near, minlength=len(identity)) > 0
+        rows = np.flatnonzero(~varies(index.addresses.router, views)[replies.address])
+        trees = index.prefixes.tree[ix.high(replies.key[rows])]
+        self._met = distinct(ix.pair_key(trees, replies.address[rows])[trees != NONE])
+
+    def pairs(self, router: Array) -> tuple[Array, Array]:
+        near, far, views = self._near, self._far, self._views
+        steady = ~varies(router, views)
+        way_in = distinct(ix.pair_key(far, router[near])[steady[far]])
+        # They may lead to another router's faces, which the budget has mostly put together.
+        a, b = _pairs(distinct(ix.pair_key(self._identity[far], near)[steady[near]]))
+        # Where nothing follows one of them, they must have answered for one tree.
+        owners, rows = rows_under(way_in, ix.low(self._met))
+        place = hashed(ix.high(self._met[owners]), ix.low(way_in[rows]))
+        order = place.argsort()
+        one, other = pairs_in_runs(place[order], MOST_COMPARED)
+        c, d = ix.high(way_in[rows[order[one]]]), ix.high(way_in[rows[order[other]]])
+        open_ = ~(self._goes_on[c] & self._goes_on[d])
+        pairs = distinct(ix.pair_key(np.append(a, c[open_]), np.append(b, d[open_])))
+        a, b = ix.high(pairs), ix.low(pairs)
+
+        viewers = np.bincount(ix.high(views), minlength=len(router))
+        kept = (viewers[a] + viewers[b] >= LEAST_VIEWERS) & (_in_common(way_in, a, b) > 0)
         a, b = a[kept], b[kept]
-    viewers = np.bincount(ix.high(views), minlength=len(router))
-    enough = viewers[a] + viewers[b] >= LEAST_VIEWERS
-    return a[enough], b[enough]
+        # Few vantages may have missed each other by chance, so they need a second sign.
+        expected = viewers[a] * viewers[b] / viewers.max(initial=1)
+        likely = (expected >= LEAST_OVERLAP) | (self._identity[a] == self._identity[b])
+        likely |= _in_common(self._links, a, b) > 0
+        apart = likely & (_in_common(views, a, b) == 0)
+        a, b = a[apart], b[apart]
+        sound = ~varies(_joined(router, a, b), views)[a] | (router[a] == router[b])
+        return a[sound], b[sound]
+
+
+def _pairs(keys: Array) -> tuple[Array, Array]:
+    """Of sorted pair keys, the low halves that share a high one."""
+    one, other = pairs_in_runs(ix.high(keys), MOST_COMPARED)
+    return ix.low(keys[one]), ix.low(keys[other])
+
+
+def _in_common(keys: Array, a: Array, b: Array) -> Array:
+    """How many low halves of the sorted pair keys each two high halves share."""
+    owners, rows = rows_under(keys, a)
+    shared = find(keys, ix.pair_key(b[owners], ix.low(keys[rows]))) != NONE
+    return np.bincount(owners[shared], minlength=len(a))
 
 
 def varies(node: Array, views: Array) -> Array:
@@ -77,9 +129,11 @@ def _alike(near: Array, far: Array, node: Array, telling: Array) -> tuple[Array,
     pairs = distinct(key)
     shared = distinct(ix.pair_key(pairs.searchsorted(key), node[ix.high(before[one])]))
     a, b = ix.high(pairs), ix.low(pairs)
-    ways_out = np.bincount(ix.high(distinct(ix.pair_key(near, node[far]))))
-    needed = np.minimum(np.maximum(ways_out[a], ways_out[b]), 2)
-    alike = np.bincount(ix.high(shared)) >= needed
+    onward = distinct(ix.pair_key(near, node[far]))
+    ways_out, count = np.bincount(ix.high(onward)), np.bincount(ix.high(shared))
+    # Two routers have different links to a neighbour that answers from its ingress.
+    alike = count >= np.minimum(np.maximum(ways_out[a], ways_out[b]), 2)
+    alike[alike] = count[alike] == _in_common(onward, a[alike], b[alike])
     return a[alike], b[alike]
 
 
