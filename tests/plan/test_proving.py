@@ -141,6 +141,11 @@ def test_a_router_that_forwards_expired_packets_is_a_gap(path, link):
     assert bench.proving.proven == pairs(link)
 
 
+def test_a_router_that_answers_twice_by_a_shorter_branch_is_no_gap():
+    paths = itertools.chain(["a b"] * 2, itertools.repeat("a x b"))
+    assert not Bench(lambda _: next(paths)).see(1, 3)
+
+
 def test_silence_is_a_gap_only_if_it_lasts():
     silent = Bench(lambda _: "a * * b")
     assert silent.see(1, 4)

@@ -100,7 +100,7 @@ def _index(
     written = write_hops(out_dir, selection, book, labels, pool)
     tally = add_up(selection, written, book)
     vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
-    links = judge(tally.sightings, tally.habits, found["links"], book, router)
+    links = judge(tally.sightings, tally.habits, found, book, router)
     stand_ins = spines.stand_ins(found["stand_ins"], book)
     silences = spines.Silences(links, stand_ins)
     begun = pool.submit(spines.beginnings, found, silences, book)

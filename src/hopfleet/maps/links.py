@@ -9,21 +9,24 @@ from collections.abc import Callable
 import numpy as np
 import pyarrow as pa
 
+from hopfleet.core.findings import Findings
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array
-from hopfleet.maps.compact import AddressBook
+from hopfleet.maps.compact import AddressBook, identities
 from hopfleet.maps.sightings import Habits, Sightings, link_key, link_of, merge
 from hopfleet.topology import rules
 from hopfleet.topology.links import Links
 
 
 def judge(
-    sightings: Sightings, habits: Habits, verdicts: pa.Table, book: AddressBook, router: Array
+    sightings: Sightings, habits: Habits, found: Findings, book: AddressBook, router: Array
 ) -> ix.Links:
     """Every pair with its doubt."""
-    seen, noted, noted_doubt = _with_verdicts(sightings, verdicts, book)
+    seen, noted, noted_doubt = _with_verdicts(sightings, found["links"], book)
     near, far, gap = link_of(seen.key)
-    wavering, asked_again, lost, quoting = (np.bincount(a, minlength=len(book)) for a in habits[1:])
+    wavering, quoting = (
+        np.bincount(a, minlength=len(book)) for a in (habits.wavering, habits.quoting)
+    )
     named = book.is_identity[near] & book.is_identity[far]
     wavers = (wavering[near] > 0) | (wavering[far] > 0)
     scrambled = seen.scrambled | noted_doubt
@@ -55,7 +58,9 @@ def judge(
         preceded: Array = least[far] < gap
         return preceded
 
-    limited = is_preceded(named & ~scrambled & rules.is_limited(lost, asked_again)[near])
+    limited = is_preceded(
+        named & (proven | ~scrambled & ~expired) & _limited(habits, found, book)[near]
+    )
     silent = seen.silences >= rules.silences_needed(is_preceded(named & proven))
     silent |= noted & ~shortcut
 
@@ -69,6 +74,19 @@ def judge(
     ]
     doubt = np.select([rows for _, rows in doubts], [ix.DOUBTS.index(why) for why, _ in doubts], 0)
     return ix.Links(near, far, gap, doubt.astype(np.uint8))
+
+
+def _limited(habits: Habits, found: Findings, book: AddressBook) -> Array:
+    """For each address, whether what may be its router has lost replies to a limit."""
+    identity = identities(found["identities"], book)
+    lost, asked_again = (
+        np.bincount(identity[each], minlength=len(book))
+        for each in (habits.lost, habits.asked_again)
+    )
+    limited: Array = rules.is_limited(lost, asked_again)
+    learned = found["limits"].filter(found["limits"]["rate"].is_valid())
+    limited[identity[book.ids(learned["address"])]] = True
+    return limited[identity]
 
 
 def _with_verdicts(

@@ -26,6 +26,13 @@ def router_of(result: Result | None) -> Address | None:
     return address if address and address != result.target and is_identity(address) else None
 
 
+def _is_early(result: Result | None, address: Address) -> bool:
+    """Whether the address answered in place of a router that forwards expired packets."""
+    if result is None or result.responder != address:
+        return False
+    return bool(rules.arrived_expired(result.outcome, result.quoted_hop_limit))
+
+
 class _Sighting(NamedTuple):
     flow: Flow  # a copy, so that repeats leave the planner's results alone
     near_hop: int
@@ -120,7 +127,7 @@ class Proving:
         if await self._is_in_place(flow, far_hop, pair[1]):
             between = range(near_hop + 1, far_hop)
             # Where `far` answered for routers that forward expired packets, nothing can be heard.
-            hidden = sum(router_of(flow.results.get(hop)) == pair[1] for hop in between)
+            hidden = sum(_is_early(flow.results.get(hop), pair[1]) for hop in between)
             sighting = _Sighting(replace(flow, results={}), near_hop, between[: pair[2] - hidden])
             holds = await self._settle(pair, sighting, flow.results)
         elif router_of(flow.results.get(far_hop + 1)) == pair[1]:
@@ -133,8 +140,7 @@ class Proving:
 
     async def _is_in_place(self, flow: Flow, hop: int, address: Address) -> bool:
         """Some routers always quote a hop limit of 0. They do not answer the next hop too."""
-        result = flow.results[hop]
-        if not rules.arrived_expired(result.outcome, result.quoted_hop_limit):
+        if not _is_early(flow.results[hop], address):
             return True
         for _ in range(rules.SILENCES):
             if (after := flow.results.get(hop + 1)) and after.responder:
@@ -210,7 +216,7 @@ class Proving:
                 continue
             vain_turns += not await self._repeat(flow, end, times)
             if end.others:
-                if not turn:  # whether the other end changes too tells a fork from a diamond
+                if not turn:  # the other end shows more of the balancer's links
                     await self._repeat(flow, far if end is near else near, rules.REPEATS // 2)
                 self._doubt_all(flow.vantage, near, far)
                 break
