@@ -56,7 +56,9 @@ def build(
         writing = pool.submit(_write_tables, out_dir, index, book, labels, job, cancelled)
         write_limits(out_dir, found["limits"])
         missing = find_missing(index, job.vantages, tally.probes, tally.answers, cancelled)
-        quality = estimate(index, len(job.vantages), found, tally, missing, book, pool)
+        quality = estimate(
+            index, len(job.vantages), found["full_traces"], tally, missing, book, pool
+        )
         tables, _ = writing.result(), stored.result()
         checksum = write_checksums(out_dir, pool)
     manifest = Manifest(

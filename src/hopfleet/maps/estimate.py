@@ -7,7 +7,7 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
-from hopfleet.core.findings import Ending, Findings
+from hopfleet.core.findings import Ending
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, to_numpy
 from hopfleet.maps.compact import AddressBook
@@ -39,16 +39,14 @@ def wilson(hits: float, trials: int) -> Interval:
 def estimate(
     index: ix.Index,
     vantage_count: int,
-    found: Findings,
+    full_traces: pa.Table,
     tally: Tally,
     missing: Missing,
     book: AddressBook,
     pool: Executor,
 ) -> Estimate | None:
     """None if the round traced no pair of its sample."""
-    traces, checks = found["full_traces"], found["checks"]
-    sampled = traces.filter(~to_numpy(traces["watched"])), checks
-    pairs = distinct(np.concatenate(list(map(_pair_keys, sampled))))
+    pairs = distinct(_pair_keys(full_traces)[~to_numpy(full_traces["watched"])])
     if not len(pairs):
         return None
     pair = find(pairs, _pair_keys(tally.sample))
