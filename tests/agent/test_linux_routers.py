@@ -125,9 +125,7 @@ def test_packet_too_big_can_be_switched_off(lab, tmp_path, allowed):
     assert (int(counters["Icmp6InPktTooBigs"]) > 0) == allowed
 
 
-def test_the_map_equals_the_wiring_and_no_router_drops_a_reply(lab, tmp_path):
-    last_hops = behind_each_edge(60)
-    rows_of = run_map(lab, tmp_path, last_hops)
+def check_map(rows_of, last_hops):
     # Linux answers from the interface that the probe came in by.
     assert rows_of("links", "near", "far", "gap") == {
         (address(near, before), address(far, near), 0)
@@ -138,4 +136,17 @@ def test_the_map_equals_the_wiring_and_no_router_drops_a_reply(lab, tmp_path):
     assert rows_of("destinations", "prefix", "status", "last_hop") == {
         (prefix, "traced", last_hop) for prefix, last_hop in last_hops.items()
     }
+
+
+def test_the_map_equals_the_wiring_and_no_router_drops_a_reply(lab, tmp_path):
+    last_hops = behind_each_edge(60)
+    check_map(run_map(lab, tmp_path, last_hops), last_hops)
     assert {router: lab.drops(router) for router in ROUTERS} == dict.fromkeys(ROUTERS, 0)
+
+
+def test_routers_with_the_kernels_own_limit_are_mapped_rightly_and_reported(tmp_path):
+    last_hops = behind_each_edge(10)
+    with linux_routers(kernel_limit_ms=1000) as lab:
+        rows_of = run_map(lab, tmp_path, last_hops)
+    check_map(rows_of, last_hops)
+    assert rows_of("limits", "address")

@@ -84,12 +84,12 @@ class Lab:
         rule = json.loads(self.run(router, "nft", "-j", "list", "ruleset"))["nftables"][-1]["rule"]
         return next(each["counter"]["packets"] for each in rule["expr"] if "counter" in each)
 
-    def wire(self):
+    def wire(self, kernel_limit_ms):
         for node in NODES:
             settings = {
                 "conf/default/accept_dad": 0,
                 "conf/all/forwarding": int(node in ROUTERS),
-                "icmp/ratelimit": 0,
+                "icmp/ratelimit": kernel_limit_ms,
             }
             script = "".join(f"echo {v} >/proc/sys/net/ipv6/{k}\n" for k, v in settings.items())
             self.run(node, "sh", "-e", input=script)
@@ -107,7 +107,7 @@ class Lab:
 
 
 @contextmanager
-def linux_routers():
+def linux_routers(kernel_limit_ms=0):
     """Skips the test unless namespaces can be made. Nothing joins them to any other network."""
     if not all(map(shutil.which, ("ip", "nft", "setpriv"))):
         pytest.skip("needs iproute2, nftables and util-linux")
@@ -117,5 +117,5 @@ def linux_routers():
             if subprocess.run(["ip", "netns", "add", lab.namespace(node)]).returncode:
                 pytest.skip("needs the right to make network namespaces")
             stack.callback(subprocess.run, ["ip", "netns", "delete", lab.namespace(node)])
-        lab.wire()
+        lab.wire(kernel_limit_ms)
         yield lab

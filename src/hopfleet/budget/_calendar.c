@@ -474,7 +474,7 @@ static int learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries *
         double rest = foresee_by_pool(entries, pool, doubt);
         pool->trials += doubt;
         pool->passed += answered && !answered->chance;
-        pool->recent = recent_trials(clerk, pool, now) + doubt, pool->tried_at = now;
+        pool->recent = recent_trials(clerk, pool, now) + (i ? doubt : sqrt(doubt)), pool->tried_at = now;
         doubt = rest;
     }
     return 0;

@@ -12,7 +12,7 @@ from hopfleet.budget._calendar import Account, Interface
 
 # After n probes have missed a router, it is taken to get this many in every n.
 UNSEEN = 6.0
-NARROW_UNSEEN = 15.0  # in the planner's own pools, whose probes come in waves
+NARROW_UNSEEN = 18.0  # in the planner's own pools, whose probes come in waves
 # That router may be the inventory's tightest. But one that lies on no path must not set the pace.
 MOST_UNSEEN_PRICE = 2.5
 MEMORY_S = 3.0  # of a pool's trials: about as long as a slow reply takes to be heard
