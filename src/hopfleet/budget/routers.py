@@ -19,7 +19,7 @@ FIRST_PART, PART_PER_REPLY = 0.24, 0.005
 # rest as its load nears the hottest one's, of which it can be no small piece.
 LEAST_TRUST, TRUSTED_LOAD, LEAST_TRUSTED = 0.4, 0.33, 500
 
-PLACING_S, PLACING_REPLIES = 8.0, 300  # after which an interface has found its router, if ever
+PLACING_S, PLACING_REPLIES = 8.0, 40  # after which an interface has found its router, if ever
 
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
 
@@ -143,6 +143,8 @@ class Routers(dict[Address, Interface]):
     def age(self) -> None:
         while self._suspicions and self._suspicions[0][0] < self.now:
             piece = self.by_identity.get(identity := self._suspicions.popleft()[1])
+            if identity not in self._suspected:
+                continue
             if piece and not self._is_placed(piece):
                 self._suspicions.append((self.now + PLACING_S, identity))
                 continue
@@ -166,6 +168,9 @@ class Routers(dict[Address, Interface]):
         """Renew its rates, and its heat."""
         if not router.addresses:
             return
+        if router.identity in self._suspected and router.replies > PLACING_REPLIES:
+            del self._suspected[router.identity]
+            self._rehost(router)
         load = router.replies + router.queued
         router.review_replies = router.replies * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
         router.review_load = load * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP

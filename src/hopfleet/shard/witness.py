@@ -83,7 +83,8 @@ class Witness:
                 and share_a_link(other, router)
             ):
                 egress = other if other_hop < hop else router
-                self._suspect(egress[:SITE_BYTES], egress)
+                if [each.responder for each in results.values()].count(egress) <= (other is egress):
+                    self._suspect(egress[:SITE_BYTES], egress)  # unless it recurs, as in a loop
 
     def _suspect(self, place: int | bytes, router: Address) -> None:
         if not self._gauges.are_one(router, first := self._first_met.setdefault(place, router)):
