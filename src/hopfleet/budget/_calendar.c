@@ -28,7 +28,7 @@ typedef struct {
     double replies, queued, review_replies, review_load, booked, heard; /* of a router */
     double trials, passed, recent, tried_at, left_out; /* of a pool */
     unsigned long long bits; /* see `bloom` */
-    PyObject *host, *likely;
+    PyObject *family, *likely;
     char limited, listed_to_serve;
 } Account;
 
@@ -314,9 +314,10 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
             Py_DECREF(gates);
             if (claim->flags & ALIAS && !o->pooled) entry->chance = 0; /* it draws no error */
         }
-        if (router->host && entry->chance) {
-            other = entry_of(entries, (Account *)router->host);
-            other->chance = smaller(other->chance + entry->chance, 1), other->tier = 1;
+        if (router->family && entry->chance) {
+            other = entry_of(entries, (Account *)router->family);
+            other->chance = smaller(other->chance + entry->chance, 1);
+            other->tier = other->chance < UNLIKELY ? 1 : 2;
         }
     }
     for (int i = 0; i < o->pooled; i++) {
@@ -486,7 +487,7 @@ static int hear(Clerk *clerk, Interface *responder, int was_booked, PyObject *an
         tally(router, 0, 1);
     } else { /* a surprise, for which the router's booked probes make way */
         owe(router, cost_s(router, 1), now);
-        if (router->host) owe((Account *)router->host, cost_s((Account *)router->host, 1), now);
+        if (router->family) owe((Account *)router->family, cost_s((Account *)router->family, 1), now);
         router->recent = recent_trials(clerk, router, now) + 1, router->tried_at = now;
     }
     clerk->answering += !responder->replies++;
@@ -543,7 +544,7 @@ static void account_free(Account *a) {
     while (a->waiting) discard(dequeue(a));
     PyMem_Free(a->spans);
     PyMem_Free(a->queue);
-    Py_XDECREF(a->host);
+    Py_XDECREF(a->family);
     Py_XDECREF(a->likely);
     Py_TYPE(a)->tp_free(a);
 }
@@ -589,7 +590,7 @@ static PyMethodDef clerk_methods[] = {
 TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, allowance_s), NUMBER(Account, token_s),
      NUMBER(Account, theta), NUMBER(Account, opens_at), NUMBER(Account, replies), NUMBER(Account, queued),
      NUMBER(Account, review_replies), NUMBER(Account, review_load), NUMBER(Account, booked), NUMBER(Account, heard), NUMBER(Account, trials), NUMBER(Account, passed),
-     NUMBER(Account, recent), NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, host),
+     NUMBER(Account, recent), NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
      OBJECT(Account, likely), FLAG(Account, limited), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, plain_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));

@@ -28,7 +28,7 @@ class Account:
     review_load: float  # likewise, for the sum of those two
     booked: float  # recent replies, as foreseen
     heard: float  # and as they came. Costs rise by any excess, and never fall.
-    host: Account  # is charged as well. Delete it for none.
+    family: Account  # shared with all that may be the same router. Delete it for none.
     limited: bool  # it has `Clerk.gates`, and its answers go to `Clerk.watched`
 
     # Of a pool. A probe counts by its doubt: the chance that its likeliest router does not answer.

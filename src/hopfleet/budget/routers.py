@@ -29,8 +29,8 @@ LEARNED_BURST, LEARNED_NATS = 2, 4.0
 
 class Router(Account):
     __slots__ = (
-        *("addresses", "face", "gates", "hosted", "identity", "known_since", "limits", "name"),
-        *("pace", "passed_at", "remembered"),
+        *("addresses", "face", "gates", "hosted", "hosted_by", "identity", "known_since"),
+        *("limits", "name", "pace", "passed_at", "remembered"),
     )
     face: Interface  # names it in pools
 
@@ -43,13 +43,14 @@ class Router(Account):
         self.passed_at = math.inf
         self.remembered = 0.0  # the last round's replies, as far as they still count as evidence
         self.hosted: tuple[Router, ...] = ()  # that may be pieces of it
+        self.hosted_by: Router | None = None
         self.limits: Limits | None = None
         self.gates: dict[Kind | tuple[Kind, int] | None, Account] = {}  # None is for Echoes
         self.booked = self.heard = LEAST_REVIEW_STEP
 
     @property
     def whole(self) -> "Router":
-        return getattr(self, "host", self)
+        return self.hosted_by or self
 
     @property
     def rate(self) -> float:
@@ -185,6 +186,8 @@ class Routers(dict[Address, Interface]):
         )
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
         self.set_pace(router, full)
+        if router.hosted:
+            self.set_pace(router.family, self.usual)
 
     def learned(self, rate: float) -> Pace:
         return pace(Budget(rate, LEARNED_BURST), self._share, LEARNED_NATS)
@@ -245,17 +248,23 @@ class Routers(dict[Address, Interface]):
         address = self._hosts.get(piece.identity) or self._suspected.get(piece.identity)
         if address and piece.addresses and (host := self[address].router.whole) is not piece:
             family, piece.hosted = (piece, *piece.hosted), ()
+            if not host.hosted:
+                host.family = Account()
+                self.set_pace(host.family, self.usual)
             host.hosted += family
             for each in family:
-                each.host = host
+                each.hosted_by, each.family = host, host.family
         if piece.whole is not before:
             self.review(before)
             self.review(piece)
 
     def _unhost(self, piece: Router) -> None:
-        if (host := getattr(piece, "host", None)) is not None:
+        if host := piece.hosted_by:
             host.hosted = tuple(each for each in host.hosted if each is not piece)
-            del piece.host
+            piece.hosted_by = None
+            del piece.family
+            if not host.hosted:
+                del host.family
 
 
 def _standing(router: Router) -> tuple[float, float]:

@@ -44,6 +44,7 @@ class Meter:
     def load(self, router: Router, now: float) -> RouterLoad:
         learned = router.limits.learned if router.limits else {}
         rates = {kind: limit.rate for kind, limit in learned.items()}
+        accounts = router, *router.gates.values(), *([router.family] if router.hosted else [])
         return RouterLoad(
             identity=addresses.text(router.identity),
             name=router.name,
@@ -51,7 +52,7 @@ class Meter:
             rate=router.rate,
             replies=round(router.replies),
             replies_per_s=self._rates.get(router, 0.0),
-            waiting=router.waiting + sum(gate.waiting for gate in router.gates.values()),
+            waiting=sum(account.waiting for account in accounts),
             backed_off=bool(rates),
             known_s=max(now - router.known_since, 0.0),
             source_rate=rates.get(Kind.SOURCE),
