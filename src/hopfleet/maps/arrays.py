@@ -61,6 +61,13 @@ def last_rows(keys: Array) -> Array:
     return len(keys) - 1 - first_rows(keys[::-1])
 
 
+def inverse(ids: Array, count: int) -> Array:
+    """For each of `count` ids, its position in `ids` or NONE."""
+    positions = np.full(count, NONE)
+    positions[ids[ids != NONE]] = np.flatnonzero(ids != NONE)
+    return positions
+
+
 def neighbours(keys: Array) -> tuple[Array, Array, Array]:
     """Of sorted pair keys, those in a row with equal high halves: that half, and the two low."""
     high, low = keys >> 32, keys & 0xFFFFFFFF

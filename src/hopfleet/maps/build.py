@@ -13,6 +13,7 @@ from hopfleet.core.job import Job
 from hopfleet.maps import compact, spines
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, distinct, gather
+from hopfleet.maps.branching.inheritance import Inheritance
 from hopfleet.maps.branching.learning import with_branches
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.compact import AddressBook
@@ -23,6 +24,7 @@ from hopfleet.maps.limits import write_limits
 from hopfleet.maps.links import judge
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
 from hopfleet.maps.omissions import find_missing, withdraw_unheard_ends
+from hopfleet.maps.reader import Map
 from hopfleet.maps.selection import Selection, select
 from hopfleet.maps.spelling import prefix_column
 
@@ -38,10 +40,12 @@ def build(
     started: float,
     finished: float,
     cancelled: bool = False,
+    previous: Path | None = None,
 ) -> Manifest:
     """Write the map into the empty or absent `out_dir`, the manifest last.
 
-    Each shard's batches must come in the order in which they were saved.
+    Each shard's batches must come in the order in which they were saved. `previous` is the map
+    that a warm round started from.
     """
     out_dir = out_dir.absolute()  # Arrow takes `a:b` for a URI
     out_dir.mkdir(parents=True, exist_ok=True)
@@ -49,7 +53,7 @@ def build(
     with ThreadPoolExecutor(min(MAX_THREADS, pa.cpu_count())) as pool:
         book = AddressBook(found, job, pool)
         selection = select(found.pop("hops"), job, pool)
-        index, labels, tally = _index(job, found, selection, book, out_dir, pool)
+        index, labels, tally = _index(job, found, selection, book, out_dir, pool, previous)
         del selection
         fleet = ix.Fleet(job.vantages, job.inventory, job.settings, job.watched, job.origins)
         stored = pool.submit(ix.write_index, out_dir, index, fleet)
@@ -90,6 +94,7 @@ def _index(
     book: AddressBook,
     out_dir: Path,
     pool: Executor,
+    previous: Path | None,
 ) -> tuple[ix.Index, Labels, Tally]:
     aliases = compact.aliases(found["aliases"], book)
     router, inventory = compact.routers(job.inventory, aliases, book)
@@ -130,7 +135,8 @@ def _index(
         aliases=aliases,
         stand_ins=stand_ins,
     )
-    index = with_branches(index, compact.identities(found["identities"], book), pool)
+    inheritance = Inheritance(Map(previous), job, index, found, book) if previous else None
+    index = with_branches(index, compact.identities(found["identities"], book), pool, inheritance)
     return index, labels, tally
 
 

@@ -166,6 +166,6 @@ def passages(table: pa.Table, links: ix.Links, book: AddressBook) -> ix.Passages
     pair = ix.pair_key(found["near"], found["far"])
     order = found["flow"].argsort(kind="stable")
     rows = order[first_rows(pair[order])]
-    sure = ix.pair_key(links.near, links.far)[links.doubt == 0]
-    rows = rows[find(sure, pair[rows]) != NONE]
+    met = ix.pair_key(links.near, links.far)[links.doubt < ix.UNCONFIRMED]
+    rows = rows[find(met, pair[rows]) != NONE]
     return ix.Passages(**{name: column[rows] for name, column in found.items()})

@@ -9,11 +9,11 @@ import pyarrow as pa
 
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
-from hopfleet.core.job import Prefix
+from hopfleet.core.job import Job, Prefix
 from hopfleet.core.prefix_table import KEY, PrefixTable, keys_of, prefix_keys
 from hopfleet.inputs import parse_prefix
 from hopfleet.maps.answers import Interface, Link
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, octets, texts
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, octets, strings, texts
 from hopfleet.maps.checksums import Damaged, MapFiles
 from hopfleet.maps.index import DOUBTS, pair_key, read_index
 from hopfleet.maps.labels import prefix_texts
@@ -88,6 +88,12 @@ class Map:
     def exact(self, keys: Array) -> Array:
         """The target with each prefix key, or NONE."""
         return self._targets.exact(keys)
+
+    def ids_of(self, job: Job) -> tuple[Array, Array]:
+        """For each of another round's vantages, and each of its targets, the id here or NONE."""
+        vantages = [self.vantage_ids.get(vantage.name, NONE) for vantage in job.vantages]
+        keys = strings(np.column_stack([job.targets.network, job.targets.length]))
+        return np.array(vantages, np.intp), self.exact(keys)
 
     def prefix_texts(self, ids: Array) -> list[str]:
         return prefix_texts(self.index.prefixes.key[ids])

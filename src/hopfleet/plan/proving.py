@@ -91,11 +91,18 @@ class Proving:
             return True
         if running := self._running.get(pair):
             return await running
-        if not self._is_worth_trying(pair, flow.vantage):
+        if not self._is_worth_trying(pair, flow, near_hop):
             return False
         running = self._prober.tasks.spawn(self._try(pair, flow, near_hop))
         self._running[pair] = running
         return await running
+
+    def renew(self, pair: Pair, flow: Flow, near_hop: int) -> None:
+        """Take a pair that the last map proved, and that this flow has met again. The repeats
+        would only show once more that no balancer made it up."""
+        if pair not in self.proven:
+            self._note(pair, flow, near_hop, per_packet=False)
+            self._add_proven(pair)
 
     def follow(self, rows: Sequence[Row]) -> None:
         """Take `links` rows that another shard or a predecessor has saved."""
@@ -106,11 +113,12 @@ class Proving:
         """Wait for the proofs that new suspicions have reopened."""
         await self._reviews.finish()
 
-    def _is_worth_trying(self, pair: Pair, vantage: int) -> bool:
+    def _is_worth_trying(self, pair: Pair, flow: Flow, near_hop: int) -> bool:
         """A true link may first be seen from behind a per-packet balancer, so other vantages get
         their turn. A false one is seen again and again, so they get it ever more rarely."""
+        vantage = flow.vantage
         if {(vantage, pair[0]), (vantage, pair[1])} <= self._wavering_from:
-            self._doubt(pair)
+            self._doubt(pair, flow, near_hop)
             return False
         if pair not in self._failures:
             return True
@@ -165,7 +173,7 @@ class Proving:
             if not await self._ends_repeat(pair, sighting, tainted):
                 return False
         if pair not in self.proven:
-            self._prober.note("links", *pair, False)
+            self._note(pair, sighting.flow, sighting.near_hop, per_packet=False)
             if not self._is_suspect(pair):
                 self._light[pair] = sighting
                 self._light_at.setdefault(near, []).append(pair)
@@ -218,7 +226,7 @@ class Proving:
             if end.others:
                 if not turn:  # the other end shows more of the balancer's links
                     await self._repeat(flow, far if end is near else near, rules.REPEATS // 2)
-                self._doubt_all(flow.vantage, near, far)
+                self._doubt_all(flow, near, far)
                 break
             if vain_turns == constants.VAIN_TURNS:
                 break
@@ -248,16 +256,21 @@ class Proving:
             end.take(result.responder)
         return any(result.responder for result in results)
 
-    def _doubt_all(self, vantage: int, near: _End, far: _End) -> None:
+    def _note(self, pair: Pair, flow: Flow, near_hop: int, *, per_packet: bool) -> None:
+        self._prober.note("links", *pair, per_packet)
+        place = flow.vantage, flow.prefix, near_hop + pair[2] + 1
+        self._prober.note("passages", *pair, *place, flow.target, flow.number)
+
+    def _doubt_all(self, flow: Flow, near: _End, far: _End) -> None:
         nears, fars = [near.address, *near.others], [far.address, *far.others]
         for answers in nears, fars:
-            self._wavering_from.update((vantage, each) for each in answers if len(answers) > 1)
+            self._wavering_from.update((flow.vantage, each) for each in answers if len(answers) > 1)
         for ends in product(nears, fars):
-            self._doubt((*ends, far.hop - near.hop - 1))
+            self._doubt((*ends, far.hop - near.hop - 1), flow, near.hop)
 
-    def _doubt(self, pair: Pair) -> None:
+    def _doubt(self, pair: Pair, flow: Flow, near_hop: int) -> None:
         if pair not in self.doubted and pair[0] != pair[1]:
-            self._prober.note("links", *pair, True)
+            self._note(pair, flow, near_hop, per_packet=True)
             self._add_doubted(pair)
 
     def _add_doubted(self, pair: Pair) -> None:

@@ -100,7 +100,9 @@ def simulate(
         job=job,
         map_dir=out_dir,
         previous_map=previous_map,
-        manifest=build(job, batches, out_dir, round, began, began + world.now, cancelled),
+        manifest=build(
+            job, batches, out_dir, round, began, began + world.now, cancelled, previous_map
+        ),
         round_s=world.now,
         finished=not cancelled,
         cpu_s=cpu_s,

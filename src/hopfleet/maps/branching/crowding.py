@@ -5,7 +5,6 @@ import numpy as np
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, run_starts
 from hopfleet.maps.branching.arcs import near_of, rows_at, rows_under
-from hopfleet.maps.branching.steps import Taken
 
 # Routers limit their equal-cost next hops, commonly to this many or more. Past it, one may leave
 # out some links of a bundle, and others for another destination.
@@ -15,7 +14,7 @@ LEAST_CHANCE = 0.02  # of a link in use having been missed
 _WITHOUT, _WITH = 0, 1
 
 
-def find_company(index: ix.Index, taken: Taken) -> ix.Company:
+def find_company(index: ix.Index, taken: ix.Taken) -> ix.Company:
     steps, arc = index.steps, ix.high(index.bundles.key)
     near, width = near_of(index.arcs.key[arc]), np.bincount(arc)
     is_wide = (np.bincount(near) > SURE_WIDTH)[near]

@@ -2,7 +2,6 @@
 vantage that gets to their near end."""
 
 from concurrent.futures import Executor
-from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
@@ -13,14 +12,6 @@ from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, run_starts
 from hopfleet.maps.branching.arcs import arcs_between, gap_of, near_of
 
 REPLIES_PER_TASK = 1 << 20
-
-
-@dataclass(frozen=True)
-class Taken:
-    """The links that replies toward each tree came by, in order of key."""
-
-    key: Array  # tree, row of `Bundles`
-    flows: Array  # how many did
 
 
 def last_hops(index: ix.Index) -> Array:
@@ -36,13 +27,13 @@ def last_hops(index: ix.Index) -> Array:
     return distinct(np.concatenate([met, planned[~prefixes.loops(ix.high(planned))]]))
 
 
-def find_taken(index: ix.Index, pool: Executor) -> Taken:
+def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
     key, bundles = index.replies.key, index.bundles.key
     inward = np.sort(ix.pair_key(ix.low(bundles), np.arange(len(bundles))))
     cuts = [*distinct(key.searchsorted(key[::REPLIES_PER_TASK] >> 16 << 16)), len(key)]
     parts = pool.map(partial(_taken, index, inward), map(slice, [0, *cuts], cuts))
     taken, flows = map(np.concatenate, zip(*parts, strict=True))
-    return Taken(*_counted(taken, flows))
+    return ix.Taken(*counted(taken, flows))
 
 
 def _taken(index: ix.Index, inward: Array, part: slice) -> tuple[Array, ...]:
@@ -74,16 +65,16 @@ def _taken(index: ix.Index, inward: Array, part: slice) -> tuple[Array, ...]:
 
     once = order[run_starts(probe)]  # of a probe that was repeated
     once = once[link[once] != NONE]
-    return _counted(ix.pair_key(tree, link)[once], np.ones_like(once))
+    return counted(ix.pair_key(tree, link)[once], np.ones_like(once))
 
 
-def _counted(key: Array, flows: Array) -> tuple[Array, Array]:
+def counted(key: Array, flows: Array) -> tuple[Array, Array]:
     order = key.argsort()
     starts = run_starts(key[order])
     return key[order[starts]], np.add.reduceat(flows[order], starts)
 
 
-def find_steps(index: ix.Index, taken: Taken, ends: Array) -> tuple[ix.Steps, Array]:
+def find_steps(index: ix.Index, taken: ix.Taken, ends: Array) -> tuple[ix.Steps, Array]:
     """Each tree's steps, and the flows that took each."""
     onward, node, arcs = index.onward, index.nodes.node, index.arcs.key
     planned = arcs_between(index, ix.low(onward.key), onward.far, onward.gap)
@@ -91,7 +82,7 @@ def find_steps(index: ix.Index, taken: Taken, ends: Array) -> tuple[ix.Steps, Ar
     arc = ix.high(index.bundles.key[ix.low(taken.key)])
     key = np.concatenate([ix.pair_key(ix.high(taken.key), arc), planned])
     flows = np.concatenate([taken.flows, np.zeros_like(planned)])
-    key, flows = _counted(key, flows)
+    key, flows = counted(key, flows)
     arc = ix.low(key)
     key = ix.pair_key(ix.high(key), near_of(arcs[arc]))
     # The planner's step is inferred, and gives way to any that replies show.

@@ -1,0 +1,82 @@
+"""What a warm round's branches take over from the last map.
+
+Such a round sees each link again, but sends far too few flows to tell anew which trees are spread
+over it, or which vantages it answers.
+"""
+
+import numpy as np
+
+from hopfleet.core.findings import Findings
+from hopfleet.core.job import Job
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, inverse
+from hopfleet.maps.branching.arcs import arcs_between, near_of, rows_under
+from hopfleet.maps.branching.steps import counted
+from hopfleet.maps.compact import AddressBook
+from hopfleet.maps.reader import Map
+
+OLDEST_VIEW = 16  # rounds; every tree has been searched twice since
+
+
+class Inheritance:
+    """`index` is the new map's, as yet without branches."""
+
+    def __init__(
+        self, last: Map, job: Job, index: ix.Index, found: Findings, book: AddressBook
+    ) -> None:
+        self._old = old = last.index
+        vantages, prefixes = last.ids_of(job)
+        self._vantage = inverse(vantages, len(last.vantages))
+        seen = np.flatnonzero(index.addresses.seen)
+        self._address = np.append(seen, NONE)[find(book.address[seen], old.addresses.address)]
+        kept, self._lapsed = book.columns(found["kept"]), book.columns(found["lapsed"])
+        trees = np.append(old.prefixes.tree, NONE)[prefixes[kept["like"]]]
+        self._kept = distinct(ix.pair_key(kept["tree"], trees)[trees != NONE])
+
+    def views(self, fresh: ix.Views) -> ix.Views:
+        """With the old ones, but for a vantage that now sees another face of the same router."""
+        old = self._old
+        if not len(old.views.key):
+            return fresh
+        was, age = ix.high(old.views.key), old.views.age + 1
+        address, vantage = self._address[was], self._vantage[ix.low(old.views.key)]
+        # The last is for addresses that are new.
+        node = np.append(old.nodes.node, NONE)[
+            inverse(self._address, ix.high(fresh.key).max(initial=self._address.max()) + 1)
+        ]
+        met = distinct(ix.pair_key(node[ix.high(fresh.key)], ix.low(fresh.key)))
+        stands = (address != NONE) & (vantage != NONE) & (age <= OLDEST_VIEW)
+        faces = np.flatnonzero(old.nodes.has_faces[was])
+        stands[faces] &= find(met, ix.pair_key(old.nodes.node[was[faces]], vantage[faces])) == NONE
+        key = np.append(fresh.key, ix.pair_key(address, vantage)[stands])
+        rows = first_rows(key)
+        return ix.Views(key[rows], np.append(fresh.age, age[stands])[rows])
+
+    def taken(self, index: ix.Index, fresh: ix.Taken) -> ix.Taken:
+        """With those of the trees that were kept, where this round has proved the link."""
+        if not len(self._old.taken.key):
+            return fresh
+        owners, rows = rows_under(self._old.taken.key, ix.low(self._kept))
+        tree, link = (
+            ix.high(self._kept)[owners],
+            self._links(index)[ix.low(self._old.taken.key[rows])],
+        )
+        tree, link, rows = (column[link != NONE] for column in (tree, link, rows))
+        near = near_of(index.arcs.key[ix.high(index.bundles.key[link])])
+        lapsed = ix.pair_key(self._lapsed["tree"], index.nodes.node[self._lapsed["address"]])
+        stands = find(distinct(lapsed), ix.pair_key(tree, near)) == NONE
+        key = np.append(fresh.key, ix.pair_key(tree, link)[stands])
+        return ix.Taken(*counted(key, np.append(fresh.flows, self._old.taken.flows[rows[stands]])))
+
+    def _links(self, index: ix.Index) -> Array:
+        """For each row of the old `Bundles`, the new one or NONE."""
+        old = self._old.links.take(self._old.links.doubt == 0)
+        before = _bundled(self._old, old.near, old.far, old.gap)
+        now = _bundled(index, self._address[old.near], self._address[old.far], old.gap)
+        rows = np.full(len(self._old.bundles.key), NONE)
+        np.maximum.at(rows, before[before != NONE], now[before != NONE])
+        return rows
+
+
+def _bundled(index: ix.Index, near: Array, far: Array, gap: Array) -> Array:
+    return find(index.bundles.key, ix.pair_key(arcs_between(index, near, far, gap), far))
