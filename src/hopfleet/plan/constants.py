@@ -93,3 +93,11 @@ OWN_TREES = 2  # pass a router that serves only its own network
 SORTING_TESTS = 48  # find a class that has a quarter of the prefixes and differs for half the fleet
 DIVIDED_AT_ONCE = 512  # prefixes; the tests are spread over enough routers for that
 MOST_ROUTES = 8  # in a block; few origins have more providers
+
+# Warm rounds
+
+ROTATION = 8  # rounds, in which each block is traced anew once and each arc searched once
+CHECKS = 16  # vantages for a class, and one more for each of its prefixes
+REROUTED = 0.3  # of a class's checks, above which those that pass do so by chance
+SEEKING_WAVES = 2, 4, 10  # new flows for a link whose old flow has gone elsewhere
+FRESH_FLOWS = 0  # over each arc, beside the replayed ones, to find new links beside it

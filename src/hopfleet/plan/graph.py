@@ -80,9 +80,9 @@ class Link:
         self.near, self.far, self.between = near, far, between
         self.flows = 0
 
-    def cross(self) -> None:
-        self.flows += 1
-        self.arc.flows += 1
+    def cross(self, flows: int = 1) -> None:
+        self.flows += flows
+        self.arc.flows += flows
 
 
 class Arc:

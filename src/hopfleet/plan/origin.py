@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Container
 from dataclasses import dataclass
+from functools import partial
 from itertools import cycle, islice
 
 from hopfleet.core.addresses import is_identity
@@ -17,6 +18,7 @@ from hopfleet.plan.spanning import Spanning
 from hopfleet.plan.spines import Spines
 from hopfleet.plan.tracer import Tracer
 from hopfleet.plan.tree import Destination, Tree, network_of
+from hopfleet.plan.warm.renewal import OldClass, Renewal
 
 # Which prefix a tree should be traced toward. Probes past the end of the first two cost no budget.
 _FITNESS = (Ending.REACHED, Ending.DARK, Ending.UNREACHABLE, Ending.PACKET_TOO_BIG, Ending.LOOP)
@@ -31,6 +33,7 @@ class Crew:
     spanning: Spanning
     spines: Spines
     placed: Container[int]  # prefixes that a predecessor has put in a tree
+    renewal: Renewal | None  # in a warm round
 
 
 class Origin:
@@ -46,7 +49,10 @@ class Origin:
     async def sort(self) -> None:
         """Span a tree for each routing class, as soon as the census has a few ends."""
         await self._has_ends
-        if self._ends:
+        renewal = self._crew.renewal
+        if renewal and (classes := await renewal.classes(self.prefixes)):
+            await self._renew(renewal, classes)
+        if self._ends and not self.routes:
             first = await self._span(min(self._ends, key=self._unfitness))
             first.members = [prefix for prefix in self.prefixes if prefix not in self._crew.placed]
             for route in self.routes:
@@ -100,15 +106,53 @@ class Origin:
         goal, loops = self._goal(prefix), self._loops(prefix)
         return Tree(self._tracer.graph, self._destination, prefix, goal, base, loops=loops)
 
-    async def _span(self, prefix: int) -> Route:
+    async def _renew(self, renewal: Renewal, classes: list[OldClass]) -> None:
+        """Keep the last map's classes, and sort only the prefixes that are new or have moved."""
+
+        def is_steady(prefix: int) -> bool:
+            return renewal.ends_as_before(prefix, self._ends[prefix].last_hop)
+
+        async def renew(old: OldClass) -> None:
+            def leaders() -> list[int]:
+                return [prefix for prefix in old.own if prefix in self._ends and is_steady(prefix)]
+
+            while not self._census.done and min(map(self._unfitness, leaders()), default=2) > 1:
+                await self._tracer.prober.sleep(constants.REPRICE_S)
+            if ended := (own := leaders()) or [p for p in old.members if p in self._ends]:
+                route = await self._span(min(ended, key=self._unfitness), old if own else None)
+                route.members = [p for p in old.members if p not in self._crew.placed]
+
+        await self._tracer.tasks.gather(map(renew, classes))
+        if not self.routes:
+            return
+        first, *others = sorted(self.routes, key=lambda route: -len(route.members))
+        known = {prefix for route in self.routes for prefix in route.members}
+        moved = {prefix for prefix in self._ends if not is_steady(prefix)}
+        moved -= {route.tree.prefix for route in self.routes}
+        for route in self.routes:
+            route.members = [prefix for prefix in route.members if prefix not in moved]
+        unsure = [p for p in self.prefixes if p in moved or p not in known]
+        first.members += [prefix for prefix in unsure if prefix not in self._crew.placed]
+        for other in others if unsure else ():
+            await self._divide(first, other, sorted({*unsure}.intersection(first.members)))
+        for route in self.routes:
+            while len(self.routes) < constants.MOST_ROUTES and await self._split(route):
+                pass
+
+    async def _span(self, prefix: int, old: OldClass | None = None) -> Route:
         crew, destination, tree = self._crew, self._destination, self._tree(prefix)
         bad = crew.census.vantages.bad
-        await crew.spanning.span(tree, [v for v in range(len(crew.tracer.unlike)) if v not in bad])
+        vantages, recall = [v for v in range(len(crew.tracer.unlike)) if v not in bad], None
+        if crew.renewal and old:
+            await crew.renewal.span(tree, vantages, old)
+            recall = partial(crew.renewal.graft, old=old)
+        else:
+            await crew.spanning.span(tree, vantages)
         # A lone last hop may answer from an address of its provider's.
         counts = Counter(map(network_of, {k.node: k for k in destination.last_hops}.values()))
         least = max(2, counts.total() // 3)
         destination.networks |= {network for network, count in counts.items() if count >= least}
-        self.routes.append(Route(self._tracer, crew.spines, tree, len(self.prefixes)))
+        self.routes.append(Route(self._tracer, crew.spines, tree, len(self.prefixes), recall))
         return self.routes[-1]
 
     async def _split(self, route: Route) -> bool:
@@ -120,6 +164,7 @@ class Origin:
         tracer.random.shuffle(known)
         tracer.random.shuffle(vantages)
         most = constants.SORTING_TESTS + len(route.members) // constants.SORTING_TESTS
+        most //= constants.ROTATION if route.tree.is_kept else 1
         pairs = zip(cycle(known), cycle(vantages))
         tests = list(islice(pairs, min(2 * constants.TRIES * len(known), most)))
         verdicts = await tracer.tasks.gather(is_stranger(tracer, route.tree, *t) for t in tests)
@@ -127,19 +172,24 @@ class Origin:
         if not strangers:
             return False
         new = await self._span(min(strangers, key=self._unfitness))
+        await self._divide(route, new, route.members)
+        return True
+
+    async def _divide(self, route: Route, new: Route, prefixes: list[int]) -> None:
+        """Move those of a class's `prefixes` that follow the new tree."""
+        tracer, leaders = self._tracer, {each.tree.prefix for each in self.routes}
         divider, moved = Divider(tracer, route.tree, new.tree), {new.tree.prefix}
-        await divider.calibrate(min(4 + len(route.members) // 4, constants.SORTING_TESTS))
+        await divider.calibrate(min(4 + len(prefixes) // 4, constants.SORTING_TESTS))
 
         async def divide(prefix: int) -> None:
             if prefix not in leaders and await divider.moves(prefix):
                 moved.add(prefix)
 
         if divider.tests:
-            width = min(len(route.members), constants.DIVIDED_AT_ONCE)
-            await tracer.tasks.each(route.members, divide, width)
-        new.members = [prefix for prefix in route.members if prefix in moved]
+            width = min(len(prefixes), constants.DIVIDED_AT_ONCE)
+            await tracer.tasks.each(prefixes, divide, width)
+        new.members += [prefix for prefix in route.members if prefix in moved]
         route.members = [prefix for prefix in route.members if prefix not in moved]
-        return True
 
     def _place(self, routes: dict[int, Route], group: Group, *, can_wait: bool) -> None:
         sites: defaultdict[tuple[Route, Node | None], list[int]] = defaultdict(list)

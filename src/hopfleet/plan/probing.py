@@ -104,10 +104,13 @@ class Flows:
         self._addresses = job.targets.address.tobytes()
         self._free_bits = job.targets.free_bits.tobytes()
 
+    def address(self, prefix: int) -> Address:
+        return self._addresses[16 * prefix : 16 * prefix + 16]
+
     def draw(self, vantage: int, prefix: int, rank: int, *, roam: bool = True) -> Flow:
         """A new flow. To `roam` among the prefix's addresses also moves balancers that hash only
         the destination; otherwise it goes to the target's own address."""
-        target, bits = self._addresses[16 * prefix : 16 * prefix + 16], self._free_bits[prefix]
+        target, bits = self.address(prefix), self._free_bits[prefix]
         draw = self._random.getrandbits(32)
         if roam and bits > 1:
             mask = (1 << bits) - 1

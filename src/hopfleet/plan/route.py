@@ -1,8 +1,10 @@
 """One routing class: a tree from every vantage, and a tail for each of its other last hops."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import TypeAlias
 
-from hopfleet.core.tasks import Task
+from hopfleet.core.tasks import Task, Work
 from hopfleet.plan import constants
 from hopfleet.plan.faces import ask_for_faces
 from hopfleet.plan.grafting import Border, graft
@@ -11,7 +13,9 @@ from hopfleet.plan.loops import turn_back
 from hopfleet.plan.search import Search
 from hopfleet.plan.spines import Spines
 from hopfleet.plan.tracer import Tracer
-from hopfleet.plan.tree import Tree
+from hopfleet.plan.tree import Place, Tree
+
+Recaller: TypeAlias = Callable[[Tree, dict[Interface, list[Place]]], Work[None]]
 
 
 @dataclass(eq=False)
@@ -24,9 +28,15 @@ class Site:
 
 
 class Route:
-    """Starts to search `tree`, which has been spanned. It serves about `prefixes` of them."""
+    """Starts to search `tree`, which has been spanned. It serves about `prefixes` of them.
 
-    def __init__(self, tracer: Tracer, spines: Spines, tree: Tree, prefixes: int) -> None:
+    `recall` fills a tail with what still holds of the last map's, from the given doors.
+    """
+
+    def __init__(
+        self, tracer: Tracer, spines: Spines, tree: Tree, prefixes: int, recall: Recaller | None
+    ) -> None:
+        self._recall = recall
         self.tree = tree
         self.members: list[int] = []
         self._tracer, self._spines = tracer, spines
@@ -51,7 +61,7 @@ class Route:
 
     async def join(self, site: Site, prefixes: list[int], looping: int | None) -> None:
         await site.written
-        if looping is not None and not site.has_loop:
+        if looping is not None and not site.has_loop and not site.tree.is_kept:
             site.has_loop = True
             await turn_back(self._tracer, site.tree, looping)
         for prefix in prefixes:
@@ -69,6 +79,8 @@ class Route:
         self._tracer.prober.note("members", self.tree.prefix, self.tree.prefix)
 
     async def _grow_tail(self, tail: Tree, prefixes: int) -> None:
+        if self._recall and not tail.next:
+            await self._recall(tail, self._border.doors())
         await graft(self._tracer, tail, self._border)
         await self._explore(tail, prefixes)
         await self.own.written  # its search may have moved the doors
@@ -79,4 +91,5 @@ class Route:
     async def _explore(self, tree: Tree, prefixes: int) -> None:
         if not tree.loops:  # or no reply would tell its hop
             await Search(self._tracer, tree).run()
+        if not (tree.loops or tree.is_kept):
             await ask_for_faces(self._tracer, tree, constants.FEWEST_FACES + 2 * prefixes)

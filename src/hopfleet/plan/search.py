@@ -130,6 +130,8 @@ class Search:
 
     def _worth(self, node: Node) -> float:
         """The flows that a new stretch deserves."""
+        if self._tree.is_kept:
+            return 0
         arcs, neighbours = self._tree.next[node], len(node.arcs)
         width = sum([len(arc.interfaces) for arc in arcs])
         price = max([node.price / 2, *[arc.far.price for arc in arcs]])

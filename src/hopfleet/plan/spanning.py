@@ -4,7 +4,7 @@ from contextlib import suppress
 
 from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.plan import constants
-from hopfleet.plan.probing import Unsent
+from hopfleet.plan.probing import Flow, Unsent
 from hopfleet.plan.tracer import Tracer
 from hopfleet.plan.tree import Tree
 from hopfleet.plan.walk import Walk
@@ -19,10 +19,13 @@ class Spanning:
             tracer.tasks, max(len(tracer.graph.vantages), constants.FIRST_WALKS)
         )
 
-    async def span(self, tree: Tree, vantages: list[int]) -> None:
-        """Each vantage that gets through becomes one of the tree's doors."""
+    async def span(
+        self, tree: Tree, vantages: list[int], begun: dict[int, Flow] | None = None
+    ) -> None:
+        """Each vantage that gets through becomes one of the tree's doors. Those in `begun` go on
+        with a flow that has results already."""
         tracer, walks = self._tracer, self._walks
-        tracer.forecast.trees += not tree.doors
+        tracer.forecast.trees += not (tree.doors or tree.is_kept)
         waiting, group = tracer.random.sample(vantages, len(vantages)), Group(tracer.tasks)
         # Those without an agent go last, so that nobody waits for them.
         waiting.sort(key=set(tracer.prober.alive).__contains__)
@@ -33,19 +36,20 @@ class Spanning:
 
         async def reach(vantage: int) -> None:
             await walks.enter(tree.destination.rank)
-            await self._reach(tree, vantage)
+            await self._reach(tree, vantage, begun.get(vantage) if begun else None)
             walks.width = min(walks.width + 1, constants.MOST_WALKS)
             walks.leave()
             start(constants.WALK_GROWTH)
 
-        start(1)
+        start(1 + len(tree.doors))
         await group.finish()
 
-    async def _reach(self, tree: Tree, vantage: int) -> None:
+    async def _reach(self, tree: Tree, vantage: int, begun: Flow | None) -> None:
         tracer, start = self._tracer, self._tracer.graph.vantages[vantage]
         with suppress(Unsent):
             for attempt in range(constants.TRIES + 1):
-                walk = Walk(tracer, tree, tracer.flow(tree, vantage, roam=attempt > 0), "span")
+                flow, begun = begun or tracer.flow(tree, vantage, roam=attempt > 0), None
+                walk = Walk(tracer, tree, flow, "span")
                 if await walk.run(start, 0, insist=attempt == constants.TRIES) is not None:
                     tree.doors[start] = [(vantage, 0)]
                     tree.revisions += 1

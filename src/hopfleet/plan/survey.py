@@ -9,6 +9,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.tasks import Group, Turnstile
+from hopfleet.maps.reader import Map
 from hopfleet.plan import constants
 from hopfleet.plan.blocks import blocks_of
 from hopfleet.plan.census import Census
@@ -19,6 +20,8 @@ from hopfleet.plan.spanning import Spanning
 from hopfleet.plan.spines import Spines
 from hopfleet.plan.tracer import Tracer
 from hopfleet.plan.tree import Destination
+from hopfleet.plan.warm.recall import Recall
+from hopfleet.plan.warm.renewal import Renewal
 
 SHARED = ("links", "searched")  # the findings that other shards, and a successor, follow
 
@@ -38,7 +41,10 @@ class Survey:
         self._tracer = tracer = Tracer(prober, job, random)
         self.census = Census(prober, job, tracer.flows, random, saved, previous)
         placed = set(saved["members"]["prefix"].to_pylist() if "members" in saved else ())
-        self._crew = Crew(tracer, self.census, Spanning(tracer), Spines(tracer), placed)
+        spanning, renewal = Spanning(tracer), None
+        if previous and len((last := Map(previous)).index.taken.key):  # older maps lack them
+            renewal = Renewal(tracer, spanning, Recall(last, job), index, job.settings.shards)
+        self._crew = Crew(tracer, self.census, spanning, Spines(tracer), placed, renewal)
         self._blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
         prefixes = [prefix for block in self._blocks for prefix in block]
         self._sample = Sample(prober, job, tracer.flows, random, prefixes, saved)
@@ -49,7 +55,8 @@ class Survey:
         self._lacking: deque[Origin] = deque(maxlen=4 * at_once)  # some vantage was away
 
     async def run(self) -> None:
-        tracer = self._tracer
+        tracer, renewal = self._tracer, self._crew.renewal
+        replay = tracer.tasks.spawn(renewal.replay()) if renewal else None
         sample, blocks = tracer.tasks.spawn(self._sample.run()), Group(tracer.tasks)
         for rank, prefixes in enumerate(self._blocks):
             await self._sorting.enter(rank)
@@ -58,6 +65,8 @@ class Survey:
         vantages = list(self.census.trusted())
         await tracer.tasks.gather(origin.extend(vantages) for origin in self._lacking)
         await sample
+        if replay:
+            await replay
         await tracer.proving.finish()
 
     async def _map(self, prefixes: list[int], rank: int) -> None:
