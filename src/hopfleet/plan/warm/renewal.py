@@ -154,7 +154,7 @@ class Renewal:
             likely = {recall.node(address): address for address in (*listed[vantage], own)}
             footprint = [(address, 0.9 / len(likely)) for address in likely.values()]
             with suppress(Unsent):
-                reply = await tracer.ask(flow, hop, footprint, "check")
+                reply = await tracer.ask(flow, hop, footprint, "confirm")
                 if reply and reply.before and recall.node(reply.address) in likely:
                     return
             failed[vantage] = flow
