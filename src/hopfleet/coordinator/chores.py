@@ -1,14 +1,21 @@
 """A replica's long steps. Each runs in a process of its own, so that no tenure waits on it."""
 
+import logging
 import shutil
 import time
+from contextlib import AsyncExitStack
+from pathlib import Path
 
 from hopfleet.coordinator.config import Config
-from hopfleet.coordinator.state import Round
+from hopfleet.coordinator.state import State
+from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job
 from hopfleet.maps.build import build
 from hopfleet.maps.manifest import Manifest, read_manifest
-from hopfleet.store import Store
+from hopfleet.maps.reader import Map
+from hopfleet.store import Lost, Store
+
+log = logging.getLogger(__name__)
 
 
 async def saved_job(store: Store, number: int) -> Job:
@@ -17,15 +24,31 @@ async def saved_job(store: Store, number: int) -> Job:
     return job
 
 
-async def publish(config: Config, replica: str, epoch: int, round: Round) -> Manifest:
+async def last_map(store: Store, version: int, held: AsyncExitStack) -> Path | None:
+    """The directory of the map that a round starts from, for as long as `held` is open."""
+    if not version:
+        return None
+    try:
+        directory = await held.enter_async_context(store.open_map(version))
+        Map(directory)
+    except (InputError, Lost) as error:  # such as a format from before an upgrade
+        log.warning("this round does without the last map: %s", error)
+        return None
+    return directory
+
+
+async def publish(config: Config, replica: str, epoch: int, state: State) -> Manifest:
     """Seal the round, build its map and copy that to a majority."""
-    store = config.store(replica)
+    store, round = config.store(replica), state.round
+    assert round
     batches = await store.seal(round.number)
     job = await saved_job(store, round.number)
     directory = config.data / replica / "building"
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
-    build(job, batches, directory, round.number, round.started, time.time(), round.cancelled)
+    async with AsyncExitStack() as held:
+        previous, times = await last_map(store, state.version, held), (round.started, time.time())
+        build(job, batches, directory, round.number, *times, round.cancelled, previous)
     await store.publish(round.number, round.number, directory, epoch)
     async with store.open_map(round.number) as published:  # an earlier builder's may stand
         return read_manifest(published)

@@ -136,7 +136,7 @@ class Leader:
     async def _publish(self) -> None:
         assert self._state.round
         log.info("round %d is sealed", self._state.round.number)
-        manifest = await self._chore("builder", chores.publish, self._state.round)
+        manifest = await self._chore("builder", chores.publish, self._state)
         async with self._changing:
             await self._record(self._state.published(manifest, self._schedule.keep_maps))
         log.info("map %d is published", manifest.version)

@@ -11,7 +11,7 @@ from typing import Any, NoReturn
 
 from hopfleet.control.tenure import Vacancy
 from hopfleet.coordinator import calls
-from hopfleet.coordinator.chores import saved_job
+from hopfleet.coordinator.chores import last_map, saved_job
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mandate import Mandate
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
@@ -20,7 +20,6 @@ from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Result
 from hopfleet.core.reports import RouterLoad
-from hopfleet.maps.reader import Map
 from hopfleet.net import (
     Client,
     Peer,
@@ -36,7 +35,7 @@ from hopfleet.relay.trunks import Trunks
 from hopfleet.shard.keeper import FOLLOWED, RESOLVE_S, Keeper
 from hopfleet.shard.reports import Advice
 from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
-from hopfleet.store import Fenced, Lost
+from hopfleet.store import Fenced
 
 # Between the starts of two batches. Reading costs by the batch, so a long round saves less often.
 LEAST_SAVE_S, MOST_SAVE_S, SAVE_SHARE = 0.2, 0.6, 0.001  # of the worker's age
@@ -89,7 +88,7 @@ class _Worker:
         await self.mandate.claim(self.vacancy, floor=(await self.store.highest()).epoch)
         began = monotonic()
         self.job = await self._load_job()
-        loops = await self.start(await self._recall())
+        loops = await self.start(await last_map(self.store, self.mandate.state.version, self.held))
         gc.freeze()
         await self.server.listen(address)
         log.info("ready in epoch %d after %.1f s", self.mandate.tenure.epoch, monotonic() - began)
@@ -104,18 +103,6 @@ class _Worker:
     async def _load_job(self) -> Job:
         job = await saved_job(self.store, self.duty.round % STANDBY)
         return job.without_targets() if self.duty.standby else job
-
-    async def _recall(self) -> Path | None:
-        """The last map's directory, which stays for as long as the worker does."""
-        if not (version := self.mandate.state.version):
-            return None
-        try:
-            directory = await self.held.enter_async_context(self.store.open_map(version))
-            Map(directory, lazy=True)
-        except (InputError, Lost) as error:  # such as a format from before an upgrade
-            log.warning("this round is cold: %s", error)
-            return None
-        return directory
 
     async def _collect(self) -> NoReturn:
         """A planner makes no cycles, and walking its objects would stall it for seconds. But a
