@@ -34,10 +34,6 @@ def walk_masked(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
 def walk_steps(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
     """The same, with whichever face of a router the steps hold."""
     trees, loops = index.prefixes.tree[prefixes], index.prefixes.loops(prefixes)
-    return walk_trees(index, vantages, trees, loops)
-
-
-def walk_trees(index: ix.Index, vantages: Array, trees: Array, loops: Array) -> Array:
     cells = np.full((len(trees), WIDTH), END, np.int32)
     crossing = _crossing(index, trees, vantages)
     grafted = np.flatnonzero((crossing == NONE) & (trees != NONE))

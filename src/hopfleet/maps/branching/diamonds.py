@@ -4,7 +4,6 @@ Part of a shortest path is a shortest path. So a router that spreads one tree ov
 meet again at some node, does the same with every tree that takes one of them toward that node.
 """
 
-from collections.abc import Iterator
 from concurrent.futures import Executor
 from functools import partial
 
@@ -23,11 +22,9 @@ from hopfleet.maps.arrays import (
     run_starts,
     search,
 )
-from hopfleet.maps.branching.arcs import arcs_between, far_of, near_of, rows_at
-from hopfleet.maps.walk import answering, chunks, walk_trees
+from hopfleet.maps.branching.arcs import far_of, near_of, rows_at
 
 REACH = 6  # nodes ahead that an arc is known to lead to
-SPINES_WALKED = 300_000
 STEPS_PER_TASK = 1 << 18
 # In nats: what a tree that took both sides counts for a diamond, and the most that one which took
 # only one counts against it. Its flows may all have hashed alike.
@@ -39,12 +36,11 @@ def find_diamonds(index: ix.Index, flows: Array, pool: Executor) -> tuple[ix.For
     key = index.steps.key
     cuts = [*distinct(key.searchsorted(key[STEPS_PER_TASK::STEPS_PER_TASK] >> 32 << 32)), len(key)]
     parts = list(pool.map(partial(_Trees, index, flows), map(slice, [0, *cuts], cuts)))
-    walked = pool.map(partial(_spine_leads, index), _some_crossings(index))
-    # One wrong spine would make a diamond for every tree, so those rest on replies alone.
+    # One wrongly inferred step would make a diamond for every tree, so those rest on replies alone.
     measured = distinct(np.concatenate([part.measured_leads for part in parts]))
     forks = _forks(parts, measured, np.bincount(ix.high(index.bundles.key)), pool)
 
-    leads = distinct(np.concatenate([*(part.leads for part in parts), *walked]))
+    leads = distinct(np.concatenate([part.leads for part in parts]))
     key = ix.pair_key(near_of(index.arcs.key[ix.high(leads)]), ix.low(leads))
     order = key.argsort()
     return forks, ix.Leads(key[order], ix.high(leads[order]).astype(np.int32))
@@ -126,25 +122,6 @@ def _forks(parts: list[_Trees], leads: Array, width: Array, pool: Executor) -> i
     a, b = (order[rows] for rows in pairs_in_runs(group[order]))
     both = np.sort(ix.pair_key(np.concatenate([a, b]), np.concatenate([b, a])))
     return ix.Forks(sides[ix.high(both)], ix.high(sides[ix.low(both)]).astype(np.int32))
-
-
-def _some_crossings(index: ix.Index) -> Iterator[Array]:
-    keys = index.crossings.key
-    if len(keys) > SPINES_WALKED:
-        keys = keys[np.sort(np.random.default_rng(0).integers(len(keys), size=SPINES_WALKED))]
-    return (keys[chunk] for chunk in chunks(len(keys)))
-
-
-def _spine_leads(index: ix.Index, crossings: Array) -> Array:
-    """The vantages' own ends of the spines are in no tree's steps."""
-    loops = np.zeros(len(crossings), bool)
-    path, column, address = answering(
-        walk_trees(index, ix.low(crossings), ix.high(crossings), loops)
-    )
-    arc = arcs_between(index, address[:-1], address[1:], np.diff(column).clip(1) - 1)
-    later = np.arange(len(arc))[:, None] + np.arange(1, REACH + 1)
-    same = np.append(path, [NONE] * REACH)[later] == path[:-1, None]
-    return _leads(arc, np.where(same, index.nodes.node[address].take(later, mode="clip"), NONE))
 
 
 def _leads(arc: Array, ahead: Array) -> Array:

@@ -98,7 +98,10 @@ class _FaceSearch:
         likely |= _in_common(self._links, a, b) > 0
         apart = likely & (_in_common(views, a, b) == 0)
         a, b = a[apart], b[apart]
-        sound = ~varies(_joined(router, a, b), views)[a] | (router[a] == router[b])
+        # One false pair must not cost a router the faces that the budget knows too.
+        sure = self._identity[a] == self._identity[b]
+        sound = sure & ~varies(_joined(router, a[sure], b[sure]), views)[a]
+        sound |= ~varies(_joined(router, a, b), views)[a]
         return a[sound], b[sound]
 
 

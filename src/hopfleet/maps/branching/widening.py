@@ -170,6 +170,9 @@ def _guess(index: ix.Index, spines: _Spines, nodes: _Moves) -> _Moves:
         np.lexsort((*ranks, owner))[last_rows(owner)] for ranks in ((votes, furthest), (votes,))
     )
     best = by_reach[votes[by_reach] == votes[by_votes]]
+    # Any way may cross the spine once. It has joined if it stays for another node, or ends.
+    is_last = furthest[best] == spines.stop[spines.path[furthest[best]]] - 1
+    best = best[(votes[best] > 1) | is_last]
     return _Moves(nodes.row[owner[best]], ix.low(choices[best]))
 
 
