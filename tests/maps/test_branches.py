@@ -11,7 +11,10 @@ from tests.support.maps import Sketch, ip, path_of
 
 @pytest.fixture
 def sketch():
-    return Sketch(8, vantages=6)
+    """Diamonds end at one router with the interfaces 50 and 51."""
+    sketch = Sketch(8, vantages=6)
+    one_router(sketch, 50, 51)
+    return sketch
 
 
 def measure(sketch, prefix, *paths, vantage=0):
@@ -110,6 +113,13 @@ def test_a_branch_goes_on_as_its_own_tree_does(sketch, tmp_path):
     sketch.probe(2, 1, [21, 4, 8, 9, 71])
     sketch.link([21, 4, 8, 9, 71])
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|4 50|8 6|9 70|71"
+
+
+def test_a_branch_stays_open_if_other_trees_only_touch_the_spine(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 3, 50, 6], [1, 2, 4, 51, 6])
+    infer(sketch, 1, [11, 2, 3, 50, 8, 9])
+    sketch.link([51, 8])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|4 50 8 9"
 
 
 def test_a_hop_is_silent_only_if_no_longest_flow_answers_there(sketch, tmp_path):
