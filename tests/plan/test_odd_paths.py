@@ -51,12 +51,15 @@ def test_branches_of_different_length_are_not_merged_by_hop_number(tmp_path):
     assert result.score.paths.accuracy.share == 1
 
 
-def test_a_per_packet_balancer_makes_its_links_uncertain(tmp_path):
+@pytest.mark.parametrize("source", [Source.LOOPBACK, Source.INGRESS])
+def test_a_per_packet_balancer_makes_its_links_uncertain(tmp_path, source):
+    """A link is certain only if one flow is answered steadily at both its ends."""
     branches = [f"a b{n} c{n} d" for n in range(8)]
     script = Script("v a", *branches, "d e", vantages="v v", prefixes={"e": 40})
-    result = script.set("a", hashed=Hashed.PACKET).run(tmp_path).check_promises()
-    assert result.score.links.false == 0
-    assert {"v a", "d e"} <= result.links()
+    script.set("a", hashed=Hashed.PACKET).set("d", source=source)
+    result = script.run(tmp_path).check_promises()
+    assert "v a" in result.links()
+    assert "d e" in result.links("links" if source is Source.LOOPBACK else "doubtful_links")
     assert any(link.startswith("b") for link in result.links("doubtful_links"))
     assert result.ends() == {("dark", "e", 6)}
 

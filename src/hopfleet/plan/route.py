@@ -89,7 +89,6 @@ class Route:
         self._tracer.prober.note("members", tail.prefix, tail.prefix)
 
     async def _explore(self, tree: Tree, prefixes: int) -> None:
-        if not tree.loops:  # or no reply would tell its hop
-            await Search(self._tracer, tree).run()
+        await Search(self._tracer, tree).run()
         if not (tree.loops or tree.is_kept):
             await ask_for_faces(self._tracer, tree, constants.FEWEST_FACES + 2 * prefixes)

@@ -171,7 +171,7 @@ class Walk:
             return True
         if tree.loops and last == free and (after := self._replies[last]).node is not goal:
             passed = [reply.node for h, reply in self._replies.items() if h <= hop]
-            return after.node in passed or share_a_link(at.address, after.address)
+            return after.node in passed or self._is_way_back(at, after)
         if last or at.node in tree.next:
             return False
         named = [h for h in range(hop + 1, free) if self._nameless[h]]
@@ -180,6 +180,16 @@ class Walk:
         )
         look = constants.SHORT_LOOK if is_likely else constants.LOOK
         return free >= self._beyond or free - max(named, default=hop) > look
+
+    def _is_way_back(self, at: Interface, after: Interface) -> bool:
+        """In a loop, the two ends of one link. But where the router before the last hop answers
+        from its egress, the way in looks the same."""
+        last_hops = self._tree.destination.last_hops
+        if not share_a_link(at.address, after.address):
+            return False
+        ways_in = self._tree.goal.before if self._tree.goal else []
+        is_egress = any(share_a_link(each.near.address, each.far.address) for each in ways_in)
+        return at in last_hops or not (is_egress or after in last_hops)
 
     def _last_leg(self, at: Interface, hop: int, free: int) -> _Leg:
         between = [self._nameless[h] for h in range(hop + 1, free)]

@@ -75,25 +75,27 @@ def last_of_loop(
     assert trace.turn
     turn, routers = trace.turn, trace.routers
     *earlier, last = (hop for hop in turn if hop in routers)
-    if not earlier or last != turn[-1] or turn[0] - 1 not in routers:
+    if last != turn[-1] or turn[0] - 1 not in routers:
         return last
+    if not earlier:  # `b` is silent
+        a, c = routers[turn[0] - 1], routers[last]
+        seems_one = _come_back_alike(trace, turn[0] - 1, last) and not ends_at(c)
+        return turn[0] - 1 if seems_one or router(a) == router(c) else last
     a, b, c = routers[turn[0] - 1], routers[earlier[-1]], routers[last]
     if router(a) == router(c):
         return earlier[-1]
-    if _come_back_unlike(trace, turn[0] - 1, last):
+    if _come_back_alike(trace, turn[0] - 1, last) is False:
         return last
     is_way_back = len(turn) > 2 or share_a_link(b, c)
     return last if ends_at(c) and not (ends_at(b) and is_way_back) else earlier[-1]
 
 
-def _come_back_unlike(trace: Trace, first: int, second: int) -> bool:
-    """Whether two replies a turn apart are of two routers, by the hop limits that they arrive
+def _come_back_alike(trace: Trace, first: int, second: int) -> bool | None:
+    """Whether two replies a turn apart can be of one router, by the hop limits that they arrive
     with. Later turns show how much these change from turn to turn for one router."""
     results, period = trace.flow.results, second - first
     left = {hop: result.reply_hop_limit for hop, result in results.items() if result.responder}
     steps = {left[hop + period] - left[hop] for hop in left if hop > first and hop + period in left}
-    return (
-        len(steps) == 1
-        and {first, second} <= left.keys()
-        and left[second] - left[first] not in steps
-    )
+    if len(steps) != 1 or not {first, second} <= left.keys():
+        return None
+    return left[second] - left[first] in steps
