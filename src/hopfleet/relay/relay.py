@@ -14,7 +14,8 @@ from hopfleet.net import Denied, Network, Peer, Server, Unavailable
 from hopfleet.relay.calls import LINE, TRUNK, Delivery, Forwarded, Outbox
 from hopfleet.relay.stream import Stream
 
-TICK_S = 0.01  # Asks gather for up to this long
+TICK_S = 0.01
+GATHER_S = 0.015  # at least, between two messages to a shard
 GLANCE_S = 0.05  # between looks at the directory
 
 
@@ -55,7 +56,8 @@ class Relay:
         self._trunks: dict[int, _Trunk] = {}
         self._lines: dict[str, _Line] = {}
         self._due: list[tuple[float, str]] = []  # a heap of lines
-        self._ticked_at, self._ticking = -math.inf, False
+        self._ticked_at = self._forwarded_at = -math.inf
+        self._ticking = self._has_asks = False
 
     def mount(self, server: Server) -> None:
         server.handle_stream(LINE, self._hear_asks)
@@ -101,6 +103,7 @@ class Relay:
                 raise Denied(f"these credentials are for {peer.name}, not {ask.vantage}")
             if trunk := self._trunks.get(shard):
                 trunk.outbox.add(ask, len(ask.results))
+        self._has_asks = True
         self._tick_soon()
 
     def _hear_grants(self, shard: int, grants: list[tuple[str, Grant]]) -> None:
@@ -129,8 +132,10 @@ class Relay:
 
     def _tick(self) -> None:
         self._ticked_at, self._ticking = self._loop.time(), False
-        for trunk in self._trunks.values():
-            trunk.outbox.flush()
+        if self._has_asks and self._ticked_at >= self._forwarded_at + GATHER_S:
+            self._has_asks, self._forwarded_at = False, self._ticked_at
+            for trunk in self._trunks.values():
+                trunk.outbox.flush()
         self._deliver(self._ticked_at + TICK_S)
-        if self._due:
+        if self._due or self._has_asks:
             self._tick_soon()

@@ -1,9 +1,8 @@
 """The shard's side of the Ask/Grant exchange: who is alive, what they hold, what they were told."""
 
-import heapq
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from hopfleet.core.job import Job
@@ -12,6 +11,7 @@ from hopfleet.shard.notebook import shared
 
 MAX_LEAD_S = 1.5
 DEAD_AFTER_S = 2.5  # beyond the time by which an agent should have spoken
+OVERDUE_S = 3.0  # beyond the end of a probe's wait
 MAX_GRANT_PROBES = 16_384
 NO_VANTAGE = -1
 
@@ -61,7 +61,8 @@ class _Seat:
     doubt_s: float = 0.0
     transit_s: float = 0.0  # that a Grant is given to reach its agent
     queued: list[Probe] = field(default_factory=list)
-    open: set[int] = field(default_factory=set)  # ids leased, and neither answered nor expired
+    first_slot: float = math.inf  # of those
+    open: dict[int, float] = field(default_factory=dict)  # leases out, and when each is overdue
 
 
 class Desk:
@@ -84,7 +85,6 @@ class Desk:
         self._leases = 0  # since the last review
         self._due: dict[_Seat, float] = {}  # who gets a Grant, and the time that it has to spare
         self._expired: list[int] = []
-        self._deadlines: list[tuple[float, int, _Seat, list[Probe]]] = []
         self._uncut: set[_Session] = set()
         self._cut: list[tuple[_Session, int]] = []
         self._uncut_since = self._cut_since = math.inf  # when the oldest result of each came
@@ -106,7 +106,9 @@ class Desk:
             self._due[seat] = self._hold_s
             self._leases += 1
             seat.queued.append(probe)
-            seat.open.add(probe.id)
+            seat.open[probe.id] = probe.slot + probe.wait_s + OVERDUE_S - self._stalled_s
+            if probe.slot < seat.first_slot:
+                seat.first_slot = probe.slot
         else:
             self._expired.append(probe.id)
             self.counters["leases_refused"] += 1
@@ -138,19 +140,22 @@ class Desk:
         if fresh:
             session.received += len(fresh)
             self._uncut.add(session)
-            self._uncut_since = min(self._uncut_since, now)
-            seat.open.difference_update([result.id for result in fresh])
+            if now < self._uncut_since:
+                self._uncut_since = now
             for result in fresh:
+                seat.open.pop(result.id, None)
                 if result.responder and result.outcome is Outcome.TIME_EXCEEDED:
                     result.responder = shared(result.responder)
         if ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
             self._send(seat, now)
+            self.counters["grants"] += 1
         return seat.vantage, fresh
 
     def dispatch(self, now: float) -> None:
         due, self._due = self._due, {}
         for seat, spare_s in due.items():
             self._send(seat, now, spare_s)
+        self.counters["grants"] += len(due)
 
     def expire(self, now: float) -> list[int]:
         """Ids of leases to plan again, each once. Call every tick."""
@@ -159,10 +164,6 @@ class Desk:
         self._ticked_at = now
         if now >= self._reviewed_at + REVIEW_S:
             self._review(now)
-        deadlines = self._deadlines
-        while deadlines and deadlines[0][0] < now - self._stalled_s:
-            _, _, seat, probes = heapq.heappop(deadlines)
-            self._give_up(seat, probes, "leases_overdue")
         expired, self._expired = self._expired, []
         return expired
 
@@ -175,9 +176,11 @@ class Desk:
     def mark_saved(self) -> None:
         took_ms, self._cut_since = 1000 * (self._ticked_at - self._cut_since), math.inf
         limit = next((f"{ms}ms" for ms in SAVE_LIMITS_MS if took_ms <= ms), "longer")
+        saved = 0
         for session, count in self._cut:
-            self.counters[f"saved_in_{limit}"] += count - session.saved
+            saved += count - session.saved
             session.saved = count
+        self.counters[f"saved_in_{limit}"] += saved
         self._cut.clear()
 
     @property
@@ -188,7 +191,7 @@ class Desk:
 
     def _switch(self, seat: _Seat, session: _Session) -> _Session:
         """The agent has restarted, so nothing that it was handed will be sent or answered."""
-        self._drop(seat, seat.open.difference(p.id for p in seat.queued), "leases_restarted")
+        self._drop(seat, seat.open.keys() - {p.id for p in seat.queued}, "leases_restarted")
         seat.sessions.pop(session.ask.session, None)
         seat.session = seat.sessions[session.ask.session] = session
         if len(seat.sessions) > MAX_SESSIONS:
@@ -203,40 +206,41 @@ class Desk:
         if session.told < session.saved:
             session.told, session.told_in = session.saved, session.serial
         grant = self._grant(session, now)
-        grant.probes, grant.saved = self._hand_out(seat, now), session.saved
-        for probe in grant.probes:
-            spare_s = min(spare_s, probe.slot - seat.transit_s - now)
-        grant.spare_s = max(spare_s, 0.0)
+        grant.saved = session.saved
+        if seat.queued:
+            slack_s = seat.first_slot - seat.transit_s - now
+            spare_s = min(spare_s, slack_s) if slack_s > 0 else 0.0
+            grant.probes = self._hand_out(seat, now)
+        grant.spare_s = spare_s
         if session.ask.first > session.received:
             grant.resend_from = session.received
-        self.counters["grants"] += 1
         session.send(grant)
 
     def _grant(self, session: _Session, now: float) -> Grant:
-        ask = session.ask
-        times = session.heard_at, now, self._report_s, self.beat_s
-        return Grant(self.round, self.epoch, ask.session, session.serial, ask.clock, *times)
+        return Grant(
+            self.round,
+            self.epoch,
+            session.ask.session,
+            session.serial,
+            session.ask.clock,
+            session.heard_at,
+            now,
+            self._report_s,
+            self.beat_s,
+        )
 
     def _hand_out(self, seat: _Seat, now: float) -> list[Probe]:
-        queued, seat.queued = seat.queued, []
-        oldest = now - SLOT_WIDTH_S
-        probes = [probe for probe in queued if probe.slot >= oldest]
-        if len(probes) < len(queued):
-            self._give_up(seat, [p for p in queued if p.slot < oldest], "leases_missed")
-        if probes:
-            answered = max([probe.slot + probe.wait_s for probe in probes])
-            deadline = answered + MAX_HOLD_S + DEAD_AFTER_S - self._stalled_s
-            heapq.heappush(self._deadlines, (deadline, probes[0].id, seat, probes))
-        return probes
+        probes, first_slot = seat.queued, seat.first_slot
+        seat.queued, seat.first_slot = [], math.inf
+        if first_slot >= (oldest := now - SLOT_WIDTH_S):
+            return probes
+        self._drop(seat, [p.id for p in probes if p.slot < oldest], "leases_missed")
+        return [probe for probe in probes if probe.slot >= oldest]
 
-    def _give_up(self, seat: _Seat, probes: list[Probe], reason: str) -> None:
-        if ids := seat.open.intersection([probe.id for probe in probes]):
-            self._drop(seat, ids, reason)
-
-    def _drop(self, seat: _Seat, ids: set[int], reason: str) -> None:
-        self._expired += sorted(ids)
-        self.counters[reason] += len(ids)
-        seat.open -= ids
+    def _drop(self, seat: _Seat, ids: Iterable[int], reason: str) -> None:
+        dropped = [id for id in sorted(ids) if seat.open.pop(id, None) is not None]
+        self._expired += dropped
+        self.counters[reason] += len(dropped)
 
     def _note_stall(self, now: float) -> None:
         self._stalled_s += now - self._ticked_at
@@ -245,15 +249,19 @@ class Desk:
     def _review(self, now: float) -> None:
         """Bury the dead, then fit the hold and the lead to the living."""
         elapsed_s, self._reviewed_at = now - self._reviewed_at, now
-        silent_since = now - self._stalled_s - self.beat_s - DEAD_AFTER_S
+        judged_at = now - self._stalled_s
+        silent_since = judged_at - self.beat_s - DEAD_AFTER_S
         living = []
         for seat in self._seats:
             if seat.alive and (seat.heard_at < silent_since or seat.doubt_s > MAX_DOUBT_S):
-                seat.alive, seat.queued = False, []
+                seat.alive, seat.queued, seat.first_slot = False, [], math.inf
                 self.counters["agents_lost"] += 1
-                self._drop(seat, seat.open.copy(), "leases_orphaned")
+                self._drop(seat, seat.open, "leases_orphaned")
             elif seat.alive:
                 living.append(seat)
+                if seat.open and min(seat.open.values()) < judged_at:
+                    overdue = [id for id, at in seat.open.items() if at < judged_at]
+                    self._drop(seat, overdue, "leases_overdue")
         if len(living) < len(self.alive):
             self.alive = [seat.vantage for seat in living]
         self._keep_in_touch(living, now)
