@@ -28,6 +28,18 @@ from tests.support.network import Switch
 SOURCE, TARGET = addresses.parse("2001:db8:a::1"), addresses.parse("2001:db8:f::1")
 
 
+class Tapped(Server):
+    """Tells its fleet which relay carried the last Ask."""
+
+    def handle_stream(self, method, handler):
+        def tap(post, *rest):
+            if post.asks:
+                self.fleet.carrier = post.relay
+            handler(post, *rest)
+
+        super().handle_stream(method, tap)
+
+
 class Fleet:
     def __init__(self, vantage):
         self.job, self.switch = Job(None, (vantage,)), Switch()
@@ -55,7 +67,8 @@ class Fleet:
                 await asyncio.sleep(0.02)
 
         self.ticking = asyncio.create_task(tick())
-        server = Server(self.switch.network(host))
+        server = Tapped(self.switch.network(host))
+        server.fleet = self
         trunks = Trunks(server, receive, lambda: True)
         self.directory = Directory(round, (await server.listen(f"{host}:1"),))
 
@@ -120,13 +133,7 @@ def play(scenario):
 
 @pytest.mark.parametrize("fault", ["crash", "silence", "cut from the shard"])
 def test_an_agent_goes_round_a_failed_relay_and_loses_no_result(fault):
-    def called():
-        return {
-            pipe.other.host for pipe in switch.pipes if pipe.host == "oslo" and not pipe.closing
-        }
-
     async def scenario(vantage):
-        nonlocal switch
         fleet = Fleet(vantage)
         switch = fleet.switch
         coordinators = [await fleet.coordinator(host) for host in "abc"]
@@ -134,9 +141,7 @@ def test_an_agent_goes_round_a_failed_relay_and_loses_no_result(fault):
         network = switch.network("oslo", Role.AGENT)
         agent = asyncio.create_task(run_agent(vantage, coordinators, network))
         await fleet.probe(1)
-        while len(called()) > 1:
-            await asyncio.sleep(0.05)
-        (first,) = called()
+        first = fleet.carrier
         if fault == "crash":
             switch.reset(first)
         elif fault == "silence":
@@ -148,12 +153,11 @@ def test_an_agent_goes_round_a_failed_relay_and_loses_no_result(fault):
         assert len({result.id for result in fleet.results}) == len(fleet.results)
         if fault != "crash":
             switch.heal()
-            while called() != {first}:  # so that the relays stay evenly loaded
+            while fleet.carrier != first:  # so that the relays stay evenly loaded
                 await asyncio.sleep(0.05)
         await fleet.probe(3)
         agent.cancel()
 
-    switch = None
     play(scenario)
 
 

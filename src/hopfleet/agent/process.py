@@ -40,6 +40,7 @@ async def run_agent(
         link = links.tunnel(vantage.gateway) if vantage.gateway else links.raw(vantage.address)
         agent = _Agent(vantage, link, network, coordinators, file)
         stack.callback(agent.sender.close)
+        stack.callback(agent.routes.close)
         await agent.routes.run()
 
 

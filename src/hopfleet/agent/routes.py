@@ -5,17 +5,20 @@ import logging
 import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from random import sample
+from random import sample, uniform
 from time import monotonic
 from typing import NoReturn
 
 from hopfleet.core.directory import Directory
 from hopfleet.core.probes import Ask, Grant
-from hopfleet.net import Network
-from hopfleet.relay.calls import LINE, Delivery, Outbox
+from hopfleet.net import Client, Network
+from hopfleet.relay.calls import LINE, Delivery, Outbox, Reach
 from hopfleet.relay.stream import Stream
 
-DETOUR_S = 1.0  # for which a line may leave a shard out, before the next is tried
+# For which a relay may leave a shard out before the next is tried. It is drawn at random, since
+# the handshakes of all agents at once would stall a replica.
+DETOUR_S = 1.0, 5.0
+LINGER_S = 1.0  # for the last Grants on a line that is no longer needed
 PATIENCE_S = 15.0  # before it is worth saying that nothing answers
 COMPLAIN_EVERY_S = 300.0
 
@@ -29,21 +32,25 @@ class Line:
         self, accept: Callable[[list[tuple[int, Grant]]], None], changed: Callable[[], None]
     ) -> None:
         self._accept, self._changed = accept, changed
-        self._directory = Directory()
+        self._reach = Reach()
         self.stream: Stream[list[tuple[int, Ask]], Delivery] = Stream(LINE, [], self._hear, changed)
         self.outbox = Outbox(self.stream.send)
 
     @property
     def reach(self) -> Directory:
         """The shards that answer through it."""
-        return self._directory if self.stream.answers else Directory()
+        return self._reach.directory if self.stream.answers else Directory()
+
+    @property
+    def reaches_all(self) -> bool:
+        return self.stream.answers and self._reach.is_all
 
     def ask(self, shard: int, ask: Ask) -> None:
         self.outbox.add((shard, ask), len(ask.results))
 
     def _hear(self, delivery: Delivery) -> None:
-        if delivery.directory and delivery.directory != self._directory:
-            self._directory = delivery.directory
+        if delivery.reach and delivery.reach != self._reach:
+            self._reach = delivery.reach
             self._changed()
         self._accept(delivery.grants)
 
@@ -51,7 +58,7 @@ class Line:
 class Routes:
     """Each shard is reached by the first line that leads to it, in an order that the agent draws.
 
-    A further line is open only while those before it leave something out. `changed` is called
+    A further line is used only while those before it leave something out. `changed` is called
     whenever a route may have.
     """
 
@@ -62,10 +69,11 @@ class Routes:
         accept: Callable[[list[tuple[int, Grant]]], None],
         changed: Callable[[], None],
     ) -> None:
-        self._network, self._changed = network, changed
-        self._addresses = sample(coordinators, len(coordinators))
+        self._changed = changed
+        self._clients = [Client(network, each) for each in sample(coordinators, len(coordinators))]
         self._lines = [Line(accept, self._note_change) for _ in coordinators]
         self._stirred = asyncio.Event()
+        self._complain_at = monotonic() + PATIENCE_S
 
     def offered(self, preferred: int) -> Directory | None:
         """A round in which some shard answers: the `preferred` one if possible."""
@@ -81,40 +89,49 @@ class Routes:
         for line in self._lines:
             line.outbox.flush()
 
+    def close(self) -> None:
+        for client in self._clients:
+            client.close()
+
     async def run(self) -> NoReturn:
         running: list[asyncio.Task[None]] = []
-        needed, since, complain_at = 0, -math.inf, monotonic() + PATIENCE_S
+        needed, due_at = 0, -math.inf
         async with asyncio.TaskGroup() as tasks:
             while True:
                 self._stirred.clear()
                 before, needed, now = needed, self._needed(), monotonic()
-                since = since if needed == before else now
-                # Handshakes are dear, so a line that still answers is given a moment.
+                if needed != before:
+                    due_at = now + (LINGER_S if needed else uniform(*DETOUR_S))
                 last = self._lines[len(running) - 1].stream
                 has_failed = not last.answers and (before or last.error)
-                is_due = now >= since + DETOUR_S
-                if not needed and (is_due or has_failed) and len(running) < len(self._lines):
-                    line, address = self._lines[len(running)], self._addresses[len(running)]
-                    running.append(tasks.create_task(line.stream.run(self._network, address)))
-                    since = now
-                while is_due and 0 < needed < len(running):  # their last Grants have come
+                if not needed and (now >= due_at or has_failed) and len(running) < len(self._lines):
+                    line, client = self._lines[len(running)], self._clients[len(running)]
+                    running.append(tasks.create_task(line.stream.run(client)))
+                    due_at = now + uniform(*DETOUR_S)
+                while now >= due_at and 0 < needed < len(running):
                     running.pop().cancel()
-                if before or any(line.stream.answers for line in self._lines):
-                    complain_at = now + PATIENCE_S
-                elif now > complain_at:
-                    complain_at = now + COMPLAIN_EVERY_S
-                    log.warning("no coordinator answers: %s", last.error or "no word in time")
+                self._complain(bool(before), last.error, now)
+                wait_s = due_at - now if due_at > now else PATIENCE_S
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(None if needed == len(running) else DETOUR_S):
+                    async with asyncio.timeout(None if needed == len(running) else wait_s):
                         await self._stirred.wait()
 
     def _needed(self) -> int:
-        """How many of the first lines reach every shard of a round, or 0 if all together don't."""
-        if not (found := self.offered(0)):
-            return 0
-        routes = [self.to(found.round, shard) for shard in range(len(found.shards))]
-        used = [self._lines.index(route[0]) for route in routes if route]
-        return 1 + max(used) if len(used) == len(routes) else 0
+        """How many of the first lines reach every shard that has an owner, or 0 if all don't."""
+        found = self.offered(0) or Directory()
+        missing = set(range(len(found.shards)))
+        for count, line in enumerate(self._lines, 1):
+            missing = {shard for shard in missing if not line.reach.address(found.round, shard)}
+            if line.reaches_all or (found.shards and not missing):
+                return count
+        return 0
+
+    def _complain(self, was_well: bool, error: Exception | None, now: float) -> None:
+        if was_well or any(line.stream.answers for line in self._lines):
+            self._complain_at = now + PATIENCE_S
+        elif now >= self._complain_at:
+            self._complain_at = now + COMPLAIN_EVERY_S
+            log.warning("no coordinator answers: %s", error or "no word in time")
 
     def _note_change(self) -> None:
         self._stirred.set()

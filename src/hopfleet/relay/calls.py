@@ -18,9 +18,14 @@ T = TypeVar("T")
 Index = Annotated[int, msgspec.Meta(ge=0)]
 
 
+class Reach(msgspec.Struct, frozen=True):
+    directory: Directory = Directory()  # of the shards that answer a relay
+    is_all: bool = False  # it is sure that no other shard has an owner
+
+
 class Delivery(msgspec.Struct, array_like=True, gc=False):
     grants: list[tuple[Index, Grant]]  # by shard
-    directory: Directory | None = None  # of the shards that answer this relay
+    reach: Reach | None = None
 
 
 class Forwarded(msgspec.Struct, array_like=True, gc=False):

@@ -4,14 +4,13 @@ import asyncio
 import heapq
 import math
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from typing import NoReturn
 
 from hopfleet.core.directory import Directory
 from hopfleet.core.probes import Ask, Grant
-from hopfleet.net import Denied, Network, Peer, Server, Unavailable
-from hopfleet.relay.calls import LINE, TRUNK, Delivery, Forwarded, Outbox
+from hopfleet.net import Client, Denied, Network, Peer, Server, Unavailable
+from hopfleet.relay.calls import LINE, TRUNK, Delivery, Forwarded, Outbox, Reach
 from hopfleet.relay.stream import Stream
 
 TICK_S = 0.01
@@ -43,7 +42,12 @@ class _Trunk:
         self.outbox: Outbox[Ask] = Outbox(
             lambda each: self.stream.send(Forwarded(relay.name, each))
         )
-        self.task = relay._tasks.create_task(self.stream.run(relay._network, address))
+        self._client = Client(relay._network, address)
+        self._task = relay._tasks.create_task(self.stream.run(self._client))
+        self._task.add_done_callback(lambda _: self._client.close())
+
+    def close(self) -> None:
+        self._task.cancel()
 
 
 class Relay:
@@ -52,7 +56,7 @@ class Relay:
     def __init__(self, name: str, network: Network, find: Callable[[], Directory]) -> None:
         self.name, self._network, self._find = name, network, find
         self._loop, self._tasks = asyncio.get_running_loop(), asyncio.TaskGroup()
-        self._found = self._announced = Directory()
+        self._found, self._announced = Directory(), Reach()
         self._trunks: dict[int, _Trunk] = {}
         self._lines: dict[str, _Line] = {}
         self._due: list[tuple[float, str]] = []  # a heap of lines
@@ -66,28 +70,31 @@ class Relay:
         """Follow the shards. While the directory cannot be read, they stay where they were."""
         async with self._tasks:
             while True:
-                with suppress(Unavailable):
-                    if (found := self._find()) != self._found:
-                        self._follow(found)
-                self._announce()
+                try:
+                    self._follow(self._find())
+                except Unavailable:
+                    self._announce(is_fresh=False)
+                else:
+                    self._announce(is_fresh=True)
                 await asyncio.sleep(GLANCE_S)
 
     def _follow(self, found: Directory) -> None:
         before, self._found = self._found, found
         for shard in list(self._trunks):
             if found.address(before.round, shard) != before.shards[shard]:
-                self._trunks.pop(shard).task.cancel()
+                self._trunks.pop(shard).close()
         for shard, address in enumerate(found.shards):
             if address and shard not in self._trunks:
                 self._trunks[shard] = _Trunk(self, shard, address)
 
-    def _announce(self) -> None:
+    def _announce(self, is_fresh: bool) -> None:
         answering = {shard for shard, trunk in self._trunks.items() if trunk.stream.answers}
         shards = (each if i in answering else None for i, each in enumerate(self._found.shards))
-        if (directory := Directory(self._found.round, tuple(shards))) != self._announced:
-            self._announced = directory
+        directory = Directory(self._found.round, tuple(shards))
+        if (reach := Reach(directory, is_fresh and directory == self._found)) != self._announced:
+            self._announced = reach
             for line in self._lines.values():
-                line.send(Delivery([], directory))
+                line.send(Delivery([], reach))
 
     def _hear_asks(
         self, asks: list[tuple[int, Ask]], peer: Peer, send: Callable[[Delivery], None]

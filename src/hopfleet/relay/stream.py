@@ -3,10 +3,9 @@
 import asyncio
 import logging
 from collections.abc import Callable
-from contextlib import closing
 from typing import Generic
 
-from hopfleet.net import Client, Method, Network, RpcError
+from hopfleet.net import Client, Method, RpcError
 from hopfleet.net.wire import Reply, Request
 from hopfleet.relay.calls import PING_S, SILENT_S
 
@@ -41,22 +40,22 @@ class Stream(Generic[Request, Reply]):
         if self._send and self._connected:
             self._send(request)
 
-    async def run(self, network: Network, address: str) -> None:
+    async def run(self, client: Client) -> None:
         self.error = None
-        with closing(Client(network, address)) as client:
-            while True:
-                self._send, ended = client.stream(self._method, self._listen)
-                self._send(self._ping)
-                try:
-                    await self._watch(ended)
-                except RpcError as error:
-                    log.debug("%s", error)
-                    self.error = error
-                finally:
-                    ended.cancel()
-                    self._send, self._connected = None, False
-                    self._set(False)
-                await asyncio.sleep(RETRY_S)
+        while True:
+            self._send, ended = client.stream(self._method, self._listen)
+            self._send(self._ping)
+            try:
+                await self._watch(ended)
+            except RpcError as error:
+                log.debug("%s", error)
+                self.error = error
+                self._changed()
+            finally:
+                ended.cancel()
+                self._send, self._connected = None, False
+                self._set(False)
+            await asyncio.sleep(RETRY_S)
 
     async def _watch(self, ended: asyncio.Future[None]) -> None:
         """Silence is counted in pings, so that our own pause is not taken for theirs."""
