@@ -34,8 +34,8 @@ def time_saves(directory: Path) -> None:
             self.unsaved = _Stamped()
             self._file = (directory / self.vantage).open("ab", buffering=0)
 
-        def accept(self, grant, now):
-            probes, saved = super().accept(grant, now)
+        def accept(self, grant, now, held_s):
+            probes, saved = super().accept(grant, now, held_s)
             if saved:
                 self._file.write(array("f", [now - self.unsaved.times.popleft() for _ in saved]))
             return probes, saved

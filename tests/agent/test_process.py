@@ -18,8 +18,8 @@ from hopfleet.core.directory import Directory
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Vantage
 from hopfleet.core.probes import Method, Outcome, Probe, Result
-from hopfleet.net import Client, Denied, Role, Server
-from hopfleet.relay.calls import LINE
+from hopfleet.net import Client, Role, Server
+from hopfleet.relay.calls import LINE, Parcel
 from hopfleet.relay.relay import Relay
 from hopfleet.relay.trunks import Trunks
 from hopfleet.shard.desk import Desk
@@ -41,8 +41,8 @@ class Tapped(Server):
 
 
 class Fleet:
-    def __init__(self, vantage):
-        self.job, self.switch = Job(None, (vantage,)), Switch()
+    def __init__(self, *vantages):
+        self.job, self.switch, self.askers = Job(None, vantages), Switch(), set()
         self.directory, self.relays = Directory(), []
 
     async def coordinator(self, host, stale=None):
@@ -57,6 +57,7 @@ class Fleet:
         results = self.results = []
 
         def receive(ask, send):
+            self.askers.add(ask.vantage)
             results.extend(desk.receive(ask, send, monotonic())[1])
 
         async def tick():
@@ -161,13 +162,20 @@ def test_an_agent_goes_round_a_failed_relay_and_loses_no_result(fault):
     play(scenario)
 
 
-def test_a_relay_takes_asks_only_in_the_agents_own_name():
+@pytest.mark.parametrize("forgery", [Session("oslo", 1, Random(0)).ask(0.0), "no Ask"])
+def test_a_forged_ask_is_dropped_and_spoils_no_other(forgery):
     async def scenario(vantage):
-        fleet = Fleet(vantage)
-        address = await fleet.coordinator("relay")
-        client = Client(fleet.switch.network("bergen", Role.AGENT), address)
-        with pytest.raises(Denied, match="for bergen, not oslo"):
-            await client.call(LINE, [(0, Session("oslo", 1, Random(0)).ask(0.0))])
+        fleet, grants = Fleet(vantage, Vantage("bergen", SOURCE)), []
+        await fleet.shard("shard", round=1, epoch=1)
+        client = Client(
+            fleet.switch.network("bergen", Role.AGENT), await fleet.coordinator("relay")
+        )
+        send, _ = client.stream(LINE, lambda delivery: grants.extend(delivery.grants))
+        own = Session("bergen", 1, Random(1)).ask(0.0)
+        while not grants:
+            send([Parcel(0, forgery), Parcel(0, own)])
+            await asyncio.sleep(0.05)
+        assert fleet.askers == {"bergen"}
 
     play(scenario)
 

@@ -38,9 +38,9 @@ class Bench:
     def accept(self, name, grant):
         session, delay_s = self.sessions[name]
         self.grants.append(grant)
-        grant.held_s = min(self.held_s, grant.spare_s)
+        held_s = min(self.held_s, grant.spare_s)
         if not self.deaf:
-            probes, saved = session.accept(grant, self.now + delay_s + grant.held_s)
+            probes, saved = session.accept(grant, self.now + delay_s + held_s, held_s)
             self.leased += probes
             self.saved += [each.id for each in saved]
 

@@ -39,9 +39,11 @@ class Courier:
     def disconnect(self, session: Session) -> None:
         self._lines.pop(session, None)
 
-    def accept(self, session: Session, grant: Grant, now: float) -> list[Result]:
+    def accept(
+        self, session: Session, grant: Grant, now: float, held_s: float = 0.0
+    ) -> list[Result]:
         """Schedule the Grant's probes, and return the results that it confirms as saved."""
-        probes, saved = session.accept(grant, now)
+        probes, saved = session.accept(grant, now, held_s)
         if probes:
             self._prober.schedule(session, probes)
             self._hold_s = grant.hold_s

@@ -18,6 +18,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.job import Vantage
 from hopfleet.core.probes import Grant, Result
 from hopfleet.net import Network, split_address
+from hopfleet.relay.calls import Parcel
 
 log = logging.getLogger(__name__)
 
@@ -93,12 +94,13 @@ class _Agent:
             self.sender.courier.disconnect(session := self._sessions.pop(key))
             self._taken.pop(session, None)
 
-    def _accept(self, grants: list[tuple[int, Grant]]) -> None:
+    def _accept(self, grants: list[Parcel[Grant]]) -> None:
         now, courier = clock(), self.sender.courier
         saved: list[Result] = []
-        for shard, grant in grants:
-            if session := self._sessions.get((grant.round, shard)):
-                saved += courier.accept(session, grant, now)
+        for parcel in grants:
+            grant = parcel.body
+            if session := self._sessions.get((grant.round, parcel.shard)):
+                saved += courier.accept(session, grant, now, parcel.held_s)
                 if grant.round != self._round:
                     self._round = grant.round
                     self._keep_only(grant.round)

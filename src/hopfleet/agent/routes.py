@@ -12,7 +12,7 @@ from typing import NoReturn
 from hopfleet.core.directory import Directory
 from hopfleet.core.probes import Ask, Grant
 from hopfleet.net import Client, Network
-from hopfleet.relay.calls import LINE, Delivery, Outbox, Reach
+from hopfleet.relay.calls import LINE, Delivery, Outbox, Parcel, Reach
 from hopfleet.relay.stream import Stream
 
 # For which a relay may leave a shard out before the next is tried. It is drawn at random, since
@@ -29,11 +29,13 @@ class Line:
     """To one relay."""
 
     def __init__(
-        self, accept: Callable[[list[tuple[int, Grant]]], None], changed: Callable[[], None]
+        self, accept: Callable[[list[Parcel[Grant]]], None], changed: Callable[[], None]
     ) -> None:
         self._accept, self._changed = accept, changed
         self._reach = Reach()
-        self.stream: Stream[list[tuple[int, Ask]], Delivery] = Stream(LINE, [], self._hear, changed)
+        self.stream: Stream[list[Parcel[Ask]], Delivery[Grant]] = Stream(
+            LINE, [], self._hear, changed
+        )
         self.outbox = Outbox(self.stream.send)
 
     @property
@@ -46,9 +48,9 @@ class Line:
         return self.stream.answers and self._reach.is_all
 
     def ask(self, shard: int, ask: Ask) -> None:
-        self.outbox.add((shard, ask), len(ask.results))
+        self.outbox.add(Parcel(shard, ask), len(ask.results))
 
-    def _hear(self, delivery: Delivery) -> None:
+    def _hear(self, delivery: Delivery[Grant]) -> None:
         if delivery.reach and delivery.reach != self._reach:
             self._reach = delivery.reach
             self._changed()
@@ -66,7 +68,7 @@ class Routes:
         self,
         network: Network,
         coordinators: Sequence[str],
-        accept: Callable[[list[tuple[int, Grant]]], None],
+        accept: Callable[[list[Parcel[Grant]]], None],
         changed: Callable[[], None],
     ) -> None:
         self._changed = changed

@@ -71,8 +71,13 @@ class Session:
             self.clock.doubt_s if now >= self._settled_at else math.inf,
         )
 
-    def accept(self, grant: Grant, now: float) -> tuple[list[Probe], list[Result]]:
-        """The probes that `grant` leases, and the results that it confirms as saved."""
+    def accept(
+        self, grant: Grant, now: float, held_s: float = 0.0
+    ) -> tuple[list[Probe], list[Result]]:
+        """The probes that `grant` leases, and the results that it confirms as saved.
+
+        A relay held it for `held_s`, which says nothing of the shard's clock or distance.
+        """
         if grant.round != self.round or grant.session != self._id:
             return [], []
         if not grant.serial:
@@ -81,8 +86,8 @@ class Session:
             return [], []
         self._heard, self._beat_s = grant.serial, grant.beat_s
         self.silent_at = now + grant.beat_s + SILENT_AFTER_S
-        self.clock.observe(grant.asked_at, grant.heard_at, grant.clock + grant.held_s, now)
-        delay_s = now - self.clock.offset_s - grant.clock - min(grant.held_s, grant.spare_s)
+        self.clock.observe(grant.asked_at, grant.heard_at, grant.clock + held_s, now)
+        delay_s = now - self.clock.offset_s - grant.clock - min(held_s, grant.spare_s)
         self._delay_s = max(delay_s, self._delay_s * _DELAY_DECAY)
         if self._asked_at < self._settled_at:
             wait_s = SETTLING_ASK_S if self.clock.doubt_s > GOOD_DOUBT_S else 0.0

@@ -101,4 +101,3 @@ class Grant(msgspec.Struct, array_like=True, gc=False):
     saved: int = 0  # how many of the session's results a majority of replicas has fsynced
     resend_from: int | None = None  # if an Ask was lost, how many results have arrived
     spare_s: float = 0.0  # for which a relay may hold it, to gather the agent's other Grants
-    held_s: float = 0.0  # for which one did

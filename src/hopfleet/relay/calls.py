@@ -1,9 +1,10 @@
 """The two streams on either side of a relay. On both, an empty request asks for a sign of life."""
 
 from collections.abc import Callable
-from typing import Annotated, Generic, TypeVar
+from typing import Generic, TypeVar
 
 import msgspec
+from msgspec import Raw
 
 from hopfleet.core.directory import Directory
 from hopfleet.core.probes import Ask, Grant
@@ -12,10 +13,10 @@ from hopfleet.net import Method, Role
 PING_S = 0.5  # of silence
 SILENT_S = 1.5  # after which a line or a trunk is not relied on
 MOST_ROWS = 4_096  # probes or results, at which a message leaves at once
-MAX_TRUNK_BYTES = 64 << 20
+ROW_BYTES = 64  # roughly
+MAX_TRUNK_BYTES = 16 << 20
 
 T = TypeVar("T")
-Index = Annotated[int, msgspec.Meta(ge=0)]
 
 
 class Reach(msgspec.Struct, frozen=True):
@@ -23,18 +24,38 @@ class Reach(msgspec.Struct, frozen=True):
     is_all: bool = False  # it is sure that no other shard has an owner
 
 
-class Delivery(msgspec.Struct, array_like=True, gc=False):
-    grants: list[tuple[Index, Grant]]  # by shard
+class Parcel(msgspec.Struct, Generic[T], array_like=True, gc=False):
+    """An Ask or a Grant on a line."""
+
+    shard: int
+    body: T
+    held_s: float = 0.0  # by the relay
+
+
+class Post(msgspec.Struct, Generic[T], array_like=True, gc=False):
+    """An Ask or a Grant on a trunk."""
+
+    vantage: str  # of an Ask, as the agent's certificate has it
+    body: T
+    spare_s: float = 0.0  # for which the relay may hold it
+
+
+class Delivery(msgspec.Struct, Generic[T], array_like=True, gc=False):
+    grants: list[Parcel[T]]
     reach: Reach | None = None
 
 
 class Forwarded(msgspec.Struct, array_like=True, gc=False):
     relay: str
-    asks: list[Ask]
+    asks: list[Post[Raw]]  # decoded one by one, so that no agent can spoil another's
 
 
-LINE = Method("line", list[tuple[Index, Ask]], Delivery, callers={Role.AGENT})
-TRUNK = Method("trunk", Forwarded, list[tuple[str, Grant]], max_bytes=MAX_TRUNK_BYTES)
+LINE = Method("line", list[Parcel[Ask]], Delivery[Grant], callers={Role.AGENT})
+TRUNK = Method("trunk", Forwarded, list[Post[Grant]], max_bytes=MAX_TRUNK_BYTES)
+
+# The same two for a relay, which opens nothing that it carries.
+SEALED_LINE = Method(LINE.name, list[Parcel[Raw]], Delivery[Raw], callers=LINE.callers)
+SEALED_TRUNK = Method(TRUNK.name, Forwarded, list[Post[Raw]], max_bytes=MAX_TRUNK_BYTES)
 
 
 class Outbox(Generic[T]):

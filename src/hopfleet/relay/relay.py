@@ -7,28 +7,39 @@ from collections.abc import Callable
 from functools import partial
 from typing import NoReturn
 
+from msgspec import Raw
+
 from hopfleet.core.directory import Directory
-from hopfleet.core.probes import Ask, Grant
-from hopfleet.net import Client, Denied, Network, Peer, Server, Unavailable
-from hopfleet.relay.calls import LINE, TRUNK, Delivery, Forwarded, Outbox, Reach
+from hopfleet.net import Client, Network, Peer, Server, Unavailable
+from hopfleet.relay.calls import (
+    ROW_BYTES,
+    SEALED_LINE,
+    SEALED_TRUNK,
+    Delivery,
+    Forwarded,
+    Outbox,
+    Parcel,
+    Post,
+    Reach,
+)
 from hopfleet.relay.stream import Stream
 
 TICK_S = 0.01
-GATHER_S = 0.015  # at least, between two messages to a shard
+TRUNK_MESSAGES_PER_S = 1_000  # to all shards together
 GLANCE_S = 0.05  # between looks at the directory
 
 
 class _Line:
     """One agent."""
 
-    def __init__(self, send: Callable[[Delivery], None], clock: Callable[[], float]) -> None:
+    def __init__(self, send: Callable[[Delivery[Raw]], None], clock: Callable[[], float]) -> None:
         self.send, self._clock = send, clock
-        self.outbox: Outbox[tuple[int, Grant]] = Outbox(self._deliver)
+        self.outbox: Outbox[Parcel[Raw]] = Outbox(self._deliver)
         self.due_at = math.inf
 
-    def _deliver(self, grants: list[tuple[int, Grant]]) -> None:
+    def _deliver(self, grants: list[Parcel[Raw]]) -> None:
         now, self.due_at = self._clock(), math.inf
-        for _, grant in grants:
+        for grant in grants:
             grant.held_s += now
         self.send(Delivery(grants))
 
@@ -38,8 +49,8 @@ class _Trunk:
 
     def __init__(self, relay: "Relay", shard: int, address: str) -> None:
         hear = partial(relay._hear_grants, shard)
-        self.stream = Stream(TRUNK, Forwarded(relay.name, []), hear)
-        self.outbox: Outbox[Ask] = Outbox(
+        self.stream = Stream(SEALED_TRUNK, Forwarded(relay.name, []), hear)
+        self.outbox: Outbox[Post[Raw]] = Outbox(
             lambda each: self.stream.send(Forwarded(relay.name, each))
         )
         self._client = Client(relay._network, address)
@@ -64,7 +75,7 @@ class Relay:
         self._ticking = self._has_asks = False
 
     def mount(self, server: Server) -> None:
-        server.handle_stream(LINE, self._hear_asks)
+        server.handle_stream(SEALED_LINE, self._hear_asks)
 
     async def run(self) -> NoReturn:
         """Follow the shards. While the directory cannot be read, they stay where they were."""
@@ -97,7 +108,7 @@ class Relay:
                 line.send(Delivery([], reach))
 
     def _hear_asks(
-        self, asks: list[tuple[int, Ask]], peer: Peer, send: Callable[[Delivery], None]
+        self, asks: list[Parcel[Raw]], peer: Peer, send: Callable[[Delivery[Raw]], None]
     ) -> None:
         if line := self._lines.get(peer.name):
             line.send = send
@@ -105,24 +116,21 @@ class Relay:
             self._lines[peer.name] = _Line(send, self._loop.time)
         if not asks:
             return send(Delivery([], self._announced))
-        for shard, ask in asks:
-            if ask.vantage != peer.name:
-                raise Denied(f"these credentials are for {peer.name}, not {ask.vantage}")
-            if trunk := self._trunks.get(shard):
-                trunk.outbox.add(ask, len(ask.results))
+        for ask in asks:
+            if trunk := self._trunks.get(ask.shard):
+                trunk.outbox.add(Post(peer.name, ask.body), len(ask.body) // ROW_BYTES)
         self._has_asks = True
         self._tick_soon()
 
-    def _hear_grants(self, shard: int, grants: list[tuple[str, Grant]]) -> None:
+    def _hear_grants(self, shard: int, grants: list[Post[Raw]]) -> None:
         """An agent's Grants wait for each other, until one of them has no time to spare."""
         now = self._loop.time()
-        for vantage, grant in grants:
-            if line := self._lines.get(vantage):
-                grant.held_s = -now
+        for grant in grants:
+            if line := self._lines.get(grant.vantage):
                 if (due_at := now + grant.spare_s) < line.due_at:
                     line.due_at = due_at
-                    heapq.heappush(self._due, (due_at, vantage))
-                line.outbox.add((shard, grant), len(grant.probes))
+                    heapq.heappush(self._due, (due_at, grant.vantage))
+                line.outbox.add(Parcel(shard, grant.body, -now), len(grant.body) // ROW_BYTES)
         self._deliver(max(now, self._ticked_at + TICK_S))
         self._tick_soon()
 
@@ -139,7 +147,8 @@ class Relay:
 
     def _tick(self) -> None:
         self._ticked_at, self._ticking = self._loop.time(), False
-        if self._has_asks and self._ticked_at >= self._forwarded_at + GATHER_S:
+        gather_s = len(self._trunks) / TRUNK_MESSAGES_PER_S
+        if self._has_asks and self._ticked_at >= self._forwarded_at + gather_s:
             self._has_asks, self._forwarded_at = False, self._ticked_at
             for trunk in self._trunks.values():
                 trunk.outbox.flush()

@@ -4,16 +4,21 @@ from collections.abc import Callable
 from functools import partial
 from typing import TypeAlias
 
+import msgspec
+
 from hopfleet.core.probes import Ask, Grant
 from hopfleet.net import Peer, Server
-from hopfleet.relay.calls import TRUNK, Forwarded, Outbox
+from hopfleet.relay.calls import TRUNK, Forwarded, Outbox, Post
 
-_Grants: TypeAlias = list[tuple[str, Grant]]
+_Grants: TypeAlias = list[Post[Grant]]
+
+_decode = msgspec.msgpack.Decoder(Ask).decode
 
 
 class Trunks:
     """Hands `receive` each Ask, with a way to send Grants back by the relay that it came through.
 
+    An Ask that is malformed, or in another's name, is dropped.
     While the shard is not `in_office` it is silent, which sends the relays to its successor.
     """
 
@@ -24,7 +29,7 @@ class Trunks:
         in_office: Callable[[], bool],
     ) -> None:
         self._receive, self._in_office = receive, in_office
-        self._outboxes: dict[str, Outbox[tuple[str, Grant]]] = {}
+        self._outboxes: dict[str, Outbox[Post[Grant]]] = {}
         server.handle_stream(TRUNK, self._hear)
 
     def flush(self) -> None:
@@ -32,17 +37,22 @@ class Trunks:
         for outbox in self._outboxes.values():
             outbox.flush()
 
-    def _hear(self, post: Forwarded, _: Peer, send: Callable[[_Grants], None]) -> None:
+    def _hear(self, batch: Forwarded, _: Peer, send: Callable[[_Grants], None]) -> None:
         if not self._in_office():
             return
-        outbox = self._outboxes.setdefault(post.relay, Outbox(send))
+        outbox = self._outboxes.setdefault(batch.relay, Outbox(send))
         outbox.send = send
-        for ask in post.asks:
-            self._receive(ask, partial(_post, outbox, ask.vantage))
-        if not post.asks:
+        for post in batch.asks:
+            try:
+                ask = _decode(post.body)
+            except (msgspec.DecodeError, UnicodeDecodeError):
+                continue
+            if ask.vantage == post.vantage:
+                self._receive(ask, partial(_post, outbox, ask.vantage))
+        if not batch.asks:
             send([])
         outbox.flush()
 
 
-def _post(outbox: Outbox[tuple[str, Grant]], vantage: str, grant: Grant) -> None:
-    outbox.add((vantage, grant), len(grant.probes))
+def _post(outbox: Outbox[Post[Grant]], vantage: str, grant: Grant) -> None:
+    outbox.add(Post(vantage, grant, grant.spare_s), len(grant.probes))

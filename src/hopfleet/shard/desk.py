@@ -269,14 +269,15 @@ class Desk:
         weight = RATE_MEMORY_S + elapsed_s
         self._leases_per_s = (self._leases_per_s * RATE_MEMORY_S + self._leases) / weight
         self._leases = 0
+        # One agent's hiccup should not slow every trace, but a distant one must get its turn.
+        usual_s = _usual([seat.delay_s for seat in living])
+        # Messages that queue show a relay or a machine short of CPU, which fewer would relieve.
+        queued_s = _usual([seat.delay_s - seat.doubt_s / 2 for seat in living])
+        period_s = max(1 / AGENT_MESSAGES_PER_S, len(living) / FLEET_MESSAGES_PER_S, queued_s)
         # A message follows the last by the wait for a first lease, and then by the hold.
-        period_s = max(1 / AGENT_MESSAGES_PER_S, len(living) / FLEET_MESSAGES_PER_S)
         gap_s = len(living) / max(self._leases_per_s * self._shards, 1.0)
         self._hold_s = min(max(period_s - gap_s, 0.0), MAX_HOLD_S)
         self._report_s = min(period_s, LEAST_REPORT_S + 2 * self._hold_s)
-        # One agent's hiccup should not slow every trace, but a distant one must get its turn.
-        delays = sorted([seat.delay_s for seat in living]) or [0.0]
-        usual_s = delays[math.ceil(DELAY_QUANTILE * len(delays)) - 1]
         for seat in living:
             seat.transit_s = max(usual_s, _least_transit_s(seat)) + LEAD_MARGIN_S
         transit_s = max([seat.transit_s for seat in living], default=0.0)
@@ -289,6 +290,10 @@ class Desk:
             owed = idle and seat.session and seat.session.told < seat.session.saved
             if owed or now >= seat.sent_at + self.beat_s:
                 self._due.setdefault(seat, 0.0 if owed else BEAT_SPARE_S)
+
+
+def _usual(delays: list[float]) -> float:
+    return sorted(delays)[math.ceil(DELAY_QUANTILE * len(delays)) - 1] if delays else 0.0
 
 
 def _least_transit_s(seat: _Seat) -> float:
