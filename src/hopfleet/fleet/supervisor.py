@@ -92,7 +92,7 @@ class Supervisor:
 
     def __enter__(self) -> Self:
         adopt_orphans()
-        # Every agent connects to every shard, and the usual soft limit is 1,024 files.
+        # Every agent may connect to one replica, and the usual soft limit is 1,024 files.
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         for number in _STOP_SIGNALS:
