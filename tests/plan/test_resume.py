@@ -2,6 +2,7 @@
 
 import pytest
 
+from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from tests.support.scripted import Round, Script
@@ -37,3 +38,16 @@ def test_a_census_that_starts_over_sends_no_saved_probe_again(tmp_path):
     whole, resumed = with_and_without_crash(script, tmp_path, 15)
     assert resumed.score.targets.last_hops.share == 1
     assert resumed.run.counters.probes < whole.run.counters.probes + 100
+
+
+@pytest.mark.parametrize("crashes", [False, True], ids=["by its owner", "by a successor"])
+def test_a_vantage_that_comes_back_gets_its_paths_in_finished_trees(tmp_path, crashes):
+    drawing = Drawing().sites("core agg# edge#", 3, targets=4).sites("core slow", targets=300)
+    network = drawing.set("slow", inventory=True, rate=10).network()
+    incidents = [Incident(0, Mishap.CRASH, "agent", 1, 50)]
+    incidents += [Incident(45, Mishap.CRASH, "shard")] * crashes
+    away = Conditions(incidents=tuple(incidents))
+    result = Round(network, network.job(), tmp_path, drawing.names, conditions=away)
+    assert result.check_promises().run.failovers == crashes
+    assert result.path(1, 0) == "gw1 up1 core agg0 edge0"
+    assert result.score.paths.accuracy.share == 1

@@ -1,6 +1,6 @@
 """One block of targets, from its census to the trees of its routing classes."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Container
 from dataclasses import dataclass
 from functools import partial
@@ -17,7 +17,7 @@ from hopfleet.plan.sorting import Divider, is_stranger
 from hopfleet.plan.spanning import Spanning
 from hopfleet.plan.spines import Spines
 from hopfleet.plan.tracer import Tracer
-from hopfleet.plan.tree import Destination, Tree, network_of
+from hopfleet.plan.tree import Destination, Tree
 from hopfleet.plan.warm.renewal import OldClass, Renewal
 
 # Which prefix a tree should be traced toward. Probes past the end of the first two cost no budget.
@@ -70,14 +70,6 @@ class Origin:
         await group.finish()
         for route in self.routes:
             await route.own.written
-
-    async def extend(self, vantages: list[int]) -> None:
-        """Reach its trees from vantages that were away."""
-        starts = self._tracer.graph.vantages
-        for route in self.routes:
-            if missing := [each for each in vantages if starts[each] not in route.tree.doors]:
-                await self._crew.spanning.span(route.tree, missing)
-                await route.extend()
 
     async def _count(self) -> None:
         await self._crew.census.run(self.prefixes, self._destination.rank, self._on_end)
@@ -148,10 +140,7 @@ class Origin:
             recall = partial(crew.renewal.graft, old=old)
         else:
             await crew.spanning.span(tree, vantages)
-        # A lone last hop may answer from an address of its provider's.
-        counts = Counter(map(network_of, {k.node: k for k in destination.last_hops}.values()))
-        least = max(2, counts.total() // 3)
-        destination.networks |= {network for network, count in counts.items() if count >= least}
+        destination.learn_networks()
         self.routes.append(Route(self._tracer, crew.spines, tree, len(self.prefixes), recall))
         return self.routes[-1]
 

@@ -46,6 +46,11 @@ class Route:
         self._sites = {tree.goal: self.own}
         self._leaders = {tree.prefix}
 
+    @property
+    def trees(self) -> list[Tree]:
+        """Its own first."""
+        return [self.tree, *(site.tree for site in self._sites.values() if site.tree.base)]
+
     def site(self, goal: Interface | None) -> Site | None:
         aliases = goal.node.interfaces if goal else [goal]
         return next((self._sites[each] for each in aliases if each in self._sites), None)
@@ -66,12 +71,6 @@ class Route:
             await turn_back(self._tracer, site.tree, looping)
         for prefix in prefixes:
             self._tracer.prober.note("members", prefix, site.tree.prefix)
-
-    async def extend(self) -> None:
-        """Write it all again, after more vantages have reached the tree."""
-        await self._grow(0)
-        tails = [site.tree for site in self._sites.values() if site.tree.base]
-        await self._tracer.tasks.gather(self._grow_tail(tail, 0) for tail in tails)
 
     async def _grow(self, prefixes: int) -> None:
         await self._explore(self.tree, prefixes)

@@ -1,9 +1,10 @@
 """A shard's whole plan for a round."""
 
-from collections import deque
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from random import Random
+
+import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings
@@ -11,6 +12,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.maps.reader import Map
 from hopfleet.plan import constants
+from hopfleet.plan.absentees import Absentees
 from hopfleet.plan.blocks import blocks_of
 from hopfleet.plan.census import Census
 from hopfleet.plan.origin import Crew, Origin
@@ -40,19 +42,19 @@ class Survey:
     ) -> None:
         self._tracer = tracer = Tracer(prober, job, random)
         self.census = Census(prober, job, tracer.flows, random, saved, previous)
-        placed = set(saved["members"]["prefix"].to_pylist() if "members" in saved else ())
+        placed = _placed(saved)
         spanning, renewal = Spanning(tracer), None
         if previous and len((last := Map(previous)).index.taken.key):  # older maps lack them
             renewal = Renewal(tracer, spanning, Recall(last, job), index, job.settings.shards)
         self._crew = Crew(tracer, self.census, spanning, Spines(tracer), placed, renewal)
+        self._absentees = Absentees(tracer, spanning, self._crew.spines, saved)
         self._blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
         prefixes = [prefix for block in self._blocks for prefix in block]
         self._sample = Sample(prober, job, tracer.flows, random, prefixes, saved)
-        self._targets, self._vantages = len(prefixes), len(job.vantages)
+        self._targets = len(prefixes)
         self._sorted = self._done = 0  # blocks
-        at_once = max(constants.PAIRS_AT_ONCE // self._vantages, 1)
-        self._sorting = Turnstile(tracer.tasks, at_once)
-        self._lacking: deque[Origin] = deque(maxlen=4 * at_once)  # some vantage was away
+        self._at_once = max(constants.PAIRS_AT_ONCE // len(job.vantages), 1)  # blocks
+        self._sorting = Turnstile(tracer.tasks, self._at_once)
 
     async def run(self) -> None:
         tracer, renewal = self._tracer, self._crew.renewal
@@ -62,8 +64,7 @@ class Survey:
             await self._sorting.enter(rank)
             blocks.start(self._map(prefixes, rank))
         await blocks.finish()
-        vantages = list(self.census.trusted())
-        await tracer.tasks.gather(origin.extend(vantages) for origin in self._lacking)
+        await self._absentees.catch_up(set(self.census.trusted()), self._at_once)
         await sample
         if replay:
             await replay
@@ -79,8 +80,8 @@ class Survey:
         self._sorted += 1
         await origin.place()
         self._done += 1
-        if any(len(route.tree.doors) < self._vantages for route in origin.routes):
-            self._lacking.append(origin)
+        for route in origin.routes:
+            self._absentees.note(route)
 
     def follow(self, table: str, rows: Sequence[Row]) -> None:
         tracer, graph = self._tracer, self._tracer.graph
@@ -102,3 +103,9 @@ class Survey:
         ended, blocks = self.census.ended, max(len(self._blocks), 1)
         done = ended / max(self._targets, 1) + (self._sorted + self._done) / blocks
         return Progress(self._targets, ended, done / 3)
+
+
+def _placed(saved: Findings) -> set[int]:
+    """The prefixes that a predecessor has put in a tree that it has finished."""
+    members, trees = saved["members"], saved["trees"]["tree"]
+    return set(members["prefix"].filter(pc.is_in(members["tree"], trees)).to_pylist())

@@ -1,5 +1,6 @@
 """The global stop set of one routing class: each router's next hops toward its prefixes."""
 
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
@@ -26,6 +27,12 @@ class Destination:
     doubt: float  # that is worth a probe at an idle router
     last_hops: dict[Interface, None] = field(default_factory=dict)  # by the census
     networks: set[bytes] = field(default_factory=set)  # that its own routers are numbered from
+
+    def learn_networks(self) -> None:
+        """A lone last hop may answer from an address of its provider's."""
+        counts = Counter(map(network_of, {k.node: k for k in self.last_hops}.values()))
+        least = max(2, counts.total() // 3)
+        self.networks |= {network for network, count in counts.items() if count >= least}
 
     def owns(self, interface: Interface) -> bool:
         return network_of(interface) in self.networks
