@@ -126,12 +126,16 @@ def test_packet_too_big_can_be_switched_off(lab, tmp_path, allowed):
 
 
 def check_map(rows_of, last_hops):
-    # Linux answers from the interface that the probe came in by.
-    assert rows_of("links", "near", "far", "gap") == {
-        (address(near, before), address(far, near), 0)
+    # Linux answers from the interface that the probe came in by. A link joins a router to an
+    # address, so it needs a row for only one of the router's ways in.
+    wired = {
+        (address(near, before), address(far, near), 0): (near, far)
         for before, near in LINKS
         for start, far in LINKS
         if start == near and far in ROUTERS
+    }
+    assert {wired.get(link, link) for link in rows_of("links", "near", "far", "gap")} == {
+        *wired.values()
     }
     assert rows_of("destinations", "prefix", "status", "last_hop") == {
         (prefix, "traced", last_hop) for prefix, last_hop in last_hops.items()
