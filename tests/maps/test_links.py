@@ -79,9 +79,9 @@ def test_a_shortcut_past_a_known_router_needs_more(tmp_path, times, why):
 
 def test_one_sighting_is_enough_behind_another_interface_of_a_known_router(tmp_path):
     sketch = Sketch()
-    for flow, path in enumerate([[1, 8], [2, 8], [1, 9]]):
+    for flow, path in enumerate([[1, 7], [2, 7], [1, 8], [2, 8], [3, 8], [1, 9]]):
         traces(sketch, *[path] * 4, flow=flow)
-    traces(traces(sketch, [2, 9], flow=3), [3, 9], flow=4)
+    traces(traces(sketch, [2, 9], flow=8), [3, 9], flow=9)
     found = verdicts(sketch, tmp_path)
     assert (found[2, 9, 0], found[3, 9, 0]) == (None, "unconfirmed")
 

@@ -49,7 +49,9 @@ def judge(
 
     shortcut = test(links.is_shortcut, likely & ~certain | (gap == 1))
     proven = certain | likely & ~shortcut
-    proven |= test(links.imply, adjacent & ~proven & ~expired & (noted | ~scrambled), wavers)
+    # Two hops that no planner took for a pair may have been asked long apart, and so are suspect.
+    open_ = adjacent & ~proven & ~expired & (noted | ~scrambled)
+    proven |= test(links.imply, open_, wavers | ~noted)
 
     def is_preceded(chosen: Array) -> Array:
         """Whether a router of these links answers in the gap, and may be what went unheard."""

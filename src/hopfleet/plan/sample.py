@@ -15,6 +15,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import MAX_FLOW, Result
+from hopfleet.core.tasks import Group
 from hopfleet.plan import constants
 from hopfleet.plan.census.trace import Trace, is_from_host
 from hopfleet.plan.probing import Flow, Flows, Footprint, Prober, Unsent
@@ -62,11 +63,13 @@ class Sample:
             flow.number = zlib.crc32(flow.target) & MAX_FLOW
         else:
             flow.purpose = Purpose.SAMPLE
+        branching = Group(self._prober.tasks)
         with suppress(Unsent):
-            await self._trace(flow, is_watched)
+            await self._trace(flow, is_watched, branching)
+            await branching.finish()
             self._prober.note("full_traces", *pair)
 
-    async def _trace(self, first: Flow, is_watched: bool) -> None:
+    async def _trace(self, first: Flow, is_watched: bool, branching: Group) -> None:
         trace, flows = Trace(first), [first]
         patience = constants.LONG_LOOK if is_watched else constants.SAMPLE_LOOK
         last_hop, last_responder = 0, None
@@ -84,9 +87,13 @@ class Sample:
             trace.take(results[-1])
             self._after[before][_spender(results[-1])] += 1
             if not is_watched and hop <= last_hop + 2:
-                results = await self._branch_out(flows, hop, results[-1:], before)
-            hops = [r for r in results if rules.is_hop(r.outcome, r.code, r.quoted_hop_limit)]
-            if hops:
+                results = results[-1:]
+                work = self._branch_out(flows, hop, results, before)
+                if _is_hop(results[0]):
+                    branching.start(work)
+                else:
+                    await work  # another flow may go on
+            if hops := list(filter(_is_hop, results)):
                 last_hop, last_responder = hop, hops[0].responder
             elif hop - last_hop == patience or all(result.responder for result in results):
                 return
@@ -95,19 +102,22 @@ class Sample:
 
     async def _branch_out(
         self, flows: list[Flow], hop: int, results: list[Result], before: Hashable
-    ) -> list[Result]:
-        """More flows at this hop, until a further branch is unlikely or a hot router answers."""
+    ) -> None:
+        """Add flows' results, until a further branch is unlikely or a hot router answers."""
         first = flows[0]
         while True:
             seen = Counter(map(_spender, results))
             wanted = min(rules.flows_needed(len(seen)), constants.MOST_SAMPLED_FLOWS)
             if len(results) >= wanted or any(map(self._is_hot, seen)):
-                return results
+                return
             wanted = min(wanted, len(results) + constants.SAMPLE_WAVE)
             while len(flows) < wanted:
                 flows.append(self._flows.draw(first.vantage, first.prefix, first.rank))
                 flows[-1].purpose = Purpose.SAMPLE
-            results += await self._ask(flows[len(results) : wanted], hop, _shares(seen), before)
+            try:
+                results += await self._ask(flows[len(results) : wanted], hop, _shares(seen), before)
+            except Unsent:
+                return  # the builder counts the flows that were sent
 
     def _is_hot(self, address: Address | None) -> bool:
         return address is not None and self._prober.heat(address) > constants.SAMPLED_HEAT
@@ -123,9 +133,12 @@ class Sample:
         return results
 
 
+def _is_hop(result: Result) -> bool:
+    return bool(rules.is_hop(result.outcome, result.code, result.quoted_hop_limit))
+
+
 def _spender(result: Result) -> Address | None:
-    is_hop = rules.is_hop(result.outcome, result.code, result.quoted_hop_limit)
-    return result.responder if is_hop or not is_from_host(result) else None
+    return result.responder if _is_hop(result) or not is_from_host(result) else None
 
 
 def _shares(seen: Counter[Address | None]) -> Footprint:
