@@ -35,80 +35,73 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     """
     links = index.links
     near, far, gap = (column[links.doubt == 0] for column in (links.near, links.far, links.gap))
-    kinds, faces = _Kinds(index, identity), _FaceSearch(index, identity, views)
+    kinds = _Kinds(index, identity)
 
-    def nodes(router: Array) -> Array:
-        router = _with_last_hops(kinds, router, near, ends)
-        a, b = faces.pairs(router)
-        router = _joined(router, a, b)
-        node = _by_way_out(router, near, ix.pair_key(gap, router[far]), ends)
-        has_faces = np.isin(router, router[a]) & ~varies(router, views)
-        return np.where(has_faces, router, node)
+    def parted(router: Array) -> Array:
+        return _by_way_out(router, near, ix.pair_key(gap, router[far]), ends)
 
     # All that precedes an ingress is one router, but many precede a loopback, a LAN or an egress.
     after, a, b = neighbours(distinct(ix.pair_key(far, kinds.router[near])[gap == 0]))
     telling = ~np.isin(after, after[kinds.differ(a, b)])
     after, a, b = after[telling], a[telling], b[telling]
-    generous = nodes(_joined(kinds.router, a, b))
+    generous = parted(_with_last_hops(kinds, _joined(kinds.router, a, b), near, ends))
     is_ingress = varies(generous, views)[after]  # it is neither a loopback nor a face
     router = _joined(kinds.router, a[is_ingress], b[is_ingress])
-    rows = (gap == 0) & np.isin(far, after)
-    return nodes(
-        _joined(
-            router,
-            *_alike(router[near], far, _joined(generous, np.arange(len(router)), identity), rows),
-        )
-    )
+    generous = _joined(generous, np.arange(len(router)), identity)
+    alike = _alike(router[near], far, generous, (gap == 0) & np.isin(far, after))
+    router = _with_last_hops(kinds, _joined(router, *alike), near, ends)
+
+    a, b = _faces(index, router, identity, views)
+    router = _joined(router, a, b)
+    has_faces = np.isin(router, router[a]) & ~varies(router, views)
+    return np.where(has_faces, router, parted(router))
 
 
-class _FaceSearch:
-    """Finds pairs of addresses behind one router that lead on alike, and share no vantage."""
+def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tuple[Array, Array]:
+    """Pairs of addresses behind one router that lead on alike, and share no vantage."""
+    sure = index.links.doubt == 0
+    near, far, steady = index.links.near[sure], index.links.far[sure], ~varies(router, views)
+    way_in = distinct(ix.pair_key(far, router[near])[steady[far]])
+    way_out = distinct(ix.pair_key(near, far)[steady[near]])
+    # They may lead to another router's faces, which the budget has mostly put together.
+    before = distinct(ix.pair_key(identity[ix.low(way_out)], ix.high(way_out)))
+    one, other = pairs_in_runs(ix.high(before), MOST_COMPARED)
+    pairs = ix.pair_key(ix.low(before[one]), ix.low(before[other]))
+    pairs = distinct(np.append(pairs, _open_ended(index, way_in, near)))
+    a, b = ix.high(pairs), ix.low(pairs)
 
-    def __init__(self, index: ix.Index, identity: Array, views: Array) -> None:
-        links, replies, self._views = index.links, index.replies, views
-        self._near, self._far = links.near[links.doubt == 0], links.far[links.doubt == 0]
-        self._identity, self._links = identity, distinct(ix.pair_key(self._near, self._far))
-        self._goes_on = np.bincount(self._near, minlength=len(identity)) > 0
-        rows = np.flatnonzero(~varies(index.addresses.router, views)[replies.address])
-        trees = index.prefixes.tree[ix.high(replies.key[rows])]
-        self._met = distinct(ix.pair_key(trees, replies.address[rows])[trees != NONE])
-
-    def pairs(self, router: Array) -> tuple[Array, Array]:
-        near, far, views = self._near, self._far, self._views
-        steady = ~varies(router, views)
-        way_in = distinct(ix.pair_key(far, router[near])[steady[far]])
-        # They may lead to another router's faces, which the budget has mostly put together.
-        a, b = _pairs(distinct(ix.pair_key(self._identity[far], near)[steady[near]]))
-        # Where nothing follows one of them, they must have answered for one tree.
-        owners, rows = rows_under(way_in, ix.low(self._met))
-        place = hashed(ix.high(self._met[owners]), ix.low(way_in[rows]))
-        order = place.argsort()
-        one, other = pairs_in_runs(place[order], MOST_COMPARED)
-        c, d = ix.high(way_in[rows[order[one]]]), ix.high(way_in[rows[order[other]]])
-        open_ = ~(self._goes_on[c] & self._goes_on[d])
-        pairs = distinct(ix.pair_key(np.append(a, c[open_]), np.append(b, d[open_])))
-        a, b = ix.high(pairs), ix.low(pairs)
-
-        viewers = np.bincount(ix.high(views), minlength=len(router))
-        kept = (viewers[a] + viewers[b] >= LEAST_VIEWERS) & (_in_common(way_in, a, b) > 0)
-        a, b = a[kept], b[kept]
-        # Few vantages may have missed each other by chance, so they need a second sign.
-        expected = viewers[a] * viewers[b] / viewers.max(initial=1)
-        likely = (expected >= LEAST_OVERLAP) | (self._identity[a] == self._identity[b])
-        likely |= _in_common(self._links, a, b) > 0
-        apart = likely & (_in_common(views, a, b) == 0)
-        a, b = a[apart], b[apart]
-        # One false pair must not cost a router the faces that the budget knows too.
-        sure = self._identity[a] == self._identity[b]
-        sound = sure & ~varies(_joined(router, a[sure], b[sure]), views)[a]
-        sound |= ~varies(_joined(router, a, b), views)[a]
-        return a[sound], b[sound]
+    viewers = np.bincount(ix.high(views), minlength=len(router))
+    together = viewers[a] + viewers[b]
+    kept = (together >= LEAST_VIEWERS) & (together <= ix.low(views).max(initial=0) + 1)
+    kept[kept] = _in_common(way_in, a[kept], b[kept]) > 0
+    a, b = a[kept], b[kept]
+    # Few vantages may have missed each other by chance, so they need a second sign.
+    is_one = identity[a] == identity[b]
+    kept = is_one | (viewers[a] * viewers[b] >= LEAST_OVERLAP * viewers.max(initial=1))
+    kept[~kept] = _in_common(way_out, a[~kept], b[~kept]) > 0
+    kept[kept] = _in_common(views, a[kept], b[kept]) == 0
+    a, b, is_one = a[kept], b[kept], is_one[kept]
+    # One false pair must not cost a router the faces that the budget knows too.
+    sound = is_one & ~varies(_joined(router, a[is_one], b[is_one]), views)[a]
+    sound |= ~varies(_joined(router, a, b), views)[a]
+    return a[sound], b[sound]
 
 
-def _pairs(keys: Array) -> tuple[Array, Array]:
-    """Of sorted pair keys, the low halves that share a high one."""
-    one, other = pairs_in_runs(ix.high(keys), MOST_COMPARED)
-    return ix.low(keys[one]), ix.low(keys[other])
+def _open_ended(index: ix.Index, way_in: Array, near: Array) -> Array:
+    """The keys of pairs that answered for one tree behind one router, if nothing follows one."""
+    replies, count = index.replies, len(index.addresses.router)
+    goes_on = np.bincount(near, minlength=count) > 0
+    address, before = ix.high(way_in), ix.low(way_in)
+    shared = (np.bincount(before)[before] > 1) & np.isin(before, before[~goes_on[address]])
+    way_in = way_in[shared]
+    rows = np.flatnonzero((np.bincount(ix.high(way_in), minlength=count) > 0)[replies.address])
+    trees = index.prefixes.tree[ix.high(replies.key[rows])]
+    met = distinct(ix.pair_key(trees, replies.address[rows])[trees != NONE])
+    owners, rows = rows_under(way_in, ix.low(met))
+    place = hashed(ix.high(met[owners]), ix.low(way_in[rows]))
+    order = place.argsort()
+    a, b = (ix.low(met[owners[order[each]]]) for each in pairs_in_runs(place[order], MOST_COMPARED))
+    return ix.pair_key(a, b)[~(goes_on[a] & goes_on[b])]
 
 
 def _in_common(keys: Array, a: Array, b: Array) -> Array:
