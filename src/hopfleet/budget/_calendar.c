@@ -13,6 +13,7 @@
 #define ROUNDING_S 1e-7
 enum { MOST_NAMED = 16, MOST_POOLS = 4, MOST_ENTRIES = 256, MOST_WINDOWS = 5, MOVES_PER_TURN = 256 };
 enum { MOST_SENT = 1 << 18 };
+enum { PLACE = 2 }; /* among the pools: that of a vantage and hop */
 enum { LIVE = 1, ALIAS = 2 };
 
 typedef struct { double start, end; } Span;
@@ -29,7 +30,7 @@ typedef struct {
     double trials, passed, recent, tried_at, left_out; /* of a pool */
     unsigned long long bits; /* see `bloom` */
     PyObject *family, *likely;
-    char limited, listed_to_serve;
+    char limited, frail, listed_to_serve;
 } Account;
 
 typedef struct { PyObject_HEAD PyObject *address; Account *router; double replies, queued; } Interface;
@@ -38,7 +39,7 @@ typedef struct { PyObject_HEAD PyObject *slots; Claim **sent; double lead_s, que
 typedef struct {
     PyObject_HEAD
     PyObject *interfaces, *pools, *bunches, *hops, *gates, *to_serve, *to_review, *strays, *watched;
-    double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, until, replies, answering;
+    double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, scouting, until, replies, answering;
     long long serial;
 } Clerk;
 
@@ -333,7 +334,9 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         /* One vantage's probes toward one prefix: at one hop, and at any, as in a loop. */
         entry_of(entries, bunch(clerk, claim->bunch))->chance = o->doubt / 2;
         entry_of(entries, bunch(clerk, claim->bunch + 1 + claim->hop_limit))->chance = 1;
-        entry_of(entries, (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit))->chance = smaller(unproven, 1);
+        double tried = o->pooled > PLACE ? o->pools[PLACE]->heard + 1 : INFINITY;
+        unproven = smaller(unproven, 1) + clerk->scouting * o->doubt / (tried * tried * tried);
+        entry_of(entries, (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit))->chance = unproven;
     }
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
@@ -467,12 +470,13 @@ static int learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries *
     double doubt = o->doubt;
     for (int i = 0; i < o->pooled; i++) {
         Account *pool = o->pools[i];
-        if (answered && !answered->chance) {
-            PyObject *stray = PyTuple_Pack(3, pool, responder, i ? Py_False : Py_True);
+        if (answered && (!answered->chance || (i == PLACE && answered->account->frail))) {
+            PyObject *stray = Py_BuildValue("OOi", pool, responder, i);
             if (!stray || PyList_Append(clerk->strays, stray)) return -1;
             Py_DECREF(stray);
         }
         double rest = foresee_by_pool(entries, pool, doubt);
+        pool->heard++;
         pool->trials += doubt;
         pool->passed += answered && !answered->chance;
         pool->recent = recent_trials(clerk, pool, now) + (i ? doubt : sqrt(doubt)), pool->tried_at = now;
@@ -591,7 +595,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Acc
      NUMBER(Account, theta), NUMBER(Account, opens_at), NUMBER(Account, replies), NUMBER(Account, queued),
      NUMBER(Account, review_replies), NUMBER(Account, review_load), NUMBER(Account, booked), NUMBER(Account, heard), NUMBER(Account, trials), NUMBER(Account, passed),
      NUMBER(Account, recent), NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
-     OBJECT(Account, likely), FLAG(Account, limited), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
+     OBJECT(Account, likely), FLAG(Account, limited), FLAG(Account, frail), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, plain_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));
 TYPE(Client, client_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s), NUMBER(Client, queue_lead_s),
@@ -599,7 +603,7 @@ TYPE(Client, client_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s), N
 TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools), OBJECT(Clerk, bunches), OBJECT(Clerk, gates),
      OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, strays), OBJECT(Clerk, watched),
      OBJECT(Clerk, hops), NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen), NUMBER(Clerk, narrow_unseen), NUMBER(Clerk, unseen_price), NUMBER(Clerk, memory_s), NUMBER(Clerk, least_doubt),
-     NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, until));
+     NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, scouting), NUMBER(Clerk, until));
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL, -1};
 

@@ -29,10 +29,12 @@ class Account:
     booked: float  # recent replies, as foreseen
     heard: float  # and as they came. Costs rise by any excess, and never fall.
     family: Account  # shared with all that may be the same router. Delete it for none.
+    frail: bool  # the pool of a vantage and hop learns all its replies, even if foreseen
     limited: bool  # it has `Clerk.gates`, and its answers go to `Clerk.watched`
 
     # Of a pool. A probe counts by its doubt: the chance that its likeliest router does not answer.
     trials: float
+    # `heard` counts its results.
     passed: float  # replies that it did not foresee either, and so passed on to wider pools
     recent: float  # trials, fading from `tried_at` on; of a router, its surprises
     tried_at: float
@@ -67,10 +69,11 @@ class Clerk:
     memory_s: float
     least_doubt: float
     most_unforeseen: float  # that one probe is charged at a pool
+    scouting: float  # what the first probe of a vantage and hop costs at `hops`, in probes
     until: float  # no probe arrives later
     to_serve: list[Account]  # those with a queue
     to_review: list[Router]
-    strays: list[tuple[Pool, Interface, bool]]  # unforeseen replies; the flag marks the narrowest
+    strays: list[tuple[Pool, Interface, int]]  # unforeseen replies, and which of their pools
     watched: list[Answer]
 
     def submit(self, client: Client, claims: list[Claim], now: float) -> None:

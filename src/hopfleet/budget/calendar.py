@@ -6,9 +6,19 @@ from collections.abc import Iterable, Mapping
 from hopfleet.budget import pools
 from hopfleet.budget._calendar import Account, Clerk, Client
 from hopfleet.budget.limits import REMEMBERED_PATIENCE, Limit, Limits
-from hopfleet.budget.routers import Router, Routers
+from hopfleet.budget.pace import slot_rate
+from hopfleet.budget.routers import ROOMY_BURST, Router, Routers
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import ALIAS, BEYOND, LONGEST_DELAY_S, Booking, Claim, Miss, Slots
+from hopfleet.core.bookings import (
+    ALIAS,
+    BEYOND,
+    LONGEST_DELAY_S,
+    PLACE,
+    Booking,
+    Claim,
+    Miss,
+    Slots,
+)
 from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.core.findings import LimitRow
 from hopfleet.core.job import Job
@@ -152,10 +162,14 @@ class Calendar:
         for a, b in booking.siblings:
             self.routers.suspect(a, b)
         clerk.settle(shard, booking.answers, now)
-        for pool, interface, is_narrowest in clerk.strays:
-            if is_narrowest:
-                face, price = interface.router.face, self._price(interface.router, now)
-            pool.learn(face, price, is_narrowest)
+        for pool, interface, level in clerk.strays:
+            router = interface.router
+            # At a frail router any chance costs a whole slot, which only a narrow pool can afford.
+            if not router.frail:
+                least = pools.LEAST_COUNT if level else 0
+            else:
+                least = 0 if level in (0, PLACE) else math.inf
+            pool.learn(router.face, self._price(router, now), least)
         for _, address, vantage, refused in clerk.watched:
             assert address
             self._hear(self._router(address), vantage, refused)
@@ -180,6 +194,11 @@ class Calendar:
         tightest = min([usual.budget.rate, *(each.budget.rate for each in job.inventory)])
         price = min(usual.budget.rate / tightest, pools.MOST_UNSEEN_PRICE)
         self._clerk.unseen_price = price
+        # A frail router may lie anywhere, so the first probe of each vantage and hop goes alone.
+        frail = [each.budget for each in job.inventory if each.budget.burst < ROOMY_BURST]
+        self._clerk.scouting = max(
+            [1 / slot_rate(each) / usual.slot_s for each in frail], default=0
+        )
         self._clerk.most_unforeseen = price * usual.reserve * usual.slot_s / pools.EVEN_PART
         slot_s = usual.slot_s / BUNCH_PART
         for bunch in self._clerk.bunches:

@@ -13,7 +13,7 @@ TIMING_SPREAD_S = 0.19
 # A probe that arrives at random finds the bucket empty once in e to this many.
 NATS = 18.0
 BOOKED_PART = 0.85  # of a bucket; the rest is for surprises
-MOST_THETA = 3.6  # beyond it, a remote chance would cost ten times its due
+MOST_THETA = 3.6  # beyond it, no useful rate of random arrivals is safe
 
 RESERVE_PART = 0.8  # of the safe rate of random arrivals
 
@@ -52,6 +52,5 @@ def pace(budget: Budget, share: float, nats: float = NATS) -> Pace:
     room = min(BOOKED_PART * budget.burst, max(budget.rate - 1 / slot_s, 1))
     theta = nats / room
     token_s = 1 / budget.rate if theta <= MOST_THETA else slot_s
-    theta = min(theta, MOST_THETA)
-    random_s = math.expm1(theta) / theta * token_s
+    random_s = math.expm1(bounded := min(theta, MOST_THETA)) / bounded * token_s
     return Pace(budget, slot_s, token_s, theta, RESERVE_PART / max(random_s, 2 * slot_s))

@@ -30,23 +30,24 @@ IDLE_S = 60.0  # after which a pool is forgotten
 
 
 class Pool(Account):
-    __slots__ = ("_counts", "_least", "_stale_at")
+    __slots__ = ("_counts", "_stale_at", "named")
 
     def __init__(self, reserve: float) -> None:
         self.slot_s = 1 / reserve
         self._counts: dict[Interface, float] = {}
-        self._least = 0.0
+        self.named: tuple[Interface, ...] = ()
         self._stale_at = 0.0  # trials
 
-    def learn(self, face: Interface, price: float, is_narrow: bool) -> None:
-        """Count a reply that was not foreseen. `price` is how dear its router is just now."""
+    def learn(self, face: Interface, price: float, least: float) -> None:
+        """Count a reply that was not foreseen. `price` is how dear its router is just now, and
+        `least` how often it must have come before it is named."""
         if self.trials > 2 * (kept := max(self.recent, LEAST_TRIALS)):
             self._forget(kept / self.trials)
         count = self._counts[face] = self._counts.get(face, 0.0) + 1
-        self._least = 0.0 if is_narrow else LEAST_COUNT
-        if count < max(LEAST_SHARE * self.trials, self._least):
+        if count < max(LEAST_SHARE * self.trials, least):
             self.left_out = max(self.left_out, 1 + (count - 1) * price)
-        elif self.trials >= self._stale_at or count <= self._least + 1:
+        elif face not in self.named or self.trials >= self._stale_at:
+            self.named += (face,) * (face not in self.named)
             self._choose()
 
     def _forget(self, part: float) -> None:
@@ -58,17 +59,18 @@ class Pool(Account):
         self._choose()
 
     def _choose(self) -> None:
-        least = max(LEAST_SHARE * self.trials, self._least)
-        common = [each for each in self._counts.items() if each[1] >= least]
+        counts, least = self._counts, LEAST_SHARE * self.trials
+        common = [(face, counts[face]) for face in self.named if counts.get(face, 0) >= least]
         common.sort(key=itemgetter(1), reverse=True)
         if len(common) > MOST_LIKELY:
             self.left_out = max(self.left_out, common[MOST_LIKELY][1])
         self.likely = tuple(common[:MOST_LIKELY])
+        self.named = tuple(face for face, _ in self.likely)
         self._stale_at = 1.03 * self.trials
 
 
 class Pools(dict[Hashable, Pool]):
-    """Two generations, so that idle pools go without a search for them."""
+    """Two generations, so that idle pools go without a search. Those of frail routers stay."""
 
     def __init__(self, reserve: float, now: float) -> None:
         self._reserve = reserve
@@ -83,6 +85,9 @@ class Pools(dict[Hashable, Pool]):
         if now > self._aged_at + IDLE_S:
             self._older, self._aged_at = dict(self), now
             self.clear()
+            for key, pool in self._older.items():
+                if any(face.router.frail for face in pool.named):
+                    self[key] = pool
 
     def revise(self, reserve: float) -> None:
         self._reserve = reserve

@@ -21,6 +21,8 @@ LEAST_TRUST, TRUSTED_LOAD, LEAST_TRUSTED = 0.4, 0.33, 500
 
 PLACING_S, PLACING_REPLIES = 8.0, 40  # after which an interface has found its router, if ever
 
+ROOMY_BURST = 4  # a listed router with a smaller one is frail: it has no room for surprises
+
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
 
 # A learned limit has no known burst, and an overrun there costs only a repeat.
@@ -185,6 +187,7 @@ class Routers(dict[Address, Interface]):
             TRUSTED_LOAD * self._most_load, LEAST_TRUSTED
         )
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
+        router.frail = bool(router.name) and full.budget.burst < ROOMY_BURST
         self.set_pace(router, full)
         if router.hosted:
             self.set_pace(router.family, self.usual)
