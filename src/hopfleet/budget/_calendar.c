@@ -11,9 +11,8 @@
 #define UNLIKELY 0.25  /* such claims cost a router little, and so go first there */
 #define CALIBRATING_REPLIES 30
 #define ROUNDING_S 1e-7
-enum { MOST_NAMED = 16, MOST_POOLS = 4, MOST_ENTRIES = 256, MOST_WINDOWS = 5, MOVES_PER_TURN = 256 };
+enum { MOST_NAMED = 16, MOST_POOLS = 5, MOST_ENTRIES = 320, MOST_WINDOWS = 5, MOVES_PER_TURN = 256 };
 enum { MOST_SENT = 1 << 18 };
-enum { PLACE = 2 }; /* among the pools: that of a vantage and hop */
 enum { LIVE = 1, ALIAS = 2 };
 
 typedef struct { double start, end; } Span;
@@ -334,7 +333,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         /* One vantage's probes toward one prefix: at one hop, and at any, as in a loop. */
         entry_of(entries, bunch(clerk, claim->bunch))->chance = o->doubt / 2;
         entry_of(entries, bunch(clerk, claim->bunch + 1 + claim->hop_limit))->chance = 1;
-        double tried = o->pooled > PLACE ? o->pools[PLACE]->heard + 1 : INFINITY;
+        double tried = o->pooled > 2 ? o->pools[o->pooled - 2]->heard + 1 : INFINITY;
         unproven = smaller(unproven, 1) + clerk->scouting * o->doubt / (tried * tried * tried);
         entry_of(entries, (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit))->chance = unproven;
     }
@@ -470,8 +469,10 @@ static int learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries *
     double doubt = o->doubt;
     for (int i = 0; i < o->pooled; i++) {
         Account *pool = o->pools[i];
-        if (answered && (!answered->chance || (i == PLACE && answered->account->frail))) {
-            PyObject *stray = Py_BuildValue("OOi", pool, responder, i);
+        int is_place = i == o->pooled - 2; /* the pool of a vantage and hop */
+        /* The narrowest also corrects a chance that may be far too low. */
+        if (answered && (answered->chance <= (i ? 0 : UNLIKELY) || (is_place && answered->account->frail))) {
+            PyObject *stray = PyTuple_Pack(4, pool, responder, i ? Py_False : Py_True, is_place ? Py_True : Py_False);
             if (!stray || PyList_Append(clerk->strays, stray)) return -1;
             Py_DECREF(stray);
         }

@@ -73,7 +73,7 @@ class Clerk:
     until: float  # no probe arrives later
     to_serve: list[Account]  # those with a queue
     to_review: list[Router]
-    strays: list[tuple[Pool, Interface, int]]  # unforeseen replies, and which of their pools
+    strays: list[tuple[Pool, Interface, bool, bool]]  # is it the narrowest; is it a place's
     watched: list[Answer]
 
     def submit(self, client: Client, claims: list[Claim], now: float) -> None:

@@ -13,7 +13,6 @@ from hopfleet.core.bookings import (
     ALIAS,
     BEYOND,
     LONGEST_DELAY_S,
-    PLACE,
     Booking,
     Claim,
     Miss,
@@ -162,13 +161,13 @@ class Calendar:
         for a, b in booking.siblings:
             self.routers.suspect(a, b)
         clerk.settle(shard, booking.answers, now)
-        for pool, interface, level in clerk.strays:
+        for pool, interface, is_narrowest, is_place in clerk.strays:
             router = interface.router
             # At a frail router any chance costs a whole slot, which only a narrow pool can afford.
             if not router.frail:
-                least = pools.LEAST_COUNT if level else 0
+                least = 0.0 if is_narrowest else pools.LEAST_COUNT
             else:
-                least = 0 if level in (0, PLACE) else math.inf
+                least = 0 if is_narrowest or is_place else math.inf
             pool.learn(router.face, self._price(router, now), least)
         for _, address, vantage, refused in clerk.watched:
             assert address

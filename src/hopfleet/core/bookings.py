@@ -13,8 +13,7 @@ BEYOND = 4  # it is expected to pass the last router, which may refuse it
 
 LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it took this
 
-Pools: TypeAlias = tuple[bytes | int, ...]  # the narrowest first
-PLACE = 2  # of those, the pool of a vantage and hop
+Pools: TypeAlias = tuple[bytes | int, ...]  # the narrowest first; a vantage and hop's last but one
 Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
 
 # id, vantage, hop limit, flags, a hash of its vantage and prefix, rank,

@@ -28,8 +28,9 @@ from hopfleet.shard.desk import Desk
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.notebook import Notebook
 from hopfleet.shard.requests import Request, bunch
-from hopfleet.shard.witness import Witness
+from hopfleet.shard.witness import SURE, Witness
 
+LIKELY_BEYOND = 0.25
 GRACE_S = 10.0  # that a probe waits for an absent agent
 
 _encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
@@ -73,13 +74,18 @@ class Dispatcher:
     ) -> Future[Result | None]:
         assert isinstance(like, tuple)
         origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
-        # Paths converge near their destination and near their vantage, whatever the planner says.
-        converging = -origin or flow.target[:4], flow.vantage << 8 | hop_limit
-        pools = _encode(like), *converging, like[0].encode()
-        flags = LIVE if flow.purpose is None else 0
+        flags, beyond, guess, surest = LIVE if flow.purpose is None else 0, 0.0, None, 0.0
         for address, chance in footprint:
-            if address is None and chance > 0.25:
-                flags |= BEYOND
+            if address is None:
+                beyond += chance
+            elif chance > surest:
+                guess, surest = address, chance
+        if beyond > LIKELY_BEYOND:
+            flags |= BEYOND
+        # Whatever the planner says, paths converge near their destination and near their vantage,
+        # and probes with one guess go wrong in one way.
+        wide = -origin or flow.target[:4], flow.vantage << 8 | hop_limit, like[0].encode()
+        pools = (_encode(like), guess, *wide) if guess and surest < SURE else (_encode(like), *wide)
         self.counters[like[0]] += 1
         return self.request(flow, hop_limit, tuple(footprint), pools, flags, wait_s)
 
