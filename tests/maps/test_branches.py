@@ -128,6 +128,15 @@ def test_a_hop_is_silent_only_if_no_longest_flow_answers_there(sketch, tmp_path)
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 4 51|50 6 * 7"
 
 
+def test_a_silence_is_in_doubt_if_the_tree_was_seen_only_on_another_way(sketch, tmp_path):
+    infer(sketch, 1, [11, 2, 3, 4, None, 6])
+    sketch.probe(2, 1, [21, 2, 8])
+    sketch.link([21, 2, 8])
+    assert path_of(sketch.build(tmp_path / "only"), 1, 1) == "11 2 3|8 4 ? 6"
+    sketch.probe(2, 1, [21, 2, 3], flow=1)
+    assert path_of(sketch.build(tmp_path / "both"), 1, 1) == "11 2 3|8 4 * 6"
+
+
 def test_a_silence_says_whether_the_pair_met_it(sketch, tmp_path):
     measure(sketch, 0, [1, None, 3, 4])
     sketch.add("members", 1, 0)

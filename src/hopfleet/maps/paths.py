@@ -45,7 +45,7 @@ def replies_of(replies: ix.Replies, vantages: Array, prefixes: Array) -> tuple[A
 
 
 def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
-    cells, branches = _widened(index, vantages, prefixes)
+    cells, branches, disputed = _widened(index, vantages, prefixes)
     flat = cells.ravel()
     own, own_address, own_hop = _sightings(index, vantages, prefixes)
     _fill_in(cells, own[own_hop], own_address[own_hop])
@@ -60,7 +60,9 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     lent = ix.pair_key(lent, lent_address)[lent_hop]
     places = np.flatnonzero(flat >= 0)
     expected = np.concatenate([ix.pair_key(places, flat[places]), branches])
-    paths, columns = _doubted_silences(index, cells, expected, np.concatenate([own, lent]))
+    paths, columns = _doubted_silences(
+        index, cells, expected, np.concatenate([own, lent]), disputed
+    )
     unmet = ~_was_missed(index, vantages[paths], prefixes[paths], columns + 1)
     unmet &= ~_was_missed(index, vantages[paths], trees[paths], columns + 1)
     cells[paths[unmet], columns[unmet]] = UNKNOWN
@@ -80,30 +82,35 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     return Paths(cells, measured.reshape(cells.shape), ix.high(extra), ix.low(extra))
 
 
-def _widened(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, Array]:
-    """Each pair's longest flow, and the keys (flat position, address) of all its flows."""
-    cells, branches = walk_masked(index, vantages, prefixes), np.zeros(0, np.int64)
+def _widened(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, ...]:
+    """Each pair's longest flow, the keys (flat position, address) of all its flows, and the pairs
+    whose spine is disputed."""
+    cells = walk_masked(index, vantages, prefixes)
+    branches = disputed = np.zeros(0, np.int64)
     if len(index.arcs.key):
-        layers = lay_out(widen(index, cells, vantages, prefixes), len(cells))
+        graphs = widen(index, cells, vantages, prefixes)
+        layers, disputed = lay_out(graphs, len(cells)), graphs.disputed
         cells[layers.paths] = layers.cells
         addresses = unmask(index, layers.addresses, prefixes[layers.places // WIDTH])
         branches = ix.pair_key(layers.places, addresses)
     unmask_cells(index, cells, prefixes)
-    return cells, branches
+    return cells, branches, disputed
 
 
 def _doubted_silences(
-    index: ix.Index, cells: Array, expected: Array, sighted: Array
+    index: ix.Index, cells: Array, expected: Array, sighted: Array, disputed: Array
 ) -> tuple[Array, ...]:
-    """The silent cells at or next to a hop where the vantage found only unexpected routers."""
+    """The silent cells at or next to a hop where the vantage found only unexpected routers,
+    and all those of disputed paths."""
     router, flat, places = index.addresses.router, cells.ravel(), ix.high(sighted)
     stray = np.zeros(cells.size + 2, bool)
     stray[places + 1] = (flat[places] >= 0) | (flat[places] == SILENT)
     expected = expected[stray[ix.high(expected) + 1]]
     routers = distinct(ix.pair_key(ix.high(expected), router[ix.low(expected)]))
     stray[places[find(routers, ix.pair_key(places, router[ix.low(sighted)])) != NONE] + 1] = False
-    doubted = (flat == SILENT) & (stray[:-2] | stray[1:-1] | stray[2:])
-    return np.nonzero(doubted.reshape(cells.shape))
+    doubted = (stray[:-2] | stray[1:-1] | stray[2:]).reshape(cells.shape)
+    doubted[disputed] = True
+    return np.nonzero(doubted & (cells == SILENT))
 
 
 def _was_missed(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:

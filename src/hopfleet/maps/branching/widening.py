@@ -35,6 +35,7 @@ class Graphs:
     on_spine: Array
     edge: Array  # by address that answers at an edge's far end, in order; the spine's comes first
     address: Array
+    disputed: Array  # paths whose tree was seen only on other ways from one of their nodes
 
 
 class _Spines:
@@ -81,11 +82,12 @@ def widen(index: ix.Index, cells: Array, vantages: Array, prefixes: Array) -> Gr
     inner = np.flatnonzero(spines.near != NONE)
     own = _Moves(inner, spines.arc[inner])
     arcs, _ = growth.steps(_Moves(inner, spines.near[inner]), on_spine=True)
+    disputed = growth.disputed(arcs)
     arcs = _together(arcs, growth.twins(own))
     while len(arcs.row):
         growth.follow(arcs)
         arcs = growth.twins(growth.rejoining())
-    return _graphs(index, spines, growth.arcs, np.concatenate(growth.ends), vantages)
+    return _graphs(index, spines, growth.arcs, np.concatenate(growth.ends), vantages, disputed)
 
 
 class _Growth:
@@ -129,6 +131,13 @@ class _Growth:
             is_lost
         )
 
+    def disputed(self, taken: _Moves) -> Array:
+        """The paths with a node where neither these steps nor their twins are the spine's arc."""
+        spines, (owners, twins) = self._spines, self._twins(taken)
+        ways = _together(taken, _Moves(taken.row[owners], twins.what))
+        agreed = ways.row[ways.what == spines.arc[ways.row]]
+        return distinct(spines.path[np.setdiff1d(taken.row, agreed)])
+
     def rejoining(self) -> _Moves:
         """The arcs newly known to lead back to the spine, with the first row that they reach."""
         key, path = self._index.arcs.key[ix.low(self.arcs)], ix.high(self.arcs)
@@ -149,10 +158,13 @@ class _Growth:
 
     def twins(self, arcs: _Moves) -> _Moves:
         """The other sides of the diamonds that begin with these arcs and end on the spine."""
+        return self._twins(arcs)[1]
+
+    def _twins(self, arcs: _Moves) -> tuple[Array, _Moves]:
         forks, spines = self._index.forks, self._spines
         owners, ahead = spines.ahead(arcs.row, REACH)
         which, rows = rows_at(forks.key, ix.pair_key(arcs.what[owners], spines.node[ahead]))
-        return _Moves(ahead[which], forks.arc[rows])
+        return owners[which], _Moves(ahead[which], forks.arc[rows])
 
 
 def _guess(index: ix.Index, spines: _Spines, nodes: _Moves) -> _Moves:
@@ -176,7 +188,9 @@ def _guess(index: ix.Index, spines: _Spines, nodes: _Moves) -> _Moves:
     return _Moves(nodes.row[owner[best]], ix.low(choices[best]))
 
 
-def _graphs(index: ix.Index, spines: _Spines, found: Array, ends: Array, vantages: Array) -> Graphs:
+def _graphs(
+    index: ix.Index, spines: _Spines, found: Array, ends: Array, vantages: Array, disputed: Array
+) -> Graphs:
     """`found` and `ends` are keys (path, arc) and (path, node)."""
     key = index.arcs.key[ix.low(found)]
     path = np.concatenate([spines.path, ix.high(found)])
@@ -192,7 +206,16 @@ def _graphs(index: ix.Index, spines: _Spines, found: Array, ends: Array, vantage
     is_end[places.searchsorted(ends + 1)] = True
     gap = np.concatenate([spines.gap, gap_of(key)])[order]
     return Graphs(
-        ix.high(places), ix.low(places) - 1, is_end, near, far, gap, own != NONE, edge, address
+        ix.high(places),
+        ix.low(places) - 1,
+        is_end,
+        near,
+        far,
+        gap,
+        own != NONE,
+        edge,
+        address,
+        disputed,
     )
 
 
