@@ -106,6 +106,7 @@ class Graph:
         self.interfaces: dict[Address, Interface] = {}
         self.moves: list[Node] = []  # each node that has lost an interface, in order
         self._identities: dict[Address, Address] = {}
+        self._apart: set[Interface] = set()
         self._listed: dict[Address, Node] = {}
         for router in inventory:
             self._listed |= dict.fromkeys(router.addresses, Node(router.addresses[0]))
@@ -157,6 +158,12 @@ class Graph:
         for interface in changed:
             self._seat(interface, list(interface.after.values()))
 
+    def set_apart(self, interface: Interface) -> None:
+        """One path has passed both it and another address of its node, so they are two routers."""
+        if interface.address not in self._listed:
+            self._apart.add(interface)
+            self._move([interface], Node(interface.address))
+
     def join_leaves(self, a: Interface, b: Interface) -> bool:
         """Take two ends of the paths to one prefix for one router, until either leads on."""
         if a.node is b.node or a.address in self._listed or b.address in self._listed:
@@ -174,14 +181,14 @@ class Graph:
 
         One common successor may be a loopback, so that is enough only between parallel links.
         """
-        if interface.address in self._listed:
+        if interface.address in self._listed or interface in self._apart:
             return
         for link in links:
             for other in [each.near for each in link.far.before if each.between == link.between]:
                 a, b = interface.node, other.node
                 if a is b or other.identity != interface.identity or other.address in self._listed:
                     continue
-                if a in b.before or b in a.before:
+                if a in b.before or b in a.before or other in self._apart:
                     continue
                 if _common_successors(a, b) > 1:
                     self._merge(a, b).is_tentative = False

@@ -10,7 +10,8 @@ from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, inverse
-from hopfleet.maps.branching.arcs import arcs_between, near_of, rows_under
+from hopfleet.maps.branching.arcs import arcs_between, far_of, near_of, rows_under
+from hopfleet.maps.branching.diamonds import REACH
 from hopfleet.maps.branching.steps import counted
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.reader import Map
@@ -29,6 +30,7 @@ class Inheritance:
         self._vantage = inverse(vantages, len(last.vantages))
         seen = np.flatnonzero(index.addresses.seen)
         self._address = np.append(seen, NONE)[find(book.address[seen], old.addresses.address)]
+        self._was = inverse(self._address, len(book))
         kept, self._lapsed = book.columns(found["kept"]), book.columns(found["lapsed"])
         trees = np.append(old.prefixes.tree, NONE)[prefixes[kept["like"]]]
         self._kept = distinct(ix.pair_key(kept["tree"], trees)[trees != NONE])
@@ -40,11 +42,7 @@ class Inheritance:
             return fresh
         was, age = ix.high(old.views.key), old.views.age + 1
         address, vantage = self._address[was], self._vantage[ix.low(old.views.key)]
-        # The last is for addresses that are new.
-        node = np.append(old.nodes.node, NONE)[
-            inverse(self._address, ix.high(fresh.key).max(initial=self._address.max()) + 1)
-        ]
-        met = distinct(ix.pair_key(node[ix.high(fresh.key)], ix.low(fresh.key)))
+        met = distinct(ix.pair_key(self._old_nodes(ix.high(fresh.key)), ix.low(fresh.key)))
         stands = (address != NONE) & (vantage != NONE) & (age <= OLDEST_VIEW)
         faces = np.flatnonzero(old.nodes.has_faces[was])
         stands[faces] &= find(met, ix.pair_key(old.nodes.node[was[faces]], vantage[faces])) == NONE
@@ -54,19 +52,32 @@ class Inheritance:
 
     def taken(self, index: ix.Index, fresh: ix.Taken) -> ix.Taken:
         """With those of the trees that were kept, where this round has proved the link."""
-        if not len(self._old.taken.key):
+        old = self._old
+        if not len(old.taken.key):
             return fresh
-        owners, rows = rows_under(self._old.taken.key, ix.low(self._kept))
-        tree, link = (
-            ix.high(self._kept)[owners],
-            self._links(index)[ix.low(self._old.taken.key[rows])],
-        )
-        tree, link, rows = (column[link != NONE] for column in (tree, link, rows))
-        near = near_of(index.arcs.key[ix.high(index.bundles.key[link])])
-        lapsed = ix.pair_key(self._lapsed["tree"], index.nodes.node[self._lapsed["address"]])
-        stands = find(distinct(lapsed), ix.pair_key(tree, near)) == NONE
+        owners, rows = rows_under(old.taken.key, ix.low(self._kept))
+        tree, was = ix.high(self._kept)[owners], ix.low(old.taken.key[rows])
+        link, arc = self._links(index)[was], old.arcs.key[ix.high(old.bundles.key[was])]
+        near, far = ix.pair_key(tree, near_of(arc)), ix.pair_key(tree, far_of(arc))
+
+        def old_places(trees: Array, addresses: Array) -> Array:
+            return distinct(ix.pair_key(trees, self._old_nodes(addresses)))
+
+        lapsed = old_places(self._lapsed["tree"], self._lapsed["address"])
+        stands = (link != NONE) & (find(lapsed, near) == NONE)
+        # A branch ends where it forked, and not just where its link has gone.
+        on_spines = old_places(ix.high(index.onward.key), ix.low(index.onward.key))
+        places = distinct(near)
+        near, far = places.searchsorted(near), find(places, far)
+        is_safe = np.append(find(on_spines, places) != NONE, True)  # the last is for NONE
+        for _ in range(REACH):
+            stands &= (is_safe | (np.bincount(near[stands], minlength=len(is_safe)) > 0))[far]
         key = np.append(fresh.key, ix.pair_key(tree, link)[stands])
-        return ix.Taken(*counted(key, np.append(fresh.flows, self._old.taken.flows[rows[stands]])))
+        return ix.Taken(*counted(key, np.append(fresh.flows, old.taken.flows[rows[stands]])))
+
+    def _old_nodes(self, addresses: Array) -> Array:
+        nodes: Array = np.append(self._old.nodes.node, NONE)[self._was[addresses]]
+        return nodes
 
     def _links(self, index: ix.Index) -> Array:
         """For each row of the old `Bundles`, the new one or NONE."""

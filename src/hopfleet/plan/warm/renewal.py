@@ -12,7 +12,7 @@ from hopfleet.core.probes import MAX_FLOW
 from hopfleet.core.tasks import Future
 from hopfleet.maps.arrays import NONE
 from hopfleet.plan import constants
-from hopfleet.plan.graph import Interface, Link
+from hopfleet.plan.graph import Interface, Link, Node
 from hopfleet.plan.probing import Flow, Unsent
 from hopfleet.plan.spanning import Spanning
 from hopfleet.plan.stepping import step_from
@@ -43,6 +43,7 @@ class Renewal:
     async def replay(self) -> None:
         await self._replay.run()
         self._tracer.tasks.resolve(self._replayed, None)
+        await self._replay.proofs.finish()
 
     async def classes(self, prefixes: list[int]) -> list[OldClass]:
         """Of a block, the largest first. None when it is the block's turn to be traced anew."""
@@ -79,6 +80,8 @@ class Renewal:
         present = [v for v in tracer.prober.alive if v in spines and len(spines[v]) > 1]
         count = min(len(present), constants.CHECKS + len(old.members))
         checked = tracer.random.sample(present, count)
+        for vantage in checked:
+            self._tell_apart(spines[vantage])
         hops = {vantage: self._witness(tree, vantage, spines[vantage]) for vantage in checked}
         failed = await self._check(tree, tree.prefix, spines, hops)
         if not checked or len(failed) > constants.REROUTED * len(checked):
@@ -122,6 +125,13 @@ class Renewal:
                 door = entries[vantage].node
                 await step_from(tracer, tail, flow, door, hops[vantage] - 1, "graft")
         self._note_lapses(tail, list(spines.values()))
+
+    def _tell_apart(self, spine: list[Stop]) -> None:
+        """A false alias would cut out the hops between its two addresses."""
+        passed: dict[Node, Interface] = {}
+        for each in [self._graph.interface(stop.address) for stop in spine[:-2] if stop.address]:
+            if (earlier := passed.setdefault(each.node, each)) is not each:
+                self._graph.set_apart(earlier)
 
     def _keep(self, tree: Tree, like: int) -> None:
         tree.is_kept = True

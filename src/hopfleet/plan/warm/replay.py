@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import MAX_HOP_LIMIT
+from hopfleet.core.tasks import Group
 from hopfleet.maps.arrays import NONE
 from hopfleet.plan import constants
 from hopfleet.plan.graph import key_of
@@ -22,6 +23,7 @@ class Replay:
 
     def __init__(self, tracer: Tracer, recall: Recall, shard: int, shards: int) -> None:
         self._tracer, self._recall, self._shard, self._shards = tracer, recall, shard, shards
+        self.proofs = Group(tracer.tasks)  # which no tree waits for
         self._met: set[tuple[int, Address]] = set()  # links, by their near router
         self._stirred: set[Address] = set()  # routers that have changed their next hops
 
@@ -63,7 +65,7 @@ class Replay:
         passages = [each for each in passages if each.pair not in tracer.proving.proven]
         await self._ask(flow, [(each.pair, each.hop) for each in passages], "replay")
         await tracer.tasks.gather(self._look_about(flow, each) for each in passages)
-        await self._take(flow)
+        self._take(flow)
 
     async def _look_about(self, flow: Flow, passage: Passage) -> None:
         """A change further up the path moves a link by a hop or two."""
@@ -86,7 +88,7 @@ class Replay:
             flow = tracer.flows.draw(spot.vantage, spot.prefix, rank=0)
             await self._probe(flow, {spot.hop: pair[1]}, "seek", 0.3)
             await self._complete(flow, pair)
-            await self._take(flow)
+            self._take(flow)
 
         for flows in constants.SEEKING_WAVES:
             if spots and not self._is_met(pair):
@@ -123,9 +125,9 @@ class Replay:
         for result in asked:
             tracer.hear(flow, await result)
 
-    async def _take(self, flow: Flow) -> None:
+    def _take(self, flow: Flow) -> None:
         """Every pair that the flow has met. Only new ones need a whole proof."""
-        tracer, results, graph = self._tracer, flow.results, self._tracer.graph
+        tracer, results = self._tracer, flow.results
         for hop in sorted(results):
             end = hop + 1
             while end in results and not results[end].responder:
@@ -135,9 +137,13 @@ class Replay:
                 continue
             if (pair := (near, far, end - hop - 1)) in self._recall.proven:
                 tracer.proving.renew(pair, flow, hop)
-            if await tracer.proving.prove(flow, hop, end):
-                graph.link(graph.interface(near), graph.interface(far), (None,) * pair[2])
-                self._met.add((self._recall.node(near), far))
+            self._met.add((self._recall.node(near), far))
+            self.proofs.start(self._prove(pair, flow, hop))
+
+    async def _prove(self, pair: Pair, flow: Flow, hop: int) -> None:
+        (near, far, gap), graph = pair, self._tracer.graph
+        if await self._tracer.proving.prove(flow, hop, hop + gap + 1):
+            graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
 
     def _credit(self) -> None:
         """Count earlier rounds' flows toward the search of each arc that is as it was."""
