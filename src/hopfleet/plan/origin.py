@@ -100,6 +100,9 @@ class Origin:
 
     async def _renew(self, renewal: Renewal, classes: list[OldClass]) -> None:
         """Keep the last map's classes, and sort only the prefixes that are new or have moved."""
+        if is_due := renewal.is_due(self.prefixes):
+            # A copy of another class lost its members at the last turn, and goes at this one.
+            classes = [old for old in classes if len(old.members) > 1]
 
         def is_steady(prefix: int) -> bool:
             return renewal.ends_as_before(prefix, self._ends[prefix].last_hop)
@@ -111,7 +114,9 @@ class Origin:
             while not self._census.done and min(map(self._unfitness, leaders()), default=2) > 1:
                 await self._tracer.prober.sleep(constants.REPRICE_S)
             if ended := (own := leaders()) or [p for p in old.members if p in self._ends]:
-                route = await self._span(min(ended, key=self._unfitness), old if own else None)
+                route = await self._span(
+                    min(ended, key=self._unfitness), old if own and not is_due else None
+                )
                 route.members = [p for p in old.members if p not in self._crew.placed]
 
         await self._tracer.tasks.gather(map(renew, classes))
@@ -119,7 +124,7 @@ class Origin:
             return
         first, *others = sorted(self.routes, key=lambda route: -len(route.members))
         known = {prefix for route in self.routes for prefix in route.members}
-        moved = {prefix for prefix in self._ends if not is_steady(prefix)}
+        moved = {*self.prefixes} if is_due else {p for p in self._ends if not is_steady(p)}
         moved -= {route.tree.prefix for route in self.routes}
         for route in self.routes:
             route.members = [prefix for prefix in route.members if prefix not in moved]

@@ -46,21 +46,23 @@ class Renewal:
         await self._replay.proofs.finish()
 
     async def classes(self, prefixes: list[int]) -> list[OldClass]:
-        """Of a block, the largest first. None when it is the block's turn to be traced anew."""
+        """Of a block, the largest first."""
         await self._replayed
         recall, classes = self._recall, []
-        if (
-            zlib.crc32(self._tracer.flows.address(prefixes[0])) + recall.round
-        ) % constants.ROTATION:
-            for base, trees in recall.sites(prefixes).items():
-                sites: dict[int, int] = {}
-                for members in trees.values():
-                    last_hops = {recall.last_hop(prefix): prefix for prefix in members}
-                    sites |= {recall.node(a): prefix for a, prefix in last_hops.items() if a}
-                    self._join([self._graph.interface(a) for a in last_hops if a])
-                members = [prefix for each in trees.values() for prefix in each]
-                classes.append(OldClass(members, trees.get(base, []), sites))
+        for base, trees in recall.sites(prefixes).items():
+            sites: dict[int, int] = {}
+            for members in trees.values():
+                last_hops = {recall.last_hop(prefix): prefix for prefix in members}
+                sites |= {recall.node(a): prefix for a, prefix in last_hops.items() if a}
+                self._join([self._graph.interface(a) for a in last_hops if a])
+            members = [prefix for each in trees.values() for prefix in each]
+            classes.append(OldClass(members, trees.get(base, []), sites))
         return sorted(classes, key=lambda each: -len(each.members))
+
+    def is_due(self, prefixes: list[int]) -> bool:
+        """Whether it is a block's turn to be traced and sorted anew, so that no error lasts."""
+        turn = zlib.crc32(self._tracer.flows.address(prefixes[0])) + self._recall.round
+        return turn % constants.ROTATION == 0
 
     def _join(self, last_hops: list[Interface]) -> None:
         first: dict[int, Interface] = {}
