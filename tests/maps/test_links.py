@@ -114,9 +114,10 @@ def test_a_silence_in_the_place_of_a_known_router_is_doubted(tmp_path, times, lo
 
 def test_a_limit_learned_at_another_interface_puts_a_gap_in_doubt(tmp_path):
     sketch = traces(traces(Sketch(), *[[5, 2, 3]] * 4), *[[1, None, 3]] * 10, flow=1)
-    assert verdicts(sketch, tmp_path / "before")[1, 3, 1] is None
     sketch.add("identities", 2, 20)
     sketch.add("limits", 20, 0, 10.0, 0)
+    assert verdicts(sketch, tmp_path / "before")[1, 3, 1] is None
+    traces(sketch, [1, 20], flow=2)  # so that router may be in the gap
     assert verdicts(sketch, tmp_path / "after")[1, 3, 1] == "rate_limited"
 
 

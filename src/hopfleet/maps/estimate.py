@@ -22,6 +22,7 @@ from hopfleet.topology import rules
 
 WALKS, PAIRS_PER_WALK = 4, 1_250  # to find the share of paths without an unknown hop
 Z_95 = 1.96
+REROUTED = 0.5  # of the refuted paths, at most, are right for a route that changed after the sample
 
 # An address that so few flows met was found by luck, and stands for others that were not found:
 # for up to twice as many in the rounds that were audited.
@@ -94,7 +95,8 @@ def _whole_paths(index: ix.Index, vantage_count: int, pool: Executor) -> Interva
 
 def _path_accuracy(whole: Interval, claims: Claims, is_whole: Array) -> Interval:
     """The sample can refute only some claims, and now and then refutes a true one. The low end
-    supposes that the others are wrong as often. The high end excuses all that chance could."""
+    supposes that the others are wrong as often. The high end excuses all that chance and
+    changing routes could."""
     if not (count := int(is_whole.sum())):
         return _rounded(whole.value, 0, whole.high)
     counted = is_whole[claims.path]
@@ -106,7 +108,7 @@ def _path_accuracy(whole: Interval, claims: Claims, is_whole: Array) -> Interval
     return _rounded(
         whole.value * (1 - refuted.value),
         whole.low * (1 - refuted.high / power),
-        whole.high * (1 - max(refuted.low - by_chance, 0)),
+        whole.high * (1 - max(refuted.low - by_chance, 0) * (1 - REROUTED)),
     )
 
 

@@ -11,7 +11,7 @@ import pyarrow as pa
 
 from hopfleet.core.findings import Findings
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array
+from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
 from hopfleet.maps.compact import AddressBook, identities
 from hopfleet.maps.sightings import Habits, Sightings, link_key, link_of, merge
 from hopfleet.topology import rules
@@ -53,17 +53,14 @@ def judge(
     open_ = adjacent & ~proven & ~expired & (noted | ~scrambled)
     proven |= test(links.imply, open_, wavers | ~noted)
 
-    def is_preceded(chosen: Array) -> Array:
-        """Whether a router of these links answers in the gap, and may be what went unheard."""
-        least = np.full(len(book), gap.max(initial=0))
-        np.minimum.at(least, far[chosen], gap[chosen])
-        preceded: Array = least[far] < gap
-        return preceded
-
-    limited = is_preceded(
-        named & (proven | ~scrambled & ~expired) & _limited(habits, found, book)[near]
-    )
-    silent = seen.silences >= rules.silences_needed(is_preceded(named & proven))
+    # Where a router is known to answer in a gap, it may be the one that went unheard.
+    least_gap = np.full(len(book), gap.max(initial=0))
+    np.minimum.at(least_gap, far[named & proven], gap[named & proven])
+    identity = identities(found["identities"], book)
+    is_limited = _limited(habits, found["limits"], book, identity)[near]
+    plausible = named & (proven | ~scrambled & ~expired)
+    limited = _hide_routers(identity[near], far, gap, identity, plausible, plausible & is_limited)
+    silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
     silent |= noted & ~shortcut
 
     doubts = [
@@ -78,15 +75,30 @@ def judge(
     return ix.Links(near, far, gap, doubt.astype(np.uint8))
 
 
-def _limited(habits: Habits, found: Findings, book: AddressBook) -> Array:
+def _hide_routers(
+    near: Array, far: Array, gap: Array, identity: Array, known: Array, chosen: Array
+) -> Array:
+    """For each pair, whether a `chosen` one ends alike but starts at a router inside its gap. If
+    that is the gap's first hop, the router must be `known` to follow the pair's near one."""
+    inner = np.flatnonzero(chosen)
+    inner, outer = inner[far[inner].argsort()], np.flatnonzero(gap)
+    owners, rows = spans(*(far[inner].searchsorted(far[outer] + n) for n in (0, 1)))
+    inner, outer = inner[rows], outer[owners]
+    follows = distinct(ix.pair_key(near, identity[far])[known & (gap == 0)])
+    is_next = find(follows, ix.pair_key(near[outer], near[inner])) != NONE
+    hides = np.zeros(len(near), bool)
+    hides[outer[gap[inner] + 1 - is_next < gap[outer]]] = True
+    return hides
+
+
+def _limited(habits: Habits, limits: pa.Table, book: AddressBook, identity: Array) -> Array:
     """For each address, whether what may be its router has lost replies to a limit."""
-    identity = identities(found["identities"], book)
     lost, asked_again = (
         np.bincount(identity[each], minlength=len(book))
         for each in (habits.lost, habits.asked_again)
     )
     limited: Array = rules.is_limited(lost, asked_again)
-    learned = found["limits"].filter(found["limits"]["rate"].is_valid())
+    learned = limits.filter(limits["rate"].is_valid())
     limited[identity[book.ids(learned["address"])]] = True
     return limited[identity]
 

@@ -190,7 +190,8 @@ class Proving:
         if not sighting.silent_hops:
             return True
         gap, before = self._nearest.get(pair[1], (pair[2], None))
-        more = rules.silences_needed(suspect=gap < pair[2]) - 1
+        # A router in the gap may be found only later, and true silence costs no budget.
+        more = rules.silences_needed(suspect=True) - 1
         unheard: Footprint = [(before, 0.5), (None, 0.5)] if gap < pair[2] else [(None, 0.9)]
         for times in (1, more - 1):
             asked = [
