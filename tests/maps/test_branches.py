@@ -122,6 +122,15 @@ def test_a_branch_stays_open_if_other_trees_only_touch_the_spine(sketch, tmp_pat
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|4 50 8 9"
 
 
+def test_before_a_graft_a_branch_goes_on_as_in_the_base(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 3, 50, 6, 7, 8], [1, 2, 4, 51, 6, 7, 8])
+    measure(sketch, 2, [21, 4, 20, 6, 7, 9])  # another route, which follows the graft further
+    sketch.add("trees", 1, 0)
+    sketch.add("members", 1, 1)
+    sketch.onward(1, [7, 9])
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 2 3|4 50|51 6 7 9"
+
+
 def test_a_hop_is_silent_only_if_no_longest_flow_answers_there(sketch, tmp_path):
     measure(sketch, 0, [1, 2, None, 50, 6, None, 7], [1, 2, 4, 51, 6, None, 7])
     infer(sketch, 1, [11, 2, None, 50, 6, None, 7])

@@ -116,7 +116,7 @@ class _Growth:
             rows = rows[find(self._visited, keys[rows]) == NONE]
             self._visited = np.sort(np.append(self._visited, keys[rows]))
             arcs, lost = self.steps(nodes.take(rows))
-            guessed = _guess(self._index, self._spines, lost)
+            guessed = _guess(self._index, self._spines, lost, self._trees[lost.row])
             arcs = _together(arcs, guessed)
 
     def steps(self, nodes: _Moves, on_spine: bool = False) -> tuple[_Moves, _Moves]:
@@ -167,11 +167,11 @@ class _Growth:
         return owners[which], _Moves(ahead[which], forks.arc[rows])
 
 
-def _guess(index: ix.Index, spines: _Spines, nodes: _Moves) -> _Moves:
+def _guess(index: ix.Index, spines: _Spines, nodes: _Moves, trees: Array) -> _Moves:
     """The way on from nodes that the tree does not have, by other trees' ways to the spine.
 
-    Those part with this tree somewhere. So one arc must lead both furthest along the spine and to
-    the most of its nodes, or else the branch is left open.
+    Before a graft, the base's ways count. Others part with this tree somewhere, so one arc must
+    lead both furthest along the spine and to the most of its nodes, or the branch is left open.
     """
     owners, ahead = spines.ahead(nodes.row, WIDTH)
     which, rows = rows_at(index.leads.key, ix.pair_key(nodes.what[owners], spines.node[ahead]))
@@ -185,6 +185,13 @@ def _guess(index: ix.Index, spines: _Spines, nodes: _Moves) -> _Moves:
     # Any way may cross the spine once. It has joined if it stays for another node, or ends.
     is_last = furthest[best] == spines.stop[spines.path[furthest[best]]] - 1
     best = best[(votes[best] > 1) | is_last]
+
+    steps = index.steps
+    is_before = find(steps.key, ix.pair_key(trees, spines.node[nodes.row])) == NONE
+    bases = np.where(is_before, index.prefixes.base[trees], NONE)
+    known, rows = rows_at(steps.key, ix.pair_key(bases, nodes.what))
+    in_base = find(choices, ix.pair_key(known, steps.arc[rows]))
+    best = np.append(best[~np.isin(owner[best], known)], in_base[in_base != NONE])
     return _Moves(nodes.row[owner[best]], ix.low(choices[best]))
 
 
