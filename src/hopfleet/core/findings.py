@@ -91,6 +91,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     ),
     # Where a prefix's path ends, seen from one vantage. The last row of a prefix stands.
     "ends": _schema(prefix=_U32, ending=_U8, code=_U8, vantage=_U16, hop=_U8, last_hop=ADDRESS),
+    # Its route changed in mid-round, so results up to this `id` say nothing of its path.
+    "outdated": _schema(prefix=_U32, id=pa.int64()),
     # Confirmed adjacencies. `per_packet` marks those where one flow took several paths.
     "links": _schema(near=ADDRESS, far=ADDRESS, gap=_U8, per_packet=pa.bool_()),
     # `far` answered at `hop`. `near` is null at the vantage. The first row of a key stands.

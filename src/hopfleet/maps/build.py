@@ -104,7 +104,7 @@ def _index(
         vantages=pa.array([vantage.name for vantage in job.vantages], pa.string()),
         prefixes=prefix_column(prefixes.key),
     )
-    written = write_hops(out_dir, selection, book, labels, pool)
+    written = write_hops(out_dir, selection, book, labels, found["outdated"], pool)
     tally = add_up(selection, written, book)
     vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
     links = judge(tally.sightings, tally.habits, found, book, router)

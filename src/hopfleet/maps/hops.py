@@ -61,12 +61,15 @@ def write_hops(
     selection: Selection,
     book: AddressBook,
     labels: Labels,
+    outdated: pa.Table,
     pool: Executor,
 ) -> list[Future[_Part]]:
     folder, hops = map_dir / HOPS, selection.hops
     folder.mkdir(exist_ok=True)
+    since = np.full(len(labels.prefixes) + 1, NONE, np.int64)  # the last is for NO_PREFIX
+    np.maximum.at(since, to_numpy(outdated["prefix"]), to_numpy(outdated["id"]))
     return [
-        pool.submit(_write_part, folder / f"part-{n:05}.parquet", hops, rows, book, labels)
+        pool.submit(_write_part, folder / f"part-{n:05}.parquet", hops, rows, book, labels, since)
         for n, rows in enumerate(selection.parts)
     ]
 
@@ -166,9 +169,14 @@ def _write_part(
     rows: list[Array],
     book: AddressBook,
     labels: Labels,
+    since: Array,
 ) -> _Part:
     table, keys = hops.take(np.concatenate(rows)), ("prefix", "vantage", "hop_limit", "outcome")
     key = ix.reply_key(*(to_numpy(table[name]) for name in keys))
+    # A reply from before a route change still vouches for a last hop, but places no router.
+    is_old = to_numpy(table["id"]) <= since.take(to_numpy(table["prefix"]), mode="clip")
+    is_old &= key & 0xFF == Outcome.TIME_EXCEEDED
+    key[is_old] += Outcome.LATE - Outcome.TIME_EXCEEDED
     order = key.view(np.uint64).argsort()  # unsigned, so that NO_PREFIX sorts last
     key, table = key[order], table.take(order)
     prefix, vantage, _, outcome = (to_numpy(table[name]) for name in keys)

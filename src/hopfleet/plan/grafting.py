@@ -81,7 +81,7 @@ async def _enter(
 ) -> None:
     base, vantages = tail.base, tracer.graph.vantages
     assert base
-    for _ in range(constants.AIMED_TRIES):
+    for attempt in range(constants.AIMED_TRIES):
         tail.refresh()
         if door.node in tail.next:
             return
@@ -91,7 +91,7 @@ async def _enter(
                 return
         vantage, hop = tracer.random.choice(places)
         with suppress(Unsent):
-            flow = tracer.flow(tail, vantage)
+            flow = tracer.flow(tail, vantage, roam=attempt != 1)
             for link in await step_from(tracer, tail, flow, door.node, hop, "graft"):
                 border.observe(link)
 

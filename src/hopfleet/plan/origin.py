@@ -8,7 +8,7 @@ from itertools import cycle, islice
 
 from hopfleet.core.addresses import is_identity
 from hopfleet.core.findings import Ending
-from hopfleet.core.tasks import Future, Group
+from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.plan import constants
 from hopfleet.plan.census import Census, End
 from hopfleet.plan.graph import Interface, Node
@@ -44,6 +44,7 @@ class Origin:
         self._ends: dict[int, End] = {}
         self._unplaced: list[int] = []
         self._has_ends: Future[None] = Future()
+        self._rerouted: Task[bool] | None = None
         self._census = self._tracer.tasks.spawn(self._count())
 
     async def sort(self) -> None:
@@ -146,8 +147,21 @@ class Origin:
         else:
             await crew.spanning.span(tree, vantages)
         destination.learn_networks()
-        self.routes.append(Route(self._tracer, crew.spines, tree, len(self.prefixes), recall))
+        route = Route(self._tracer, crew.spines, tree, len(self.prefixes), recall, self._respan)
+        self.routes.append(route)
         return self.routes[-1]
+
+    async def _respan(self, tree: Tree) -> bool:
+        """If the route has changed, or its paths would be spliced from the old and the new."""
+        crew = self._crew
+        self._rerouted = self._rerouted or self._tracer.tasks.spawn(
+            crew.census.has_rerouted(self.prefixes)
+        )
+        if rerouted := await self._rerouted:
+            vantages = [vantage for [(vantage, _)] in tree.doors.values()]
+            tree.clear()
+            await crew.spanning.span(tree, list({*vantages, *crew.census.trusted()}))
+        return rerouted
 
     async def _split(self, route: Route) -> bool:
         """Look for members that are routed in another way, and make those a class of their own."""

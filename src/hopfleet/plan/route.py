@@ -30,13 +30,20 @@ class Site:
 class Route:
     """Starts to search `tree`, which has been spanned. It serves about `prefixes` of them.
 
-    `recall` fills a tail with what still holds of the last map's, from the given doors.
+    `recall` fills a tail with what still holds of the last map's, from the given doors. `respan`
+    spans a tree afresh if its route has changed meanwhile, and says whether it did.
     """
 
     def __init__(
-        self, tracer: Tracer, spines: Spines, tree: Tree, prefixes: int, recall: Recaller | None
+        self,
+        tracer: Tracer,
+        spines: Spines,
+        tree: Tree,
+        prefixes: int,
+        recall: Recaller | None,
+        respan: Callable[[Tree], Work[bool]],
     ) -> None:
-        self._recall = recall
+        self._recall, self._respan = recall, respan
         self.tree = tree
         self.members: list[int] = []
         self._tracer, self._spines = tracer, spines
@@ -74,16 +81,23 @@ class Route:
 
     async def _grow(self, prefixes: int) -> None:
         await self._explore(self.tree, prefixes)
+        if prefixes and await self._respan(self.tree):
+            self._border = Border(self.tree)
+            await self._explore(self.tree, prefixes)
         self._shown |= self._spines.write(self.tree)
         self._tracer.prober.note("members", self.tree.prefix, self.tree.prefix)
 
     async def _grow_tail(self, tail: Tree, prefixes: int) -> None:
+        border = self._border
         if self._recall and not tail.next:
-            await self._recall(tail, self._border.doors())
-        await graft(self._tracer, tail, self._border)
+            await self._recall(tail, border.doors())
+        await graft(self._tracer, tail, border)
         await self._explore(tail, prefixes)
         await self.own.written  # its search may have moved the doors
-        await graft(self._tracer, tail, self._border)
+        if border is not self._border:
+            tail.clear()
+            return await self._grow_tail(tail, prefixes)
+        await graft(self._tracer, tail, border)
         self._spines.write_tail(tail, self.tree, self._shown)
         self._tracer.prober.note("members", tail.prefix, tail.prefix)
 

@@ -74,6 +74,13 @@ class Tree:
         self._steps: dict[Arc, tuple[Link, Evidence]] = {}
         self._sightings: dict[Interface, list[Place]] = {}
 
+    def clear(self) -> None:
+        """Forget every step, as after a route change."""
+        for steps in self.next, self._before, self._steps, self._sightings, self.answered:
+            steps.clear()
+        self.doors, self.loose = {}, []
+        self.revisions += 1
+
     def add(self, link: Link, evidence: Evidence) -> bool:
         """Whether its arc is new to the tree."""
         if self._moves < len(self._graph.moves):

@@ -6,6 +6,7 @@ from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.probes import Outcome
 from hopfleet.core.tasks import Task
 from hopfleet.plan import constants
+from hopfleet.plan.census.trace import is_from_host
 from hopfleet.plan.forecast import Advice, Step
 from hopfleet.plan.graph import THE_TARGET, Between, Interface, Link
 from hopfleet.plan.probing import Flow
@@ -59,18 +60,26 @@ class Walk:
 
     async def _is_heard(self, leg: _Leg) -> bool:
         """Silence ends a path at a new place only if it lasts, and the router still answers."""
-        tree, hop = self._tree, leg.hop
-        if leg.far is not self._graph.end or hop is None or self._beyond <= hop + 1:
+        tree, hop, flow = self._tree, leg.hop, self._flow
+        if leg.far is not self._graph.end or hop is None or leg.near.node in tree.next:
             return True
-        if (tree.goal and leg.near.node is tree.goal.node) or leg.near.node in tree.next:
+        if tree.goal and leg.near.node is tree.goal.node:
             return True
+        is_last_hop = leg.near in tree.destination.last_hops
         is_before_goal = tree.goal is not None and leg.near.node in tree.goal.node.before
-        is_own = hop <= constants.OWN_HOPS and leg.near not in tree.destination.last_hops
-        if not hop or is_own or is_before_goal:
+        if not hop or is_before_goal or (hop <= constants.OWN_HOPS and not is_last_hop):
             return False
+        if self._beyond <= hop + 1:
+            # The route may have grown longer since, and a filter may pass one address only.
+            is_old = hop in flow.results and flow.results[self._beyond].id < flow.results[hop].id
+            is_refused = not is_from_host(flow.results[self._beyond])
+            if is_old and not is_last_hop:
+                footprint = [(leg.near.address if is_refused else None, 0.9)]
+                if await self._tracer.ask(flow, hop + 1, footprint, self._step):
+                    return False
+            return is_last_hop or not (is_refused and flow.target != self._tracer.flows.address(flow.prefix))
         await self._tracer.ask(self._flow, hop + len(leg.between) + 1, [(None, 0.9)], self._step)
-        footprint = [(leg.near.address, 0.9)]
-        return await self._tracer.ask(self._flow, hop, footprint, self._step) is not None
+        return await self._tracer.ask(flow, hop, [(leg.near.address, 0.9)], self._step) is not None
 
     def _read(self) -> None:
         results, target = self._flow.results, self._flow.target

@@ -3,17 +3,17 @@
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from random import Random
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
-from hopfleet.core.probes import MAX_FLOW, Outcome
+from hopfleet.core.probes import MAX_FLOW, Outcome, Result
 from hopfleet.core.tasks import Tasks, Turnstile
 from hopfleet.plan import constants
 from hopfleet.plan.census.trace import Trace, is_from_host
 from hopfleet.plan.census.vantages import Vantages
-from hopfleet.plan.probing import Flows, Footprint, Prober, Unsent
+from hopfleet.plan.probing import Flow, Flows, Footprint, Prober, Unsent
 
 
 class Unheard(Exception):
@@ -79,6 +79,7 @@ class Asker:
         self._block, self._rank = block, rank
         self._odds: defaultdict[Hashable, _Odds] = defaultdict(lambda: _Odds(context.prober.tasks))
         self._least_wait_s = 0.0
+        self.first: tuple[Flow, Result] | None = None  # the farthest router of its first answers
 
     def new_trace(self, prefix: int, *, roam: bool = False) -> Trace:
         flow = self.context.flows.draw(self.vantage, prefix, self._rank, roam=roam)
@@ -118,6 +119,19 @@ class Asker:
         asks = [(hop, footprint, kind, None) for hop, footprint in footprints]
         await self._send(trace, asks, wait_s, None)
 
+    async def find_change(self) -> Result | None:
+        """Ask for its first answer again. The new result, if the route has changed since."""
+        if self.first is None:
+            return None
+        flow, old = self.first
+        trace, hop = Trace(flow), old.hop_limit
+        for _ in range(constants.FEW_TRIES):
+            await self.ask_of(trace, [(hop, [(old.responder, 1.0)])], "repeat", constants.REFILL_S)
+            if flow.results[hop].responder:
+                break
+        new = flow.results[hop]
+        return None if new.responder == old.responder else new
+
     async def pause(self) -> None:
         """Before a retry: long enough for a token, and not in step with others."""
         await self.context.prober.sleep(constants.REFILL_S * (0.5 + self.context.random.random()))
@@ -151,5 +165,7 @@ class Asker:
             trace.take(result)
             if odds:
                 odds.count(spender and router(spender), guess and router(guess))
+        if self.first is None and trace.top:
+            self.first = replace(flow, results={}), flow.results[trace.top]
         if not (is_answered or await vantages.was_hearing(flow, since)):
             raise Unheard

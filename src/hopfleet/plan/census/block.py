@@ -54,6 +54,17 @@ class Block:
         await self._review()
         await self._twins.finish()
 
+    async def has_rerouted(self) -> bool:
+        """Whether the block's earliest answers no longer hold. Then all so far are outdated."""
+        for asker in self._views.askers()[:1]:
+            with suppress(Unsent, Unheard):
+                if change := await asker.find_change():
+                    asker.first = None
+                    for prefix in self._prefixes:
+                        self._prober.note("outdated", prefix, change.id)
+                    return True
+        return False
+
     async def _survey_all(self, prefixes: list[int]) -> None:
         width = min(len(prefixes), constants.WIDEST_WINDOW)
         await self._prober.tasks.each(prefixes, self._survey, width)

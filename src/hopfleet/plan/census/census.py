@@ -33,6 +33,7 @@ class Census:
         self.vantages = Vantages(prober, len(job.vantages), random)
         self._context = Context(prober, job, flows, random, self.vantages)
         self._hint = _last_ends(Map(previous), job) if previous else lambda _: None
+        self._blocks: dict[int, Block] = {}  # by first prefix
         self._saved: dict[int, End] = {}
         if "ends" in saved:
             columns = (saved["ends"][name].to_pylist() for name in ("prefix", *End._fields))
@@ -53,7 +54,13 @@ class Census:
     async def run(self, prefixes: list[int], rank: int, on_end: Callable[[int, End], None]) -> None:
         """Find one block's ends. `on_end` hears of each at once, and again if it is revised."""
         saved = {prefix: self._saved.pop(prefix) for prefix in prefixes if prefix in self._saved}
-        await Block(self._context, prefixes, rank, self._hint, on_end).run(saved)
+        block = self._blocks[prefixes[0]] = Block(self._context, prefixes, rank, self._hint, on_end)
+        await block.run(saved)
+
+    async def has_rerouted(self, prefixes: list[int]) -> bool:
+        """Whether a block's route has changed since its census began. Each block is asked once."""
+        block = self._blocks.pop(prefixes[0], None)
+        return block is not None and await block.has_rerouted()
 
 
 def _last_ends(last: Map, job: Job) -> Callable[[int], End | None]:

@@ -18,6 +18,9 @@ class Views:
         self._views: dict[int, View] = {}  # the best first
         self._compared: dict[tuple[int, int], Trace] = {}  # by vantage and prefix
 
+    def askers(self) -> list[Asker]:
+        return [view.asker for view in self._views.values() if view.asker.first]
+
     def discard(self, trace: Trace) -> None:
         self._compared.pop((trace.flow.vantage, trace.flow.prefix), None)
 

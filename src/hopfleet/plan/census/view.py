@@ -209,6 +209,9 @@ class View:
         """
         top, record = trace.top, self._record_at_top(trace)
         missing = constants.FICKLE_MISSES if self._is_fickle else min(self._context.loss, 0.5)
+        missing = max(
+            missing, min(record.recoveries / (record.passes + 2), constants.FICKLE_MISSES)
+        )
         odds = record.passes / (record.ends + 0.5) or 1.0
         tries = math.log(constants.FALSE_END_RISK / odds) / math.log(missing)
         if not record.passes:
