@@ -252,6 +252,8 @@ class View:
         """Whether the end still holds. If not, the trace goes on, or is void if it loops."""
         top, record, hops = trace.top, self._record_at_top(trace), self._silent_hops(trace)
         trace.asked_at = self._prober.now
+        if not hops:
+            return True
         if trace.turn:
             await self.asker.ask(trace, hops, "loop")
             if trace.routers.keys().isdisjoint(hops):
