@@ -25,8 +25,9 @@ def right_answer(result, also):
     nothing_false(result, also)
     score = result.score
     assert score.targets.last_hops.share == score.links.recall.share == 1
-    assert score.paths.branch_recall.share == 1 or result.run.counters.failed_links
-    assert score.paths.accuracy.share == 1 or result.run.network.blinding.any()
+    is_blinded = result.run.network.blinding.any()  # that vantage's paths are unknown
+    assert score.paths.branch_recall.share == 1 or result.run.counters.failed_links or is_blinded
+    assert score.paths.accuracy.share == 1 or is_blinded
     also(result)
 
 

@@ -13,7 +13,7 @@ VAIN_TURNS = 3  # without any answer, after which another flow must try
 
 # The census
 
-FIRST_GUESS = 18  # hops, before any path is known: a little more than most are long
+FIRST_GUESS = 17  # hops, before any path is known: a little more than most are long
 START_QUANTILE = 0.95  # of a block's path lengths; probes past the end cost no budget
 HOPS_AT_ONCE = 3  # on the way down, where time matters more than probes
 LARGE_BLOCK = 64  # prefixes, enough to hide the waits of some behind others
@@ -23,7 +23,9 @@ RECHECK_GROWTH = 8  # what holds for a last hop is checked again at this many ti
 FALSE_END_RISK = 1e-4  # a tenth of the share of last hops that may be wrong
 SLIGHT_LOSS = 0.003  # above it, every silent end is asked about once more when its block is quiet
 FEW_TRIES, MOST_TRIES = 3, 16  # where one lost reply would mislead, and where most may be lost
-FICKLE_MISSES = 0.6  # of probes past a router, where one flow has paths of several lengths
+# Of probes past a router where one flow has paths of several lengths, and where that router itself
+# answers only some probes, as at the end of a rare long branch.
+FICKLE_MISSES, PATCHY_MISSES = 0.6, 0.9
 DISCOVERY_S = 3.6  # Address Unreachable waits 3 s for neighbour discovery (RFC 4861)
 LATE_SHARE = 0.1  # of probes into a prefix that seem unanswered draw one
 REFILL_S = 1.0  # the tightest common limit gains a token in this time

@@ -41,7 +41,7 @@ class Survey:
         previous: Path | None,
     ) -> None:
         self._tracer = tracer = Tracer(prober, job, random)
-        self.census = Census(prober, job, tracer.flows, random, saved, previous)
+        self.census = Census(prober, job, tracer.flows, random, saved, previous, tracer.vantages)
         placed = _placed(saved)
         spanning, renewal = Spanning(tracer), None
         if previous and len((last := Map(previous)).index.taken.key):  # older maps lack them

@@ -7,6 +7,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Result
 from hopfleet.plan import constants
+from hopfleet.plan.census.vantages import Vantages
 from hopfleet.plan.forecast import Forecast
 from hopfleet.plan.graph import Graph, Interface, Link, Node
 from hopfleet.plan.probing import Flow, Flows, Footprint, Prober, Unsent
@@ -19,6 +20,7 @@ class Tracer:
     def __init__(self, prober: Prober, job: Job, random: Random) -> None:
         self.prober, self.tasks, self.random = prober, prober.tasks, random
         self.flows = Flows(job, random)
+        self.vantages = Vantages(prober, len(job.vantages), random)
         self.proving = Proving(prober)
         self.graph = Graph(len(job.vantages), job.inventory)
         self.stretches = Stretches(self.graph.end.node)
@@ -33,11 +35,24 @@ class Tracer:
         return self.flows.draw(vantage, tree.prefix, tree.destination.rank, roam=roam)
 
     async def ask(self, flow: Flow, hop: int, footprint: Footprint, step: str) -> Interface | None:
-        """The router that answers at a hop, if its address names it. Raises Unsent."""
-        result = await self.prober.probe(flow, hop, footprint, (step, flow.prefix))
-        if result is None:
-            raise Unsent
-        if (address := router_of(result)) and not result.quoted_hop_limit:
+        """The router that answers at a hop, if its address names it. Waits out an outage.
+
+        Raises Unsent, also if the vantage stays cut off.
+        """
+        prober, vantages = self.prober, self.vantages
+        for retries in reversed(range(constants.TRIES)):
+            since = prober.now
+            if (result := await prober.probe(flow, hop, footprint, (step, flow.prefix))) is None:
+                raise Unsent
+            if result.responder:
+                vantages.heard(flow.vantage)
+                break
+            if await vantages.was_hearing(flow, since):
+                return None
+            if not (retries and await vantages.recovers(flow)):
+                raise Unsent
+            flow.results = {at: each for at, each in flow.results.items() if each.responder}
+        if result and (address := router_of(result)) and not result.quoted_hop_limit:
             await self._place(flow, hop, address)
         return self.hear(flow, result)
 

@@ -77,7 +77,9 @@ class Walk:
                 footprint = [(leg.near.address if is_refused else None, 0.9)]
                 if await self._tracer.ask(flow, hop + 1, footprint, self._step):
                     return False
-            return is_last_hop or not (is_refused and flow.target != self._tracer.flows.address(flow.prefix))
+            return is_last_hop or not (
+                is_refused and flow.target != self._tracer.flows.address(flow.prefix)
+            )
         await self._tracer.ask(self._flow, hop + len(leg.between) + 1, [(None, 0.9)], self._step)
         return await self._tracer.ask(flow, hop, [(leg.near.address, 0.9)], self._step) is not None
 

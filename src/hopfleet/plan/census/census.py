@@ -29,8 +29,9 @@ class Census:
         random: Random,
         saved: Findings,
         previous: Path | None,
+        vantages: Vantages | None = None,
     ) -> None:
-        self.vantages = Vantages(prober, len(job.vantages), random)
+        self.vantages = vantages or Vantages(prober, len(job.vantages), random)
         self._context = Context(prober, job, flows, random, self.vantages)
         self._hint = _last_ends(Map(previous), job) if previous else lambda _: None
         self._blocks: dict[int, Block] = {}  # by first prefix

@@ -32,14 +32,14 @@ class Loops:
                 trace.routers, trace.turn = walked.routers | routers, turn
                 trace.flow.results |= walked.flow.results
                 return
+        turn = await self._first_turn(trace, top, period)
         # A longer route, branches of two lengths or a shared address repeat too, but not for long.
-        far = top + period * -(-constants.LONG_LOOK // period)
+        far = top + period * max(-((top - turn[0] - constants.LONG_LOOK) // period), 0)
         if (
             far > constants.LONGEST_PATH
             or await self._router(trace, far, routers[top]) == routers[top]
         ):
-            trace.turn = await self._first_turn(trace, top, period)
-            self._walked[members] = trace.turn, trace
+            trace.turn, self._walked[members] = turn, (turn, trace)
 
     async def _first_turn(self, trace: Trace, top: int, period: int) -> range:
         routers, entry = trace.routers, top - period

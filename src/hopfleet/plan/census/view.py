@@ -32,6 +32,7 @@ class Record:
     recoveries: int = 0  # paths that went on, after a probe had found nothing there
     rested_at: float = -math.inf  # when the router that answered the last has a token again
     recovering: float = 0.0  # of the latest retries
+    is_patchy: bool = False  # it answered a probe, and then not the same one
     has_host: bool = False  # a destination's own quote has put it right behind
     verdict: Task[bool] | None = None  # on whether other vantages see no further
 
@@ -181,6 +182,7 @@ class View:
             if responder := trace.flow.results[top].responder:
                 context.repeats += 1
                 context.lost += tries > 0
+                self._record_at_top(trace).is_patchy |= tries > 0
                 self._is_fickle |= responder != address
                 return
             await self.asker.pause()
@@ -191,7 +193,10 @@ class View:
             tries = trace.misses.get(hops[0], 0)
             if tries > 1:
                 await self.asker.pause()
-            await self._ask_past(trace, hops * (max(tries, 1) if self._is_fickle else 1))
+            # Branches are drawn anew for each probe, while a drained bucket needs time.
+            is_random = self._is_fickle or self._record_at_top(trace).is_patchy
+            copies = min(max(tries, 1), constants.MOST_TRIES) if is_random else 1
+            await self._ask_past(trace, hops * copies)
 
     def _horizon(self, trace: Trace) -> int:
         """The last hop at which a router may be."""
@@ -213,10 +218,13 @@ class View:
             missing, min(record.recoveries / (record.passes + 2), constants.FICKLE_MISSES)
         )
         odds = record.passes / (record.ends + 0.5) or 1.0
+        missing = (
+            constants.PATCHY_MISSES if record.is_patchy and not record.is_strained else missing
+        )
         tries = math.log(constants.FALSE_END_RISK / odds) / math.log(missing)
         if not record.passes:
             tries /= record.ends + 1
-        tries = max(least, min(tries, constants.MOST_TRIES))
+        tries = max(least, tries if record.is_patchy else min(tries, constants.MOST_TRIES))
         wanted = dict.fromkeys(range(1, look + 1), 1.0) | {1: tries}
         for further, _ in record.onward:
             wanted[further] = tries
@@ -246,6 +254,8 @@ class View:
         top, onward = trace.top, self._record_at_top(trace).onward
         look = min(constants.SHORT_LOOK, max(self._lengths, default=0) - top)
         further = {1, look, *(further for further, _ in onward)}
+        if look > 0 and not trace.asked_at:
+            further.add(constants.SHORT_LOOK + 1)
         return [top + n for n in sorted(further) if 0 < n <= self._horizon(trace) - top]
 
     async def ask_again(self, trace: Trace) -> bool:
