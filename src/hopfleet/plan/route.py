@@ -41,7 +41,7 @@ class Route:
         tree: Tree,
         prefixes: int,
         recall: Recaller | None,
-        respan: Callable[[Tree], Work[bool]],
+        respan: Callable[[Tree], Work[bool]] | None = None,
     ) -> None:
         self._recall, self._respan = recall, respan
         self.tree = tree
@@ -81,7 +81,7 @@ class Route:
 
     async def _grow(self, prefixes: int) -> None:
         await self._explore(self.tree, prefixes)
-        if prefixes and await self._respan(self.tree):
+        if prefixes and self._respan and await self._respan(self.tree):
             self._border = Border(self.tree)
             await self._explore(self.tree, prefixes)
         self._shown |= self._spines.write(self.tree)
