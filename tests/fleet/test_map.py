@@ -65,6 +65,7 @@ def test_a_live_trace_fails_if_its_vantage_cannot_probe(site):
         probing(site, api)
         trace = "trace", addresses.text(site.network.target(0)), "--state=state"
         assert "deaf hears no replies" in site.run(*trace, "--vantage=deaf", status=2)
+        site.eventually(lambda: [a.name for a in Client(api).status().agents if a.deaf] == ["deaf"])
         psutil.Process(site.pid_of("v000")).suspend()
         assert "the agent of v000 is down" in site.run(*trace, "--vantage=v000", status=2)
 

@@ -11,14 +11,13 @@ from hopfleet.plan.probing import Unsent
 from hopfleet.plan.stepping import step_from
 from hopfleet.plan.tracer import Tracer
 from hopfleet.plan.tree import Place, Tree
+from hopfleet.topology.rules import flows_needed
 
 
 @cache
 def stopping_point(known: int) -> int:
-    """The flows after which one more of equally likely links would have shown, but for the chance
-    MISS (Veitch et al., "Failure control in multipath route tracing", 2009)."""
-    known = max(known, 1)
-    return math.ceil(math.log(constants.MISS / (known + 1)) / math.log(known / (known + 1)))
+    """The flows after which one more of equally likely links would have shown."""
+    return flows_needed(max(known, 1), constants.MISS)
 
 
 @dataclass(slots=True, eq=False)

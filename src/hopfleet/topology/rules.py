@@ -82,7 +82,7 @@ def is_limited(lost: Value, asked_again: Value) -> Value:
     return lost > np.maximum(1, LIMITED_SHARE * asked_again)
 
 
-def flows_needed(branches: int) -> int:
+def flows_needed(branches: int, miss: float = MISSED_BRANCH) -> int:
     """To have met one more branch than these, if there were one and all were equally likely.
     This is the stopping rule of the multipath detection algorithm (Veitch et al., 2009)."""
-    return math.ceil(math.log(MISSED_BRANCH / (branches + 1)) / math.log(branches / (branches + 1)))
+    return math.ceil(math.log(miss / (branches + 1)) / math.log(branches / (branches + 1)))
