@@ -29,7 +29,7 @@ class Origin:
 
     def tree(self, prefix, way):
         tree = self.graph.tree(f"v {way} $")
-        tree.prefix, tree.outside = prefix, {self.graph[n].node for n in ["v", *way.split()[:-2]]}
+        tree.prefix, tree.outside = prefix, {self.graph[n].node for n in ["v", *way.split()[:-3]]}
         return tree
 
     def strangers(self, tree):
@@ -55,7 +55,7 @@ def test_a_balancers_unseen_branch_makes_no_stranger():
 
 def divider(origin):
     divider = Divider(origin.tracer, origin.tree(0, USUAL), origin.tree(2, ENGINEERED))
-    origin.prober.run(divider.calibrate(8))
+    origin.prober.run(divider.calibrate(48))
     return divider
 
 

@@ -83,7 +83,7 @@ class Forecast:
         own, least, trees = tree.next, constants.LEAST_WEIGHT, self.trees + 1
         doubt = 0.0
         for node, step in layers.get(hop, {}).items():
-            if (scale := step.weight) < 4 * least:
+            if (scale := step.weight) < 4 * least or node is self._end:
                 continue
             if arcs := tree.onward(node):
                 chances = dict.fromkeys(arcs, 1 / len(arcs))

@@ -26,6 +26,7 @@ class Border:
         tail = 2  # arcs: into the last hop, and from there to the end
         if 2 * sum(owns(spine[0].links[0].far) for spine in spines) > len(spines):
             own, tail = [], constants.USUAL_TAIL  # the addresses say nothing
+            tree.destination.networks.clear()
         own += [arc for spine in spines for arc in spine[-tail:]]
         self._inner = {arc.links[0].near for arc in own}
         self.doors()
