@@ -16,6 +16,8 @@ from hopfleet.plan.census.trace import End, Trace
 from hopfleet.plan.census.view import View
 from hopfleet.plan.probing import Unsent
 
+_TWINS_AT = {constants.RECHECK_GROWTH**power for power in (1, 2, 3)}  # prefixes behind an address
+
 
 class Block:
     def __init__(
@@ -181,6 +183,3 @@ class Block:
         if self._announced.get(prefix) != end:
             self._announced[prefix] = end
             self._on_end(prefix, end)
-
-
-_TWINS_AT = {constants.RECHECK_GROWTH**power for power in (1, 2, 3)}  # prefixes behind an address

@@ -7,39 +7,17 @@ answers. Silence past that router must then hold up, for as many probes as its r
 import math
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass, field
 from itertools import pairwise
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
-from hopfleet.core.tasks import Task, Turnstile
+from hopfleet.core.tasks import Turnstile
 from hopfleet.plan import constants
 from hopfleet.plan.census.asker import Asker, Unheard
 from hopfleet.plan.census.loops import Loops, last_of_loop
+from hopfleet.plan.census.records import Record
 from hopfleet.plan.census.trace import End, Trace, distance
 from hopfleet.plan.probing import Footprint
-
-
-@dataclass(slots=True)
-class Record:
-    """What paths have done after one router."""
-
-    ends: int = 0
-    passes: int = 0
-    onward: Counter[tuple[int, Address]] = field(default_factory=Counter)  # by hops further
-    look_at: int = 0  # the count of ends at which a long look past it is due again; 0 before one
-    first_looks: Turnstile | None = None
-    recoveries: int = 0  # paths that went on, after a probe had found nothing there
-    rested_at: float = -math.inf  # when the router that answered the last has a token again
-    recovering: float = 0.0  # of the latest retries
-    is_patchy: bool = False  # it answered a probe, and then not the same one
-    has_host: bool = False  # a destination's own quote has put it right behind
-    verdict: Task[bool] | None = None  # on whether other vantages see no further
-
-    @property
-    def is_strained(self) -> bool:
-        """Whether a router after it drops too many replies for silence to mean much."""
-        return self.recoveries > 1 + self.passes / 10
 
 
 class View:
@@ -51,6 +29,7 @@ class View:
         self._context, self._prober = asker.context, asker.context.prober
         self._is_large = size > constants.LARGE_BLOCK
         self._is_fickle = False  # one flow has taken two paths
+        self._is_patchy = False  # some router is on a branch that few probes take
         self._lengths: Counter[int] = Counter()
         self._records: dict[Address | int, Record] = {}
         self._loops = Loops(asker)
@@ -126,13 +105,13 @@ class View:
             self._is_fickle |= trace.has_two_lengths
             is_spared = as_before and self._context.random.random() > 1 / constants.RECHECK_GROWTH
             if not record.look_at and (is_spared or (trace.is_at_host() and not record.passes)):
-                self._trust(record)
+                record.trust()
             if not record.look_at:
                 await self._look_first(trace, record)
             await self._insist(trace, top, 1, 1 if as_before else constants.SHORT_LOOK)
             is_due = record.ends >= record.look_at and not (trace.arrival or as_before)
             if is_due and trace.top == top and trace.is_open():
-                self._trust(record)
+                record.trust()
                 await self._look_far(trace)
             if trace.top == top:
                 break
@@ -142,9 +121,6 @@ class View:
 
     def _record_at_top(self, trace: Trace) -> Record:
         return self.record(trace, trace.routers[trace.top], trace.top)
-
-    def _trust(self, record: Record) -> None:
-        record.look_at = constants.RECHECK_GROWTH * (record.ends + 1)
 
     async def _look_first(self, trace: Trace, record: Record) -> None:
         """No path is known to end at this router. One trace at a time finds out, so that a
@@ -163,7 +139,7 @@ class View:
                 await self._repeat(trace)
             await self._insist(trace, top, constants.FEW_TRIES, 1)
             if trace.top == top and trace.is_open():
-                self._trust(record)
+                record.trust()
         finally:
             gate.width = 1 if record.is_strained and not record.look_at else gate.width + 1
             gate.leave()
@@ -183,6 +159,7 @@ class View:
                 context.repeats += 1
                 context.lost += tries > 0
                 self._record_at_top(trace).is_patchy |= tries > 0
+                self._is_patchy |= tries > 1
                 self._is_fickle |= responder != address
                 return
             await self.asker.pause()
@@ -194,7 +171,7 @@ class View:
             if tries > 1:
                 await self.asker.pause()
             # Branches are drawn anew for each probe, while a drained bucket needs time.
-            is_random = self._is_fickle or self._record_at_top(trace).is_patchy
+            is_random = self._is_fickle or self._is_on_rare_branch(self._record_at_top(trace))
             copies = min(max(tries, 1), constants.MOST_TRIES) if is_random else 1
             await self._ask_past(trace, hops * copies)
 
@@ -205,26 +182,19 @@ class View:
         is_doubtful = self._is_fickle or self._record_at_top(trace).passes > 0
         return max(distance(trace.arrival) - 1, trace.top + is_doubtful)
 
-    def _wanted(self, trace: Trace, least: int, look: int) -> list[int]:
-        """The hops past the top whose silence is not yet convincing.
+    def _is_on_rare_branch(self, record: Record) -> bool:
+        """Or so it may be: a router with a tight limit looks the same."""
+        is_suspect = record.is_patchy or (self._is_patchy and record.passes > record.ends)
+        return is_suspect and (self._is_patchy or not record.is_strained)
 
-        The odds that the path goes on are those of the router's other paths. Each silence
-        multiplies them by the share of probes that find nothing where a path does go on.
-        While none has gone on, all their silences count together.
-        """
+    def _wanted(self, trace: Trace, least: int, look: int) -> list[int]:
+        """The hops past the top whose silence is not yet convincing."""
         top, record = trace.top, self._record_at_top(trace)
-        missing = constants.FICKLE_MISSES if self._is_fickle else min(self._context.loss, 0.5)
-        missing = max(
-            missing, min(record.recoveries / (record.passes + 2), constants.FICKLE_MISSES)
-        )
-        odds = record.passes / (record.ends + 0.5) or 1.0
-        missing = (
-            constants.PATCHY_MISSES if record.is_patchy and not record.is_strained else missing
-        )
-        tries = math.log(constants.FALSE_END_RISK / odds) / math.log(missing)
-        if not record.passes:
-            tries /= record.ends + 1
-        tries = max(least, tries if record.is_patchy else min(tries, constants.MOST_TRIES))
+        if self._is_on_rare_branch(record):
+            tries = max(least, record.tries(constants.PATCHY_MISSES))
+        else:
+            missing = constants.FICKLE_MISSES if self._is_fickle else min(self._context.loss, 0.5)
+            tries = max(least, min(record.tries(missing), constants.MOST_TRIES))
         wanted = dict.fromkeys(range(1, look + 1), 1.0) | {1: tries}
         for further, _ in record.onward:
             wanted[further] = tries
@@ -285,31 +255,23 @@ class View:
         if not (missed or record.onward or wait_s):
             kind = "past", bool(trace.misses), record.ends > 0
             return await self.asker.ask(trace, hops, kind, (address, top))
-        passing = (record.passes + 0.5) / (record.passes + record.ends + 1)
-        if missed:  # twice what retries find, so that their pace falls until none is dropped
-            trace.asked_at, passing = (
-                self._prober.now,
-                min(2 * record.recovering + passing / 4, 1.0),
-            )
+        passing = record.passing(is_retry=bool(missed))
         # Late errors come together or not at all, so each of several probes is charged for all.
-        late = min(len(hops) * constants.LATE_SHARE, 1.0)
-        own = (
-            address,
-            0.0 if trace.arrival or trace.awaited > top or top <= constants.OWN_HOPS else late,
-        )
-        footprints: list[tuple[int, Footprint]] = []
-        for hop in hops:
-            fars = [(far, n) for (further, far), n in record.onward.items() if further == hop - top]
-            onward = [(far, passing * n / record.passes) for far, n in fars]
-            footprints.append((hop, [own, *onward, (None, 1 - passing)]))
-        await self.asker.ask_of(trace, footprints, "again" if missed else "onward", wait_s)
-        if missed:
-            refused = trace.refusal is not None and distance(trace.refusal) > top
-            recovered = refused or not missed.isdisjoint(trace.routers)
-            record.recovering += (recovered - record.recovering) / constants.RECHECK_GROWTH
-            if recovered:
-                record.recoveries += 1
-                record.rested_at = self._rested_at[top] = self._prober.now + constants.REFILL_S
+        may_be_late = not trace.arrival and top >= trace.awaited and top > constants.OWN_HOPS
+        own = address, min(len(hops) * constants.LATE_SHARE, 1.0) * may_be_late
+        footprints: list[tuple[int, Footprint]] = [
+            (hop, [own, *record.successors(hop - top, passing), (None, 1 - passing)])
+            for hop in hops
+        ]
+        if not missed:
+            return await self.asker.ask_of(trace, footprints, "onward", wait_s)
+        trace.asked_at = self._prober.now
+        await self.asker.ask_of(trace, footprints, "again", wait_s)
+        refused = trace.refusal is not None and distance(trace.refusal) > top
+        recovered = refused or not missed.isdisjoint(trace.routers)
+        record.count_retry(self._prober.now, recovered=recovered)
+        if recovered:
+            self._rested_at[top] = record.rested_at
 
     def _learn(self, trace: Trace) -> None:
         self._is_fickle |= trace.has_two_lengths
@@ -320,7 +282,7 @@ class View:
         record.ends += 1
         record.has_host |= trace.is_at_host() and trace.is_quoted()
         if trace.refusal and not record.look_at:
-            self._trust(record)
+            record.trust()
         hops = trace.routers | {end.hop: end.last_hop}
         for (hop, near), (far_hop, far) in pairwise(sorted(hops.items())):
             if far_hop <= end.hop and near != far:
