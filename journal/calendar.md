@@ -1,0 +1,64 @@
+# One calendar for each router
+
+## The problem
+
+Each shard paced itself by a fraction of every router's budget. The fractions added up to as much as 1.46, their slots collided, and shards
+were capped at 12. Hot routers got 30 replies a second of the 50 allowed, and hubs of real operators' graphs were overrun in 4 of 6 rounds.
+[Charging](charging.md), [bursts](bursts.md) and [hosts](hosts.md) tell of that ledger, whose last commit is 25b069d.
+
+## A service, or an owner for each router
+
+`python -m bench.booking`: 1,000 agents, 20 shards, 12,000 chains of probes, footprints of 1 to 8 routers, 30 routers saturated. Virtual time, one
+run each, 25 ms between processes. The takeover lasts 4.5 s of a 15 s phase.
+
+| design | probes a second | at a hot router | wait where all routers are cool: median, 99% | with a takeover: probes a second |
+|---|--:|--:|--:|--:|
+| **one booking service** | 23,200 | 47.3 | 60 ms, 108 ms | 11,000 |
+| owners lease runs of slots; shards take turns at cool routers | 20,900 | 42.5 | 100 ms, 500 ms | 19,400 |
+
+At 0.5 ms between processes the service's waits are 20 and 29 ms, and the owners' are unchanged. Owners win only under failover. Their figures flatter them:
+they have no pools, and a probe with a hot router is spared its turn at the cool ones. Most of what keeps routers safe turned out to be fleet-wide
+statistics, which a service has for nothing. It lives in the keeper, which has the identities. The price is that a keeper's takeover stops all probing.
+
+## The loop
+
+Leads differ between agents, and slots name arrivals, so bookings come out of order. A "free at" time would waste the gaps. Each account therefore has a list of taken spans.
+
+| step, at 48,000 synthetic probes a second over 100,000 routers | µs a probe, on a loaded machine |
+|---|--:|
+| C loop, pools' learning in Python | 15 to 28 |
+| inline `fmax` and `floor`; fewer calls into Python | 16 to 19 |
+| booked claims kept for their answers, in place of a second look-up | 15 to 21 |
+
+The last two are within the noise. Dictionary look-ups that miss the cache were the largest part. `bench.booking`, with 20,000 routers, takes 8 to 14 µs.
+
+## What the rounds taught
+
+All from the simulator. As before we counted how far buckets were drawn down and the peak second, since overruns are too rare to tune on. The planner changed
+between rows, and the seeds were tuned on.
+
+| seen | cause | cure, and its gain |
+|---|---|---|
+| 25 probes a second for the first 30 s | Wide pools named the first few routers, and every probe queued there | A wide pool is charged only the doubt that narrower ones leave. Full traces of `small`: 73 s to 41 |
+| 3 of 6 `small` rounds overran; 44 probes in 0.33 s, each booked at 35% | Flows of one vantage, prefix and hop go alike; parallel links are proved before anything ties them | Bunches at 30 a second; interfaces that answer in each other's place share a timeline. Together: none of 8, with twice the first allowance |
+| 141 a second at a drawn hub whose 40 interfaces share no neighbour | Nothing tells it from 40 routers | A timeline for each hop limit, in place of a ramp for the fleet: peak 44, and 49 s in place of 17 |
+| 162 a second at an operator's hub in 22 pieces | It answers from its egress | New egresses of one /48 share a timeline. That seed then had no overrun |
+| Peaks of 71 to 100 on `operators` | Small chances are too low in waves | A chance p costs p^0.75 slots: peaks of 63 to 72 on five seeds, at no cost in time that showed |
+| A listed router of 20 a second overrun when first met | Replies in flight counted as foreseen once a pool had learned of their router | A claim remembers where it was booked; new pools go slower if the inventory has a tight router |
+| A census at half speed | Suspected siblings chained into families of 14 to 43 routers, at one young router's rate | Suspicion ends after 40 replies, and a family has the full rate |
+
+## What failed
+
+- **A smaller reserve.** 12 a second in place of 20 made five `operators` rounds 28% longer, with the same peaks.
+- **Estimating a tight router's rate from its replies.** A burst of 6 looks like 6 a second, and the verdict comes before there is a history. Second rounds
+  dropped up to 23%. The ladder of common limits needs no estimate, and gave 0 of 324 at 10 a second.
+- **Waiting for twins alone.** A repeat queues behind the backlog, so a limit was doubled twice before its misses showed. Sure probes' silence now counts a little.
+  Counted for any `like`, it put a limit on a healthy last hop, since a census was sure of probes past the end.
+- **Believing every miss.** Routers beside a per-packet balancer went down to 1 a second, and a round took 848 s. They are now excused.
+- **Naming a listed router of burst 1 in wide pools.** Any chance there costs a whole slot: a drawn round took 445 s. Named only by vantage and hop, 87 s.
+
+## What is left
+
+- A listed router of burst 1 on no path takes a drawn round from 16 s to 31. Without scouting it took 16, and the same router on every path saw 4 probes in a second.
+- Routers that limit Unreachables alone still drop many: a probe past the end that draws nothing is seldom repeated, so few misses show.
+- The keeper is one core. At 12 µs a probe it is full near 65,000 probes a second, since resolving identities takes a fifth of it.
