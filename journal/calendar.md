@@ -45,7 +45,7 @@ between rows, and the seeds were tuned on.
 | 162 a second at an operator's hub in 22 pieces | It answers from its egress | New egresses of one /48 share a timeline. That seed then had no overrun |
 | Peaks of 71 to 100 on `operators` | Small chances are too low in waves | A chance p costs p^0.75 slots: peaks of 63 to 72 on five seeds, at no cost in time that showed |
 | A listed router of 20 a second overrun when first met | Replies in flight counted as foreseen once a pool had learned of their router | A claim remembers where it was booked; new pools go slower if the inventory has a tight router |
-| A census at half speed | Suspected siblings chained into families of 14 to 43 routers, at one young router's rate | Suspicion ends after 40 replies, and a family has the full rate |
+| A census at half speed | Suspected siblings chained into families of 14 to 43 routers, at one young router's rate | Suspicion ends after 8 s or 40 replies and needs an equal reply hop limit, and a family has the full rate |
 
 ## What failed
 
@@ -59,6 +59,6 @@ between rows, and the seeds were tuned on.
 
 ## What is left
 
-- A listed router of burst 1 on no path takes a drawn round from 16 s to 31. Without scouting it took 16, and the same router on every path saw 4 probes in a second.
+- A listed router of burst 1 on no path takes a drawn round from 16 s to 23. Without scouting it took 16, and the same router on every path saw 4 probes in a second. Scouting from each vantage took 31.
 - Routers that limit Unreachables alone still drop many: a probe past the end that draws nothing is seldom repeated, so few misses show.
 - The keeper is one core. At 12 µs a probe it is full near 65,000 probes a second, since resolving identities takes a fifth of it.

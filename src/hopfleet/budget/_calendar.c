@@ -333,9 +333,11 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         /* One vantage's probes toward one prefix: at one hop, and at any, as in a loop. */
         entry_of(entries, bunch(clerk, claim->bunch))->chance = o->doubt / 2;
         entry_of(entries, bunch(clerk, claim->bunch + 1 + claim->hop_limit))->chance = 1;
-        double tried = o->pooled > 2 ? o->pools[o->pooled - 2]->heard + 1 : INFINITY;
+        /* The first probes of a hop go alone, and where a frail router lies, each vantage's. */
+        Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
+        double tried = 1 + (hop->frail && o->pooled > 2 ? o->pools[o->pooled - 2] : hop)->heard;
         unproven = smaller(unproven, 1) + clerk->scouting * o->doubt / (tried * tried * tried);
-        entry_of(entries, (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit))->chance = unproven;
+        entry_of(entries, hop)->chance = unproven;
     }
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
@@ -525,8 +527,12 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
             was_booked = was_booked && entry_of(&entries, interface->router)->chance;
             if (hear(clerk, interface, was_booked, answer, now)) return NULL;
         }
+        if (claim) {
+            Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
+            hop->heard++, hop->frail |= interface && interface->router->frail;
+            keep_sent(client, number, NULL);
+        }
         Py_XDECREF(interface);
-        if (claim) keep_sent(client, number, NULL);
     }
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }

@@ -69,7 +69,7 @@ class Clerk:
     memory_s: float
     least_doubt: float
     most_unforeseen: float  # that one probe is charged at a pool
-    scouting: float  # what the first probe of a vantage and hop costs at `hops`, in probes
+    scouting: float  # what the first probe of a hop limit costs at `hops`, in probes
     until: float  # no probe arrives later
     to_serve: list[Account]  # those with a queue
     to_review: list[Router]

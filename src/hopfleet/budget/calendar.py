@@ -193,7 +193,7 @@ class Calendar:
         tightest = min([usual.budget.rate, *(each.budget.rate for each in job.inventory)])
         price = min(usual.budget.rate / tightest, pools.MOST_UNSEEN_PRICE)
         self._clerk.unseen_price = price
-        # A frail router may lie anywhere, so the first probe of each vantage and hop goes alone.
+        # A frail router may lie anywhere, so the first probe of each hop limit goes alone.
         frail = [each.budget for each in job.inventory if each.budget.burst < ROOMY_BURST]
         self._clerk.scouting = max(
             [1 / slot_rate(each) / usual.slot_s for each in frail], default=0
@@ -228,7 +228,7 @@ class Calendar:
     def _limits_of(self, router: Router) -> Limits | None:
         """The inventory is believed."""
         if router.limits is None and router.name is None:
-            router.limits, router.limited = Limits(router.pace.budget.rate), True
+            router.limits, router.limited = Limits(router.pace.budget.rate, router.replies), True
         return router.limits
 
     def _miss(self, miss: Miss, now: float) -> None:

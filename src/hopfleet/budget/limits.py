@@ -17,7 +17,7 @@ UNREACHABLES_LADDER = (Kind.UNREACHABLES, 10.0), (Kind.UNREACHABLES, 1.0)
 # A sequential test of the fleet's usual loss against this much.
 LIMITED_LOSS, LEAST_USUAL_LOSS = 0.3, 0.002
 GUILTY_NATS = 11.0
-RELAPSE_NATS = 6.0  # suffice against a doubling, or at 1 a second, where evidence is slow to come
+RELAPSE_NATS = 6.0  # suffice at a router that has a limit already
 # A twin may wait long in the queue. So the silence of a probe whose planner was sure counts a
 # little too, though only toward the first rung or against a doubling.
 UNCONFIRMED_NATS = 0.5
@@ -26,6 +26,7 @@ UNCONFIRMED_NATS = 0.5
 PATIENT_S, FAILED_PATIENCE, MOST_PATIENCE = 12, 800, 12_800
 LEAST_PATIENCE = 40  # several bursts
 REMEMBERED_PATIENCE = 200  # at least, for an earlier round's limit
+SEASONED = 150  # replies before the first miss
 REFUSING_MEMORY = 10  # replies
 
 
@@ -37,10 +38,12 @@ class Limit(NamedTuple):
 class Limits:
     """Of one router, from its first miss on. Times are those of probes' slots."""
 
-    def __init__(self, configured: float) -> None:
+    def __init__(self, configured: float, replies: float = 0) -> None:
         self.learned: dict[Kind, Limit] = {}
         self.refusing = 0.0  # the part of its recent replies that were Unreachables
         self._configured = configured
+        # One that has long answered well was more likely overrun, or has other callers.
+        self._ladder = ((Kind.TOTAL, configured / 2), *LADDER) if replies > SEASONED else LADDER
         self._nats = 0.0
         self._refusals_only = True  # of the misses since the test last stood at zero
         self._lowered_at = -math.inf  # probes booked before say nothing of the present limits
@@ -69,8 +72,7 @@ class Limits:
         elif self._doubled or not self.learned:
             self._refusals_only = self._refusals_only and bool(self._nats)
             self._nats += UNCONFIRMED_NATS
-        is_slow = any(self._rate(kind) <= rate for kind, rate in LADDER[1:])
-        if self._nats < (RELAPSE_NATS if self._doubled or is_slow else GUILTY_NATS):
+        if self._nats < (RELAPSE_NATS if self._doubled or self.learned else GUILTY_NATS):
             return False
         if self._doubled:
             kind, (rate, patience) = self._doubled
@@ -102,7 +104,7 @@ class Limits:
         return self.learned[kind].rate if kind in self.learned else self._configured
 
     def _step_down(self) -> bool:
-        for kind, rate in (*UNREACHABLES_LADDER, *LADDER) if self._refusals_only else LADDER:
+        for kind, rate in (*UNREACHABLES_LADDER * self._refusals_only, *self._ladder):
             if rate < self._rate(kind):
                 self.learned[kind] = Limit(rate)
                 return True

@@ -130,7 +130,7 @@ class Routers(dict[Address, Interface]):
 
     def suspect(self, a: Address, b: Address) -> None:
         """Two interfaces answered in each other's place: parallel links, or a diamond's branches.
-        One is booked at the other too, until there has been better evidence."""
+        One is booked at the other too, for as long as better evidence takes."""
         piece, host = sorted((self[a].router.whole, self[b].router.whole), key=_standing)
         is_open = piece.identity not in self._suspected and not self._is_placed(piece)
         if is_open and piece is not host and piece.name is host.name is None:
@@ -145,14 +145,8 @@ class Routers(dict[Address, Interface]):
 
     def age(self) -> None:
         while self._suspicions and self._suspicions[0][0] < self.now:
-            piece = self.by_identity.get(identity := self._suspicions.popleft()[1])
-            if identity not in self._suspected:
-                continue
-            if piece and not self._is_placed(piece):
-                self._suspicions.append((self.now + PLACING_S, identity))
-                continue
-            del self._suspected[identity]
-            if piece:
+            identity = self._suspicions.popleft()[1]
+            if self._suspected.pop(identity, None) and (piece := self.by_identity.get(identity)):
                 self._rehost(piece)
 
     def _is_placed(self, router: Router) -> bool:

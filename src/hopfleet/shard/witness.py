@@ -55,7 +55,7 @@ class Witness:
             return
         self._tell(request, router, result.outcome is Outcome.UNREACHABLE)
         if router and not request.flags & ALIAS:
-            self._relate(request, router)
+            self._relate(request, result, router)
         if twin and (earlier := self._forget(twin)):
             self._miss(earlier, result)
         elif twin and twin.responder and twin.responder != result.responder:
@@ -68,12 +68,13 @@ class Witness:
             self._gauges.count(router, request.flow.vantage)
             self._tell(request, router, result.quoted_hop_limit > 1 or result.code != 0)
 
-    def _relate(self, request: Request, router: Address) -> None:
-        """Parallel links answer in each other's place. And a router that answers from its egress
-        shows a new address for each way out, which the far end of that link gives away."""
+    def _relate(self, request: Request, result: Result, router: Address) -> None:
+        """Parallel links answer in each other's place, and by the same way back. And a router that
+        answers from its egress shows a new address for each way out, which that link's far end
+        gives away."""
         hop, results = request.hop_limit, request.flow.results
         self._last_met[request.pools[0]] = router
-        self._suspect(bunch(request.flow) + hop, router)
+        self._suspect(bunch(request.flow) + (hop << 8 | result.reply_hop_limit), router)
         for other_hop in hop - 1, hop + 1:
             other = results[other_hop].responder if other_hop in results else None
             if (
