@@ -69,7 +69,7 @@ FOOTPRINT = 6  # routers; the budget learns the rest
 LOOK = 6  # silent hops that end a walk where the census has found no last hop
 PAIRINGS = 3  # links from an interface, after which its router's speak for it
 TRIES, AIMED_TRIES = 3, 12  # flows: where most will do, and where they must pass one router
-FIRST_WALKS, MOST_WALKS = 64, 10_000  # at once in a shard; more would only wait for its CPU
+FIRST_WALKS, MOST_WALKS = 64, 4_000  # at once in a shard; more would only wait for its CPU
 WALK_GROWTH = 3  # walks that each finished one starts in its tree
 PAIRS_AT_ONCE = 100_000  # of vantage and block, so that timeouts are hidden and trees fit in memory
 SHARED_BY = 4  # vantages, from which on a step is written for the tree and not for each
@@ -78,6 +78,8 @@ SHARED_BY = 4  # vantages, from which on a step is written for the tree and not 
 
 MISS = 0.03  # the chance of missing one of a bundle's links
 STRETCH, STRETCH_FLOWS = 4, 2.5  # routers, and the flows for each known next hop of the first
+FAMILIAR = 4  # times the flows that an arc needs, at which a new stretch is worth half
+SMALL_GRAPH = 3_000  # interfaces; below, one missed bundle is 1% of the links, and probes are few
 PASSING = 0.6  # of flows that are aimed at a router in mid-path
 HOPELESS = 24  # flows for each that passes a router, beyond which another tree must find it
 WIDEST_WAVE, MOST_WAVES = 48, 30  # flows at a router at once, and turns; a diamond is 16 wide

@@ -8,6 +8,7 @@ from hopfleet.plan.probing import Unsent
 from hopfleet.plan.stepping import step_from
 from hopfleet.plan.tracer import Tracer
 from hopfleet.plan.tree import Place, Tree
+from hopfleet.plan.walk import Walk
 
 
 class Border:
@@ -82,7 +83,7 @@ async def _enter(
 ) -> None:
     base, vantages = tail.base, tracer.graph.vantages
     assert base
-    for attempt in range(constants.AIMED_TRIES):
+    for attempt in range(constants.AIMED_TRIES + 1):
         tail.refresh()
         if door.node in tail.next:
             return
@@ -93,7 +94,11 @@ async def _enter(
         vantage, hop = tracer.random.choice(places)
         with suppress(Unsent):
             flow = tracer.flow(tail, vantage, roam=attempt != 1)
-            for link in await step_from(tracer, tail, flow, door.node, hop, "graft"):
+            if attempt < constants.AIMED_TRIES:
+                links = await step_from(tracer, tail, flow, door.node, hop, "graft")
+            else:  # its flows do not come this way at all
+                links = await Walk(tracer, tail, flow, "graft").run(vantages[vantage], 0) or []
+            for link in links:
                 border.observe(link)
 
 

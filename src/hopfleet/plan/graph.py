@@ -25,10 +25,10 @@ class Node:
         "arcs",
         "before",
         "interfaces",
+        "is_egress",
         "is_tentative",
         "key",
         "price",
-        "searches",
         "trees",
         "version",
     )
@@ -37,12 +37,12 @@ class Node:
         self.key = key_of(identity)
         self.interfaces: list[Interface] = []
         self.is_tentative = False  # its interfaces only have not differed so far
+        self.is_egress = False  # one way out of a router that answers from there
         self.arcs: dict[tuple[Node, Between], Arc] = {}
         self.before: set[Node] = set()
         self.version = 0  # of `arcs` and their twins
         self.price = 1.0  # of a reply
         self.trees = 0  # routing classes that pass it
-        self.searches = 0  # for its next hops
 
 
 class Interface:
@@ -137,6 +137,8 @@ class Graph:
             or (is_egress and node is self._listed.get(near.address))
         ):
             self._move([near], Node(near.address))
+        if is_egress and len(near.node.interfaces) == 1:
+            near.node.is_egress, near.node.key = True, key_of(near.address)
         self._seat(near, list(near.after.values()) if len(near.node.interfaces) == 1 else [link])
         return link
 
@@ -150,7 +152,7 @@ class Graph:
         for interface in changed:
             interface.identity = identities[interface.address]
         for node in dict.fromkeys(interface.node for interface in changed):
-            if not self._is_leaf(node):
+            if not (node.is_egress or self._is_leaf(node)):
                 [(identity, _)] = Counter(each.identity for each in node.interfaces).most_common(1)
                 node.key = key_of(identity)
                 for each in [each for each in node.interfaces if each.identity != identity]:
@@ -247,10 +249,16 @@ def _marker(number: int) -> Interface:
 
 
 def _common_successors(a: Node, b: Node) -> int:
-    """How many routers answer from the same address after both."""
+    """How many routers answer from the same address after both. An egress follows every way in."""
     a, b = sorted((a, b), key=lambda node: len(node.arcs))
-    return sum(
-        not arc.between and bool(arc.far.before) and not arc.interfaces.isdisjoint(other.interfaces)
-        for key, arc in a.arcs.items()
-        if (other := b.arcs.get(key))
+    return len(
+        {
+            arc.links[0].far.identity
+            for key, arc in a.arcs.items()
+            if (other := b.arcs.get(key))
+            and arc.far.before
+            and not (
+                arc.between or arc.far.is_egress or arc.interfaces.isdisjoint(other.interfaces)
+            )
+        }
     )

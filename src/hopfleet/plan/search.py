@@ -26,16 +26,18 @@ class Aim:
 
     sent: int = 0
     hits: int = 0
+    waste: float = 0.0  # what the others paid for heat
 
     @property
     def is_hopeless(self) -> bool:
-        return self.sent > constants.HOPELESS * (self.hits + 1)
+        return self.sent + self.waste > constants.HOPELESS * (self.hits + 1)
 
     def wave(self, lacking: float) -> int:
         """How many to send now."""
         if lacking <= 0 or self.is_hopeless:
             return 0
-        flows = min(math.ceil(lacking * (self.sent + 1) / (self.hits + 1)), constants.WIDEST_WAVE)
+        widest = min(constants.AIMED_TRIES + 2 * self.hits, constants.WIDEST_WAVE)
+        flows = min(math.ceil(lacking * (self.sent + 1) / (self.hits + 1)), widest)
         self.sent += flows
         return flows
 
@@ -47,6 +49,7 @@ class _Tally(Aim):
     has_new_arc: bool = False
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
+    lacks: list[Node] = field(default_factory=list)  # next hops that it is thought to have
     vantages: int = 0  # a bit for each whose flow has passed
 
 
@@ -119,13 +122,26 @@ class Search:
                 continue
             own, stretch = self._keys(arc)
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
+            lacks = self._unpaired(arc) if arc.far.is_egress else []
+            is_new |= bool(lacks)
             if is_new or (stretch not in searched and self._worth(node) >= 1):
                 if node not in tallies:
                     tallies[node] = _Tally(at=arc.links[0].near)
-                    node.searches += 1
                 tallies[node].has_new_arc |= is_new
+                tallies[node].lacks += lacks
                 tallies[node].claimed += [key for key in (own, stretch) if key not in searched]
                 searched.update((own, stretch))
+
+    def _unpaired(self, arc: Arc) -> list[Node]:
+        """A router that answers from its egress has a link for each way in and each way out."""
+        tree, near = self._tree, arc.near
+        others = (each for node in arc.far.before for each in tree.next.get(node, ()))
+        identity = arc.links[0].far.identity
+        egresses = {
+            k.far for k in others if k.far.is_egress and k.links[0].far.identity == identity
+        }
+        unpaired = [far for far in egresses if (far, ()) not in near.arcs]
+        return [far for far in unpaired if self._tracer.claim(far.key, near.key)]
 
     def _worth(self, node: Node) -> float:
         """The flows that a new stretch deserves."""
@@ -134,8 +150,11 @@ class Search:
         arcs, neighbours = self._tree.next[node], len(node.arcs)
         width = sum([len(arc.interfaces) for arc in arcs])
         price = max([node.price / 2, *[arc.far.price for arc in arcs]])
-        familiarity = math.sqrt(1 + node.searches / (2 * neighbours))
+        crossings = min([arc.flows for arc in arcs]) * math.sqrt(self._tracer.shards)
+        familiarity = 1 + crossings / (constants.FAMILIAR * stopping_point(width))
         flows = constants.STRETCH_FLOWS * (width + 1) * math.log(2 + neighbours)
+        if len(self._tracer.graph.interfaces) < constants.SMALL_GRAPH:
+            flows *= 2
         return flows / price / familiarity
 
     def _lacks(self, tally: _Tally) -> float:
@@ -148,6 +167,8 @@ class Search:
             for arc in arcs:
                 links = len(arc.interfaces)
                 lacking = max(lacking, (stopping_point(links) - arc.flows) * width / links)
+        if unpaired := sum([(far, ()) not in tally.at.node.arcs for far in tally.lacks]):
+            lacking = max(lacking, stopping_point(width + unpaired) - tally.passed)
         return lacking - tally.pending
 
     async def _send(self, aimed: _Tally, place: Place) -> None:
@@ -174,7 +195,11 @@ class Search:
                 tally = tallies.get(last.node) if last and last.node not in passed else None
                 if tally and self._lacks(tally) <= 0 and not self._is_unlike(tally, vantage):
                     break
-        aimed.hits += aimed.at.node in passed
+        if aimed.at.node in passed:
+            aimed.hits += 1
+        else:
+            replies = [tracer.hear(flow, result) for result in flow.results.values()]
+            aimed.waste += sum([reply.node.price - 1 for reply in replies if reply])
 
     def _is_unlike(self, tally: _Tally, vantage: int) -> bool:
         met = tally.vantages

@@ -47,22 +47,24 @@ async def is_stranger(tracer: Tracer, tree: Tree, prefix: int, vantage: int) -> 
     known = {each.far for each in arcs[max(arcs.index(arc) - 2, 0) :]}
 
     async def meet(toward: int, flows: int) -> list[Interface]:
+        """A path that has ended before the hop, or is silent there, meets the graph's end."""
         asked = (_ask(tracer, tree, toward, place, footprint, "sort") for _ in range(flows))
-        return [reply for reply in await tracer.tasks.gather(asked) if reply]
+        return [reply or tracer.graph.end for reply in await tracer.tasks.gather(asked)]
 
     def is_inside(reply: Interface) -> bool:
         node = reply.node
-        return tree.destination.owns(reply) or (node in tree.next and node not in tree.outside)
+        is_past_door = node in tree.next and node not in tree.outside
+        return is_past_door or reply is tracer.graph.end or tree.destination.owns(reply)
 
     for _ in range(2):  # a false stranger costs a whole tree
         foreign: list[Interface] = []
         for flows in (1, constants.TRIES):
             replies = await meet(prefix, flows)
-            if not replies or any(reply.node in known for reply in replies):
+            if any(reply.node in known for reply in replies):
                 return False
             foreign += replies
         own = await meet(tree.prefix, constants.AIMED_TRIES)
-        if not own or (any(map(is_inside, own)) and any(map(is_inside, foreign))):
+        if any(map(is_inside, own)) and any(map(is_inside, foreign)):
             return False
         known.update(reply.node for reply in own)
         forks = {reply.before[0].near.node for reply in own if reply.before}
@@ -133,17 +135,22 @@ class Divider:
         for vantage in range(len(tracer.graph.vantages)):
             a, b = ({k.far: hop for k, hop in _way(tracer, t, vantage).items()} for t in (old, new))
             ways = a.keys() - b.keys(), b.keys() - a.keys()
-            others = {hop: node for node, hop in b.items() if node in ways[1]}
-            for node, hop in a.items():
-                if node in ways[0] and hop in others:
-                    tests.append(_Test((vantage, hop), (node, others[hop]), ways))
+            olds, news = (
+                {hop: node for node, hop in way.items() if node in only}
+                for way, only in zip((a, b), ways, strict=True)
+            )
+            for hop in sorted(olds.keys() & news.keys() or olds.keys() | news.keys()):
+                nodes = olds.get(hop) or news[hop], news.get(hop) or olds[hop]
+                tests.append(_Test((vantage, hop), nodes, ways))
         clear = [t for t in tests if t.nodes[0] not in new.next or t.nodes[1] not in old.next]
         return clear or tests
 
     async def _run(self, test: _Test, prefix: int) -> bool | None:
         footprint = [(node.interfaces[0].address, 0.4) for node in test.nodes if node.interfaces]
-        if reply := await _ask(self._tracer, self._new, prefix, test.place, footprint, "divide"):
-            stays, moves = (_lies_on(reply, way) for way in test.ways)
-            if stays != moves:
-                return moves
+        reply = await _ask(self._tracer, self._new, prefix, test.place, footprint, "divide")
+        stays, moves = (bool(reply and _lies_on(reply, way)) for way in test.ways)
+        if stays != moves:
+            return moves
+        if test.nodes[0] is test.nodes[1] and not stays:  # only one path is so long
+            return test.nodes[0] in test.ways[0]
         return None

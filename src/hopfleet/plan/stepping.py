@@ -1,5 +1,6 @@
 """One step from a router in mid-path, and Doubletree's way back from wherever the probe lands."""
 
+from hopfleet.core.addresses import Address
 from hopfleet.plan import constants
 from hopfleet.plan.graph import Arc, Interface, Link, Node
 from hopfleet.plan.probing import Flow, Footprint
@@ -47,12 +48,15 @@ async def step_from(
 
 
 def _footprint(tracer: Tracer, arcs: list[Arc], length: int, sure: float) -> Footprint:
-    end, chance = tracer.graph.end.node, sure / max(len(arcs), 1)
-    return [
-        (arc.links[0].far.address if arc.length == length and arc.far is not end else None, chance)
-        for arc in arcs
-        if arc.links and arc.length >= length
-    ]
+    end = tracer.graph.end.node
+    shares = [(arc, arc.flows + 1) for arc in arcs if arc.links and arc.length >= length]
+    scale = sure / max(sum([share for _, share in shares]), 1)
+    footprint: dict[Address | None, float] = {}
+    for arc, share in shares:
+        answers = arc.length == length and arc.far is not end
+        address = arc.links[0].far.address if answers else None
+        footprint[address] = footprint.get(address, 0.0) + share * scale
+    return list(footprint.items())
 
 
 def _way_in(tree: Tree, reply: Interface, expected: Node, is_dear: bool) -> Link | None:

@@ -19,7 +19,7 @@ from hopfleet.plan.tree import Evidence, Place, Tree
 class Tracer:
     def __init__(self, prober: Prober, job: Job, random: Random) -> None:
         self.prober, self.tasks, self.random = prober, prober.tasks, random
-        self.flows = Flows(job, random)
+        self.flows, self.shards = Flows(job, random), job.settings.shards
         self.vantages = Vantages(prober, len(job.vantages), random)
         self.proving = Proving(prober)
         self.graph = Graph(len(job.vantages), job.inventory)

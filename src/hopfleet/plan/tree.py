@@ -120,6 +120,8 @@ class Tree:
         moves = self._graph.moves
         if self._moves < len(moves):
             moved, self._moves = moves[self._moves :], len(moves)
+            if self.next.keys().isdisjoint(moved) and self._before.keys().isdisjoint(moved):
+                moved = []
             stale = {node: None for node in moved if node in self.next}
             stale |= {arc.near: None for node in moved for arc in self._before.get(node, ())}
             steps = []

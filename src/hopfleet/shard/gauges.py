@@ -18,12 +18,15 @@ TIMED_HEAT = 0.05  # from which on a router's delay from each vantage is kept
 MOST_DELAYS = 300_000
 DEAF_PROBES, DEAF_S = 20, 5.0  # without any reply
 
+# Round trips alone take about this long, so a router that needs much less holds nothing up.
+SHORTEST_ROUND_S = 40.0
+
 
 class Gauges:
     def __init__(self, vantages: int) -> None:
         self.identities: dict[Address, Address] = {}
         self.loads_s: dict[Address, float] = {}  # by identity, of the whole fleet
-        self.hottest_s = 1.0
+        self.hottest_s = SHORTEST_ROUND_S
         self.replies: Counter[Address] = Counter()
         self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
         self._delays: dict[tuple[int, Address | None] | int, float] = {}  # by router, or by hop

@@ -7,6 +7,7 @@ from itertools import islice
 from hopfleet.core.reports import RouterLoad
 from hopfleet.plan.probing import Plan, Row
 from hopfleet.shard.dispatcher import Dispatcher
+from hopfleet.shard.gauges import SHORTEST_ROUND_S
 from hopfleet.shard.news import read_rows, write_news
 from hopfleet.shard.reports import Advice, Cursors, News, Report
 
@@ -67,7 +68,7 @@ class Liaison:
             known |= moved
             self._plan.identify(moved)
         gauges.loads_s |= advice.heat
-        gauges.hottest_s = advice.hottest_s or 1.0
+        gauges.hottest_s = max(advice.hottest_s, SHORTEST_ROUND_S)
         if self._index == 0:
             for row in moved.items():
                 prober.note("identities", *row)
