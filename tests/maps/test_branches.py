@@ -131,10 +131,16 @@ def test_before_a_graft_a_branch_goes_on_as_in_the_base(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path), 0, 1) == "1 2 3|4 50|51 6 7 9"
 
 
-def test_a_hop_is_silent_only_if_no_longest_flow_answers_there(sketch, tmp_path):
+def test_a_hop_is_silent_only_if_no_flow_avoids_the_silence(sketch, tmp_path):
     measure(sketch, 0, [1, 2, None, 50, 6, None, 7], [1, 2, 4, 51, 6, None, 7])
     infer(sketch, 1, [11, 2, None, 50, 6, None, 7])
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 4 51|50 6 * 7"
+
+
+def test_a_silence_stays_at_the_spines_hop_behind_a_longer_branch(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 50, 6, None, 7], [1, 2, 4, 51, 6, None, 7])
+    infer(sketch, 1, [11, 2, 50, 6, None, 7])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 50|4 6|51 * 7"
 
 
 def test_a_silence_is_in_doubt_if_the_tree_was_seen_only_on_another_way(sketch, tmp_path):

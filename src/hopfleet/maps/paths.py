@@ -83,7 +83,7 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
 
 
 def _widened(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, ...]:
-    """Each pair's longest flow, the keys (flat position, address) of all its flows, and the pairs
+    """One flow of each pair, the keys (flat position, address) of all its flows, and the pairs
     whose spine is disputed."""
     cells = walk_masked(index, vantages, prefixes)
     branches = disputed = np.zeros(0, np.int64)

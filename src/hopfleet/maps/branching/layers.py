@@ -1,4 +1,4 @@
-"""From a graph of branches to a list of hops, which is as long as the longest whole flow."""
+"""From a graph of branches to a list of hops, through which one whole flow runs."""
 
 from typing import NamedTuple
 
@@ -10,7 +10,9 @@ from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.branching.widening import Graphs
 from hopfleet.maps.walk import END, SILENT, WIDTH
 
-# A flow's price is the sum over its edges. The cheapest of the longest carries the list.
+# A flow's price is the sum over its edges. A silent hop hides other flows' answers, so the list
+# follows the longest of the flows with the least silence. A silence counts for more after a branch,
+# which could shift it to a wrong hop.
 _OFF_SPINE, _SILENCE, _NO_ADDRESS = 1, WIDTH, WIDTH**3
 _UNREACHED = WIDTH**4
 
@@ -30,10 +32,12 @@ def lay_out(graphs: Graphs, path_count: int) -> Layers:
 
     length, end = np.zeros(path_count, int), np.zeros(path_count, int)
     ends = np.flatnonzero(graphs.is_end)
+    silences = np.full(path_count, _NO_ADDRESS // _SILENCE - 1)
     for hops, price in enumerate(prices):
-        whole = ends[price[ends] < _NO_ADDRESS]
+        whole = ends[price[ends] // _SILENCE <= silences[graphs.path[ends]]]
         whole = whole[price[whole].argsort()[::-1]]  # so that the cheapest is assigned last
         length[graphs.path[whole]], end[graphs.path[whole]] = hops, whole
+        silences[graphs.path[whole]] = price[whole] // _SILENCE
     if len(prices) > MAX_HOP_LIMIT + 1:
         length[graphs.path[prices[-1] < _UNREACHED]] = 0
     paths = np.flatnonzero(length)
@@ -56,7 +60,7 @@ def lay_out(graphs: Graphs, path_count: int) -> Layers:
 
 def _spread(graphs: Graphs, shown: Array) -> tuple[list[Array], list[Array], list[Array]]:
     """By hop: the edges that end there, and for each place the least price and its last edge."""
-    cost = _OFF_SPINE * ~graphs.on_spine + _SILENCE * graphs.gap + _NO_ADDRESS * (shown == NONE)
+    cost = _OFF_SPINE * ~graphs.on_spine + 2 * _SILENCE * graphs.gap + _NO_ADDRESS * (shown == NONE)
     count = len(graphs.path)
     bounds = graphs.near.searchsorted(np.arange(count + 1))
     reached = np.flatnonzero(graphs.node == NONE)
@@ -67,7 +71,9 @@ def _spread(graphs: Graphs, shown: Array) -> tuple[list[Array], list[Array], lis
     for hop in range(1, MAX_HOP_LIMIT + 2):
         owners, leaving = spans(bounds[reached], bounds[reached + 1])
         edge, due = np.append(edge, leaving), np.append(due, hop + graphs.gap[leaving])
-        offer = np.append(offer, prices[-1][reached[owners]] + cost[leaving])
+        price = prices[-1][reached[owners]] + cost[leaving]
+        has_strayed = (graphs.gap[leaving] > 0) & (price % _SILENCE > 0)
+        offer = np.append(offer, price + _SILENCE * has_strayed)
         if not len(edge):
             break
         now = (due == hop) | (hop > MAX_HOP_LIMIT)

@@ -1,0 +1,122 @@
+# Listing every branch
+
+All figures are from the simulator, one run each, on 3,000 random pairs unless said otherwise. `mid` is
+`medium` cut to 25,000 prefixes, 2,500 routers and 40 agents. Rounds were saved once, and only the builder
+and the reader changed. Every network named here was used in tuning.
+
+## The problem
+
+A path listed only what its own vantage had seen: 34 to 41% of the branches, and it held 10 to 13% of
+traceroutes. The saved results already held most of the rest, toward other prefixes or from other vantages.
+
+## What each source gives
+
+These are from a prototype on two `mid` rounds of the first planner, with true aliases given, 2,000 pairs.
+
+| the path has | paths right | branch recall | held |
+|---|--:|--:|--:|
+| its own replies | 96.9, 96.7 | 42, 34 | 13, 10 |
+| parallel links | 97.4, 97.4 | 58, 48 | 36, 29 |
+| and its tree's steps, from any vantage | 97.0, 96.0 | 79, 70 | 59, 56 |
+| and whole diamonds, with the next hop as context where the /48 changes | 95.2, 87.9 | 86, 82 | 77, 76 |
+| the same, with steps only from two replies of one flow | 95.5, 94.0 | 78, 75 | 63, 63 |
+| only a diamond's first arc, and then other trees' ways to the spine | 96.4, 93.5 | 95, 96 | 86, 87 |
+
+Copying whole diamonds failed at borders. Both exits are right there, but the neighbour carries each on
+toward the destination, not toward the node where they once met. Its first arc is safe, and the rest is a
+separate question. That also needs no guess at ASes from addresses, and no matching of whole ways: a
+diamond is just (arc, node ahead, other arc).
+
+A single reply from an address with one link into it names that link. That is worth 7 points of recall.
+
+## Diamonds
+
+| rule | effect |
+|---|---|
+| the node ahead must lie after the fork; at first any node of the path counted | 90 to 96% of paths, in the prototype |
+| a diamond's sides rest on replies, not on inferred spines | 93.4, 92.1, 90.8 to 96.4, 94.1, 94.7% on three rounds, together with dropping inferred steps beside measured ones |
+| trees whose flows all took one side count against it | 92.5 to 94.0% on one round, for 2.6 of recall; on another, nothing for 0.6 |
+| both sides must be known in one tree, not only their first arcs | up to 0.5 gained, for 2.3 to 2.6 of recall; not taken |
+| sides that were never seen together, joined through a third | under 0.3 either way |
+| looking 4 or 8 nodes ahead, not 6 | 4 loses 1 to 3 of recall, and 8 gains nothing |
+
+## Where a branch goes on
+
+This is the largest source of wrong paths that remains. Each row is against the one before that was taken.
+
+| the arc must | paths | recall | |
+|---|--:|--:|---|
+| lead both furthest along the spine, and to most of its nodes | +0.4 to +0.8 | -0.1 to -0.3 | taken |
+| lead to all the nodes that any arc does | 0 to +0.3 | -2 to -7 | |
+| lead to two of them, or to the end | 0 to +0.8 | -0.5 to -1.4 | taken |
+| lead to three | -0.1 to +0.2 | -1 to -4 | |
+| lead to the nearest too | 0 to +0.5 | -2 to -6 | |
+| be the base's, before a graft | 0 to +0.7 | +0.4 to +2.2 | taken |
+
+Learning the ways from walked spines as well as from trees gained nothing, and was removed.
+
+## Nodes
+
+The budget's identities merge 133 routers too many among 2,292, mostly the two parents of a router that
+answers from a loopback or its egress. Confirmed aliases leave 1,776 too many pieces. One false merge near
+a vantage costs 2 points of paths, and a false split costs only a few branches.
+
+| aliases | paths right, on three rounds |
+|---|--:|
+| a common successor, unless alias probes object | 88.2, 74.5, 83.6 |
+| and unless the budget has them apart; a counter alone is no objection, for some are per interface | 90.6, 90.5, 88.0 |
+| the same, after the diamond rules above | 93.9, 92.8, 92.4 |
+| and the successor must be a proven ingress, or one of two | 96.7, 92.8, 94.8 |
+| and with the faces and crowding below | 96.8, 95.7, 95.2 |
+
+A router that answers from its egress is parted by its next router, so the reader has no case for it. The
+price is that its fork must be learned from each router before it.
+
+## Faces
+
+Faces that stay apart look like a fork, and then every vantage is shown all of them. So this matters more
+than it did: one such router cost 3.5 points. Pairing by any common next *router* merged different routers
+and cost up to 9 points, until pairs with few viewers were made to show a second sign.
+
+## Crowded balancers
+
+A balancer uses at most so many next hops, so a bundle can be whole toward one node and cut toward another.
+A link is listed at a fork of more than 16 only if one tree took it beside all the other arcs. Checking the
+arcs in pairs missed three-way forks: 93.3 against 95.2% on real operators' graphs. A loopback hides its
+bundle's width, so links that many flows missed beside an arc are dropped too, which gained 1.3 points on
+one round. About 1 point is still lost at hubs, where the map lacks one of the arcs.
+
+## Per-packet balancers
+
+The table of merging branches became useless, and on operators' graphs it cost 1.7 points. It is only read now.
+
+## Silent hops
+
+With spines alone, 75,000 paths had no false silent hop between two right ones. Branches made it 13 in 60,000. Those that I read had
+wrong spines or a false longer branch: with more addresses at each hop, the neighbours are more often right.
+
+| rule | false silent hops | cost |
+|---|--:|---|
+| `unknown` if the tree's flows all left the spine somewhere | 13 to 6, of 60,000 | 0.07 of paths |
+| follow the flow with the fewest silences, not the longest | 12 to 8, of 75,000 | none; held rose by up to 2 |
+| keep a silence at the spine's distance | 8 to 4 | up to 0.2 of recall |
+
+Listing fewer addresses beside a silence would bring the count down further, but the silence would be no truer.
+Doubting every silence that its own tree or base did not measure would cost 4 to 15 points of paths.
+
+## Result
+
+On rounds of the present planner:
+
+| network | spine: paths right | with branches | branch recall | held |
+|---|--:|--:|--:|--:|
+| `mid`, seed 1 | 95.3 | 96.7 | 92.4 | 86.1 |
+| `mid`, seed 2 | 96.6 | 97.8 | 91.3 | 82.2 |
+| 150 agents, 10,000 prefixes, seed 12 | 97.6 | 96.3 | 92.5 | 88.0 |
+| `mid` `operators`, seed 2 | 97.5 | 94.7 | 90.0 | 85.2 |
+| `mid` `operators`, seed 4 | 97.8 | 96.8 | 90.9 | 84.8 |
+
+Branches gain paths where they explain an answer that had put a silence in doubt.
+
+One path takes 4 ms, and 7 at the 99th percentile; 10,000 take 1.5 s on operators' graphs. On synthetic
+findings of `meridian`'s size, which have no forks, learning takes 9.5 s on two threads.
