@@ -42,7 +42,7 @@ between rows, and the seeds were tuned on.
 | 25 probes a second for the first 30 s | Wide pools named the first few routers, and every probe queued there | A wide pool is charged only the doubt that narrower ones leave. Full traces of `small`: 73 s to 41 |
 | 3 of 6 `small` rounds overran; 44 probes in 0.33 s, each booked at 35% | Flows of one vantage, prefix and hop go alike; parallel links are proved before anything ties them | Bunches at 30 a second; interfaces that answer in each other's place share a timeline. Together: none of 8, with twice the first allowance |
 | 141 a second at a drawn hub whose 40 interfaces share no neighbour | Nothing tells it from 40 routers | A timeline for each hop limit, in place of a ramp for the fleet: peak 44, and 49 s in place of 17 |
-| 162 a second at an operator's hub in 22 pieces | It answers from its egress | New egresses of one /48 share a timeline. That seed then had no overrun |
+| 162 a second at an operator's hub in 22 pieces | It answers from its egress | Newcomers of one /48 share a timeline. Pooling only addresses that lead to their link's far end failed: that shows too late |
 | Peaks of 71 to 100 on `operators` | Small chances are too low in waves | A chance p costs p^0.75 slots: peaks of 63 to 72 on five seeds, at no cost in time that showed |
 | A listed router of 20 a second overrun when first met | Replies in flight counted as foreseen once a pool had learned of their router | A claim remembers where it was booked; new pools go slower if the inventory has a tight router |
 | A census at half speed | Suspected siblings chained into families of 14 to 43 routers, at one young router's rate | Suspicion ends after 8 s or 40 replies and needs an equal reply hop limit, and a family has the full rate |

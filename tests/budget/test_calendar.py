@@ -280,3 +280,10 @@ def test_no_router_is_left_with_a_host_that_was_merged_away():
         for router in routers.by_identity.values():
             assert router.whole.addresses and router.whole.whole is router.whole
             assert all(piece.whole is router for piece in router.hosted)
+
+
+def test_the_newcomers_of_one_address_block_share_a_routers_rate():
+    counter = Counter()
+    counter.book(claim(n, [(address(100 + n % 30), 1.0)], like=b"%d" % n) for n in range(240))
+    counter.run(6)
+    assert len(counter.slots) == 240 and most_excess(list(counter.slots.values()), 50) <= 1

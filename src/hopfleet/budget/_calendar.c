@@ -11,7 +11,7 @@
 #define UNLIKELY 0.25  /* such claims cost a router little, and so go first there */
 #define CALIBRATING_REPLIES 30
 #define ROUNDING_S 1e-7
-enum { MOST_NAMED = 16, MOST_POOLS = 5, MOST_ENTRIES = 320, MOST_WINDOWS = 5, MOVES_PER_TURN = 256 };
+enum { MOST_NAMED = 16, MOST_POOLS = 5, MOST_ENTRIES = 384, MOST_WINDOWS = 5, MOVES_PER_TURN = 256 };
 enum { MOST_SENT = 1 << 18 };
 enum { LIVE = 1, ALIAS = 2 };
 
@@ -28,7 +28,7 @@ typedef struct {
     double replies, queued, review_replies, review_load, booked, heard; /* of a router */
     double trials, passed, recent, tried_at, left_out; /* of a pool */
     unsigned long long bits; /* see `bloom` */
-    PyObject *family, *likely;
+    PyObject *family, *block, *likely;
     char limited, frail, listed_to_serve;
 } Account;
 
@@ -320,6 +320,11 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
             other->tier = other->chance < UNLIKELY ? 1 : 2;
         }
     }
+    for (int i = 0; i < routers; i++)
+        if (entries->at[i].account->block && entries->at[i].chance > UNLIKELY) {
+            Entry *block = entry_of(entries, (Account *)entries->at[i].account->block);
+            block->chance = smaller(block->chance + entries->at[i].chance, 1);
+        }
     for (int i = 0; i < o->pooled; i++) {
         Account *pool = o->pools[i];
         double recent = recent_trials(clerk, pool, now);
@@ -556,6 +561,7 @@ static void account_free(Account *a) {
     PyMem_Free(a->spans);
     PyMem_Free(a->queue);
     Py_XDECREF(a->family);
+    Py_XDECREF(a->block);
     Py_XDECREF(a->likely);
     Py_TYPE(a)->tp_free(a);
 }
@@ -601,7 +607,7 @@ static PyMethodDef clerk_methods[] = {
 TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, allowance_s), NUMBER(Account, token_s),
      NUMBER(Account, theta), NUMBER(Account, opens_at), NUMBER(Account, replies), NUMBER(Account, queued),
      NUMBER(Account, review_replies), NUMBER(Account, review_load), NUMBER(Account, booked), NUMBER(Account, heard), NUMBER(Account, trials), NUMBER(Account, passed),
-     NUMBER(Account, recent), NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
+     NUMBER(Account, recent), NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family), OBJECT(Account, block),
      OBJECT(Account, likely), FLAG(Account, limited), FLAG(Account, frail), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, plain_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));

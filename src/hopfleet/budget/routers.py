@@ -1,7 +1,7 @@
 """One account for each budget identity, and the rate that it has earned."""
 
 import math
-from collections import deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Mapping
 
 from hopfleet.budget._calendar import Account, Interface
@@ -20,6 +20,10 @@ FIRST_PART, PART_PER_REPLY = 0.24, 0.005
 LEAST_TRUST, TRUSTED_LOAD, LEAST_TRUSTED = 0.4, 0.33, 500
 
 PLACING_S, PLACING_REPLIES = 8.0, 40  # after which an interface has found its router, if ever
+
+# A router that answers from its egress shows many addresses at once, and nothing yet ties them. So
+# the newcomers of one address block get one router's rate, for every so many addresses there.
+NEW_REPLIES, BLOCK_BYTES, BLOCK_ADDRESSES = 10, 6, 400
 
 ROOMY_BURST = 4  # a listed router with a smaller one is frail: it has no room for surprises
 
@@ -71,6 +75,8 @@ class Routers(dict[Address, Interface]):
         self._hottest: Router | None = None
         self._busiest: Router | None = None
         self._most_load = 0.0
+        self._blocks: defaultdict[bytes, Account] = defaultdict(Account)
+        self._block_sizes: Counter[bytes] = Counter()
         self._suspected: dict[Address, Address] = {}
         self._suspicions: deque[tuple[float, Address]] = deque()  # and when each ends
         self._hosts: dict[Address, Address | None] = {}
@@ -83,6 +89,7 @@ class Routers(dict[Address, Interface]):
         interface = self[address] = Interface()
         interface.address = address
         self._join(interface, self._router(address))
+        self._block_sizes[address[:BLOCK_BYTES]] += 1
         self.review(interface.router)
         return interface
 
@@ -183,6 +190,12 @@ class Routers(dict[Address, Interface]):
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
         router.frail = bool(router.name) and full.budget.burst < ROOMY_BURST
         self.set_pace(router, full)
+        if router.name is None and router.replies + router.remembered < NEW_REPLIES:
+            router.block = self._blocks[block := router.identity[:BLOCK_BYTES]]
+            size = max(self._block_sizes[block], BLOCK_ADDRESSES)
+            router.block.slot_s = self.usual.slot_s * BLOCK_ADDRESSES / size
+        elif hasattr(router, "block"):
+            del router.block
         if router.hosted:
             self.set_pace(router.family, self.usual)
 

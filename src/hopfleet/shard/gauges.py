@@ -16,7 +16,8 @@ TIMED_REPLIES = 200
 
 TIMED_HEAT = 0.05  # from which on a router's delay from each vantage is kept
 MOST_DELAYS = 300_000
-DEAF_PROBES, DEAF_S = 20, 5.0  # without any reply
+DEAF_PROBES, DEAF_S = 5, 5.0  # without any reply
+NEAR_HOPS = 3  # only such probes count, for whole waves go past the ends of paths
 
 # Round trips alone take about this long, so a router that needs much less holds nothing up.
 SHORTEST_ROUND_S = 40.0
@@ -69,12 +70,12 @@ class Gauges:
 
     def deaf(self, now: float) -> list[int]:
         counts = enumerate(self._unheard)
-        return [v for v, n in counts if n > DEAF_PROBES and self.heard_at[v] < now - DEAF_S]
+        return [v for v, n in counts if n >= DEAF_PROBES and self.heard_at[v] < now - DEAF_S]
 
     def take(self, flow: Flow, result: Result, router: Address | None, now: float) -> None:
         vantage = flow.vantage
         if result.outcome is Outcome.UNANSWERED:
-            self._unheard[vantage] += 1
+            self._unheard[vantage] += result.hop_limit <= NEAR_HOPS
             return
         self._unheard[vantage], self.heard_at[vantage] = 0, now
         if router is None:

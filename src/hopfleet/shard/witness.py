@@ -2,7 +2,7 @@
 
 from collections import deque
 
-from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.shard.booker import Booker
@@ -14,7 +14,6 @@ from hopfleet.shard.requests import Request, bunch, spender
 LATE_S = 3.3
 MEMORY_S = 20.0
 SURE = 0.85  # the silence of such a probe is a sign of a limit, if probes like it were answered
-SITE_BYTES = 6  # of an address; an operator numbers its links from few such blocks
 
 
 class Witness:
@@ -25,7 +24,7 @@ class Witness:
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
         self._answered_late: set[int] = set()
         self._last_met: dict[bytes | int, Address] = {}  # by `like`
-        self._first_met: dict[int | bytes, Address] = {}  # by bunch and hop; an egress by its block
+        self._first_met: dict[int, Address] = {}  # by bunch, hop and way back
 
     def tick(self, now: float) -> None:
         while self._silent and self._silent[0][1].slot < now - LATE_S:
@@ -69,25 +68,9 @@ class Witness:
             self._tell(request, router, result.quoted_hop_limit > 1 or result.code != 0)
 
     def _relate(self, request: Request, result: Result, router: Address) -> None:
-        """Parallel links answer in each other's place, and by the same way back. And a router that
-        answers from its egress shows a new address for each way out, which that link's far end
-        gives away."""
-        hop, results = request.hop_limit, request.flow.results
+        """Parallel links answer in each other's place, and by the same way back."""
         self._last_met[request.pools[0]] = router
-        self._suspect(bunch(request.flow) + (hop << 8 | result.reply_hop_limit), router)
-        for other_hop in hop - 1, hop + 1:
-            other = results[other_hop].responder if other_hop in results else None
-            if (
-                other
-                and other[:8] == router[:8]
-                and other != router
-                and share_a_link(other, router)
-            ):
-                egress = other if other_hop < hop else router
-                if [each.responder for each in results.values()].count(egress) <= (other is egress):
-                    self._suspect(egress[:SITE_BYTES], egress)  # unless it recurs, as in a loop
-
-    def _suspect(self, place: int | bytes, router: Address) -> None:
+        place = bunch(request.flow) + (request.hop_limit << 8 | result.reply_hop_limit)
         if not self._gauges.are_one(router, first := self._first_met.setdefault(place, router)):
             self._booker.siblings.append((router, first))
 
