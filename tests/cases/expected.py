@@ -5,7 +5,6 @@ _ALL = "nothing_false right_answer within_budget"
 
 FAILING = {
     "all_packets_are_lost_for_a_while": _MAP,
-    "hub_with_a_shared_fragment_counter": "right_answer within_budget",
     "long_silence": _MAP,
     "one_vantage_sees_nothing_past_its_upstream": _MAP,
     "only_the_listed_address_is_routed": _MAP,
@@ -14,9 +13,8 @@ FAILING = {
     "router_forwards_expired_packets": _MAP,
     "routes_change_in_mid_round": _MAP,
     "sites_share_a_unique_local_address": _MAP,
-    "slow_listed_router_is_on_no_path": "right_answer",
     "target_answers_from_another_address": _MAP,
-    "tight_limits_are_remembered": _ALL,
+    "tight_limits_are_remembered": "within_budget",
     "two_routers_of_a_path_share_an_address": _MAP,
     "unlisted_core_is_tight": _ALL,
     "unlisted_edges_are_tight": _ALL,
