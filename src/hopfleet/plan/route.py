@@ -103,5 +103,5 @@ class Route:
 
     async def _explore(self, tree: Tree, prefixes: int) -> None:
         await Search(self._tracer, tree).run()
-        if not (tree.loops or tree.is_kept):
+        if not tree.loops:
             await ask_for_faces(self._tracer, tree, constants.FEWEST_FACES + 2 * prefixes)

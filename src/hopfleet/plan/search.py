@@ -145,7 +145,7 @@ class Search:
 
     def _worth(self, node: Node) -> float:
         """The flows that a new stretch deserves."""
-        if self._tree.is_kept:
+        if not self._tree.adopted.isdisjoint(node.interfaces):
             return 0
         arcs, neighbours = self._tree.next[node], len(node.arcs)
         width = sum([len(arc.interfaces) for arc in arcs])

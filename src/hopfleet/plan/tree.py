@@ -67,7 +67,8 @@ class Tree:
         self.loose: list[Interface] = []  # that it leads to and not on from
         self.answered: set[Interface] = set()
         self.revisions = 0  # of its spines
-        self.is_kept = False  # from the last map, which has its branches and faces
+        self.is_kept = False  # from the last map, which has its branches
+        self.adopted: set[Interface] = set()  # whose steps come from there
         self._graph = graph
         self._moves = len(graph.moves)
         self._before: dict[Node, list[Arc]] = {}

@@ -10,7 +10,7 @@ import numpy as np
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, inverse, packed, strings
+from hopfleet.maps.arrays import NONE, Array, inverse, packed, run_starts, strings
 from hopfleet.maps.paths import infer
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import END, SILENT, WIDTH, is_complete, walk_steps
@@ -123,6 +123,17 @@ class Recall:
         meets = (cells >= 0) & (self._index.nodes.node[cells] == self.node(passage.pair[0]))
         for path, column in np.argwhere(meets)[: constants.AIMED_TRIES].tolist():
             yield Spot(vantages[path], passage.prefix, column + passage.pair[2] + 2)
+
+    def viewers(self) -> Iterator[tuple[Address, int]]:
+        """Each address, with a bit for each vantage that has seen it lately."""
+        views = self._index.views
+        key = views.key[(views.age < constants.ROTATION) & (self._vantage[ix.low(views.key)] >= 0)]
+        starts, vantage = run_starts(ix.high(key)), self._vantage[ix.low(key)]
+        bits = np.zeros((len(starts), len(self._old_vantage) // 8 + 1), np.uint8)
+        row = np.arange(len(starts)).repeat(np.diff(starts, append=len(key)))
+        np.bitwise_or.at(bits, (row, vantage >> 3), np.uint8(1) << (vantage & 7).astype(np.uint8))
+        for number, seen in zip(ix.high(key[starts]).tolist(), bits, strict=True):
+            yield self._addresses[number], int.from_bytes(seen.tobytes(), "little")
 
     def knows(self, vantage: int) -> bool:
         return bool(self._old_vantage[vantage] != NONE)

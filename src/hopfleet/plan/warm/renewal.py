@@ -188,6 +188,7 @@ class Renewal:
                 self._join([at, tree.goal])
             links.append(link)
             at = far
+        tree.adopted.update(link.near for link in links)
         arc = earlier = None
         for link in links:
             if tracer.grow(tree, link, Evidence.BRIDGED) and link.far is not graph.end:

@@ -39,6 +39,9 @@ class Replay:
         while not tracer.searched.issuperset(marks) and tracer.prober.now < deadline:
             await tracer.prober.sleep(constants.REPRICE_S)
         self._credit()
+        for address, vantages in self._recall.viewers():
+            if interface := tracer.graph.interfaces.get(address):
+                interface.seen_by |= vantages
 
     async def _replay(self, passages: list[Passage]) -> None:
         tracer = self._tracer
