@@ -9,14 +9,15 @@ import numpy as np
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, inverse
-from hopfleet.maps.branching.arcs import arcs_between, far_of, near_of, rows_under
-from hopfleet.maps.branching.diamonds import REACH
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, inverse, search
+from hopfleet.maps.branching.arcs import arcs_between, far_of, near_of, rows_at, rows_under
 from hopfleet.maps.branching.steps import counted
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.reader import Map
 
 OLDEST_VIEW = 16  # rounds; every tree has been searched twice since
+RIPPLE = 2  # routers before a change, whose choice among branches it is likely to alter
+HUB_ARCS = 8  # of a router that sends few of its trees over any one
 
 
 class Inheritance:
@@ -51,29 +52,50 @@ class Inheritance:
         return ix.Views(key[rows], np.append(fresh.age, age[stands])[rows])
 
     def taken(self, index: ix.Index, fresh: ix.Taken) -> ix.Taken:
-        """With those of the trees that were kept, where this round has proved the link."""
+        """With those of the trees that were kept, but for the steps that lead up to a change."""
         old = self._old
         if not len(old.taken.key):
             return fresh
         owners, rows = rows_under(old.taken.key, ix.low(self._kept))
-        tree, was = ix.high(self._kept)[owners], ix.low(old.taken.key[rows])
-        link, arc = self._links(index)[was], old.arcs.key[ix.high(old.bundles.key[was])]
-        near, far = ix.pair_key(tree, near_of(arc)), ix.pair_key(tree, far_of(arc))
+        tree, was, links = (
+            ix.high(self._kept)[owners],
+            ix.low(old.taken.key[rows]),
+            self._links(index),
+        )
+        arc_of = ix.high(old.bundles.key)
+        is_gone = np.bincount(arc_of[links != NONE], minlength=len(old.arcs.key)) == 0
+        key = old.arcs.key[arc_of[was]]
+        near, far = ix.pair_key(tree, near_of(key)), ix.pair_key(tree, far_of(key))
+        places = distinct(np.append(near, far))
+        near, far = search(places, near), search(places, far)
 
-        def old_places(trees: Array, addresses: Array) -> Array:
-            return distinct(ix.pair_key(trees, self._old_nodes(addresses)))
+        is_changed = np.zeros(len(places) + 1, bool)  # the last is for NONE
+        is_changed[near[is_gone[arc_of[was]]]] = True
+        lapsed = ix.pair_key(self._lapsed["tree"], self._old_nodes(self._lapsed["address"]))
+        is_changed[find(places, lapsed)] = True
+        is_changed[self._with_new_ways(index, links, places)] = True
+        for _ in range(RIPPLE):
+            is_changed[near[is_changed[far]]] = True
 
-        lapsed = old_places(self._lapsed["tree"], self._lapsed["address"])
-        stands = (link != NONE) & (find(lapsed, near) == NONE)
-        # A branch ends where it forked, and not just where its link has gone.
-        on_spines = old_places(ix.high(index.onward.key), ix.low(index.onward.key))
-        places = distinct(near)
-        near, far = places.searchsorted(near), find(places, far)
-        is_safe = np.append(find(on_spines, places) != NONE, True)  # the last is for NONE
-        for _ in range(REACH):
-            stands &= (is_safe | (np.bincount(near[stands], minlength=len(is_safe)) > 0))[far]
-        key = np.append(fresh.key, ix.pair_key(tree, link)[stands])
+        stands = (links[was] != NONE) & ~is_changed[near]
+        key = np.append(fresh.key, ix.pair_key(tree, links[was])[stands])
         return ix.Taken(*counted(key, np.append(fresh.flows, old.taken.flows[rows[stands]])))
+
+    def _with_new_ways(self, index: ix.Index, links: Array, places: Array) -> Array:
+        """The rows of `places`, which are keys (tree, old node), that a new arc may divert. At a
+        hub that is unlikely, unless it leads to another router of the tree."""
+        is_new = np.ones(len(index.arcs.key), bool)
+        is_new[ix.high(index.bundles.key[links[links != NONE]])] = False
+        known = np.flatnonzero(self._was != NONE)
+        old_node = np.full(len(self._was), NONE)
+        old_node[index.nodes.node[known]] = self._old_nodes(known)
+        near, far = (old_node[end(index.arcs.key[is_new])] for end in (near_of, far_of))
+        order = near.argsort()
+        rows, arcs = rows_at(near[order], ix.low(places))
+        degree = np.bincount(near_of(self._old.arcs.key), minlength=len(self._old.nodes.node))
+        rejoins = find(places, ix.pair_key(ix.high(places[rows]), far[order[arcs]])) != NONE
+        diverted: Array = rows[rejoins | (degree[ix.low(places[rows])] <= HUB_ARCS)]
+        return diverted
 
     def _old_nodes(self, addresses: Array) -> Array:
         nodes: Array = np.append(self._old.nodes.node, NONE)[self._was[addresses]]
