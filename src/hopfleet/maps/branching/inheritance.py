@@ -16,7 +16,7 @@ from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.reader import Map
 
 OLDEST_VIEW = 16  # rounds; every tree has been searched twice since
-RIPPLE = 2  # routers before a change, whose choice among branches it is likely to alter
+RIPPLE = 4  # routers before a change, whose choice among branches it is likely to alter
 HUB_ARCS = 8  # of a router that sends few of its trees over any one
 
 
