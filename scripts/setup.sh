@@ -6,7 +6,7 @@ export PATH="$root/.venv/bin:$PATH:$root/.vendor/usr/bin"
 # install_project [EXTRA]: make .venv, unless it was made from these very files.
 install_project() {
     local stamp="$root/.venv/installed${1:-}" wanted
-    wanted=$(cd "$root" && cat pyproject.toml constraints.txt $(find src -name "*.c" | sort) | cksum)
+    wanted=$(cd "$root" && cat pyproject.toml constraints.txt $(find src -name "*.[ch]" | sort) | cksum)
     if [[ -f $stamp && $(<"$stamp") == "$wanted $root" ]]; then
         return
     fi

@@ -1,0 +1,195 @@
+/* The booking loop's types, and an account's timeline and queue. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <math.h>
+#include <structmember.h>
+
+#define GRAIN_S 0.01 /* a booking's time may begin this much early, and end this much late */
+#define WINDOW_S 0.1 /* how far beyond its earliest slot a claim may book */
+#define MOST_DEBT_S 3.0
+#define UNLIKELY 0.25 /* such claims cost a router little, and so go first there */
+#define CALIBRATING_REPLIES 30
+#define ROUNDING_S 1e-7
+enum {
+    MOST_NAMED = 16,
+    MOST_POOLS = 5,
+    MOST_ENTRIES = 384,
+    MOST_WINDOWS = 5,
+    MOVES_PER_TURN = 256
+};
+enum { MOST_SENT = 1 << 18 };
+enum { LIVE = 1, ALIAS = 2 };
+
+typedef struct {
+    double start, end;
+} Span;
+typedef struct Claim Claim;
+typedef struct {
+    int tier;
+    Claim *claim;
+} Waiter;
+
+typedef struct {
+    PyObject_HEAD Span *spans; /* taken time: disjoint and in order */
+    Waiter *queue;             /* a heap */
+    int taken, span_room, waiting, queue_room;
+    double slot_s, allowance_s, token_s, theta, opens_at, turn_at;
+    double replies, queued, review_replies, review_load, booked, heard; /* of a router */
+    double trials, passed, recent, tried_at, left_out;                  /* of a pool */
+    unsigned long long bits;                                            /* see `bloom` */
+    PyObject *family, *block, *likely;
+    char limited, frail, listed_to_serve;
+} Account;
+
+typedef struct {
+    PyObject_HEAD PyObject *address;
+    Account *router;
+    double replies, queued;
+} Interface;
+typedef struct {
+    PyObject_HEAD PyObject *slots;
+    Claim **sent;
+    double lead_s, queue_lead_s;
+    char gone;
+} Client;
+
+typedef struct {
+    PyObject_HEAD PyObject *interfaces, *pools, *bunches, *hops, *gates, *to_serve, *to_review,
+        *strays, *watched;
+    double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, scouting,
+        until, replies, answering;
+    long long serial;
+} Clerk;
+
+/* Who may answer a probe, as its planner sees it. */
+typedef struct {
+    Account *pools[MOST_POOLS];
+    int pooled, named;
+    double doubt;
+    struct {
+        Interface *interface;
+        double chance;
+    } footprint[MOST_NAMED];
+} Outlook;
+
+struct Claim {
+    PyObject *wish;
+    Client *client;
+    long long serial, id, bunch;
+    unsigned long long booked_at; /* a Bloom filter of routers */
+    double rank, not_before, delay_s;
+    int flags, moves;
+    unsigned char hop_limit;
+    Outlook outlook;
+};
+
+typedef struct {
+    Account *account;
+    double chance, level_chance, cost_s;
+    int tier;
+} Entry;
+typedef struct {
+    Entry at[MOST_ENTRIES];
+    int count;
+} Entries;
+
+static PyTypeObject AccountType, InterfaceType, ClientType, ClerkType;
+
+/* The library's are calls. */
+static inline double larger(double a, double b) { return a > b ? a : b; }
+static inline double smaller(double a, double b) { return a < b ? a : b; }
+
+static void *grown(void *items, int *room, size_t size) {
+    *room = 2 * *room + 2;
+    if (!(items = PyMem_Realloc(items, *room * size))) Py_FatalError("out of memory");
+    return items;
+}
+
+/* Timelines */
+
+static double grain(double at) { return (long long)(at / GRAIN_S) * GRAIN_S; }
+
+static int first_span_after(const Account *a, double at) {
+    int i = a->taken;
+    while (i && a->spans[i - 1].end >= at) i--;
+    return i;
+}
+
+/* When `cost_s` of free time from `at` on would be used up. */
+static double finish(const Account *a, double at, double cost_s) {
+    for (int i = first_span_after(a, at); i < a->taken && a->spans[i].start < at + cost_s; i++) {
+        cost_s -= larger(a->spans[i].start - at, 0);
+        at = a->spans[i].end;
+    }
+    return at + cost_s;
+}
+
+static double earliest(const Account *a, double at, double cost_s) {
+    at = larger(at, a->opens_at);
+    for (double late_s;
+         (late_s = finish(a, grain(at), cost_s) - (at + cost_s + GRAIN_S)) > ROUNDING_S;)
+        at += late_s;
+    return at;
+}
+
+/* Take the first `cost_s` of free time from `at` on, and return where it ends. */
+static double take(Account *a, double at, double cost_s, double now) {
+    Span span = {at, finish(a, at, cost_s)};
+    double end = span.end;
+    int old = first_span_after(a, smaller(now - GRAIN_S, at)), first = first_span_after(a, at),
+        last = first;
+    for (; last < a->taken && a->spans[last].start <= end; last++) {
+        span.start = smaller(span.start, a->spans[last].start);
+        span.end = larger(span.end, a->spans[last].end);
+    }
+    if (a->taken == a->span_room) a->spans = grown(a->spans, &a->span_room, sizeof(Span));
+    memmove(a->spans, a->spans + old, (first - old) * sizeof(Span));
+    memmove(a->spans + first - old + 1, a->spans + last, (a->taken - last) * sizeof(Span));
+    a->spans[first - old] = span;
+    a->taken += first - old + 1 - last;
+    return end;
+}
+
+static double owed_s(const Account *a, double now) {
+    double sum = 0;
+    for (int i = first_span_after(a, now); i < a->taken; i++)
+        sum += a->spans[i].end - larger(a->spans[i].start, now);
+    return sum;
+}
+
+static void owe(Account *a, double cost_s, double now) {
+    if (cost_s > 0 && owed_s(a, now) < MOST_DEBT_S) take(a, now, cost_s, now);
+}
+
+/* Queues */
+
+static int precedes(Waiter a, Waiter b) {
+    if (a.tier != b.tier) return a.tier < b.tier;
+    if (a.claim->rank != b.claim->rank) return a.claim->rank < b.claim->rank;
+    return a.claim->serial < b.claim->serial;
+}
+
+static int enqueue(Clerk *clerk, Account *a, Waiter waiter) {
+    if (a->waiting == a->queue_room) a->queue = grown(a->queue, &a->queue_room, sizeof(Waiter));
+    int i = a->waiting++;
+    for (; i && precedes(waiter, a->queue[(i - 1) / 2]); i = (i - 1) / 2)
+        a->queue[i] = a->queue[(i - 1) / 2];
+    a->queue[i] = waiter;
+    if (!i) a->turn_at = -INFINITY;
+    if (a->listed_to_serve) return 0;
+    a->listed_to_serve = 1;
+    return PyList_Append(clerk->to_serve, (PyObject *)a);
+}
+
+static Claim *dequeue(Account *a) {
+    Claim *first = a->queue[0].claim;
+    Waiter last = a->queue[--a->waiting];
+    int i = 0;
+    for (int child; (child = 2 * i + 1) < a->waiting; i = child) {
+        child += child + 1 < a->waiting && precedes(a->queue[child + 1], a->queue[child]);
+        if (!precedes(a->queue[child], last)) break;
+        a->queue[i] = a->queue[child];
+    }
+    a->queue[i] = last;
+    return first;
+}
