@@ -50,7 +50,7 @@ def judge(
     shortcut = test(links.is_shortcut, likely & ~certain | (gap == 1))
     proven = certain | likely & ~shortcut
     # Two hops that no planner took for a pair may have been asked long apart, and so are suspect.
-    open_ = adjacent & ~proven & ~expired & (noted | ~scrambled)
+    open_ = adjacent & ~proven & ~expired & (noted | ~wavers)
     proven |= test(links.imply, open_, wavers | ~noted)
 
     # Where a router is known to answer in a gap, it may be the one that went unheard.
