@@ -154,3 +154,19 @@ def test_no_gap_spans_a_router_without_an_address_of_its_own(tmp_path):
     sketch = traces(Sketch(), *[[1, "fd00::1", 3, "2001:db8:1::1", 5]] * 9)
     shared = dict.fromkeys([(1, "fd00::1", 0), ("fd00::1", 3, 0)], "shared_address")
     assert verdicts(sketch, tmp_path) == shared
+
+
+@pytest.mark.parametrize(
+    ("start", "elsewhere", "path"),
+    [
+        ([None], [None, 2], "* 2! 3!"),
+        ([None], [1], "1 2! 3!"),
+        ([None, None], [None, 8], "? ? 2! 3!"),
+    ],
+)
+def test_a_vantages_other_probes_refute_silence_at_the_start(tmp_path, start, elsewhere, path):
+    sketch = Sketch()
+    sketch.route(0, 0, [*start, 2, 3])
+    sketch.probe(0, 1, elsewhere)
+    sketch.probe(1, 1, [7])
+    assert path_of(sketch.build(tmp_path), 0, 0).replace("*!", "*") == path

@@ -115,6 +115,7 @@ def _index(
     crossings = pool.submit(spines.crossings, begun, onward)
     passages = compact.passages(found["passages"], links, book)
     approaches = begun.result().approaches
+    spines.mend_first_hops(approaches, tally.replies)
     find_witnesses(tally.replies, approaches, pool)
     vouching.result()
     seen = tally.seen.copy()

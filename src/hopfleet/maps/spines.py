@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from hopfleet.core.findings import Findings
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, last_rows
 from hopfleet.maps.compact import AddressBook
@@ -70,6 +71,25 @@ def beginnings(found: Findings, silences: Silences, book: AddressBook) -> Beginn
     steps["previous"], joins["approach"] = moved[steps["previous"]], moved[joins["approach"]]
     approaches = ix.Approaches(**steps, witness=np.full(len(order), NONE, np.int32))
     return Beginnings(approaches, _take(joins, joins["address"] != NONE))
+
+
+def mend_first_hops(approaches: ix.Approaches, replies: ix.Replies) -> None:
+    """No link bears out the silence with which a path begins, but the vantage's other probes can
+    refute it. All its paths have one first hop, and the hops after that become unknown."""
+    rows = np.flatnonzero((approaches.near == NONE) & (ix.high(approaches.key) & 0xFF > 1))
+    if not len(rows):
+        return
+    vantage, hop = np.divmod(ix.high(approaches.key[rows]), 1 << 8)
+    early = np.flatnonzero(ix.hop_of(replies.key) < hop.max())
+    early = early[replies.outcome(early) == Outcome.TIME_EXCEEDED]
+    heard = ix.pair_key(replies.vantage(early), replies.hop(early))
+    order = first_rows(heard)
+    heard, early = heard[order], early[order]
+    nearest = heard.searchsorted(ix.pair_key(vantage, 0 * hop))
+    refuted = heard.searchsorted(ix.pair_key(vantage, hop)) > nearest
+    approaches.gap[rows[refuted]] = 0
+    second = refuted & (hop == 2)
+    approaches.near[rows[second]] = replies.address[early[nearest[second]]]
 
 
 def crossings(begun: Future[Beginnings], on: Future[ix.Onward]) -> ix.Crossings:
