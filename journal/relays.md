@@ -35,7 +35,7 @@ The first row's code is that of a52e319.
 At the two higher loads the old design carried only 34,000 and 41,000 probes a second. It missed
 fewer of its slots there, 2.5% and 1.5% against 2.7% and 5.0%.
 
-**Relays bought time, and no CPU in agents.** That was the wrong guess. An agent had half as many
+**Relays bought time, and no CPU in agents.** That was the wrong guess. An agent had a quarter fewer
 messages, but still woke the interpreter about 35 times a second to send. A bare wake-up of a C thread
 with two sends costs 46 µs. Now the interpreter builds packets when Grants come, reads replies and
 reports in the same turn, and a thread sends them. Which probes leave together is still decided by
@@ -45,7 +45,7 @@ The fence moved into that thread. Its test used to stop the process from an audi
 `sendto`. It now does so from a preloaded `sendto`, and an unfenced send still leaks under it.
 
 **One relay for everything** collapsed at first: it took 0.88 of a core, results took 1.9 s, and 48% of the slots
-were missed. Decoding and encoding were 38% of its profile. With the last row's two changes it takes
+were missed. Decoding and encoding were 38% of a relay's profile. With the last row's two changes it takes
 0.51 of a core, with 0.6 s and 5%.
 
 ## A held Grant and the clock
