@@ -81,9 +81,10 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     kept[~kept] = _in_common(way_out, a[~kept], b[~kept]) > 0
     kept[kept] = _in_common(views, a[kept], b[kept]) == 0
     a, b, is_one = a[kept], b[kept], is_one[kept]
-    # One false pair must not cost a router the faces that the budget knows too.
-    sound = is_one & ~varies(_joined(router, a[is_one], b[is_one]), views)[a]
-    sound |= ~varies(_joined(router, a, b), views)[a]
+    # One false pair must not cost a router the faces that are surer.
+    sound, shared = np.zeros(len(a), bool), _in_common(way_out, a, b)
+    for sure in is_one, is_one | (shared > 1), np.ones(len(a), bool):
+        sound |= sure & ~varies(_joined(router, a[sure], b[sure]), views)[a]
     return a[sound], b[sound]
 
 
