@@ -30,7 +30,7 @@ async def step_from(
     for back in range(at - 1, max(hop - constants.STEPS_BACK, -1), -1):
         if reply and back not in flow.results and (link := _way_in(tree, reply, node, is_dear)):
             return await _take(tracer, tree, flow, link, back + 1, step)
-        if is_dear and back == at - 1 and (not reply or (reply.before and reply.node in tree.next)):
+        if is_dear and back == at - 1 and (not reply or _is_familiar(tree, reply)):
             return []  # nothing new, and not worth a reply from the router to place
         if not back:
             reply = tracer.graph.vantages[flow.vantage]
@@ -57,6 +57,11 @@ def _footprint(tracer: Tracer, arcs: list[Arc], length: int, sure: float) -> Foo
         address = arc.links[0].far.address if answers else None
         footprint[address] = footprint.get(address, 0.0) + share * scale
     return list(footprint.items())
+
+
+def _is_familiar(tree: Tree, reply: Interface) -> bool:
+    """An egress makes a new link with each router that leads to its own."""
+    return bool(reply.before) and reply.node in tree.next and not reply.node.is_egress
 
 
 def _way_in(tree: Tree, reply: Interface, expected: Node, is_dear: bool) -> Link | None:

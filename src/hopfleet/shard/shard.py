@@ -19,7 +19,7 @@ from hopfleet.core.probes import Ask, Grant, Method, Result
 from hopfleet.core.reports import ShardStatus
 from hopfleet.core.tasks import Future
 from hopfleet.plan.probing import Flow, Plan, Prober, Row
-from hopfleet.plan.survey import Survey
+from hopfleet.plan.survey import SHARED, Survey
 from hopfleet.shard.aliasing import Aliasing
 from hopfleet.shard.desk import Desk
 from hopfleet.shard.dispatcher import Dispatcher
@@ -77,6 +77,8 @@ class Shard:
         prober.gauges.restore(tables["hops"])
         random = Random(f"{job.settings.seed} {round} {index} {epoch}")
         self.plan = make_plan(prober, *_part(job, index), random, tables, previous)
+        for name in SHARED:  # the keeper passes on only the other shards'
+            self.plan.follow(name, to_rows(tables[name]))
         self._liaison = Liaison(prober, self.plan, index)
         for batch in batches[-REPEATED_BATCHES:]:
             self._liaison.announce({n: to_rows(t) for n, t in batch.items() if n in TABLES})
