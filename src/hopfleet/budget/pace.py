@@ -12,6 +12,7 @@ TIMING_SPREAD_S = 0.19
 
 # A probe that arrives at random finds the bucket empty once in e to this many.
 NATS = 18.0
+NATS_TARGETS, FEWEST_TARGETS = 2_000_000, 100  # in the round that this is for, and in any
 BOOKED_PART = 0.85  # of a bucket; the rest is for surprises
 MOST_THETA = 3.6  # beyond it, no useful rate of random arrivals is safe
 
@@ -54,3 +55,13 @@ def pace(budget: Budget, share: float, nats: float = NATS) -> Pace:
     token_s = 1 / budget.rate if theta <= MOST_THETA else slot_s
     random_s = math.expm1(bounded := min(theta, MOST_THETA)) / bounded * token_s
     return Pace(budget, slot_s, token_s, theta, RESERVE_PART / max(random_s, 2 * slot_s))
+
+
+def usual_pace(budget: Budget, share: float, targets: int) -> Pace:
+    """The risk that matters is a whole round's, so each surprise in a smaller one may take more.
+
+    >>> [round(usual_pace(Budget(10, 5), 0.5, targets).reserve, 1) for targets in (100, 2_000_000)]
+    [2.0, 0.4]
+    """
+    nats = NATS - math.log(max(NATS_TARGETS / max(targets, FEWEST_TARGETS), 1))
+    return pace(budget, share)._replace(reserve=pace(budget, share, nats).reserve)

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 
 from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import Limits
-from hopfleet.budget.pace import Pace, pace
+from hopfleet.budget.pace import Pace, pace, usual_pace
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.core.job import Budget, Job
@@ -96,7 +96,7 @@ class Routers(dict[Address, Interface]):
     def revise(self, job: Job) -> None:
         """Take the budgets and the inventory from `job`."""
         self._share = job.settings.share
-        self.usual = pace(job.settings.budget, self._share)
+        self.usual = usual_pace(job.settings.budget, self._share, len(job.targets))
         for router in self.by_identity.values():
             router.pace, router.name = self.usual, None
         self._listed = {a: each.addresses[0] for each in job.inventory for a in each.addresses}
