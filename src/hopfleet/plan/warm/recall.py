@@ -9,6 +9,7 @@ import numpy as np
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
+from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, inverse, packed, run_starts, strings
 from hopfleet.maps.paths import infer
@@ -64,7 +65,7 @@ class Recall:
                 index.stand_ins.address.tolist(), index.stand_ins.shown.tolist(), strict=True
             )
         }
-        self.proven = set(self._pairs(index.links.take(index.links.were_travelled())))
+        self.proven = set(self._pairs(_beyond_doubt(index.links)))
 
     def node(self, address: Address | None) -> int:
         """Equal for the addresses of one router, and NONE for a new one."""
@@ -187,3 +188,12 @@ class Recall:
 
     def _old_pairs(self, vantages: list[int], prefix: int) -> tuple[Array, Array]:
         return self._old_vantage[vantages], np.full(len(vantages), self._old_prefix[prefix])
+
+
+def _beyond_doubt(links: ix.Links) -> ix.Links:
+    """Those that one sighting renews. A silence where a router is known to answer may be a lost
+    reply, so it needs its whole proof in every round."""
+    links = links.take(links.were_travelled())
+    least = np.full(links.far.max(initial=0) + 1, MAX_HOP_LIMIT)
+    np.minimum.at(least, links.far, links.gap)
+    return links.take(links.gap == least[links.far])
