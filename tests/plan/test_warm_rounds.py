@@ -9,8 +9,10 @@ from hopfleet.core.job import Settings, Targets
 from hopfleet.lab.emulator import evolve
 from hopfleet.lab.emulator.tables import Source
 from hopfleet.lab.simulator import simulate
+from hopfleet.maps.arrays import texts
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
+from hopfleet.plan import constants
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -28,7 +30,7 @@ def test_an_unchanged_network_is_mapped_as_well_for_fewer_probes(tmp_path, shard
     network = tiny(1, **GRAFTING)
     cold, warm = two_rounds(tmp_path, network, network, shards=shards)
     warm.check_promises()
-    assert warm.score.load.probes < 0.8 * cold.score.load.probes
+    assert warm.score.load.probes < 0.6 * cold.score.load.probes
     assert warm.score.links.recall.share > cold.score.links.recall.share - 0.01
     assert warm.score.paths.accuracy.share > cold.score.paths.accuracy.share - 0.02
 
@@ -93,3 +95,49 @@ def test_targets_and_vantages_may_be_new(tmp_path):
     warm = Round(network, job, tmp_path / "warm", previous_map=cold.map_dir).check_promises()
     assert warm.score.targets.last_hops.share == 1
     assert warm.score.paths.accuracy.share > 0.93
+
+
+def test_links_are_seen_again_by_their_old_flows_without_a_new_proof(tmp_path):
+    script = Script("v a b c d", vantages="v v v", prefixes={"d": 20})
+    network = script.network
+    cold = Round(network, network.job(), tmp_path / "cold", script.names)
+    warm = Round(
+        network, network.job(), tmp_path / "warm", script.names, previous_map=cold.run.map_dir
+    )
+
+    def probes(round):
+        return {(r["vantage"], r["target"], r["flow"], r["hop_limit"]) for r in round.rows("hops")}
+
+    last = Map(cold.run.map_dir)
+    passages = last.index.passages
+    vantages = [last.vantages[vantage].name for vantage in passages.vantage]
+    replayed = zip(vantages, texts(passages.target), passages.flow, passages.hop, strict=True)
+    assert len(vantages) >= 4
+    assert set(replayed) <= probes(warm)
+    assert warm.check_promises().links() == cold.links()
+    assert cold.run.shards[0].prober.counters["prove"] > 0
+    assert warm.run.shards[0].prober.counters["prove"] == 0
+
+
+def test_a_shortcut_that_appears_replaces_a_path_whose_links_all_remain(tmp_path):
+    chains = "v a", "a b", "b c", "c d", "d e", "a d", "w b", "b x", "c y"
+    script = Script(*chains, vantages="v v w", prefixes={"e": 20, "x": 5, "y": 5})
+    before, after = _with_link_down(script, "a", "d"), script.network
+    cold = Round(before, before.job(), tmp_path / "cold", script.names)
+    warm = Round(after, after.job(), tmp_path / "warm", script.names, previous_map=cold.run.map_dir)
+    assert (cold.path(), warm.path()) == ("v a b c d e", "v a d e")
+    assert warm.score.paths.accuracy.share == 1
+
+
+def test_branches_and_aliases_last_through_a_whole_rotation(tmp_path):
+    network = tiny(6, prefixes=120)
+    rounds = [Round(network, network.job(), tmp_path / "0")]
+    for number in range(1, constants.ROTATION + 2):
+        last = rounds[-1].run.map_dir
+        rounds.append(Round(network, network.job(), tmp_path / str(number), previous_map=last))
+    cold, warm = rounds[0].score, rounds[-1].score
+    assert warm.links.recall.share > cold.links.recall.share - 0.01
+    assert warm.paths.branch_recall.share > cold.paths.branch_recall.share - 0.03
+    assert warm.aliases.recall_with_signal.share > cold.aliases.recall_with_signal.share - 0.03
+    alias_probes = [round.run.shards[0].prober.counters["alias"] for round in rounds]
+    assert sum(alias_probes[1:]) < 0.5 * alias_probes[0] * len(rounds[1:])

@@ -104,4 +104,3 @@ ROTATION = 8  # rounds, in which each block is traced anew once and each arc sea
 CHECKS = 16  # vantages for a class, and one more for each of its prefixes
 REROUTED = 0.3  # of a class's checks, above which those that pass do so by chance
 SEEKING_WAVES = 2, 4, 10  # new flows for a link whose old flow has gone elsewhere
-FRESH_FLOWS = 0  # over each arc, beside the replayed ones, to find new links beside it

@@ -65,7 +65,7 @@ class Walk:
             return True
         if tree.goal and leg.near.node is tree.goal.node:
             return True
-        is_last_hop = leg.near in tree.destination.last_hops
+        is_last_hop = leg.near in tree.destination.last_hops or self._faces_goal(leg.near)
         is_before_goal = tree.goal is not None and leg.near.node in tree.goal.node.before
         if not hop or is_before_goal or (hop <= constants.OWN_HOPS and not is_last_hop):
             return False
@@ -82,6 +82,19 @@ class Walk:
             )
         await self._tracer.ask(self._flow, hop + len(leg.between) + 1, [(None, 0.9)], self._step)
         return await self._tracer.ask(flow, hop, [(leg.near.address, 0.9)], self._step) is not None
+
+    def _faces_goal(self, interface: Interface) -> bool:
+        """Whether it is the last hop's side toward a vantage that hangs on it. Paths from there
+        to elsewhere leave by the link that others arrive on."""
+        goal = self._tree.goal
+        return goal is not None and (
+            interface.identity == goal.identity
+            or any(
+                share_a_link(far.address, each.address) and far is not each
+                for far, _ in interface.after
+                for each in goal.node.interfaces
+            )
+        )
 
     def _read(self) -> None:
         results, target = self._flow.results, self._flow.target

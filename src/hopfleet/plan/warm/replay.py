@@ -159,5 +159,4 @@ class Replay:
             for arc in node.arcs.values():
                 is_due = (hash((node.key, arc.far.key)) + recall.round) % constants.ROTATION == 0
                 if not is_due and all(recall.node(k.address) != NONE for k in arc.interfaces):
-                    flows = stopping_point(len(arc.interfaces)) - constants.FRESH_FLOWS
-                    arc.links[0].cross(flows)
+                    arc.links[0].cross(stopping_point(len(arc.interfaces)))
