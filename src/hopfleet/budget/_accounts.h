@@ -8,6 +8,7 @@
 #define WINDOW_S 0.1 /* how far beyond its earliest slot a claim may book */
 #define MOST_DEBT_S 3.0
 #define UNLIKELY 0.25 /* such claims cost a router little, and so go first there */
+#define REMOTE 0.15
 #define CALIBRATING_REPLIES 30
 #define ROUNDING_S 1e-7
 enum {
@@ -38,7 +39,7 @@ typedef struct {
     double trials, passed, recent, tried_at, left_out;                  /* of a pool */
     unsigned long long bits;                                            /* see `bloom` */
     PyObject *family, *block, *likely;
-    char limited, frail, listed_to_serve;
+    char limited, crawls, frail, listed_to_serve;
 } Account;
 
 typedef struct {

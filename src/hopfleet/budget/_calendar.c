@@ -273,6 +273,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Acc
      NUMBER(Account, trials), NUMBER(Account, passed), NUMBER(Account, recent),
      NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
      OBJECT(Account, block), OBJECT(Account, likely), FLAG(Account, limited), FLAG(Account, frail),
+     FLAG(Account, crawls),
      {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, plain_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));

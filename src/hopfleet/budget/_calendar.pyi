@@ -30,6 +30,7 @@ class Account:
     heard: float  # and as they came. Costs rise by any excess, and never fall.
     family: Account  # shared with all that may be the same router. Delete it for none.
     block: Account  # shared with the other newcomers of its address block. Likewise.
+    crawls: bool  # it has so low a learned limit that remote chances are not booked there
     frail: bool  # the pool of a vantage and hop learns all its replies, even if foreseen
     limited: bool  # it has `Clerk.gates`, and its answers go to `Clerk.watched`
 

@@ -152,6 +152,11 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     for (int i = 0; i < routers; i++) {
         Entry *entry = &entries->at[i], *other;
         Account *router = entry->account;
+        /* A learned limit is no promise, and must not hold up probes that will hardly go there. */
+        if (router->crawls && entry->chance < REMOTE && !(claim->flags & ALIAS)) {
+            entry->chance = 0;
+            continue;
+        }
         entry->tier = entry->chance < UNLIKELY ? 1 : 2;
         if (router->allowance_s > router->slot_s) unproven += entry->chance;
         if (router->limited || claim->flags & ALIAS) {

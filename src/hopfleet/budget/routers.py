@@ -31,6 +31,7 @@ REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate 
 
 # A learned limit has no known burst, and an overrun there costs only a repeat.
 LEARNED_BURST, LEARNED_NATS = 2, 4.0
+CRAWLING_RATE = 4.0
 
 
 class Router(Account):
@@ -188,6 +189,8 @@ class Routers(dict[Address, Interface]):
             TRUSTED_LOAD * self._most_load, LEAST_TRUSTED
         )
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
+        learned = router.limits.learned.values() if router.limits else ()
+        router.crawls = any(limit.rate <= CRAWLING_RATE for limit in learned)
         router.frail = bool(router.name) and full.budget.burst < ROOMY_BURST
         self.set_pace(router, full)
         if router.name is None and router.replies + router.remembered < NEW_REPLIES:

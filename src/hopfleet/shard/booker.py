@@ -19,6 +19,7 @@ class Booker:
     def __init__(self, shard: int, epoch: int) -> None:
         self.answers: list[Answer] = []
         self._misses: list[Miss] = []
+        self.steps: list[tuple[Address, Address]] = []
         self.wavering: list[Address] = []
         self.siblings: list[tuple[Address, Address]] = []
         self.lead_s = 0.0  # the recent peak of the time that Slots took to come
@@ -52,6 +53,7 @@ class Booker:
             self._open = Booking(*head, *leads, claims, answers, self._misses)
             self._open.wavering, self._open.siblings = self.wavering, self.siblings
             self._misses, self.wavering, self.siblings = [], [], []
+            self._open.steps, self.steps = self.steps, []
             del self.answers[:MOST_ROWS]
         del self.answers[:-MOST_UNTOLD]
         return self._open

@@ -4,6 +4,7 @@ from collections import deque
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS
+from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.shard.booker import Booker
 from hopfleet.shard.gauges import Gauges
@@ -55,6 +56,8 @@ class Witness:
         self._tell(request, router, result.outcome is Outcome.UNREACHABLE)
         if router and not request.flags & ALIAS:
             self._relate(request, result, router)
+            if flow.purpose is Purpose.SAMPLE and result.outcome is Outcome.TIME_EXCEEDED:
+                self._note_steps(request, router)
         if twin and (earlier := self._forget(twin)):
             self._miss(earlier, result)
         elif twin and twin.responder and twin.responder != result.responder:
@@ -73,6 +76,14 @@ class Witness:
         place = bunch(request.flow) + (request.hop_limit << 8 | result.reply_hop_limit)
         if not self._gauges.are_one(router, first := self._first_met.setdefault(place, router)):
             self._booker.siblings.append((router, first))
+
+    def _note_steps(self, request: Request, router: Address) -> None:
+        """The sample's traces load routers before any link ties their interfaces together."""
+        hop, results = request.hop_limit, request.flow.results
+        for other in filter(None, (results.get(hop - 1), results.get(hop + 1))):
+            if other.outcome is Outcome.TIME_EXCEEDED and (address := spender(request.flow, other)):
+                step = (address, router) if other.hop_limit < hop else (router, address)
+                self._booker.steps.append(step)
 
     def _forget(self, result: Result) -> Request | None:
         """The request, if it went unanswered."""
