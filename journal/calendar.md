@@ -45,7 +45,7 @@ between rows, and the seeds were tuned on.
 | 162 a second at an operator's hub in 22 pieces | It answers from its egress | Newcomers of one /48 share a timeline. Pooling only addresses that lead to their link's far end failed: that shows too late |
 | Peaks of 71 to 100 on `operators` | Small chances are too low in waves | A chance p costs p^0.75 slots: peaks of 63 to 72 on five seeds, at no cost in time that showed |
 | A listed router of 20 a second overrun when first met | Replies in flight counted as foreseen once a pool had learned of their router | A claim remembers where it was booked; new pools go slower if the inventory has a tight router |
-| 2 of 3 rounds overran in their first 25 s | The sample's full traces note no links, so nothing tied the pieces that they loaded | A step that the sample sees three times is evidence of identity. Those rounds then peaked at 72 to 87 |
+| 2 of 3 rounds overran in their first 25 s | The sample's full traces note no links, so nothing tied the pieces that they loaded | A step that the sample sees three times is evidence of identity. Those rounds then peaked at 72 to 87, but another at 128. So the sample also pays 2.5 times at routers on an allowance |
 | A census at half speed | Suspected siblings chained into families of 14 to 43 routers, at one young router's rate | Suspicion ends after 8 s or 40 replies and needs an equal reply hop limit, and a family has the full rate |
 
 ## What failed

@@ -19,7 +19,7 @@ enum {
     MOVES_PER_TURN = 256
 };
 enum { MOST_SENT = 1 << 18 };
-enum { LIVE = 1, ALIAS = 2 };
+enum { LIVE = 1, ALIAS = 2, SAMPLE = 8 };
 
 typedef struct {
     double start, end;
@@ -58,7 +58,7 @@ typedef struct {
     PyObject_HEAD PyObject *interfaces, *pools, *bunches, *hops, *gates, *to_serve, *to_review,
         *strays, *watched;
     double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, scouting,
-        until, replies, answering;
+        sample_price, until, replies, answering;
     long long serial;
 } Clerk;
 

@@ -1,5 +1,5 @@
-/* The booking loop: committing, serving queues, and learning. _calendar.pyi documents the types,
- * and the Python around it decides every rate. */
+/* The booking loop: committing claims, serving queues, and learning. _calendar.pyi documents the
+ * types, and the Python around it decides every rate. */
 #include "_claims.h"
 
 static int commit(Claim *claim, const Entries *entries, double arrival, double now) {
@@ -273,8 +273,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Acc
      NUMBER(Account, trials), NUMBER(Account, passed), NUMBER(Account, recent),
      NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
      OBJECT(Account, block), OBJECT(Account, likely), FLAG(Account, limited), FLAG(Account, frail),
-     FLAG(Account, crawls),
-     {"waiting", T_INT, offsetof(Account, waiting), READONLY});
+     FLAG(Account, crawls), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, plain_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));
 TYPE(Client, client_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s),
@@ -285,7 +284,7 @@ TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, 
      NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen),
      NUMBER(Clerk, narrow_unseen), NUMBER(Clerk, unseen_price), NUMBER(Clerk, memory_s),
      NUMBER(Clerk, least_doubt), NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, scouting),
-     NUMBER(Clerk, until));
+     NUMBER(Clerk, sample_price), NUMBER(Clerk, until));
 
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL, -1};
 

@@ -204,6 +204,10 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
         entry->cost_s = cost_s(entry->account, entry->chance);
+        /* The sample proves no link, so it must not outrun those that tie a router's pieces. */
+        Account *a = entry->account;
+        if (claim->flags & SAMPLE && a->allowance_s > a->slot_s)
+            entry->cost_s *= clerk->sample_price;
         if (claim->flags & LIVE) entry->tier = 0;
     }
     return 0;

@@ -31,6 +31,7 @@ SILENT_S = 3.0  # after which a shard's claims are void
 # Alias probes, which seek out the very interfaces that are not yet tied together, likewise.
 INTERFACES_PER_RATE = 200
 ALIAS_RATES = 1.6  # they are few at any one router, and cost it no token but for one
+MOST_SAMPLE_PRICE = 2.5  # it rises as the hop limits cease to protect
 ECHO_PART = 0.08  # of its rate, for each address that a router is known or thought to have
 MOST_REMEMBERED = 12  # of an interface's replies in the last round
 
@@ -180,6 +181,7 @@ class Calendar:
             for account in clerk.hops:
                 account.slot_s = slot_s
             self._aliasing.slot_s = slot_s / ALIAS_RATES
+            clerk.sample_price = min(known / INTERFACES_PER_RATE, MOST_SAMPLE_PRICE)
 
     def _price(self, router: Router, now: float) -> float:
         """What a surprise at a router counts for. The more of its reserve is used, the more, since

@@ -12,6 +12,7 @@ from hopfleet.core.bookings import (
     ALIAS,
     BEYOND,
     LIVE,
+    SAMPLE,
     Booking,
     Chances,
     Claim,
@@ -80,6 +81,8 @@ class Dispatcher:
                 beyond += chance
             elif chance > surest:
                 guess, surest = address, chance
+        if flow.purpose is Purpose.SAMPLE:
+            flags |= SAMPLE
         if beyond > LIKELY_BEYOND:
             flags |= BEYOND
         # Whatever the planner says, paths converge near their destination and near their vantage,
