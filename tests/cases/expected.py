@@ -14,7 +14,7 @@ FAILING = {
     "routes_change_in_mid_round": _MAP,
     "sites_share_a_unique_local_address": _MAP,
     "target_answers_from_another_address": _MAP,
-    "tight_limits_are_remembered": "within_budget",
+    "tight_limits_are_remembered": _ALL,
     "two_routers_of_a_path_share_an_address": _MAP,
     "unlisted_core_is_tight": _ALL,
     "unlisted_edges_are_tight": _ALL,
