@@ -42,6 +42,11 @@ class Survey:
     ) -> None:
         self._tracer = tracer = Tracer(prober, job, random)
         self.census = Census(prober, job, tracer.flows, random, saved, previous, tracer.vantages)
+        for a, b, is_terminal in zip(
+            *(c.to_pylist() for c in saved["siblings"].columns), strict=True
+        ):
+            if is_terminal:  # no link leads on from a last hop to tie its interfaces again
+                tracer.graph.join_leaves(tracer.graph.interface(a), tracer.graph.interface(b))
         placed = _placed(saved)
         spanning, renewal = Spanning(tracer), None
         if previous and len((last := Map(previous)).index.taken.key):  # older maps lack them
