@@ -69,6 +69,8 @@ class Walk:
         is_before_goal = tree.goal is not None and leg.near.node in tree.goal.node.before
         if not hop or is_before_goal or (hop <= constants.OWN_HOPS and not is_last_hop):
             return False
+        if hop >= constants.LONGEST_PATH:  # it has run out of hops, and not of routers
+            return False
         if self._beyond <= hop + 1:
             # The route may have grown longer since, and a filter may pass one address only.
             is_old = hop in flow.results and flow.results[self._beyond].id < flow.results[hop].id
