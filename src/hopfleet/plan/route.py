@@ -99,7 +99,8 @@ class Route:
             return await self._grow_tail(tail, prefixes)
         await graft(self._tracer, tail, border)
         self._spines.write_tail(tail, self.tree, self._shown)
-        self._tracer.prober.note("members", tail.prefix, tail.prefix)
+        if not tail.loops:  # or `join` does, once a successor need not turn back
+            self._tracer.prober.note("members", tail.prefix, tail.prefix)
 
     async def _explore(self, tree: Tree, prefixes: int) -> None:
         await Search(self._tracer, tree).run()
