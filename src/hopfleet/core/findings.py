@@ -143,6 +143,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "lapsed": _schema(tree=_U32, address=ADDRESS),
     # Hashes that name searches for links which some shard has finished.
     "searched": _schema(keys=pa.list_(pa.int64())),
+    # And those that a shard has begun.
+    "claimed": _schema(shard=_U16, keys=pa.list_(pa.int64())),
     # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.
     "identities": _schema(address=ADDRESS, identity=ADDRESS),
     # Limits that were learned: `kind` is a LimitKind, and `rate` is null for none.

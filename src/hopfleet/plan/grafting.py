@@ -43,6 +43,7 @@ class Border:
                 if (node := stack.pop()) not in inside:
                     inside.add(node)
                     stack += [arc.far for arc in tree.next.get(node, ())]
+            tree.inside = inside
             doors: dict[Interface, list[Place]] = {}
             for start, [(vantage, hop)] in tree.doors.items():
                 for arc in tree.spine(start.node):

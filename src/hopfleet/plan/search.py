@@ -5,6 +5,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache
 
+from hopfleet.core.tasks import Group
 from hopfleet.plan import constants
 from hopfleet.plan.graph import Arc, Interface, Node
 from hopfleet.plan.probing import Unsent
@@ -47,6 +48,7 @@ class _Tally(Aim):
     at: Interface = field(kw_only=True)
     claimed: list[int] = field(default_factory=list)
     has_new_arc: bool = False
+    is_running: bool = False
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
     lacks: list[Node] = field(default_factory=list)  # next hops that it is thought to have
@@ -62,42 +64,46 @@ class Search:
         self._tracer, self._tree = tracer, tree
         self._tallies: dict[Node, _Tally] = {}
         self._judged: set[Arc] = set()
+        self._revisions = tree.revisions
+        self._group = Group(tracer.tasks)
 
     async def run(self) -> None:
         tracer, tree = self._tracer, self._tree
         await tracer.prober.sleep(constants.IDENTITY_S)
-        for _ in range(constants.MOST_WAVES):
-            tree.refresh()
+        for _ in range(constants.TRIES):
             self._enrol()
-            flows = self._next_wave()
-            loose, tree.loose = (
-                [k for k in dict.fromkeys(tree.loose) if k.node not in tree.next],
-                [],
-            )
-            for each in loose:
-                if place := tracer.draw_place(tree, each.node):
-                    flows.append((_Tally(at=each), place))
-                    tree.loose.append(each)
-            if not flows:
+            await self._group.finish()
+            tree.refresh()
+            loose, tree.loose = dict.fromkeys(tree.loose), []
+            await tracer.tasks.gather(self._tie(k) for k in loose if k.node not in tree.next)
+            if not (tree.fresh or tree.loose):
                 break
-            await tracer.tasks.gather(self._send(*each) for each in flows)
         self._settle()
 
-    def _next_wave(self) -> list[tuple[_Tally, Place]]:
-        """Flows that pass a router go on to serve those after it, so those wait."""
-        tree, tallies, flows = self._tree, self._tallies, []
-        wanted = [
-            n for n, each in tallies.items() if not each.is_hopeless and self._lacks(each) > 0
-        ]
-        served = {arc.far for node in wanted for arc in tree.next[node] if not arc.between}
-        for node in [node for node in wanted if node not in served] or wanted:
-            tally = tallies[node]
-            asked = tally.vantages
-            for _ in range(tally.wave(self._lacks(tally))):
-                if place := self._tracer.draw_place(tree, node, asked * tally.has_new_arc):
+    async def _serve(self, tally: _Tally, is_served: bool) -> None:
+        """Flows that pass a router go on to serve those after it, so those wait a little."""
+        tracer = self._tracer
+        if is_served:
+            await tracer.prober.sleep(constants.IDENTITY_S)
+        for _ in range(constants.MOST_WAVES):
+            if not (flows := tally.wave(self._lacks(tally))):
+                break
+            asked, places = tally.vantages, []
+            for _ in range(flows):
+                if place := tracer.draw_place(self._tree, tally.at.node, asked * tally.has_new_arc):
                     asked |= 1 << place[0]
-                    flows.append((tally, place))
-        return flows
+                    places.append(place)
+            await tracer.tasks.gather(self._send(tally, place) for place in places)
+            self._enrol()
+        tally.is_running = False
+
+    async def _tie(self, loose: Interface) -> None:
+        for _ in range(constants.AIMED_TRIES):
+            self._tree.refresh()
+            place = self._tracer.draw_place(self._tree, loose.node)
+            if not place or loose.node in self._tree.next:
+                return
+            await self._send(_Tally(at=loose), place)
 
     def _keys(self, arc: Arc) -> tuple[int, int]:
         """Of the arc with its present links, and of the stretch that it begins."""
@@ -110,12 +116,21 @@ class Search:
         return own, hash(tuple(stretch))
 
     def _enrol(self) -> None:
-        tallies, judged = self._tallies, self._judged
+        """Start on the routers that the tree has gained."""
+        tree, tallies, judged = self._tree, self._tallies, self._judged
         searched, end = self._tracer.searched, self._tracer.graph.end.node
-        for node in [node for node, tally in tallies.items() if tally.at.node is not node]:
-            tally = tallies.pop(node)
-            tallies.setdefault(tally.at.node, tally)
-        for arc in [arc for arcs in self._tree.next.values() for arc in arcs if arc not in judged]:
+        tree.refresh()
+        fresh, tree.fresh = tree.fresh, []
+        if self._revisions != tree.revisions:
+            self._revisions = tree.revisions
+            for node in [node for node, tally in tallies.items() if tally.at.node is not node]:
+                tally = tallies.pop(node)
+                tallies.setdefault(tally.at.node, tally)
+        wanted: dict[Node, None] = {}
+        claimed: list[int] = []
+        for arc in fresh:
+            if arc in judged or not tree.has(arc):
+                continue
             judged.add(arc)
             node = arc.near
             if arc.far is end or not node.before:
@@ -129,8 +144,17 @@ class Search:
                     tallies[node] = _Tally(at=arc.links[0].near)
                 tallies[node].has_new_arc |= is_new
                 tallies[node].lacks += lacks
-                tallies[node].claimed += [key for key in (own, stretch) if key not in searched]
-                searched.update((own, stretch))
+                keys = [key for key in (own, stretch) if key not in searched]
+                tallies[node].claimed += keys
+                claimed += keys
+                searched.update(keys)
+                wanted[node] = None
+        self._tracer.begin_searches(claimed)
+        served = {arc.far for node in wanted for arc in tree.next[node] if not arc.between}
+        for node in wanted:
+            if not tallies[node].is_running:
+                tallies[node].is_running = True
+                self._group.start(self._serve(tallies[node], node in served))
 
     def _unpaired(self, arc: Arc) -> list[Node]:
         """A router that answers from its egress has a link for each way in and each way out."""
@@ -159,7 +183,8 @@ class Search:
 
     def _lacks(self, tally: _Tally) -> float:
         self._tree.refresh()
-        if not (arcs := self._tree.next.get(tally.at.node)):
+        arcs = self._tree.next.get(tally.at.node)
+        if not arcs or self._tallies.get(tally.at.node) is not tally:  # merged into another
             return 0
         lacking = self._worth(tally.at.node) - tally.passed
         width = sum([len(arc.interfaces) for arc in arcs])

@@ -43,18 +43,18 @@ async def is_stranger(tracer: Tracer, tree: Tree, prefix: int, vantage: int) -> 
         return False
     arc = _witness(tracer, tree, arcs)
     place, footprint = (vantage, way[arc]), [(arc.links[0].far.address, constants.PASSING)]
+    end = tracer.graph.end
     # Flows that take a longer or a shorter branch answer from nearby.
     known = {each.far for each in arcs[max(arcs.index(arc) - 2, 0) :]}
 
     async def meet(toward: int, flows: int) -> list[Interface]:
         """A path that has ended before the hop, or is silent there, meets the graph's end."""
         asked = (_ask(tracer, tree, toward, place, footprint, "sort") for _ in range(flows))
-        return [reply or tracer.graph.end for reply in await tracer.tasks.gather(asked)]
+        return [reply or end for reply in await tracer.tasks.gather(asked)]
 
-    def is_inside(reply: Interface) -> bool:
-        node = reply.node
-        is_past_door = node in tree.next and node not in tree.outside
-        return is_past_door or reply is tracer.graph.end or tree.destination.owns(reply)
+    def is_past(reply: Interface) -> bool:
+        owned = tree.destination.owns(reply)
+        return reply.node not in known and (owned or reply is end or reply.node in tree.inside)
 
     for _ in range(2):  # a false stranger costs a whole tree
         foreign: list[Interface] = []
@@ -64,8 +64,11 @@ async def is_stranger(tracer: Tracer, tree: Tree, prefix: int, vantage: int) -> 
                 return False
             foreign += replies
         own = await meet(tree.prefix, constants.AIMED_TRIES)
-        if any(map(is_inside, own)) and any(map(is_inside, foreign)):
+        # Past the door routers depend on the last hop, so only how often flows get there tells.
+        if 3 * sum(map(is_past, own)) > len(own) and any(map(is_past, foreign)):
             return False
+        own = [reply for reply in own if not is_past(reply)]
+        foreign = [reply for reply in foreign if not is_past(reply)]
         known.update(reply.node for reply in own)
         forks = {reply.before[0].near.node for reply in own if reply.before}
         if any(reply.node in known or _lies_on(reply, forks) for reply in foreign):

@@ -25,7 +25,7 @@ from hopfleet.plan.tree import Destination
 from hopfleet.plan.warm.recall import Recall
 from hopfleet.plan.warm.renewal import Renewal
 
-SHARED = ("links", "searched")  # the findings that other shards, and a successor, follow
+SHARED = ("links", "claimed", "searched")  # the findings that other shards, and a successor, follow
 
 
 class Survey:
@@ -40,7 +40,7 @@ class Survey:
         saved: Findings,
         previous: Path | None,
     ) -> None:
-        self._tracer = tracer = Tracer(prober, job, random)
+        self._tracer = tracer = Tracer(prober, job, random, index)
         self.census = Census(prober, job, tracer.flows, random, saved, previous, tracer.vantages)
         for a, b, is_terminal in zip(
             *(c.to_pylist() for c in saved["siblings"].columns), strict=True
@@ -95,6 +95,10 @@ class Survey:
             for near, far, gap, is_doubted in rows:
                 if not is_doubted:
                     graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
+        elif table == "claimed":
+            for shard, keys in rows:
+                if shard != tracer.shard:
+                    tracer.searched.update(keys)
         elif table == "searched":
             for (keys,) in rows:
                 tracer.searched.update(keys)

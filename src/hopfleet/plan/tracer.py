@@ -17,9 +17,10 @@ from hopfleet.plan.tree import Evidence, Place, Tree
 
 
 class Tracer:
-    def __init__(self, prober: Prober, job: Job, random: Random) -> None:
+    def __init__(self, prober: Prober, job: Job, random: Random, shard: int = 0) -> None:
         self.prober, self.tasks, self.random = prober, prober.tasks, random
-        self.flows, self.shards = Flows(job, random), job.settings.shards
+        self.shard, self.shards = shard, job.settings.shards
+        self.flows = Flows(job, random)
         self.vantages = Vantages(prober, len(job.vantages), random)
         self.proving = Proving(prober)
         self.graph = Graph(len(job.vantages), job.inventory)
@@ -122,6 +123,11 @@ class Tracer:
             return None
         self.searched.add(key)
         return key
+
+    def begin_searches(self, keys: list[int]) -> None:
+        """Keep other shards from these. A successor of this one takes them up again."""
+        if keys:
+            self.prober.note("claimed", self.shard, keys)
 
     def finish_searches(self, keys: Iterable[int]) -> None:
         """Spare other shards and a successor these."""

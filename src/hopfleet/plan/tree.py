@@ -64,7 +64,9 @@ class Tree:
         self.next: dict[Node, list[Arc]] = {}  # the best attested first
         self.doors: dict[Interface, list[Place]] = {}
         self.outside: set[Node] = set()  # on its spines, and before the doors of its tails
+        self.inside: set[Node] = set()  # from those doors on
         self.loose: list[Interface] = []  # that it leads to and not on from
+        self.fresh: list[Arc] = []  # that no search has looked at
         self.answered: set[Interface] = set()
         self.revisions = 0  # of its spines
         self.is_kept = False  # from the last map, which has its branches
@@ -94,6 +96,7 @@ class Tree:
         arcs = self.next.setdefault(arc.near, [])
         if not known:
             arcs.append(arc)
+            self.fresh.append(arc)
             self._before.setdefault(arc.far, []).append(arc)
         first = arcs[0]
         if (
@@ -105,6 +108,9 @@ class Tree:
             arcs.insert(0, arc)
             self.revisions += 1
         return not known
+
+    def has(self, arc: Arc) -> bool:
+        return arc in self._steps
 
     def is_measured(self, arc: Arc) -> bool:
         return self._steps[arc][1] is Evidence.MEASURED
