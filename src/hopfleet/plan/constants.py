@@ -52,13 +52,13 @@ REPRICE_S = 0.5  # prices follow the whole round's load, so they move slowly
 
 # Walks
 
-DOUBT = 0.005  # about a path that is worth a probe at an idle router, in a block of average size
+DOUBT = 0.008  # about a path that is worth a probe at an idle router, in a block of average size
 DOUBTS = 10  # times that, above which a path is probed at any price
 NOVELTY = 0.6  # the weight of the unseen, for each arc seen after a stretch
 HUB_ARCS = 12  # beyond so many, the way into a router says all that can be learned in a round
 HORIZON, CALM_HOPS = 14, 3  # that a forecast covers: at most, and past its last fork
 FADE = 0.85  # for each hop, of what a reply says about a fork before it
-LEAST_WEIGHT = 0.0025  # of a candidate path
+LEAST_WEIGHT = 0.006  # of a candidate path
 MOST_LIKELIER = 30  # a tree that has a rare router may also have another way to it
 BEAM = 16  # candidates; a core router has about as many usual next hops
 UNLIKELY = 0.03  # a lost reply, or a flow that leaves the way that its tree has

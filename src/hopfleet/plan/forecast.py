@@ -81,7 +81,7 @@ class Forecast:
     def _spread(self, tree: Tree, layers: dict[int, dict[Node, Step]], hop: int) -> float:
         """Take the candidates at one hop a step on, and return the doubt that this adds."""
         own, least, trees = tree.next, constants.LEAST_WEIGHT, self.trees + 1
-        doubt = 0.0
+        doubt, most = 0.0, constants.MOST_LIKELIER
         for node, step in layers.get(hop, {}).items():
             if (scale := step.weight) < 4 * least or node is self._end:
                 continue
@@ -93,13 +93,15 @@ class Forecast:
                 chances = outlook.chances
                 if outlook.doubt > 4 * least:
                     # A router that few trees pass is far likelier once it is in this one.
-                    chances = {
-                        arc: chance * min(trees / (arc.far.trees + 1), constants.MOST_LIKELIER)
+                    likelier = {
+                        arc: chances[arc] * min(trees / (arc.far.trees + 1), most)
+                        for arc in chances
                         if arc.far in own
-                        else chance
-                        for arc, chance in chances.items()
                     }
-                    scale /= sum(chances.values()) + outlook.novelty
+                    scale /= 1 + sum([chance - chances[arc] for arc, chance in likelier.items()])
+                    chances = outlook.likely | likelier
+                else:
+                    chances = outlook.likely
             for arc, chance in chances.items():
                 if (weight := scale * chance) >= least:
                     far, at = arc.far, hop + arc.length

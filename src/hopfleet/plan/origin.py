@@ -13,7 +13,7 @@ from hopfleet.plan import constants
 from hopfleet.plan.census import Census, End
 from hopfleet.plan.graph import Interface, Node
 from hopfleet.plan.route import Route
-from hopfleet.plan.sorting import Divider, is_stranger
+from hopfleet.plan.sorting import Divider, Test, find_witness
 from hopfleet.plan.spanning import Spanning
 from hopfleet.plan.spines import Spines
 from hopfleet.plan.tracer import Tracer
@@ -175,19 +175,23 @@ class Origin:
         most //= constants.ROTATION if route.tree.is_kept else 1
         pairs = zip(cycle(known), cycle(vantages))
         tests = list(islice(pairs, min(2 * constants.TRIES * len(known), most)))
-        verdicts = await tracer.tasks.gather(is_stranger(tracer, route.tree, *t) for t in tests)
-        strangers = [test[0] for test, verdict in zip(tests, verdicts, strict=True) if verdict]
+        found = await tracer.tasks.gather(find_witness(tracer, route.tree, *t) for t in tests)
+        strangers = {test[0]: each for test, each in zip(tests, found, strict=True) if each}
         if not strangers:
             return False
         new = await self._span(min(strangers, key=self._unfitness))
-        await self._divide(route, new, route.members)
-        return True
+        await self._divide(route, new, route.members, strangers[new.tree.prefix])
+        # Another look is for a third class, and not for what this division could not tell.
+        is_mixed = len(route.members) > most or not strangers.keys() <= set(new.members)
+        return len(new.members) > 1 and is_mixed
 
-    async def _divide(self, route: Route, new: Route, prefixes: list[int]) -> None:
+    async def _divide(
+        self, route: Route, new: Route, prefixes: list[int], witness: Test | None = None
+    ) -> None:
         """Move those of a class's `prefixes` that follow the new tree."""
         tracer, leaders = self._tracer, {each.tree.prefix for each in self.routes}
         divider, moved = Divider(tracer, route.tree, new.tree), {new.tree.prefix}
-        await divider.calibrate(min(4 + len(prefixes) // 4, constants.SORTING_TESTS))
+        await divider.calibrate(min(4 + len(prefixes) // 4, constants.SORTING_TESTS), witness)
 
         async def divide(prefix: int) -> None:
             if prefix not in leaders and await divider.moves(prefix):

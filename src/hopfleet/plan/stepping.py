@@ -21,7 +21,7 @@ async def step_from(
     sure = 0.9 if is_placed else constants.PASSING
     arcs = tree.onward(node) or list(node.arcs.values())[: constants.FOOTPRINT]
     reply = await tracer.ask(flow, (at := hop + 1), _footprint(tracer, arcs, 1, sure), step)
-    gaps = [arc.length for arc in arcs if arc.between and arc.flows > 1]
+    gaps = [arc.length for arc in arcs if arc.between and arc.flows]
     if not reply and gaps and not is_placed:
         at = hop + gaps[0]
         reply = await tracer.ask(flow, at, _footprint(tracer, arcs, gaps[0], sure), step)

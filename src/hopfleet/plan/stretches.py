@@ -13,8 +13,9 @@ from hopfleet.plan.graph import Arc, Node
 class Outlook:
     """How often each arc followed one stretch of routers, and the chances that this gives."""
 
-    __slots__ = ("chances", "counts", "doubt", "due", "novelty", "total", "version")
+    __slots__ = ("chances", "counts", "doubt", "due", "likely", "novelty", "total", "version")
     chances: dict[Arc, float]  # the likeliest first
+    likely: dict[Arc, float]  # those worth following in a forecast
     novelty: float  # the chance of an arc that nobody has seen
     doubt: float  # about the likeliest arc
 
@@ -82,6 +83,8 @@ class Stretches:
             total = sum(shares.values()) + novelty
         ranked = sorted(shares.items(), key=itemgetter(1), reverse=True)
         outlook.chances = {arc: share / total for arc, share in ranked}
+        least = constants.LEAST_WEIGHT
+        outlook.likely = {arc: p for arc, p in outlook.chances.items() if p >= least}
         outlook.novelty = novelty / total
         outlook.doubt = outlook.doubt_about(ranked[0][0]) if ranked else 1.0
         outlook.version, outlook.due = node.version, outlook.total * 5 // 4 + 1

@@ -67,6 +67,7 @@ class Tree:
         self.inside: set[Node] = set()  # from those doors on
         self.loose: list[Interface] = []  # that it leads to and not on from
         self.fresh: list[Arc] = []  # that no search has looked at
+        self.early_ends: Counter[Interface] = Counter()  # flows that went no further
         self.answered: set[Interface] = set()
         self.revisions = 0  # of its spines
         self.is_kept = False  # from the last map, which has its branches

@@ -12,7 +12,7 @@ from hopfleet.plan.graph import THE_TARGET, Between, Interface, Link
 from hopfleet.plan.probing import Flow
 from hopfleet.plan.proving import router_of
 from hopfleet.plan.tracer import Tracer
-from hopfleet.plan.tree import Evidence, Tree
+from hopfleet.plan.tree import Evidence, Tree, network_of
 
 
 class _Leg(NamedTuple):
@@ -67,7 +67,19 @@ class Walk:
             return True
         is_last_hop = leg.near in tree.destination.last_hops or self._faces_goal(leg.near)
         is_before_goal = tree.goal is not None and leg.near.node in tree.goal.node.before
-        if not hop or is_before_goal or (hop <= constants.OWN_HOPS and not is_last_hop):
+        if is_before_goal and tree.goal and tree.goal.node in tree.next:
+            # Either may come before a silent last hop, which takes a few flows to believe.
+            tree.early_ends[leg.near] += 1
+            is_before_goal = tree.early_ends[leg.near] < constants.TRIES
+        if hop and self._beyond == hop + 1 and is_from_host(flow.results[hop + 1]):
+            return True
+        # A path that ends this near is more likely filtered, unless the vantage is in that network.
+        is_home = tree.goal is not None and network_of(tree.goal) == network_of(leg.near)
+        if (
+            not hop
+            or is_before_goal
+            or (hop <= constants.OWN_HOPS and not (is_last_hop or is_home))
+        ):
             return False
         if hop >= constants.LONGEST_PATH:  # it has run out of hops, and not of routers
             return False
