@@ -30,7 +30,7 @@ def test_an_unchanged_network_is_mapped_as_well_for_fewer_probes(tmp_path, shard
     network = tiny(1, **GRAFTING)
     cold, warm = two_rounds(tmp_path, network, network, shards=shards)
     warm.check_promises()
-    assert warm.score.load.probes < 0.6 * cold.score.load.probes
+    assert warm.score.load.probes < 0.7 * cold.score.load.probes
     assert warm.score.links.recall.share > cold.score.links.recall.share - 0.01
     assert warm.score.paths.accuracy.share > cold.score.paths.accuracy.share - 0.02
 

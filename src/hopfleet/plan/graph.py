@@ -161,7 +161,7 @@ class Graph:
             self._seat(interface, list(interface.after.values()))
 
     def set_apart(self, interface: Interface) -> None:
-        """One path has passed both it and another address of its node, so they are two routers."""
+        """Take it out of its node for good, since paths have shown it to be another router."""
         if interface.address not in self._listed:
             self._apart.add(interface)
             self._move([interface], Node(interface.address))

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from itertools import pairwise
+from operator import ne
 from random import Random
 
 from hopfleet.core.addresses import Address
@@ -51,10 +52,17 @@ class Renewal:
         recall, classes = self._recall, []
         for base, trees in recall.sites(prefixes).items():
             sites: dict[int, int] = {}
-            for members in trees.values():
+            owners: dict[Node, tuple[int, int]] = {}
+            for tree, members in trees.items():
                 last_hops = {recall.last_hop(prefix): prefix for prefix in members}
                 sites |= {recall.node(a): prefix for a, prefix in last_hops.items() if a}
-                self._join([self._graph.interface(a) for a in last_hops if a])
+                interfaces = [self._graph.interface(a) for a in last_hops if a]
+                # Two last hops whose loops turn back to the same loopbacks look like one router.
+                for each in interfaces:
+                    was = tree, recall.node(each.address)
+                    if all(map(ne, owners.setdefault(each.node, was), was)):
+                        self._graph.set_apart(each)
+                self._join(interfaces)
             members = [prefix for each in trees.values() for prefix in each]
             classes.append(OldClass(members, trees.get(base, []), sites))
         return sorted(classes, key=lambda each: -len(each.members))
@@ -77,9 +85,9 @@ class Renewal:
     async def span(self, tree: Tree, vantages: list[int], old: OldClass) -> None:
         """`tree` leads toward one of the class's own prefixes, which ends as before."""
         tracer = self._tracer
-        spines = self._recall.spines(vantages, tree.prefix)
+        spines = self._spines(tree, vantages, tree.prefix)
         # A stale path is stale for each of the prefixes, so large classes get more checks.
-        present = [v for v in tracer.prober.alive if v in spines and len(spines[v]) > 1]
+        present = [v for v in tracer.prober.alive if v in spines]
         count = min(len(present), constants.CHECKS + len(old.members))
         checked = tracer.random.sample(present, count)
         for vantage in checked:
@@ -111,7 +119,9 @@ class Renewal:
         if like is None or not tail.base or not tail.base.is_kept:
             return
         entries = {tracer.random.choice(places)[0]: door for door, places in doors.items()}
-        spines, ways = self._recall.spines(list(entries), like), {}
+        if not (spines := self._spines(tail, list(entries), like)):
+            return
+        ways = {}
         for vantage, spine in spines.items():
             entered = [node(stop.address) == node(entries[vantage].address) for stop in spine[:-1]]
             if True in entered:
@@ -127,6 +137,13 @@ class Renewal:
                 door = entries[vantage].node
                 await step_from(tracer, tail, flow, door, hops[vantage] - 1, "graft")
         self._note_lapses(tail, list(spines.values()))
+
+    def _spines(self, tree: Tree, vantages: list[int], like: int) -> dict[int, list[Stop]]:
+        """The old ones of a prefix, unless it was in a tree that never reached its last hop."""
+        node, found = self._recall.node, self._recall.spines(vantages, like)
+        spines = {vantage: spine for vantage, spine in found.items() if len(spine) > 1}
+        ends = {node(spine[-2].address) for spine in spines.values()}
+        return spines if not tree.goal or node(tree.goal.address) in ends else {}
 
     def _tell_apart(self, spine: list[Stop]) -> None:
         """A false alias would cut out the hops between its two addresses."""
