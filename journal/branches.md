@@ -2,7 +2,7 @@
 
 All figures are from the simulator, one run each, on 3,000 random pairs unless said otherwise. `mid` is
 `medium` cut to 25,000 prefixes, 2,500 routers and 40 agents. Rounds were saved once, and only the builder
-and the reader changed. Every network named here was used in tuning.
+and the reader changed. Every network was used in tuning, but for the last three of the result.
 
 ## The problem
 
@@ -113,10 +113,15 @@ On rounds of the present planner:
 | `mid`, seed 1 | 95.3 | 96.7 | 92.4 | 86.1 |
 | `mid`, seed 2 | 96.6 | 97.8 | 91.3 | 82.2 |
 | 150 agents, 10,000 prefixes, seed 12 | 97.6 | 96.3 | 92.5 | 88.0 |
-| `mid` `operators`, seed 2 | 97.5 | 94.7 | 90.0 | 85.2 |
+| `mid` `operators`, seed 2 | 97.5 | 95.0 | 90.0 | 85.2 |
 | `mid` `operators`, seed 4 | 97.8 | 96.8 | 90.9 | 84.8 |
+| `medium`, seed 11 (5,000 pairs) | 97.6 | 97.3 | 95.7 | 89.5 |
+| `mid` with 10,000 prefixes, seed 21 | 97.7 | 97.9 | 91.5 | 86.1 |
+| the same, `operators`, seed 22 | 97.7 | 97.2 | 90.8 | 87.1 |
+| the same, `narrow`, seed 23 | 93.7 | 92.8 | 91.0 | 85.6 |
 
-Branches gain paths where they explain an answer that had put a silence in doubt.
+Branches gain paths where they explain an answer that had put a silence in doubt. One prefix in the wrong
+tree lends its steps to all the tree's members, which cost 1.4 points on a tiny network; nothing guards against that.
 
 One path takes 4 ms, and 7 at the 99th percentile; 10,000 take 1.5 s on operators' graphs. On synthetic
 findings of `meridian`'s size, which have no forks, learning takes 9.5 s on two threads.
