@@ -48,7 +48,7 @@ class Service:
     def __init__(self, clock, shards, delay_s, give):
         inventory = tuple(Router(a.hex(), (a,), Budget()) for a in ADDRESSES)
         self.clock, self.delay_s, self.give = clock, delay_s, give
-        self.job, self.epoch, self.cpu_s = Job(None, (), inventory), 0, 0.0
+        self.job, self.epoch, self.cpu_s = Job(range(2_000_000), (), inventory), 0, 0.0
         self.bookers = [Booker(shard, 1) for shard in range(shards)]
         self.fresh, self.claimed = [[] for _ in range(shards)], [{} for _ in range(shards)]
         self.calling = set()

@@ -26,7 +26,7 @@ def address(n):
 HUB, SLOW, CRAWLER = [address(n) for n in range(40)], address(50), address(51)
 PIECES = [address(n) for n in range(60, 66)]
 JOB = Job(
-    None,
+    range(1_000),
     (),
     (
         Router("hub", tuple(HUB), Budget()),
@@ -241,6 +241,7 @@ def test_heat_counts_queued_probes_and_follows_a_merge():
 def test_interfaces_that_answer_in_each_others_place_share_a_calendar_until_placed():
     counter = Counter()
     routers = counter.calendar.routers
+    counter.calendar.credit({address(n): 1 for n in range(100, 300)})
     counter.book(siblings=[(piece, PIECES[0]) for piece in PIECES[1:]])
     assert len({routers[piece].router.whole for piece in PIECES}) == 1
     for piece in PIECES:
@@ -252,7 +253,7 @@ def test_interfaces_that_answer_in_each_others_place_share_a_calendar_until_plac
 def test_a_lower_share_applies_to_probes_that_already_wait():
     counter = Counter()
     counter.book(claim(n, [(HUB[0], 1.0)]) for n in range(500))
-    counter.calendar.revise(Job(None, (), JOB.inventory, settings=Settings(share=0.1)))
+    counter.calendar.revise(Job(JOB.targets, (), JOB.inventory, settings=Settings(share=0.1)))
     counter.run(5)
     assert most_excess([at for at in counter.slots.values() if at > 0.5], 10) <= 1
 

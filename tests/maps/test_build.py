@@ -106,6 +106,16 @@ def test_routers_join_transitively_but_never_through_shared_addresses(tmp_path):
     assert (manifest.interfaces, manifest.routers) == (9, 6)
 
 
+def test_a_listed_router_absorbs_no_other_router(tmp_path):
+    sketch = Sketch(inventory={"core1": [1, 2]})
+    sketch.probe(0, 0, list(range(1, 10)))
+    for address in range(3, 10):
+        sketch.add("aliases", address, 1, address - 1)
+    sketch.build(tmp_path)
+    routers = dict(rows(tmp_path, "interfaces", "address", "router"))
+    assert [routers[ip(n)] for n in range(1, 10)] == ["core1"] * 2 + [ip(3)] * 7
+
+
 def test_doubtful_links_stay_out_of_the_plain_ones(tmp_path):
     sketch = Sketch(inventory={"core1": [6, 7]})
     sketch.link([1, 2, 2, None, 3, 4, "fe80::1"])

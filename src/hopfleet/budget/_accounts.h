@@ -55,8 +55,8 @@ typedef struct {
 } Client;
 
 typedef struct {
-    PyObject_HEAD PyObject *interfaces, *pools, *bunches, *hops, *gates, *to_serve, *to_review,
-        *strays, *watched;
+    PyObject_HEAD PyObject *interfaces, *pools, *bunches, *hops, *sample, *gates, *to_serve,
+        *to_review, *strays, *watched;
     double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, scouting,
         sample_price, until, replies, answering;
     long long serial;

@@ -281,7 +281,7 @@ TYPE(Client, client_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s),
 TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools),
      OBJECT(Clerk, bunches), OBJECT(Clerk, gates), OBJECT(Clerk, to_serve),
      OBJECT(Clerk, to_review), OBJECT(Clerk, strays), OBJECT(Clerk, watched), OBJECT(Clerk, hops),
-     NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen),
+     OBJECT(Clerk, sample), NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen),
      NUMBER(Clerk, narrow_unseen), NUMBER(Clerk, unseen_price), NUMBER(Clerk, memory_s),
      NUMBER(Clerk, least_doubt), NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, scouting),
      NUMBER(Clerk, sample_price), NUMBER(Clerk, until));

@@ -200,6 +200,8 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         double tried = 1 + (hop->frail && o->pooled > 2 ? o->pools[o->pooled - 2] : hop)->heard;
         unproven = smaller(unproven, 1) + clerk->scouting * o->doubt / (tried * tried * tried);
         entry_of(entries, hop)->chance = unproven;
+        if (claim->flags & SAMPLE)
+            entry_of(entries, (Account *)clerk->sample)->chance = smaller(unproven, 1);
     }
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];

@@ -32,6 +32,8 @@ SILENT_S = 3.0  # after which a shard's claims are void
 INTERFACES_PER_RATE = 200
 ALIAS_RATES = 1.6  # they are few at any one router, and cost it no token but for one
 MOST_SAMPLE_PRICE = 2.5  # it rises as the hop limits cease to protect
+# Routers' rates for all of the sample at first: none gets near an eighth of random full traces.
+SAMPLE_RATES, SAMPLE_DOUBLING_S = 8, 30.0
 ECHO_PART = 0.08  # of its rate, for each address that a router is known or thought to have
 MOST_REMEMBERED = 12  # of an interface's replies in the last round
 
@@ -57,7 +59,7 @@ class Calendar:
     def __init__(self, job: Job, epoch: int, now: float) -> None:
         self.routers = Routers(job, now)
         self.limits_changed: list[LimitRow] = []
-        self._epoch = epoch
+        self._epoch, self._born = epoch, now
         self._shards: dict[int, _Shard] = {}
         self._pools = pools.Pools(self.routers.usual.reserve, now)
         self._aliasing, self._paced_for = Account(), -1.0
@@ -68,6 +70,7 @@ class Calendar:
         clerk.interfaces, clerk.pools = self.routers, self._pools
         clerk.hops = [Account() for _ in range(256)]
         clerk.bunches = [Account() for _ in range(BUNCHES)]
+        clerk.sample = Account()
         clerk.gates = self._gates
         clerk.unseen, clerk.memory_s = pools.UNSEEN, pools.MEMORY_S
         clerk.narrow_unseen, clerk.least_doubt = pools.NARROW_UNSEEN, pools.LEAST_DOUBT
@@ -175,6 +178,8 @@ class Calendar:
             self._hear(self._router(address), vantage, refused)
         clerk.strays.clear()
         clerk.watched.clear()
+        rates = SAMPLE_RATES * (1 + (now - self._born) / SAMPLE_DOUBLING_S)
+        clerk.sample.slot_s = self.routers.usual.slot_s / rates
         known = max(clerk.answering, self._remembered, INTERFACES_PER_RATE)
         if known > 1.02 * self._paced_for:
             self._paced_for, slot_s = known, self.routers.usual.slot_s * INTERFACES_PER_RATE / known

@@ -21,6 +21,8 @@ LEAST_TRUST, TRUSTED_LOAD, LEAST_TRUSTED = 0.4, 0.33, 500
 
 PLACING_S, PLACING_REPLIES = 8.0, 40  # after which an interface has found its router, if ever
 
+FEW_INTERFACES = 100  # so small a network gives too little evidence, and caution costs it little
+
 # A router that answers from its egress shows many addresses at once, and nothing yet ties them. So
 # the newcomers of one address block get one router's rate, for every so many addresses there.
 NEW_REPLIES, BLOCK_BYTES, BLOCK_ADDRESSES = 10, 6, 400
@@ -158,6 +160,8 @@ class Routers(dict[Address, Interface]):
                 self._rehost(piece)
 
     def _is_placed(self, router: Router) -> bool:
+        if len(self) < FEW_INTERFACES:
+            return False
         return router.passed_at < self.now - PLACING_S or router.replies > PLACING_REPLIES
 
     def credit(self, replies: Mapping[Address, int]) -> None:
@@ -173,7 +177,7 @@ class Routers(dict[Address, Interface]):
         """Renew its rates, and its heat."""
         if not router.addresses:
             return
-        if router.identity in self._suspected and router.replies > PLACING_REPLIES:
+        if router.identity in self._suspected and self._is_placed(router):
             del self._suspected[router.identity]
             self._rehost(router)
         load = router.replies + router.queued

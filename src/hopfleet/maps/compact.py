@@ -30,6 +30,8 @@ MAX_LOOSE_BATCHES = 256
 LARGE_ROWS = 1 << 18  # in that many, which are then not worth copying
 ROWS_AT_ONCE = 4_000_000  # of a column of addresses, for one thread
 
+MOST_UNLISTED = 4  # addresses that alias probes may add to a listed router, or half of its own
+
 
 def collect(batches: Iterable[Findings]) -> Findings:
     """Every table of SCHEMAS, with its rows in the order of the batches."""
@@ -153,6 +155,13 @@ def routers(
     a = np.concatenate([listed[1:][same], confirmed.address[paired]])
     b = np.concatenate([listed[:-1][same], confirmed.alias[paired]])
     usable = book.is_identity[a] & book.is_identity[b]
+    router = components(len(book), a[usable], b[usable])
+    # A listed router that would gain many addresses has more likely met another by chance.
+    own = np.bincount(router[listed], minlength=len(book))
+    gained = np.bincount(router, minlength=len(book)) - own
+    is_swollen = (gained > np.maximum(own // 2, MOST_UNLISTED))[router[a]]
+    is_probed = np.arange(len(a)) >= same.sum()
+    usable &= ~(is_swollen & is_probed & (np.isin(a, listed) | np.isin(b, listed)))
     router = components(len(book), a[usable], b[usable])
     place = np.full(len(book), NONE, np.int32)
     first = first_rows(router[listed])
