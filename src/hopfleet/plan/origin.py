@@ -44,6 +44,7 @@ class Origin:
         self._ends: dict[int, End] = {}
         self._unplaced: list[int] = []
         self._has_ends: Future[None] = Future()
+        destination.lossy_after = crew.census.lossy_after
         self._rerouted: Task[bool] | None = None
         self._census = self._tracer.tasks.spawn(self._count())
 

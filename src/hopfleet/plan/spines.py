@@ -18,6 +18,8 @@ class Spines:
 
     def __init__(self, tracer: Tracer) -> None:
         self._note, self._end = tracer.prober.note, tracer.graph.end
+        self._vantages = {each: number for number, each in enumerate(tracer.graph.vantages)}
+        self._gateways = tracer.gateways
         self._ids = count(tracer.random.getrandbits(31) << 32)
         self._heads: dict[tuple[int, Address | None, int], int] = {}
         self._chosen: dict[tuple[Interface, Arc, Arc], Interface] = {}  # so that heads repeat
@@ -106,6 +108,11 @@ class Spines:
         hops: list[tuple[Address | None, int]] = []
         gap = 0
         for number, shown in enumerate(arc.between):
+            # A gateway that has answered since is not silent, whatever the first walk met.
+            if not (number or shown) and (
+                reply := self._gateways.get(self._vantages.get(near, -1))
+            ):
+                shown = THE_TARGET if reply.responder == reply.target else reply.responder
             if shown is None:
                 gap += 1
                 continue

@@ -3,9 +3,11 @@
 from collections.abc import Iterable
 from random import Random
 
+from msgspec.structs import replace
+
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
-from hopfleet.core.probes import Result
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.plan import constants
 from hopfleet.plan.census.vantages import Vantages
 from hopfleet.plan.forecast import Forecast
@@ -29,6 +31,7 @@ class Tracer:
         self.searched: set[int] = set()  # the keys of searches that are done, or under way here
         self.unlike = [0] * len(job.vantages)  # a bit for each vantage that sees other faces
         self._stands_in: dict[Address | None, bool] = {}
+        self.gateways: dict[int, Result | None] = {}  # None for one that is silent
         self._dear: set[Node] = set()
         self._priced_at = prober.now
 
@@ -49,13 +52,27 @@ class Tracer:
                 vantages.heard(flow.vantage)
                 break
             if await vantages.was_hearing(flow, since):
-                return None
+                return await self._ask_gateway(flow) if hop == 1 else None
             if not (retries and await vantages.recovers(flow)):
                 raise Unsent
             flow.results = {at: each for at, each in flow.results.items() if each.responder}
         if result and (address := router_of(result)) and not result.quoted_hop_limit:
             await self._place(flow, hop, address)
         return self.hear(flow, result)
+
+    async def _ask_gateway(self, flow: Flow) -> Interface | None:
+        """No link leads to the first hop, so no proof tests its silence. But all flows meet it,
+        and so any answer of its serves."""
+        vantage, prober = flow.vantage, self.prober
+        for _ in range(constants.FEW_TRIES):
+            if vantage not in self.gateways:
+                await prober.sleep(constants.REFILL_S)
+                self.hear(flow, await prober.probe(flow, 1, [], ("gateway", vantage)))
+        if (known := self.gateways.setdefault(vantage, None)) is None:
+            return None
+        responder = flow.target if known.responder == known.target else known.responder
+        flow.results[1] = replace(known, target=flow.target, responder=responder)
+        return self.hear(flow, flow.results[1])
 
     async def _place(self, flow: Flow, hop: int, address: Address) -> None:
         """A quoted hop limit of 0 is a habit of some routers. From others it means that the
@@ -74,6 +91,9 @@ class Tracer:
         return not result.quoted_hop_limit and self._stands_in.get(result.responder, False)
 
     def hear(self, flow: Flow, result: Result | None) -> Interface | None:
+        is_expired = result is not None and result.outcome is Outcome.TIME_EXCEEDED
+        if result and is_expired and result.hop_limit == result.quoted_hop_limit == 1:
+            self.gateways[flow.vantage] = result
         if result is None or (address := router_of(result)) is None or self.is_early(result):
             return None
         interface = self.graph.interface(address)

@@ -1,12 +1,13 @@
 """The global stop set of one routing class: each router's next hops toward its prefixes."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum
 from random import Random
 from typing import TypeAlias
 
+from hopfleet.core.addresses import Address
 from hopfleet.plan import constants
 from hopfleet.plan.graph import Arc, Graph, Interface, Link, Node
 
@@ -26,6 +27,7 @@ class Destination:
     rank: int  # of their probes
     doubt: float  # that is worth a probe at an idle router
     last_hops: dict[Interface, None] = field(default_factory=dict)  # by the census
+    lossy_after: Container[Address] = ()  # routers past which the census was misled by silence
     networks: set[bytes] = field(default_factory=set)  # that its own routers are numbered from
 
     def learn_networks(self) -> None:

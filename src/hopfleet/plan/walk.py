@@ -67,11 +67,17 @@ class Walk:
             return True
         is_last_hop = leg.near in tree.destination.last_hops or self._faces_goal(leg.near)
         is_before_goal = tree.goal is not None and leg.near.node in tree.goal.node.before
+        has_gap = hop + 1 < self._beyond <= constants.LONGEST_PATH and not is_last_hop
+        is_lossy = leg.near.address in tree.destination.lossy_after
+        tries = constants.MOST_TRIES if is_lossy else 2 * constants.FEW_TRIES * has_gap
+        if tree.goal and not await self._insist(hop + 1, tree.goal, tries):
+            return False
         if is_before_goal and tree.goal and tree.goal.node in tree.next:
             # Either may come before a silent last hop, which takes a few flows to believe.
             tree.early_ends[leg.near] += 1
             is_before_goal = tree.early_ends[leg.near] < constants.TRIES
-        if hop and self._beyond == hop + 1 and is_from_host(flow.results[hop + 1]):
+        after = flow.results[hop + 1] if hop and self._beyond == hop + 1 else None
+        if after and is_from_host(after) and after.id > flow.results[hop].id:
             return True
         # A path that ends this near is more likely filtered, unless the vantage is in that network.
         is_home = tree.goal is not None and network_of(tree.goal) == network_of(leg.near)
@@ -111,6 +117,16 @@ class Walk:
                 for each in goal.node.interfaces
             )
         )
+
+    async def _insist(self, hop: int, goal: Interface, tries: int) -> bool:
+        """Whether a hop stays silent, where a last hop with a tight limit may be."""
+        tracer, flow = self._tracer, self._flow
+        for _ in range(tries if hop < self._beyond else 0):
+            await tracer.prober.sleep(constants.REFILL_S * (0.5 + tracer.random.random()))
+            await tracer.ask(flow, hop, [(goal.address, 0.5), (None, 0.5)], self._step)
+            if flow.results[hop].responder:
+                return False
+        return True
 
     def _read(self) -> None:
         results, target = self._flow.results, self._flow.target

@@ -30,6 +30,7 @@ class Context:
     random: Random
     vantages: Vantages
     identities: dict[Address, Address] = field(default_factory=dict)
+    lossy_after: set[Address] = field(default_factory=set)  # silence past these has misled
     usual_start: float = constants.FIRST_GUESS
     repeats: int = 0  # of probes that had been answered, each at another router
     lost: int = 0  # of those

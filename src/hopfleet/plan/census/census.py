@@ -33,6 +33,7 @@ class Census:
     ) -> None:
         self.vantages = vantages or Vantages(prober, len(job.vantages), random)
         self._context = Context(prober, job, flows, random, self.vantages)
+        self.lossy_after = self._context.lossy_after
         self._hint = _last_ends(Map(previous), job) if previous else lambda _: None
         self._blocks: dict[int, Block] = {}  # by first prefix
         self._saved: dict[int, End] = {}

@@ -272,6 +272,7 @@ class View:
         record.count_retry(self._prober.now, recovered=recovered)
         if recovered:
             self._rested_at[top] = record.rested_at
+            self._context.lossy_after.add(trace.routers[top])
 
     def _learn(self, trace: Trace) -> None:
         self._is_fickle |= trace.has_two_lengths
