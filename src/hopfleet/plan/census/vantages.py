@@ -73,8 +73,10 @@ class Vantages:
 
     async def _check(self, flow: Flow, record: _Record) -> bool:
         prober, flow = self._prober, replace(flow, results={}, rank=0)
-        known = [[record.nearest[0]]] if record.nearest else [[1]]
-        for hops in *known, range(1, 2 * constants.HOPS_AT_ONCE):
+        first = record.nearest[0] if record.nearest else 1
+        if record.nearest and prober.heat(record.nearest[1]) > constants.SPARED_HEAT:
+            first = first % constants.HOPS_AT_ONCE + 1  # all would wait in its queue
+        for hops in [first], range(1, 2 * constants.HOPS_AT_ONCE):
             nearest = record.nearest or (0, None)
             asked = [
                 prober.probe(flow, hop, [(nearest[1], 1.0)] * (hop == nearest[0]), ("check", hop))

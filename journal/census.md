@@ -1,0 +1,64 @@
+# The census: last hops for one reply each
+
+The largest last hop owes one reply for each of its prefixes, and that is a round's roofline. So the census must ask it
+once, ask the routers before it hardly at all, and still never take a lost or late reply for the end of a path. Probes past
+the end cost no budget, so a trace comes down from there.
+
+All figures are from virtual time, with the census alone on `medium` and one shard unless stated. Seeds 1 and 2 were used
+for tuning, and seed 11 was not. The calendar changed during this work, so times are comparable only within one row.
+
+| seed 11 | last hops right | probes a prefix | replies a prefix | largest last hop: replies, prefixes |
+|---|---|---|---|---|
+| `plain`, cold | 99.996% | 4.15 | 1.58 | 1,123 for 1,000 |
+| `plain`, warm | 99.997% | 2.41 | 1.39 | 1,034 for 986 |
+| `field`, cold | 99.977% | 6.43 | 1.91 | 1,131 for 1,000 |
+
+The aim was 3 probes cold and 2 warm. A dark prefix needs three even with a perfect guess (two past the end, one at it).
+The rest is the descent (1.7 against 0.85 for a perfect guess) and the long looks (0.5), which shrink as last hops grow.
+
+## How much silence makes an end
+
+A router's record counts the paths that ended there and those that went on. Each silence multiplies the odds of going on by
+the share of probes that are lost, until they are under 1 in 10,000. Alone, that fails behind a tight router: with 313
+prefixes at one reply a second, 40 tries were all lost, and each false end made the next look more usual.
+
+| on `field`, seed 1, with a prober that learns no limits | wrong of 100,000 | probes a prefix |
+|---|---|---|
+| tries from a loss rate for each router, up to 40 | 259 | 9.1 |
+| few tries, then sweeps over a router's ends until one finds nothing there | 568 | 5.0 |
+| and one sweep over all ends on a lossy network, repeated at each hop where it finds any | 145 | 5.8 |
+| and a sweep counts only 1 s after the last find, and looks past a silent hop too | 115 | 6.6 |
+
+A rested bucket answers at least one probe of a sweep, which is why an empty sweep is evidence and 40 silences are not. With the
+real calendar, which learns the limit, the last design left 6 wrong that the audit of the time did not miscount. It still fails
+when other work drains the bucket throughout: the sample's bursts do so at an edge that sends one Unreachable a second.
+
+## What else was tried
+
+| change | gain, or why it went |
+|---|---|
+| start at the 93rd percentile of lengths, not the 80th (95th now) | hot load 681 to 294 on seed 2, for 0.1 probes a prefix; the first run also had a faster ramp |
+| a window that grows by 32 for each answer, not 8 | no earlier end for the largest last hop: the calendar's own ramp binds |
+| footprints by address, with all above 1% | a router with many addresses fell off the list and got 154 requests in a second; now by identity, the 8 likeliest |
+| sweeps in the order of completion | late Unreachables finish last, so they came as one burst: 12 routers overrun in a warm round, then none once shuffled and waited for |
+| one trace at a time at a router without ends | a transit router before a silent one held 1,000 prefixes for 350 s; the gate now widens unless retries are what succeeds |
+| rejecting a near end that two longer views outvote | retraced a whole last hop (2,043 replies for 996); a host's quote right behind it now settles the matter |
+| each vantage tracing anew for every comparison | dead space cost 122 probes a target; traces are now kept for the comparison |
+
+## Loops
+
+No sign tells for certain whether the last router of a turn is new or the way back. Aliases, reply hop limits, a shared subnet and
+other prefixes' ends leave about 5 wrong in 100,000 on generated networks and 13 on real operators' graphs, nearly all of the
+census's errors without loss. Probing toward the interface itself, as the earlier planner did, was not rebuilt.
+
+## Route changes
+
+A map that merged replies from before and after a change had 43 to 53% of its paths right when every site changed. Asking the
+block's first answer again before its trees are written costs one probe a block. If it differs, the trees are spanned anew and the
+builder lets no older reply place a router. 16 of 20 such rounds are now wholly right. A change that leaves that answer alone,
+or comes after the check, is not seen: with three core links failing in a `small` round, 80% of paths are right, against 94%.
+
+## Not done
+
+A last hop that limits each source is asked from one vantage: 400 prefixes at one reply a second took 472 s with 30 vantages idle,
+and such routers make `field` take 40 minutes. Dealing a strained router's doubtful prefixes out to other vantages would cure it.
