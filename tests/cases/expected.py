@@ -5,10 +5,9 @@ _ALL = "nothing_false right_answer within_budget"
 
 FAILING = {
     "all_packets_are_lost_for_a_while": "right_answer",
-    "hub_with_a_shared_fragment_counter": "right_answer",
     "one_vantage_sees_nothing_past_its_upstream": "right_answer",
     "routes_change_in_mid_round": _MAP,
-    "tight_limits_are_remembered": _ALL,
+    "tight_limits_are_remembered": "within_budget",
     "unlisted_core_is_tight": _ALL,
     "unlisted_edges_are_tight": _ALL,
     "unreachables_have_a_limit_of_their_own": _ALL,
