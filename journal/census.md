@@ -55,7 +55,7 @@ census's errors without loss. Probing toward the interface itself, as the earlie
 
 A map that merged replies from before and after a change had 43 to 53% of its paths right when every site changed. Asking the
 block's first answer again before its trees are written costs one probe a block. If it differs, the trees are spanned anew and the
-builder lets no older reply place a router. 16 of 20 such rounds are now wholly right. A change that leaves that answer alone,
+builder lets no older reply place a router. 19 of 20 such rounds are now wholly right. A change that leaves that answer alone,
 or comes after the check, is not seen: with three core links failing in a `small` round, 80% of paths are right, against 94%.
 
 ## Not done

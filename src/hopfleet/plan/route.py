@@ -48,6 +48,7 @@ class Route:
         self.members: list[int] = []
         self._tracer, self._spines = tracer, spines
         self._border = Border(tree)
+        self._trees: dict[int, int] = {}  # that each prefix has last joined
         self._shown: set[Interface] = set()
         self.own = Site(tree, tracer.tasks.spawn(self._grow(prefixes)))
         self._sites = {tree.goal: self.own}
@@ -72,12 +73,18 @@ class Route:
         return site
 
     async def join(self, site: Site, prefixes: list[int], looping: int | None) -> None:
+        self._trees |= dict.fromkeys(prefixes, site.tree.prefix)
         await site.written
         if looping is not None and not site.has_loop and not site.tree.is_kept:
             site.has_loop = True
             await turn_back(self._tracer, site.tree, looping)
         for prefix in prefixes:
-            self._tracer.prober.note("members", prefix, site.tree.prefix)
+            self._note_member(prefix, site.tree)
+
+    def _note_member(self, prefix: int, tree: Tree) -> None:
+        """Unless its end has been revised, and it has joined another tree meanwhile."""
+        if self._trees.get(prefix, tree.prefix) == tree.prefix:
+            self._tracer.prober.note("members", prefix, tree.prefix)
 
     async def _grow(self, prefixes: int) -> None:
         await self._explore(self.tree, prefixes)
@@ -85,7 +92,7 @@ class Route:
             self._border = Border(self.tree)
             await self._explore(self.tree, prefixes)
         self._shown |= self._spines.write(self.tree)
-        self._tracer.prober.note("members", self.tree.prefix, self.tree.prefix)
+        self._note_member(self.tree.prefix, self.tree)
 
     async def _grow_tail(self, tail: Tree, prefixes: int) -> None:
         border = self._border
@@ -100,7 +107,7 @@ class Route:
         await graft(self._tracer, tail, border)
         self._spines.write_tail(tail, self.tree, self._shown)
         if not tail.loops:  # or `join` does, once a successor need not turn back
-            self._tracer.prober.note("members", tail.prefix, tail.prefix)
+            self._note_member(tail.prefix, tail)
 
     async def _explore(self, tree: Tree, prefixes: int) -> None:
         await Search(self._tracer, tree).run()

@@ -103,7 +103,11 @@ class Walk:
                 is_refused and flow.target != self._tracer.flows.address(flow.prefix)
             )
         await self._tracer.ask(self._flow, hop + len(leg.between) + 1, [(None, 0.9)], self._step)
-        return await self._tracer.ask(flow, hop, [(leg.near.address, 0.9)], self._step) is not None
+        for _ in range(constants.FEW_TRIES):
+            if await self._tracer.ask(flow, hop, [(leg.near.address, 0.9)], self._step):
+                return True
+            await self._tracer.prober.sleep(constants.REFILL_S)
+        return False
 
     def _faces_goal(self, interface: Interface) -> bool:
         """Whether it is the last hop's side toward a vantage that hangs on it. Paths from there
