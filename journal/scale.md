@@ -210,3 +210,11 @@ those flows. Behind them stood over 100,000 spot checks, which are now dropped f
 
 Seed 506 then finished in 75 minutes, with 99.51% of the links and 97.3% of the paths. It is another network, and one run, so what each change gave is not known.
 The hottest routers give about 30 replies a second, since the chance of an overrun is shared among 2 million targets. An hour needs a fifth less load there, or that much more rate.
+
+## Publishing, with links and branches judged by the builder
+
+`bench/publishing.py --prefixes 500000` (8.5M results, a quarter of `meridian`) took 13.6 s on 4 threads of
+a crowded machine: 10.6 s to build and 2.6 s to copy. Sorting results into parts and numbering addresses
+in slices took those two steps from 2.1 s to 1.5 s, one run each. What remains on one thread is decoding the
+batches, judging links, joining spines and learning branches. Scaled up that is about 55 s, against an
+aim of 30 s. Building parts while the round runs has not been tried.

@@ -115,6 +115,13 @@ def test_a_route_change_between_the_two_hops_makes_no_link_up():
     assert not bench.proving.proven
 
 
+def test_the_target_is_no_end_of_a_doubted_pair():
+    paths = itertools.chain(["a b"] * 2, itertools.repeat("a 2001:db8:f::1"))
+    bench = Bench(lambda _: next(paths))
+    assert not bench.see(1, 2)
+    assert bench.proving.doubted == pairs("a b 0")
+
+
 def test_a_link_that_one_vantage_cannot_prove_is_left_to_another():
     paths = itertools.cycle(["a b c d", "a x b c d"])
     bench = Bench(lambda flow: "y z b c" if flow.vantage else next(paths))

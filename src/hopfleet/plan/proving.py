@@ -48,14 +48,17 @@ class _End:
     run: int = 1
     longest_run: int = 1
     unanswered: int = 0
-    others: list[Address] = field(default_factory=list)
+    wavers: bool = False
+    others: list[Address] = field(default_factory=list)  # the routers among the other responders
 
-    def take(self, responder: Address | None) -> None:
+    def take(self, result: Result) -> None:
+        responder, router = result.responder, router_of(result)
         self.run = self.run + 1 if responder == self.address else 0
         self.longest_run = max(self.longest_run, self.run)
         self.unanswered += responder is None
-        if responder and responder != self.address and responder not in self.others:
-            self.others.append(responder)
+        self.wavers |= responder not in (None, self.address)
+        if router and router != self.address and router not in self.others:
+            self.others.append(router)
 
 
 class Proving:
@@ -224,7 +227,7 @@ class Proving:
             if times <= 0:
                 continue
             vain_turns += not await self._repeat(flow, end, times)
-            if end.others:
+            if end.wavers:
                 if not turn:  # the other end shows more of the balancer's links
                     await self._repeat(flow, far if end is near else near, rules.REPEATS // 2)
                 self._doubt_all(flow, near, far)
@@ -254,7 +257,7 @@ class Proving:
         asked = [self._prober.probe(flow, end.hop, footprint, like, wait_s) for _ in range(times)]
         results = [result for future in asked if (result := await future)]
         for result in sorted(results, key=attrgetter("id")):
-            end.take(result.responder)
+            end.take(result)
         return any(result.responder for result in results)
 
     def _note(self, pair: Pair, flow: Flow, near_hop: int, *, per_packet: bool) -> None:
