@@ -36,6 +36,9 @@ class Context:
     lost: int = 0  # of those
     ended: int = 0
 
+    def __post_init__(self) -> None:
+        self.bulk = Turnstile(self.prober.tasks, constants.BULK_WINDOW)
+
     def router(self, address: Address) -> Address:
         return self.identities.get(address, address)
 
@@ -80,10 +83,14 @@ class Asker:
         self._block, self._rank = block, rank
         self._odds: defaultdict[Hashable, _Odds] = defaultdict(lambda: _Odds(context.prober.tasks))
         self._least_wait_s = 0.0
+        self._traces = 0
         self.first: tuple[Flow, Result] | None = None  # the farthest router of its first answers
 
     def new_trace(self, prefix: int, *, roam: bool = False) -> Trace:
-        flow = self.context.flows.draw(self.vantage, prefix, self._rank, roam=roam)
+        self._traces += 1
+        is_bulk = self._traces > 2 * constants.FIRST_ENDS  # which no other probe waits for
+        rank = self._rank + constants.LAST_RANK * is_bulk
+        flow = self.context.flows.draw(self.vantage, prefix, rank, roam=roam)
         if not roam:  # the same in every round, so that maps can be compared
             flow.number = zlib.crc32(flow.target) & MAX_FLOW
         return Trace(flow)

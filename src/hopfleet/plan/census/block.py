@@ -29,7 +29,7 @@ class Block:
         on_end: Callable[[int, End], None],
     ) -> None:
         self._context, self._prober, self._prefixes = context, context.prober, prefixes
-        self._hint, self._on_end = hint, on_end
+        self._rank, self._hint, self._on_end = rank, hint, on_end
         self._views = Views(context, prefixes, rank)
         self._twins = Group(self._prober.tasks)
         self._announced: dict[int, End] = {}
@@ -68,8 +68,19 @@ class Block:
         return False
 
     async def _survey_all(self, prefixes: list[int]) -> None:
-        width = min(len(prefixes), constants.WIDEST_WINDOW)
-        await self._prober.tasks.each(prefixes, self._survey, width)
+        tasks, bulk, first = self._prober.tasks, self._context.bulk, constants.FIRST_PREFIXES
+
+        async def survey_in_turn(prefix: int) -> None:
+            await bulk.enter(self._rank)
+            await self._survey(prefix)
+            bulk.leave()
+
+        rest = prefixes[first:]
+        later = tasks.spawn(
+            tasks.each(rest, survey_in_turn, min(len(rest), constants.WIDEST_WINDOW))
+        )
+        await tasks.gather(map(self._survey, prefixes[:first]))
+        await later
 
     async def _review(self) -> None:
         """Ask past the doubtful ends again, until a whole sweep finds nothing. A router with a
