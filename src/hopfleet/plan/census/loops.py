@@ -77,15 +77,16 @@ def last_of_loop(
     *earlier, last = (hop for hop in turn if hop in routers)
     if last != turn[-1] or turn[0] - 1 not in routers:
         return last
+    # Identities are generous, and the loop itself gives `a` and `c` a common successor.
+    is_alike = _come_back_alike(trace, turn[0] - 1, last)
+    if is_alike is False:
+        return last
+    a, c = routers[turn[0] - 1], routers[last]
     if not earlier:  # `b` is silent
-        a, c = routers[turn[0] - 1], routers[last]
-        seems_one = _come_back_alike(trace, turn[0] - 1, last) and not ends_at(c)
-        return turn[0] - 1 if seems_one or router(a) == router(c) else last
-    a, b, c = routers[turn[0] - 1], routers[earlier[-1]], routers[last]
+        return turn[0] - 1 if (is_alike and not ends_at(c)) or router(a) == router(c) else last
     if router(a) == router(c):
         return earlier[-1]
-    if _come_back_alike(trace, turn[0] - 1, last) is False:
-        return last
+    b = routers[earlier[-1]]
     is_way_back = len(turn) > 2 or share_a_link(b, c)
     return last if ends_at(c) and not (ends_at(b) and is_way_back) else earlier[-1]
 
