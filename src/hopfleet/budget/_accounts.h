@@ -16,7 +16,8 @@ enum {
     MOST_POOLS = 5,
     MOST_ENTRIES = 384,
     MOST_WINDOWS = 5,
-    MOVES_PER_TURN = 256
+    FREE_PASSES = 2, /* from queue to queue, after which a claim defers to no other queue */
+    BOUNCES_PER_TURN = 4
 };
 enum { MOST_SENT = 1 << 18 };
 enum { LIVE = 1, ALIAS = 2, SAMPLE = 8 };
@@ -79,7 +80,7 @@ struct Claim {
     long long serial, id, bunch;
     unsigned long long booked_at; /* a Bloom filter of routers */
     double rank, not_before, delay_s;
-    int flags, moves;
+    int flags, moves, passes;
     unsigned char hop_limit;
     Outlook outlook;
 };

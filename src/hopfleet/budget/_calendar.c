@@ -23,7 +23,7 @@ static int commit(Claim *claim, const Entries *entries, double arrival, double n
     return -failed;
 }
 
-typedef enum { FAILED = -1, BOOKED, MOVED, STAYS } Fate;
+typedef enum { FAILED = -1, BOOKED, MOVED, BOUNCED, STAYS } Fate;
 
 /* Book a claim, or queue it at the account that holds it up. `turn` is the one that it waited at.
  */
@@ -48,7 +48,8 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
             a->turn_at = now + smaller(arrival - from - WINDOW_S, WINDOW_S);
             return STAYS;
         }
-        if (a != turn && a->waiting && precedes(a->queue[0], (Waiter){entry->tier, claim}))
+        if (a != turn && claim->passes < FREE_PASSES && a->waiting &&
+            precedes(a->queue[0], (Waiter){entry->tier, claim}))
             if (!blocking || a->waiting > blocking->account->waiting) blocking = entry;
     }
     for (int i = 0, agreed = 0; !blocking && agreed < entries.count; i = (i + 1) % entries.count) {
@@ -59,7 +60,8 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
     }
     if (!blocking) return commit(claim, &entries, arrival, now) ? FAILED : BOOKED;
     if (enqueue(clerk, blocking->account, (Waiter){blocking->tier, claim})) return FAILED;
-    return blocking->account == turn ? STAYS : MOVED;
+    if (blocking->account == turn) return STAYS;
+    return turn && ++claim->passes > FREE_PASSES ? BOUNCED : MOVED;
 }
 
 /* The clerk's methods */
@@ -95,12 +97,17 @@ static PyObject *clerk_serve(Clerk *clerk, PyObject *arg) {
     if (PyErr_Occurred()) return NULL;
     for (Py_ssize_t i = PyList_GET_SIZE(accounts) - 1; i >= 0; i--) {
         Account *a = (Account *)PyList_GET_ITEM(accounts, i);
-        for (int moves = 0; a->waiting && a->turn_at <= now && moves < MOVES_PER_TURN;) {
+        for (int bounces = 0; a->waiting && a->turn_at <= now;) {
             Claim *claim = dequeue(a);
-            Fate fate = claim->client->gone ? discard(claim),
-                 BOOKED                     : attempt(clerk, claim, a, now);
+            if (claim->client->gone) {
+                discard(claim);
+                continue;
+            }
+            Fate fate = attempt(clerk, claim, a, now);
             if (fate == FAILED) return NULL;
-            moves += fate == STAYS ? MOVES_PER_TURN : fate == MOVED;
+            /* If so many are held up elsewhere yet again, so are those behind them. */
+            if (fate == STAYS || (bounces += fate == BOUNCED) == BOUNCES_PER_TURN)
+                a->turn_at = larger(a->turn_at, now + GRAIN_S);
         }
         if (a->waiting) continue;
         a->listed_to_serve = 0;

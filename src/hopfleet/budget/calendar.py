@@ -23,7 +23,7 @@ from hopfleet.core.findings import LimitRow
 from hopfleet.core.job import Job
 from hopfleet.core.probes import LATEST_SEND_S
 
-SERVE_S = 0.005  # between two looks at the queues
+SERVE_S = 0.01  # between two looks at the queues
 SILENT_S = 3.0  # after which a shard's claims are void
 
 # In a small network, all that answers at one hop may be one router that nothing gives away. So the
