@@ -91,7 +91,7 @@ def find_peak(round: Round) -> tuple[float, int, int]:
         if (rate := round.rate(at, BEFORE_S)) >= least
         and abs(round.rate(at + GOAL_S + 2, BEFORE_S) / rate - 1) <= LEVEL
     ]
-    if not level:
+    if len(level) * STEP_S < WINDOW_S:  # a later round would seldom be caught in it
         sys.exit("this round has no peak that lasts; take a larger network")
     return least, level[0], level[-1]
 
