@@ -4,7 +4,6 @@ _MAP = "nothing_false right_answer"
 _ALL = "nothing_false right_answer within_budget"
 
 FAILING = {
-    "all_packets_are_lost_for_a_while": "right_answer",
     "one_vantage_sees_nothing_past_its_upstream": "right_answer",
     "only_the_listed_address_is_routed": "right_answer",
     "routes_change_in_mid_round": _MAP,

@@ -31,6 +31,7 @@ class Tracer:
         self.searched: set[int] = set()  # the keys of searches that are done, or under way here
         self.unlike = [0] * len(job.vantages)  # a bit for each vantage that sees other faces
         self._stands_in: dict[Address | None, bool] = {}
+        self.far_sighted: set[int] = set()  # vantages that have seen past their own routers
         self.gateways: dict[int, Result | None] = {}  # None for one that is silent
         self._dear: set[Node] = set()
         self._priced_at = prober.now
@@ -94,6 +95,8 @@ class Tracer:
         is_expired = result is not None and result.outcome is Outcome.TIME_EXCEEDED
         if result and is_expired and result.hop_limit == result.quoted_hop_limit == 1:
             self.gateways[flow.vantage] = result
+        elif result and is_expired and result.hop_limit > constants.OWN_HOPS:
+            self.far_sighted.add(flow.vantage)
         if result is None or (address := router_of(result)) is None or self.is_early(result):
             return None
         interface = self.graph.interface(address)

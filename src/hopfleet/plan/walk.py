@@ -81,6 +81,7 @@ class Walk:
             return True
         # A path that ends this near is more likely filtered, unless the vantage is in that network.
         is_home = tree.goal is not None and network_of(tree.goal) == network_of(leg.near)
+        is_home &= flow.vantage in self._tracer.far_sighted
         if (
             not hop
             or is_before_goal
