@@ -90,8 +90,6 @@ class Walk:
             return False
         if hop >= constants.LONGEST_PATH:  # it has run out of hops, and not of routers
             return False
-        if hop >= constants.LONGEST_PATH:
-            return False
         if self._beyond <= hop + 1:
             # The route may have grown longer since, and a filter may pass one address only.
             is_old = hop in flow.results and flow.results[self._beyond].id < flow.results[hop].id

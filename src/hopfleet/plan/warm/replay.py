@@ -8,7 +8,7 @@ from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.core.tasks import Group
 from hopfleet.maps.arrays import NONE
 from hopfleet.plan import constants
-from hopfleet.plan.graph import key_of
+from hopfleet.plan.graph import Node, key_of
 from hopfleet.plan.probing import Flow
 from hopfleet.plan.proving import Pair, router_of
 from hopfleet.plan.search import stopping_point
@@ -16,6 +16,7 @@ from hopfleet.plan.tracer import Tracer
 from hopfleet.plan.warm.recall import Passage, Recall, Spot
 
 _REPLAYED, _STIRRED = 1 << 34, 1 << 35  # in the keys of searches
+_IN_ONE_STEP = 5_000  # interfaces, after which the shard gets to answer its agents
 
 
 class Replay:
@@ -38,10 +39,15 @@ class Replay:
         deadline = tracer.prober.now + constants.OUTAGE_S
         while not tracer.searched.issuperset(marks) and tracer.prober.now < deadline:
             await tracer.prober.sleep(constants.REPRICE_S)
-        self._credit()
-        for address, vantages in self._recall.viewers():
+        credited: set[Node] = set()
+        for count, (address, vantages) in enumerate(self._recall.viewers(), 1):
             if interface := tracer.graph.interfaces.get(address):
                 interface.seen_by |= vantages
+                if interface.node not in credited:
+                    credited.add(interface.node)
+                    self._credit(interface.node)
+            if not count % _IN_ONE_STEP:
+                await tracer.prober.sleep(0)
 
     async def _replay(self, passages: list[Passage]) -> None:
         tracer = self._tracer
@@ -148,15 +154,11 @@ class Replay:
         if await self._tracer.proving.prove(flow, hop, hop + gap + 1):
             graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
 
-    def _credit(self) -> None:
+    def _credit(self, node: Node) -> None:
         """Count earlier rounds' flows toward the search of each arc that is as it was."""
         tracer, recall = self._tracer, self._recall
-        interfaces = tracer.graph.interfaces.values()
-        for node in dict.fromkeys(each.node for each in interfaces):
-            keys = (hash((_STIRRED, key_of(each.address))) for each in node.interfaces)
-            if not tracer.searched.isdisjoint(keys):
-                continue
-            for arc in node.arcs.values():
-                is_due = (hash((node.key, arc.far.key)) + recall.round) % constants.ROTATION == 0
-                if not is_due and all(recall.node(k.address) != NONE for k in arc.interfaces):
-                    arc.links[0].cross(stopping_point(len(arc.interfaces)))
+        keys = (hash((_STIRRED, key_of(each.address))) for each in node.interfaces)
+        for arc in node.arcs.values() if tracer.searched.isdisjoint(keys) else ():
+            is_due = (hash((node.key, arc.far.key)) + recall.round) % constants.ROTATION == 0
+            if not is_due and all(recall.node(each.address) != NONE for each in arc.interfaces):
+                arc.links[0].cross(max(stopping_point(len(arc.interfaces)) - arc.flows, 0))
