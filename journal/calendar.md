@@ -46,6 +46,7 @@ between rows, and the seeds were tuned on.
 | Peaks of 71 to 100 on `operators` | Small chances are too low in waves | A chance p costs p^0.75 slots: peaks of 63 to 72 on five seeds, at no cost in time that showed |
 | A listed router of 20 a second overrun when first met | Replies in flight counted as foreseen once a pool had learned of their router | A claim remembers where it was booked; new pools go slower if the inventory has a tight router |
 | 2 of 3 rounds overran in their first 25 s | The sample's full traces note no links, so nothing tied the pieces that they loaded | A step that the sample sees three times is evidence of identity. Those rounds then peaked at 72 to 87, but another at 128. So the sample also pays 2.5 times at routers on an allowance |
+| 115 a second at a hub of `medium` in 11 pieces | An allowance of 12 a second, and 0.25 for each reply | Half of both, but for tiny networks. Two `small` rounds then took 156 and 196 s in place of 111 and 95 |
 | A census at half speed | Suspected siblings chained into families of 14 to 43 routers, at one young router's rate | Suspicion ends after 8 s or 40 replies and needs an equal reply hop limit, and a family has the full rate |
 
 ## What failed
@@ -62,4 +63,6 @@ between rows, and the seeds were tuned on.
 
 - A listed router of burst 1 on no path takes a drawn round from 16 s to 23. Without scouting it took 16, and the same router on every path saw 4 probes in a second. Scouting from each vantage took 31.
 - Routers that limit Unreachables alone still drop many: a probe past the end that draws nothing is seldom repeated, so few misses show.
-- The keeper is one core. At 12 µs a probe it is full near 65,000 probes a second, since resolving identities takes a fifth of it.
+- The keeper is one core. In the first 30 s of a simulated `medium` round, on a loaded machine, booking took 57 to 67 µs a probe, mostly because claims circled between queues.
+  A claim now defers to another queue only twice, which gave 32 µs. That is about 25,000 probes a second, since resolving identities takes a fifth of the core.
+- Hubs whose pieces nothing has tied yet still cause the rare overrun.

@@ -14,7 +14,8 @@ from hopfleet.core.job import Budget, Job
 # An identity may be one piece of a router whose other interfaces are not yet tied to it. So its
 # rate grows with its replies, which are also what ties pieces together. Being linear, the rates of
 # all the pieces add up to about that of the whole. In parts of the full rate:
-FIRST_PART, PART_PER_REPLY = 0.24, 0.005
+FIRST_PART, PART_PER_REPLY = 0.12, 0.0025
+GUARDED_INTERFACES = 400  # with fewer, the hop limits guard too, and it earns up to twice that
 # Some routers stay in two or three pieces for good. So an identity gets only this part, and the
 # rest as its load nears the hottest one's, of which it can be no small piece.
 LEAST_TRUST, TRUSTED_LOAD, LEAST_TRUSTED = 0.4, 0.33, 500
@@ -189,6 +190,7 @@ class Routers(dict[Address, Interface]):
         if load > self._most_load or router is self._busiest:
             self._most_load, self._busiest = load, router
         earned = FIRST_PART + PART_PER_REPLY * (router.replies + router.remembered)
+        earned *= min(max(GUARDED_INTERFACES / max(len(self), 1), 1), 2)
         trusted = LEAST_TRUST + (1 - LEAST_TRUST) * load / max(
             TRUSTED_LOAD * self._most_load, LEAST_TRUSTED
         )
