@@ -2,12 +2,82 @@
 
 ## The problem
 
+With only its census warm, the planner sent 530k probes in a second round against 602k in the first, and took as long.
+A warm round should send half, ask half as much of the hottest router, and still publish only links that it saw.
+
+All figures are virtual time, one run each, on `medium` cut down:
+
+| name | prefixes | routers | vantages | links that change |
+|---|--:|--:|--:|--:|
+| `s` | 10,000 | 1,200 | 30 | 1% |
+| `mid` | 25,000 | 2,500 | 40 | 0.5% |
+| `wide` | 15,000 | 3,000 | 160 | 0.5% |
+
+The cold planner changed between these runs, so compare only figures of one network.
+
+## Options
+
+| option | why, or why not |
+|---|---|
+| resend every old probe and compare | exact, but a map holds no flow for what it inferred, and the hot load stays. Not built |
+| load the old trees whole, and cut out what fails | a walk stops as soon as it joins its tree, so it would stop at the stale part. Not built |
+| load old links into the graph as predictions | every user of the graph would have to tell facts from guesses. Not built |
+| **replay each link, then build fresh trees from the old spines that pass a check** | the graph holds only facts, and all that fails falls to the cold code |
+
+Trees take the checked spines first, then the walks of those that failed, and last the unchecked ones, which so meet any repair.
+
+## What it gave
+
+| network | seconds | probes | hot load | links, % | paths, % | branches, % |
+|---|--:|--:|--:|--:|--:|--:|
+| `s` 8, cold | 148 | 340k | 2,349 | 99.39 | 94.3 | 93.1 |
+| rounds 2 and 3 | 103, 90 | 176k, 195k | 1,160, 1,416 | 99.48, 99.51 | 97.0, 93.8 | 93.5, 93.3 |
+| `mid` 5, 3 shards, cold | 168 | 690k | 4,494 | 99.22 | 89.7 | 87.9 |
+| rounds 2 and 3 | 102, 91 | 384k, 364k | 1,633, 1,722 | 99.53, 99.67 | 89.7, 92.4 | 90.7, 90.5 |
+| `wide` 1, cold | 390 | 1,010k | 4,603 | 99.37 | 94.5 | 87.1 |
+| round 2, by a later planner | 149 | 505k | 1,920 | 99.44 | 96.0 | 89.7 |
+
+Over ten rounds of `s` 4, links went from 98.6 to 99.2% and paths stayed between 89.5 and 93.6% (cold: 89.0).
+Of the links that came up, these rounds found 136 of 140. Of all that became visible they found 260 of 278.
+
+Of `mid`'s 384k, 114k are search, 83k the census and 82k the sample, which is the same in any round.
+The replay is 26k and the checks 15k. Most kept blocks are done 5 to 20 s after the replay, which takes 20 s.
+The rest of the time is the sorting and search of the few blocks that run cold.
+
+## Each part by itself
+
+| change | without | with |
+|---|---|---|
+| part two addresses of one node that an old spine passes both | `s` 2: 89.8% of paths | 93.6%, with the first pruning of dead branches |
+| keep the last map's last hops apart | 400 prefixes, unchanged: 394 of 8,000 paths go wrong | none |
+| drop old branches within 2 routers before a link that came or went | `wide`: 88.4% of paths | 91.9% |
+| 4 routers in place of 2 | `s` 2: 94.1% | 94.9% |
+| inherit branches and views at all | `s` 2: 74% of branches, 64% of traceroutes held | 80% and 72% |
+| search the new parts of a kept tree | `s` 2: 126k probes, 93.5% of paths, 80% of branches | 140k, 94.1%, 83% |
+| keep aliases whose links are seen again | `s` 1: 29k alias probes | 8k |
+
+Once new parts are searched, inheriting branches gains little on `s` 2: 70.7% of traceroutes held without, 73.3% with.
+
+## What failed
+
+- **Knowing every link from the start exposes false aliases.** A cold round has written most trees before two routers have
+  shown enough common successors to be merged. In a warm one they are merged first, and spines skip the hops between them.
+- **Dropping only the branches that lead to a vanished link.** A link that appears changes costs too, and the old branch
+  stays up while no flow takes it.
+- **One sighting for every gap.** The builder doubts a silence where a router is known to answer unless it has many
+  misses, and paths across it became unknown. Such gaps now get their whole proof.
+- **Sorting a block from nothing at its turn** made one serial chain of 75 s in a round whose other blocks took 20.
+
+## The first release's planner
+
+### The problem
+
 Every round but the first is warm, and warm rounds saved a tenth of the probes and no time. They knew each prefix's
 distance and tree, and measured all else again. Yet only what a round saw or confirmed may be published.
 
 All figures are from the simulator, one run each. `mid` is `medium` cut to 25,000 prefixes, 2,500 routers and 40 agents.
 
-## Options
+### Options
 
 | option | why, or why not |
 |---|---|
@@ -15,7 +85,7 @@ All figures are from the simulator, one run each. `mid` is `medium` cut to 25,00
 | load all old approaches into the stop sets | millions of rows in each shard, and unused ones would never leave |
 | **send the old flows again, then check each crossing once** | a link costs about three probes and no search. Nothing is assumed about how routes change |
 
-## What it gave
+### What it gave
 
 `mid` seeds 1 and 2, which were tuned on.
 
@@ -32,7 +102,7 @@ Nine rounds in a row on two `small` networks showed no drift. Of the links that 
 I had expected half the time. What is left is the census (a quarter of the probes), the search for new branches, and
 a chain of waits that is as long as in a cold round: replay, span, graft, sort, search, review.
 
-## What failed
+### What failed
 
 - **Replaying one link for each budget identity.** The routers of a wide diamond share one, so 3.5% of a `small` network's
   links were lost. An identity now stands for an interface only if that leads to two routers.
