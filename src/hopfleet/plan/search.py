@@ -27,17 +27,18 @@ class Aim:
 
     sent: int = 0
     hits: int = 0
+    promise: int = 1  # links that may still be found, and no fewer than have been
     waste: float = 0.0  # what the others paid for heat
 
     @property
     def is_hopeless(self) -> bool:
-        return self.sent + self.waste > constants.HOPELESS * (self.hits + 1)
+        return self.sent + self.waste > constants.HOPELESS * (self.hits + self.promise)
 
     def wave(self, lacking: float) -> int:
         """How many to send now."""
         if lacking <= 0 or self.is_hopeless:
             return 0
-        widest = min(constants.AIMED_TRIES + 2 * self.hits, constants.WIDEST_WAVE)
+        widest = min(constants.AIMED_TRIES + self.sent, constants.WIDEST_WAVE)
         flows = min(math.ceil(lacking * (self.sent + 1) / (self.hits + 1)), widest)
         self.sent += flows
         return flows
@@ -192,6 +193,8 @@ class Search:
             for arc in arcs:
                 links = len(arc.interfaces)
                 lacking = max(lacking, (stopping_point(links) - arc.flows) * width / links)
+                if arc.flows < 2 * links:
+                    tally.promise = max(tally.promise, 2 * links)
         if unpaired := sum([(far, ()) not in tally.at.node.arcs for far in tally.lacks]):
             lacking = max(lacking, stopping_point(width + unpaired) - tally.passed)
         return lacking - tally.pending

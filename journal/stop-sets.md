@@ -1,0 +1,86 @@
+# A planner of stretches, trees and one price
+
+The first planner (last at 25b069d) had 6,800 lines and about 375 tuned constants with its ledger. It asked the hottest router of `meridian` for 135,000
+replies, found 97% of the links of real operators' graphs, and listed under half of a path's branches.
+
+Unless said otherwise, figures are from a loop that answers every probe after 0.3 s, with no budget, a census that is told the truth, the real
+identity resolver, and paths scored by their spines with faces taken as right. So they leave out the census, the sample and alias probes. One run each, and all
+seeds were tuned on. `mid` is `medium` cut to 25,000 prefixes, 2,500 routers and 40 agents. Any change redraws every flow, which moves `mid` by about 0.2 points of links and 1 of paths.
+
+## The price alone, in the old planner
+
+Replacing its hot-or-not threshold by 1 + 30 *h*² wherever it chose a hop or vantage (whole simulated rounds on `mid`):
+
+| seed | probes | hottest router | links | paths |
+|---|--:|--:|--:|--:|
+| 1: threshold, priced | 546k, 537k | 2,165, 2,104 | 99.78, 99.72 | 97.9, 97.8 |
+| 2 | 542k, 541k | 1,661, 1,611 | 99.68, 99.62 | 97.1, 97.7 |
+
+That is within noise. The price pays only in a planner that has a choice of hops, which needs a forecast of the flow's way.
+
+## What a path is written as
+
+A tree of next-hop sets for each class would be the simplest to read, at about 55M steps for `meridian`. We kept one flow's path for each pair, as in format 2,
+and let the builder widen it ([branches](branches.md)). Old maps then open unchanged, and the builder has the round's final aliases where the planner has early ones.
+
+## Which addresses are one router
+
+| nodes | `small` paths, 4 seeds | `mid` 1 paths |
+|---|--:|--:|
+| the truth | 95-97 | 92.6 |
+| the budget's identities | 40 (one seed) | |
+| those, where two addresses share a successor | 64-92 | 78.2 |
+| those, where they share two, or are parallel | 88-94 | 90.8 |
+
+Generous identities merge adjacent routers beside egresses and loopbacks, which puts cycles in a tree. Three further steps, each found by printing wrong paths beside the truth:
+
+- A merge of parallel links is undone when one leads somewhere new, and a spine follows measured links where it can. `mid` 2 went from 89.6 to 95.9%.
+- One shared successor was enough if its router had another way in. Dropping that gave 1.2 and 0.7 points of paths and 0.4 of links on two seeds, for 6% more probes.
+- Last hops have no successors. Merging them by identity joined different leaves of one network. They now merge only when one tree ends at both.
+
+## How far a reply reaches back
+
+We first took a bridged step as doubtful only by its stretch's novelty. Checking 103,000 such steps against the truth showed that what matters is the
+fork's own doubt, times a factor that grows with the hops from the fork to the reply. Steps that were wrong, where the fork's doubt was over 20%:
+
+| hops to the reply | 0 | 1 | 2 | 3-4 | 5-7 | 8 or more |
+|---|--:|--:|--:|--:|--:|--:|
+| the reply is in the tree | 0.0% | 0.0% | 1.7% | 6.8% | 9.4% | 9.6% |
+| it is not | 0.0% | 0.2% | 0.5% | 1.4% | 3.5% | 6.9% |
+
+Every way to a prefix converges, so a reply in the funnel confirms little but a hop count. How often the stretch had been seen hardly mattered, nor did the path's own chance.
+`CONVERGING` and `OFF_TREE` are this table, and so are fitted to our generator. It cost 0.4 probes a pair, and took wrong core hops on `mid` 1 from 110 to 28 in 6,000 paths.
+
+## The search
+
+| change | effect |
+|---|---|
+| the MDA for every router with a new arc | the start: `mid` 476k probes, hot load 4,028 |
+| an arc's flows counted over all trees | 419k, 3,249 |
+| a silent next hop is not placed by asking a hot router before it | hot load 4,969 to 2,112 beside a silent hub |
+| twice the flows for a stretch; a tenth of the miss chance; stretches of 6; four times the patience | links 98.3 to 98.75, 98.4, 98.7, 98.3 (ten `small` seeds). No knob reached the gate |
+| egresses get keys of their own and are paired; flows halve at familiar routers, double on small graphs, and stop when their misses are dear; no price below a 40 s round | together: `small` links 99.4. Not measured apart |
+| each router at its own pace, not in waves for the whole tree | the last search probe on 150 agents came at 132 s; the round had taken 255 s |
+| loops also followed along branches that other trees found | real graphs: 97.7 to 98.4% of links |
+
+Before flows fell with familiarity, a network of 300 agents and 150 core routers spent 2.5M of 4.2M probes on the search, 20,000 of them at one router. A price relative to
+the hottest router cannot stop that: the search makes the hottest hotter, and all prices fall.
+
+A Python detail cost a tenth of a point of links for a while: `hash(-1) == hash(-2)`, so the keys for "tested" and "has no faces" were one.
+
+## Sorting
+
+Half of the missed links belonged to classes that were never found. In order of discovery:
+
+- The last network was taken from any last hop's address. One numbered by the provider put the door in the core, where grafts also drew 2,000 replies from one router.
+- A stranger was confirmed from other vantages, which lost every class that differs for few. It is now confirmed from the same one.
+- A stranger with a shorter path has ended before the test's hop, and silence counted as no evidence.
+- Tests built from spines inherit their errors: 676 of 25,000 prefixes were misplaced, and 95 once each test had to give the right answer for both trees.
+
+On `mid` 3, classes that were not found fell from 28 to 0 of about 110, for 16 duplicate trees.
+
+## What is left
+
+- Sorting is 12% of the probes, nearly all of it confirming that a balancer is no stranger.
+- Forecasts are over half of the planner's CPU.
+- On real graphs the missed links lie on ways that 1 to 5% of one or two vantages' flows take.
