@@ -165,7 +165,7 @@ class Forecast:
     ) -> Step | None:
         """A beam search, which over the last hops keeps to routers that lead to the reply."""
         entering = {link.arc for link in reply.before}
-        within: list[set[Node]] = [set(), {arc.near for arc in entering}]
+        within = [{reply.node}, {reply.node, *[arc.near for arc in entering]}]
         while len(within) < last - start.hop and len(within[-1]) < constants.BEAM**2 // 2:
             within.append(within[-1].union(*[node.before for node in within[-1]]))
         start.weight = 1.0
@@ -176,15 +176,22 @@ class Forecast:
             least = steps[0].weight * constants.LEAST_WEIGHT if steps else 0.0
             for step in steps[: constants.BEAM]:
                 known, back = tree.onward(step.node), step.parent and step.parent.node
-                for arc, chance in self._outlook(step).chances.items():
+                outlook = self._outlook(step)
+                chances = outlook.chances
+                if allowed is not None:
+                    arcs = [arc for arc in chances if arc.far in allowed]
+                else:
+                    floor = least / step.weight
+                    arcs = [arc for arc, chance in outlook.likely.items() if chance >= floor]
+                    arcs += [arc for arc in known or () if arc in chances and arc not in arcs]
+                for arc in arcs:
+                    chance = chances[arc]
                     far, at = arc.far, hop + arc.length
                     if at >= last:
                         if at > last or arc not in entering:
                             continue
-                    elif far is back or (allowed is not None and far not in allowed):
+                    elif far is back:
                         continue
-                    elif allowed is None and not known and chance * step.weight < least:
-                        break
                     elif at in asked:
                         chance *= constants.UNLIKELY * (asked[at] is None)  # a lost reply
                     if arc.between and any(

@@ -76,7 +76,7 @@ class Walk:
             # Either may come before a silent last hop, which takes a few flows to believe.
             tree.early_ends[leg.near] += 1
             is_before_goal = tree.early_ends[leg.near] < constants.TRIES
-        after = flow.results[hop + 1] if hop and self._beyond == hop + 1 else None
+        after = flow.results.get(hop + 1) if hop and self._beyond == hop + 1 else None
         if after and is_from_host(after) and after.id > flow.results[hop].id:
             return True
         # A path that ends this near is more likely filtered, unless the vantage is in that network.
