@@ -1,6 +1,8 @@
 """A damaged map gives the right answer or a refusal, and never a wrong one."""
 
 import contextlib
+import pickle
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -8,6 +10,7 @@ from typer.testing import CliRunner
 
 from hopfleet.cli import app
 from hopfleet.core.errors import InputError
+from hopfleet.maps.checksums import Damaged
 from tests.support.maps import Sketch, ip, prefix
 from tests.support.released import unpack
 
@@ -115,3 +118,9 @@ def test_a_colon_in_a_maps_name_is_no_uri(tmp_path, format):
     (tmp_path / "map").rename(name := "map-2027-01-07T06:00")
     run("export", f"--format={format}", "--out=colon", map=name)
     assert (tmp_path / "colon").read_text() == (tmp_path / "plain").read_text() != ""
+
+
+def test_the_refusal_can_cross_to_another_process():
+    copy = pickle.loads(pickle.dumps(Damaged(Path("map"), OSError("cut short"))))
+    assert isinstance(copy, Damaged)
+    assert str(copy) == "map is damaged (cut short); fetch or copy the map again"

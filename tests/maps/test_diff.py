@@ -53,6 +53,24 @@ def test_a_per_packet_balancer_contradicts_nothing(compare):
     assert compare(old, new).pairs_rerouted == 0
 
 
+def test_a_link_that_lacks_repeats_hides_no_reroute(compare):
+    old, new = traced([1, 2, 3, 9]), traced([1, 2, 4, 9])
+    old.probe(1, 1, [5, 3, 8])
+    assert compare(old, new).pairs_rerouted == 1
+
+
+def test_spines_on_two_sides_of_a_diamond_that_both_maps_list_are_one_path(compare):
+    near, far = [3], ["2001:db8:bbbb::4", 5]
+    old, new = Sketch(), Sketch()
+    for sketch, taken, other in (old, near, far), (new, far, near):
+        sketch.route(0, 0, [1, 2, *taken, 8, 9], flow=len(taken))
+        sketch.probe(0, 0, [1, 2, *other, 8, 9], flow=len(other))
+        sketch.link([2, *other, 8])
+        sketch.probe(1, 0, [6, *taken])  # another vantage's flow has moved
+    answer = compare(old, new)
+    assert (answer.pairs_compared, answer.pairs_rerouted, answer.pairs_unconfirmed) == (1, 0, 0)
+
+
 def test_a_probe_proves_the_reroutes_of_its_vantage_and_its_tree_alone(compare):
     old, new = Sketch(), Sketch()
     for sketch, middle in (old, 3), (new, 4):

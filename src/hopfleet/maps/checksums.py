@@ -20,7 +20,10 @@ BLOCK = 1 << 16  # bytes
 
 class Damaged(InputError):
     def __init__(self, path: Path, cause: object) -> None:
-        super().__init__(f"{path} is damaged ({cause}); fetch or copy the map again")
+        super().__init__(path, str(cause))  # pickle calls the class again with these
+
+    def __str__(self) -> str:
+        return "{} is damaged ({}); fetch or copy the map again".format(*self.args)
 
 
 class _Sums(msgspec.Struct, array_like=True):

@@ -53,8 +53,8 @@ class Map:
     def findings(self, name: str) -> pa.Table:
         """The standing rows of a findings table, with this map's vantage and prefix ids.
 
-        `hops` is in hops.parquet and `passages` in the index. `checks`, `identities`, `stages`,
-        `tallies` and `searches` are not kept.
+        `hops` and `limits` are Parquet files, and `passages` is in the index. The notes that
+        shards leave for one another, such as `identities` and `claimed`, are not kept.
         """
         return restore(self.index, name)
 

@@ -1,15 +1,17 @@
 """Two maps side by side: which of their differences an alias or a balancer explains."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from functools import cache
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, components, distinct, find, packed
+from hopfleet.maps.paths import infer
 from hopfleet.maps.reader import Map
-from hopfleet.maps.walk import chunks, is_complete, walk
+from hopfleet.maps.walk import WIDTH, answering, chunks, is_complete, walk
 
 NETWORK_BYTES = 6  # a /48 stands for its AS, which the targets rarely give for a router's address
 
@@ -37,12 +39,22 @@ class Side:
         """None where a part of the path is unknown."""
         for chunk in chunks(len(prefixes)):
             cells = walk(self.index, vantages[chunk], prefixes[chunk])
-            answering, start = cells >= 0, 0
-            addresses, routers = cells[answering].tolist(), self.router[cells[answering]].tolist()
-            columns = is_complete(cells), answering.sum(axis=1).cumsum()
+            named, start = cells >= 0, 0
+            addresses, routers = cells[named].tolist(), self.router[cells[named]].tolist()
+            columns = is_complete(cells), named.sum(axis=1).cumsum()
             for whole, end in zip(*(column.tolist() for column in columns), strict=True):
                 yield Path(addresses[start:end], routers[start:end]) if whole else None
                 start = end
+
+    def listed(self, vantages: Array, prefixes: Array) -> Iterator[set[int]]:
+        """The routers on all branches of each path."""
+        for chunk in chunks(len(prefixes)):
+            paths = infer(self.index, vantages[chunk], prefixes[chunk])
+            rows, _, addresses = answering(paths.cells)
+            rows = np.append(rows, paths.branch_cells // WIDTH)
+            keys = distinct(ix.pair_key(rows, self.router[np.append(addresses, paths.branches)]))
+            bounds = ix.high(keys).searchsorted(np.arange(len(paths.cells) + 1)).tolist()
+            yield from (set(ix.low(keys[a:b]).tolist()) for a, b in pairwise(bounds))
 
     def vantages_in(self, other: "Side", vantages: Array) -> Array:
         """The other map's ids for these, or NONE."""
@@ -87,8 +99,13 @@ class Alignment:
         # A balancer's branches are recorded in pairs, and not in every pairing.
         return a == b or not self.branches(a).isdisjoint(self.branches(b))
 
-    def parting(self, was: Path, now: Path) -> tuple[int, int] | None:
-        """The places at which an old and a new path first part, other than at a balancer."""
+    def parting(
+        self, was: Path, now: Path, shared: Set[int] = frozenset()
+    ) -> tuple[int, int] | None:
+        """The places at which an old and a new path first part, other than at a balancer.
+
+        `shared` are routers that both maps list for the pair, on whichever branch.
+        """
         old, new = was.routers, now.routers
         same_end = self.alike(old[-1], new[-1])
         i = j = 0
@@ -100,7 +117,8 @@ class Alignment:
                     return None if same_end else (i, j)
                 m = new.index(old[k], j)
                 detours = was.addresses[i:k], now.addresses[j:m]
-                if not (self.alike(old[i], new[j]) or self._is_diamond(*detours)):
+                is_listed = {*old[i:k], *new[j:m]} <= shared
+                if not (is_listed or self.alike(old[i], new[j]) or self._is_diamond(*detours)):
                     return i, j
                 i, j = k, m
             i, j = i + 1, j + 1

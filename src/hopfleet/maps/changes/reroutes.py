@@ -48,15 +48,25 @@ def pairs_of(both: Alignment, vantages: Array, prefixes: Array) -> list[Pair]:
 
 def partings(both: Alignment, pairs: Sequence[Pair]) -> list[Parting]:
     """The pairs whose paths part other than at a balancer."""
+    differing = [p for p in pairs if p.was.routers != p.now.routers and both.parting(p.was, p.now)]
     parted = [
-        (pair, places)
-        for pair in pairs
-        if pair.was.routers != pair.now.routers and (places := both.parting(pair.was, pair.now))
+        (pair, places, shared)
+        for pair, shared in zip(differing, _shared_routers(both, differing), strict=True)
+        if (places := both.parting(pair.was, pair.now, shared))
     ]
     if not parted:
         return []
-    proofs = _Proofs(both, [pair for pair, _ in parted])
-    return [Parting(pair, *places, proofs.of(pair)) for pair, places in parted]
+    proofs = _Proofs(both, [pair for pair, *_ in parted])
+    return [Parting(pair, *places, proofs.of(pair, shared)) for pair, places, shared in parted]
+
+
+def _shared_routers(both: Alignment, pairs: Sequence[Pair]) -> Iterator[set[int]]:
+    """For each pair, the routers that both maps list on some branch of its path."""
+    old, new = both.old, both.new
+    vantages, prefixes = np.array([pair[:2] for pair in pairs], np.int64).reshape(-1, 2).T
+    before = old.listed(new.vantages_in(old, vantages), new.prefixes_in(old, prefixes))
+    for pair, was, now in zip(pairs, before, new.listed(vantages, prefixes), strict=True):
+        yield was.union(pair.was.routers) & now.union(pair.now.routers)
 
 
 def contradiction(both: Alignment, proof: tuple[int, int]) -> Contradiction:
@@ -100,9 +110,11 @@ class _Proofs:
                 keys = zip(ids.tolist(), routers[0].tolist(), routers[1].tolist(), strict=True)
                 found.update(zip(keys, proofs, strict=True))
 
-    def of(self, pair: Pair) -> tuple[int, int] | None:
-        """A probe that the old path answered and then the new one, where the two differ."""
-        shared = set(pair.was.routers) & set(pair.now.routers)
+    def of(self, pair: Pair, shared: set[int]) -> tuple[int, int] | None:
+        """A probe that the old path answered and then the new one, where the two differ.
+
+        Another pair's flow may have moved between two `shared` routers, and left this one alone.
+        """
         for routers in product(pair.was.routers, pair.now.routers):
             if not shared.issuperset(routers):
                 found = [self._by_prefix.get((kin, *routers)) for kin in self._kin[pair.prefix]]
@@ -120,9 +132,9 @@ def _kin(both: Alignment, prefixes: Array) -> Array:
 
 
 def _steady(here: Side, there: Side) -> Array:
-    """By address: no link of it is in doubt in either map, as where one flow took two ways."""
+    """By address: in neither map did one flow take two ways on a link of its router."""
     doubted = [
-        side.router[ends[side.index.links.doubt != 0]]
+        side.router[ends[side.index.links.doubt == ix.PER_PACKET]]
         for side in (here, there)
         for ends in (side.index.links.near, side.index.links.far)
     ]
