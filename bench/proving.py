@@ -21,8 +21,8 @@ from hopfleet.core.probes import Outcome
 from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.simulator import simulate
-from hopfleet.plan.probing import Flow, Flows, Progress
-from hopfleet.plan.proving import Proving
+from hopfleet.planner.probing import Flow, Flows, Progress
+from hopfleet.planner.proving import Proving
 from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.shard import Shard
 from hopfleet.topology import rules

@@ -15,7 +15,7 @@ the round. That lost the paths of older blocks, and of every tree that a predece
 | option | verdict |
 |---|---|
 | a successor redoes every tree that lacks a vantage | not built: with 600 vantages, nearly every tree lacks one |
-| keep only each tree's prefix and last hop, and trace it again from the absent vantages alone | chosen (`plan/absentees.py`); it serves the owner and a successor alike |
+| keep only each tree's prefix and last hop, and trace it again from the absent vantages alone | chosen (`planner/absentees.py`); it serves the owner and a successor alike |
 
 Path accuracy in %, with one of 8 agents away for the first 60% of the round:
 

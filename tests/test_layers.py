@@ -17,7 +17,7 @@ LAYERS = [
     {"api", "client"},
     {"coordinator"},
     {"shard"},
-    {"plan", "budget"},
+    {"planner", "budget"},
     {"aliases"},
     {"maps"},
     {"topology"},
@@ -29,7 +29,7 @@ LAYERS = [
     {"core", "__init__"},
 ]
 DEPTH = {package: depth for depth, layer in enumerate(LAYERS) for package in layer}
-SANS_IO = {"shard", "topology", "plan", "budget", "aliases"}
+SANS_IO = {"shard", "topology", "planner", "budget", "aliases"}
 IO_MODULES = {"asyncio", "datetime", "select", "socket", "subprocess", "threading", "time"}
 
 MODULES = sorted(path.relative_to(ROOT) for path in ROOT.rglob("*.py"))

@@ -6,10 +6,10 @@ from itertools import pairwise
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Group
-from hopfleet.plan.blocks import blocks_of
-from hopfleet.plan.constants import LONGEST_PATH
-from hopfleet.plan.probing import Flows, Progress, Unsent
-from hopfleet.plan.proving import Proving, router_of
+from hopfleet.planner.blocks import blocks_of
+from hopfleet.planner.constants import LONGEST_PATH
+from hopfleet.planner.probing import Flows, Progress, Unsent
+from hopfleet.planner.proving import Proving, router_of
 
 PREFIXES_AT_ONCE = 10_000
 GAP_LIMIT = 3

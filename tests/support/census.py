@@ -15,8 +15,8 @@ from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.routers import HOST
 from hopfleet.lab.emulator.truth import Flows as TrueFlows
 from hopfleet.lab.emulator.truth import dark_ends
-from hopfleet.plan.census import Census
-from hopfleet.plan.probing import Flows
+from hopfleet.planner.census import Census
+from hopfleet.planner.probing import Flows
 
 WAIT_S = 0.6
 RATE = 45.0  # at each address of a footprint, and of each kind of probe's unforeseen replies

@@ -6,7 +6,7 @@ from hopfleet.core.addresses import parse
 from hopfleet.core.findings import SCHEMAS
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Tasks
-from hopfleet.plan.probing import Flow
+from hopfleet.planner.probing import Flow
 
 ROUND_TRIP_S = 0.1
 

@@ -9,8 +9,8 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome
-from hopfleet.plan.constants import LONGEST_PATH
-from hopfleet.plan.probing import Flows, Prober, Progress, Row
+from hopfleet.planner.constants import LONGEST_PATH
+from hopfleet.planner.probing import Flows, Prober, Progress, Row
 
 AT_ONCE, GAP_LIMIT, TRIES, MOST_NAMED = 2_000, 3, 2, 8
 

@@ -11,7 +11,7 @@ from hopfleet.core.bookings import ALIAS
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Result
 from hopfleet.maps.reader import Map
-from hopfleet.plan.probing import Flow, Row
+from hopfleet.planner.probing import Flow, Row
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.known_aliases import KnownAliases
 from hopfleet.shard.news import read_rows

@@ -23,7 +23,7 @@ from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe, Result
 from hopfleet.core.tasks import Future, Tasks
-from hopfleet.plan.probing import Flow, Footprint
+from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.booker import MOST_ROWS, Booker
 from hopfleet.shard.desk import Desk
 from hopfleet.shard.gauges import Gauges

@@ -8,7 +8,7 @@ import pyarrow.compute as pc
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import LONGEST_DELAY_S, Chances
 from hopfleet.core.probes import Outcome, Result
-from hopfleet.plan.probing import Flow
+from hopfleet.planner.probing import Flow
 
 # The wait for a reply follows the slowest recent ones.
 FIRST_WAIT_S, LEAST_WAIT_S, MOST_WAIT_S = 1.0, 0.25, 3.0

@@ -19,8 +19,8 @@ from hopfleet.core.reports import RouterLoad
 from hopfleet.maps.arrays import packed
 from hopfleet.maps.limits import read_limits
 from hopfleet.maps.reader import Map
-from hopfleet.plan.probing import Row
-from hopfleet.plan.survey import SHARED
+from hopfleet.planner.probing import Row
+from hopfleet.planner.survey import SHARED
 from hopfleet.shard.load import Meter
 from hopfleet.shard.news import EVIDENCE, MOST_ROWS, TABLES, Feed, read_rows, write_news
 from hopfleet.shard.notebook import gather, to_rows

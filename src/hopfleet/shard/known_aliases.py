@@ -9,8 +9,8 @@ import numpy as np
 from hopfleet.core.addresses import Address
 from hopfleet.maps.arrays import packed
 from hopfleet.maps.reader import Map
-from hopfleet.plan.constants import ROTATION
-from hopfleet.plan.probing import Row
+from hopfleet.planner.constants import ROTATION
+from hopfleet.planner.probing import Row
 from hopfleet.shard.notebook import to_rows
 
 

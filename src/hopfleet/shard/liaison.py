@@ -5,7 +5,7 @@ from collections.abc import Mapping, Sequence
 from itertools import islice
 
 from hopfleet.core.reports import RouterLoad
-from hopfleet.plan.probing import Plan, Row
+from hopfleet.planner.probing import Plan, Row
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.gauges import SHORTEST_ROUND_S
 from hopfleet.shard.news import read_rows, write_news

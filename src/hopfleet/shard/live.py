@@ -4,8 +4,8 @@ from itertools import pairwise
 
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.probes import Outcome, Result
-from hopfleet.plan.constants import LONGEST_PATH
-from hopfleet.plan.probing import Flow, Footprint
+from hopfleet.planner.constants import LONGEST_PATH
+from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.dispatcher import Dispatcher
 
 GAP_LIMIT, TRIES = 5, 2  # silent hops that end a trace, and probes for each

@@ -6,8 +6,8 @@ from typing import Generic, TypeVar
 
 import msgspec
 
-from hopfleet.plan.probing import Row
-from hopfleet.plan.survey import SHARED
+from hopfleet.planner.probing import Row
+from hopfleet.planner.survey import SHARED
 from hopfleet.shard.reports import News
 
 EVIDENCE = "links", "siblings", "aliases"  # from which the keeper draws identities

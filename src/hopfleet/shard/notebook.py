@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import SCHEMAS, Findings
-from hopfleet.plan.probing import Row
+from hopfleet.planner.probing import Row
 
 MOST_SHARED = 1 << 20  # addresses; a round of 80,000 routers has half as many
 _shared: dict[Address, Address] = {}

@@ -5,7 +5,7 @@ from hopfleet.core.bookings import Chances, Pools
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
-from hopfleet.plan.probing import Flow
+from hopfleet.planner.probing import Flow
 
 NAMELESS = bytes(16)  # all routers that answer from the probe's own target, which share a budget
 

@@ -18,8 +18,8 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Method, Result
 from hopfleet.core.reports import ShardStatus
 from hopfleet.core.tasks import Future
-from hopfleet.plan.probing import Flow, Plan, Prober, Row
-from hopfleet.plan.survey import SHARED, Survey
+from hopfleet.planner.probing import Flow, Plan, Prober, Row
+from hopfleet.planner.survey import SHARED, Survey
 from hopfleet.shard.aliasing import Aliasing
 from hopfleet.shard.desk import Desk
 from hopfleet.shard.dispatcher import Dispatcher

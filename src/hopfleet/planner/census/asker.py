@@ -1,0 +1,179 @@
+"""Sending one vantage's probes into one block, with footprints from those that went before."""
+
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Sequence
+from dataclasses import dataclass, field, replace
+from random import Random
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.job import Job
+from hopfleet.core.probes import MAX_FLOW, Outcome, Result
+from hopfleet.core.tasks import Tasks, Turnstile
+from hopfleet.planner import constants
+from hopfleet.planner.census.trace import Trace, is_from_host
+from hopfleet.planner.census.vantages import Vantages
+from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
+
+
+class Unheard(Exception):
+    """The vantage was cut off, or the route changed, so the trace's silences mean nothing."""
+
+
+@dataclass
+class Context:
+    """What all blocks of one census have in common."""
+
+    prober: Prober
+    job: Job
+    flows: Flows
+    random: Random
+    vantages: Vantages
+    identities: dict[Address, Address] = field(default_factory=dict)
+    lossy_after: set[Address] = field(default_factory=set)  # silence past these has misled
+    usual_start: float = constants.FIRST_GUESS
+    repeats: int = 0  # of probes that had been answered, each at another router
+    lost: int = 0  # of those
+    ended: int = 0
+
+    def __post_init__(self) -> None:
+        self.bulk = Turnstile(self.prober.tasks, constants.BULK_WINDOW)
+
+    def router(self, address: Address) -> Address:
+        return self.identities.get(address, address)
+
+    @property
+    def loss(self) -> float:
+        """The share of replies that are lost. It is taken to be high until more is known."""
+        return (self.lost + 0.1) / (self.repeats + 10)
+
+
+class _Odds:
+    """Who has answered one kind of probe."""
+
+    __slots__ = ("_footprint", "_guessed", "_others", "_stale_at", "_trials", "window")
+
+    def __init__(self, tasks: Tasks) -> None:
+        self.window = Turnstile(tasks, constants.LARGE_BLOCK)
+        self._trials = self._guessed = self._stale_at = 0
+        self._others: Counter[Address | None] = Counter()
+        self._footprint: Footprint = ()
+
+    def count(self, responder: Address | None, guess: Address | None) -> None:
+        self._trials += 1
+        if guess and responder == guess:
+            self._guessed += 1
+        else:
+            self._others[responder] += 1
+
+    def footprint(self, guess: Address | None, least: float, prior: float) -> Footprint:
+        trials = self._trials + 1
+        if trials > self._stale_at:
+            self._stale_at = trials + trials // 8
+            common = self._others.most_common(constants.MOST_FORESEEN)
+            self._footprint = tuple((a, n / trials) for a, n in common)
+        if guess is None:
+            return self._footprint
+        return (guess, max(least, (self._guessed + prior) / trials)), *self._footprint
+
+
+class Asker:
+    def __init__(self, context: Context, vantage: int, block: int, rank: int) -> None:
+        self.context, self.vantage = context, vantage
+        self._block, self._rank = block, rank
+        self._odds: defaultdict[Hashable, _Odds] = defaultdict(lambda: _Odds(context.prober.tasks))
+        self._least_wait_s = 0.0
+        self._traces = 0
+        self.first: tuple[Flow, Result] | None = None  # the farthest router of its first answers
+
+    def new_trace(self, prefix: int, *, roam: bool = False) -> Trace:
+        self._traces += 1
+        is_bulk = self._traces > 2 * constants.FIRST_ENDS  # which no other probe waits for
+        rank = self._rank + constants.LAST_RANK * is_bulk
+        flow = self.context.flows.draw(self.vantage, prefix, rank, roam=roam)
+        if not roam:  # the same in every round, so that maps can be compared
+            flow.number = zlib.crc32(flow.target) & MAX_FLOW
+        return Trace(flow)
+
+    async def ask(
+        self,
+        trace: Trace,
+        hops: Sequence[int],
+        kind: Hashable,
+        guess: tuple[Address | None, int] = (None, 0),
+        wait_s: float = 0.0,
+    ) -> None:
+        """Probe several hops at once. `guess` is a likely last hop and its distance."""
+        address, at = guess
+        late = 0.0 if wait_s or trace.awaited > at else constants.LATE_SHARE
+        keys = [(kind, hop - at, address is None) for hop in hops]
+        # A footprint is fixed while its probe queues, so few go before their odds are known.
+        window = self._odds[keys[0]].window
+        await window.enter(0)
+        try:
+            asks = []
+            for hop, key in zip(hops, keys, strict=True):
+                odds, prior = self._odds[key], 1.0 if hop == at else 2 * constants.LATE_SHARE
+                asks.append((hop, odds.footprint(address, late, prior), key, odds))
+            await self._send(trace, asks, wait_s, address)
+        finally:
+            window.width += constants.WINDOW_GROWTH
+            window.leave()
+
+    async def ask_of(
+        self, trace: Trace, footprints: list[tuple[int, Footprint]], kind: str, wait_s: float = 0.0
+    ) -> None:
+        """Probe hops whose responders the caller knows better."""
+        asks = [(hop, footprint, kind, None) for hop, footprint in footprints]
+        await self._send(trace, asks, wait_s, None)
+
+    async def find_change(self) -> Result | None:
+        """Ask for its first answer again. The new result, if the route has changed since."""
+        if self.first is None:
+            return None
+        flow, old = self.first
+        trace, hop = Trace(flow), old.hop_limit
+        for _ in range(constants.FEW_TRIES):
+            await self.ask_of(trace, [(hop, [(old.responder, 1.0)])], "repeat", constants.REFILL_S)
+            if flow.results[hop].responder:
+                break
+        new = flow.results[hop]
+        return None if new.responder == old.responder else new
+
+    async def pause(self) -> None:
+        """Before a retry: long enough for a token, and not in step with others."""
+        await self.context.prober.sleep(constants.REFILL_S * (0.5 + self.context.random.random()))
+
+    async def _send(
+        self,
+        trace: Trace,
+        asks: Sequence[tuple[int, Footprint, Hashable, _Odds | None]],
+        wait_s: float,
+        guess: Address | None,
+    ) -> None:
+        prober, vantages, flow = self.context.prober, self.context.vantages, trace.flow
+        router = self.context.router
+        since, is_answered, wait_s = prober.now, False, wait_s or self._least_wait_s
+        futures = [
+            prober.probe(flow, hop, footprint, ("census", self._block, self.vantage, key), wait_s)
+            for hop, footprint, key, _ in asks
+        ]
+        for future, (hop, _, _, odds) in zip(futures, asks, strict=True):
+            if (result := await future) is None:
+                raise Unsent
+            if spender := result.responder:
+                is_answered = True
+                vantages.heard(self.vantage)
+                if result.outcome is not Outcome.TIME_EXCEEDED:
+                    spender = None if is_from_host(result) else spender
+                elif hop in trace.misses and result.rtt_ms > 1000 * constants.FRESH_S:
+                    self._least_wait_s = constants.DISCOVERY_S  # it answers too late for others
+            elif wait_s:
+                trace.awaited = max(trace.awaited, hop)
+            trace.take(result)
+            if odds:
+                odds.count(spender and router(spender), guess and router(guess))
+        if self.first is None and trace.top:
+            self.first = replace(flow, results={}), flow.results[trace.top]
+        if not (is_answered or await vantages.was_hearing(flow, since)):
+            raise Unheard

@@ -1,0 +1,196 @@
+"""One block's prefixes, traced from one vantage for as long as it serves."""
+
+from bisect import bisect, insort
+from collections import Counter
+from collections.abc import Callable
+from contextlib import suppress
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.blocklist import Blocklist
+from hopfleet.core.findings import Ending
+from hopfleet.core.tasks import Group
+from hopfleet.planner import constants
+from hopfleet.planner.census.asker import Context, Unheard
+from hopfleet.planner.census.opinions import Views
+from hopfleet.planner.census.trace import End, Trace
+from hopfleet.planner.census.view import View
+from hopfleet.planner.probing import Unsent
+
+_TWINS_AT = {constants.RECHECK_GROWTH**power for power in (1, 2, 3)}  # prefixes behind an address
+
+
+class Block:
+    def __init__(
+        self,
+        context: Context,
+        prefixes: list[int],
+        rank: int,
+        hint: Callable[[int], End | None],
+        on_end: Callable[[int, End], None],
+    ) -> None:
+        self._context, self._prober, self._prefixes = context, context.prober, prefixes
+        self._rank, self._hint, self._on_end = rank, hint, on_end
+        self._views = Views(context, prefixes, rank)
+        self._twins = Group(self._prober.tasks)
+        self._announced: dict[int, End] = {}
+        self._in_order: list[int] = []  # of those
+        self._noted: dict[int, End] = {}
+        self._open: dict[int, tuple[View, Trace]] = {}  # ends that later replies may revise
+        self._behind: Counter[Address] = Counter()
+
+    async def run(self, saved: dict[int, End]) -> None:
+        self._noted |= saved
+        self._context.ended += len(saved)
+        for prefix, end in saved.items():
+            self._announce(prefix, end)
+        prefixes = [prefix for prefix in self._prefixes if prefix not in saved]
+        self._context.random.shuffle(prefixes)  # so that each last hop has work from the start
+        await self._survey_all(prefixes)
+        # An outage beyond the vantages' own routers looks the same as dead space, until it ends.
+        if again := [p for p, end in self._noted.items() if end.ending is Ending.INCONCLUSIVE]:
+            await self._prober.sleep(constants.OUTAGE_S)
+            self._views.forget()
+            await self._survey_all(again[: constants.FEW_TRIES])
+            if any(self._noted[prefix].last_hop for prefix in again):
+                await self._survey_all(again[constants.FEW_TRIES :])
+        await self._review()
+        await self._twins.finish()
+
+    async def has_rerouted(self) -> bool:
+        """Whether the block's earliest answers no longer hold. Then all so far are outdated."""
+        for asker in self._views.askers()[:1]:
+            with suppress(Unsent, Unheard):
+                if change := await asker.find_change():
+                    asker.first = None
+                    for prefix in self._prefixes:
+                        self._prober.note("outdated", prefix, change.id)
+                    return True
+        return False
+
+    async def _survey_all(self, prefixes: list[int]) -> None:
+        tasks, bulk, first = self._prober.tasks, self._context.bulk, constants.FIRST_PREFIXES
+
+        async def survey_in_turn(prefix: int) -> None:
+            await bulk.enter(self._rank)
+            await self._survey(prefix)
+            bulk.leave()
+
+        rest = prefixes[first:]
+        later = tasks.spawn(
+            tasks.each(rest, survey_in_turn, min(len(rest), constants.WIDEST_WINDOW))
+        )
+        await tasks.gather(map(self._survey, prefixes[:first]))
+        await later
+
+    async def _review(self) -> None:
+        """Ask past the doubtful ends again, until a whole sweep finds nothing. A router with a
+        tight limit would have answered at least one probe of it."""
+        if self._context.loss > constants.SLIGHT_LOSS:
+            for view in {view for view, _ in self._open.values()}:
+                view.doubt_all()
+        while doubtful := self._doubtful(widely=False) or self._doubtful(widely=True):
+            self._context.random.shuffle(doubtful)
+            await self._prober.sleep(constants.REFILL_S)
+            await self._prober.tasks.each(doubtful, self._revisit, constants.LARGE_BLOCK)
+        for view, trace in list(self._open.values()):
+            self._note(view, trace)  # the others' ends may have changed the reading of a loop
+
+    def _doubtful(self, *, widely: bool) -> list[int]:
+        return [p for p, (view, t) in self._open.items() if view.is_in_doubt(t, widely=widely)]
+
+    async def _revisit(self, prefix: int) -> None:
+        view, trace = self._open[prefix]
+        with suppress(Unsent, Unheard):
+            if await view.ask_again(trace):
+                return
+            await view.finish(trace)
+            if await self._views.holds(view, trace):
+                return self._conclude(view, trace)
+        del self._open[prefix]
+        self._views.discard(trace)
+        await self._survey(prefix)
+
+    async def _survey(self, prefix: int) -> None:
+        """Trace a prefix from one vantage after another, until one's view holds."""
+        views, last, tried = self._views, self._hint(prefix), list[int]()
+        failure = Ending.NO_VANTAGE
+        while len(tried) < constants.OPINIONS and (view := await views.best(tried, last)):
+            hint = last if last and last.vantage == view.vantage else None
+            try:
+                trace = await views.trace(view, prefix, hint, self._between_neighbours)
+            except Unsent:
+                if view.asker.new_trace(prefix).flow.target in Blocklist(
+                    self._context.job.blocklist
+                ):
+                    failure = Ending.BLOCKED
+                    break
+                if view.vantage in self._prober.alive:  # a lost agent says nothing of the prefix
+                    tried.append(view.vantage)
+                continue
+            end = view.end_of(trace)
+            if end.last_hop and (end == hint or await views.holds(view, trace, self._announce)):
+                return self._conclude(view, trace)
+            tried.append(view.vantage)
+            if failure is not Ending.INCONCLUSIVE:
+                failure = Ending.INCONCLUSIVE if end.last_hop else Ending.NO_REPLY
+        self._save(prefix, End(failure, None, 0, tried[0] if tried else 0), 0)
+
+    def _between_neighbours(self, prefix: int, vantage: int) -> End | None:
+        """A prefix between two with one last hop often has it too."""
+        place, router = bisect(self._in_order, prefix), self._context.router
+        if not 0 < place < len(self._in_order):
+            return None
+        a, b = self._announced[self._in_order[place - 1]], self._announced[self._in_order[place]]
+        if not (a.last_hop and b.last_hop and a.vantage == b.vantage == vantage):
+            return None
+        return (a if a.hop > b.hop else b) if router(a.last_hop) == router(b.last_hop) else None
+
+    def _conclude(self, view: View, trace: Trace) -> None:
+        prefix, end, flow = trace.flow.prefix, view.end_of(trace), trace.flow
+        assert end.last_hop
+        self._open.pop(prefix, None)
+        if trace.turn or trace.is_open():
+            self._open[prefix] = view, trace
+        if not trace.turn:  # the prober compares a retry with the result before it
+            flow.results = {hop: r for hop, r in flow.results.items() if hop == trace.top + 1}
+        is_strained = view.record(trace, end.last_hop, end.hop).is_strained
+        if is_strained and trace.is_open() and not trace.is_at_host():
+            return
+        self._note(view, trace)
+        if not trace.turn and trace.names_router(end.last_hop):
+            count = self._behind[end.last_hop] = self._behind[end.last_hop] + 1
+            if count in _TWINS_AT:
+                for _ in range(constants.FEW_TRIES):
+                    self._twins.start(self._find_twin(view, prefix, end))
+
+    async def _find_twin(self, view: View, prefix: int, end: End) -> None:
+        """Tie a busy last hop's addresses together early, since they share one budget."""
+        assert end.last_hop
+        trace = view.asker.new_trace(prefix, roam=True)
+        with suppress(Unsent, Unheard):
+            await view.asker.ask(trace, [end.hop], "twin", (end.last_hop, end.hop))
+            other, router = trace.routers.get(end.hop), self._context.router
+            if other is None or router(other) == router(end.last_hop):
+                return
+            await view.finish(trace)
+            other = view.end_of(trace).last_hop
+            if other and trace.names_router(other) and router(other) != router(end.last_hop):
+                self._prober.note("siblings", end.last_hop, other, True)
+
+    def _note(self, view: View, trace: Trace) -> None:
+        code = trace.refusal.code if trace.refusal else 0
+        self._save(trace.flow.prefix, view.end_of(trace), code)
+
+    def _save(self, prefix: int, end: End, code: int) -> None:
+        if self._noted.get(prefix) != end:
+            self._context.ended += prefix not in self._noted
+            self._noted[prefix] = end
+            self._prober.note("ends", prefix, end.ending, code, end.vantage, end.hop, end.last_hop)
+            self._announce(prefix, end)
+
+    def _announce(self, prefix: int, end: End) -> None:
+        if prefix not in self._announced:
+            insort(self._in_order, prefix)
+        if self._announced.get(prefix) != end:
+            self._announced[prefix] = end
+            self._on_end(prefix, end)

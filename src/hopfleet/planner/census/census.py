@@ -1,0 +1,85 @@
+"""One shard's census."""
+
+from collections.abc import Callable, Mapping, Sequence
+from pathlib import Path
+from random import Random
+
+import numpy as np
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Ending, Findings
+from hopfleet.core.job import Job
+from hopfleet.maps.arrays import NONE, packed, strings
+from hopfleet.maps.reader import Map
+from hopfleet.planner.census.asker import Context
+from hopfleet.planner.census.block import Block
+from hopfleet.planner.census.trace import End
+from hopfleet.planner.census.vantages import Vantages
+from hopfleet.planner.probing import Flows, Prober
+
+
+class Census:
+    """`saved` has this shard's findings so far, and `previous` is the last map."""
+
+    def __init__(
+        self,
+        prober: Prober,
+        job: Job,
+        flows: Flows,
+        random: Random,
+        saved: Findings,
+        previous: Path | None,
+        vantages: Vantages | None = None,
+    ) -> None:
+        self.vantages = vantages or Vantages(prober, len(job.vantages), random)
+        self._context = Context(prober, job, flows, random, self.vantages)
+        self.lossy_after = self._context.lossy_after
+        self._hint = _last_ends(Map(previous), job) if previous else lambda _: None
+        self._blocks: dict[int, Block] = {}  # by first prefix
+        self._saved: dict[int, End] = {}
+        if "ends" in saved:
+            columns = (saved["ends"][name].to_pylist() for name in ("prefix", *End._fields))
+            for prefix, ending, *rest in zip(*columns, strict=True):
+                self._saved[prefix] = End(Ending(ending), *rest)
+
+    @property
+    def ended(self) -> int:
+        return self._context.ended
+
+    def identify(self, identities: Mapping[Address, Address]) -> None:
+        self._context.identities.update(identities)
+
+    def trusted(self) -> Sequence[int]:
+        """The live vantages that have not proved bad."""
+        return self.vantages.trusted()
+
+    async def run(self, prefixes: list[int], rank: int, on_end: Callable[[int, End], None]) -> None:
+        """Find one block's ends. `on_end` hears of each at once, and again if it is revised."""
+        saved = {prefix: self._saved.pop(prefix) for prefix in prefixes if prefix in self._saved}
+        block = self._blocks[prefixes[0]] = Block(self._context, prefixes, rank, self._hint, on_end)
+        await block.run(saved)
+
+    async def has_rerouted(self, prefixes: list[int]) -> bool:
+        """Whether a block's route has changed since its census began. Each block is asked once."""
+        block = self._blocks.pop(prefixes[0], None)
+        return block is not None and await block.has_rerouted()
+
+
+def _last_ends(last: Map, job: Job) -> Callable[[int], End | None]:
+    """Where each prefix's path ended in the last map, in this round's ids."""
+    old, targets = last.index.prefixes, job.targets
+    now = {vantage.name: position for position, vantage in enumerate(job.vantages)}
+    vantages = np.array([now.get(vantage.name, NONE) for vantage in last.vantages])
+    ids = last.exact(strings(np.column_stack([targets.network, targets.length])))
+    rows = np.flatnonzero(ids != NONE)
+    rows = rows[(old.ending[ids[rows]] < Ending.NO_REPLY) & (old.last_hop[ids[rows]] != NONE)]
+    ids, addresses = ids[rows], packed(last.index.addresses.address)
+    ends = np.full((len(targets), len(End._fields)), NONE, np.int32)
+    columns = old.ending[ids], old.last_hop[ids], old.hop[ids], vantages[old.vantage[ids]]
+    ends[rows] = np.column_stack(columns)
+
+    def end_of(prefix: int) -> End | None:
+        ending, last_hop, hop, vantage = ends[prefix].tolist()
+        return None if vantage == NONE else End(Ending(ending), addresses[last_hop], hop, vantage)
+
+    return end_of

@@ -1,0 +1,59 @@
+"""What paths have done after one router, and so how much silence past it makes an end."""
+
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.tasks import Task, Turnstile
+from hopfleet.planner import constants
+
+
+@dataclass(slots=True)
+class Record:
+    ends: int = 0
+    passes: int = 0
+    onward: Counter[tuple[int, Address]] = field(default_factory=Counter)  # by hops further
+    look_at: int = 0  # the count of ends at which a long look past it is due again; 0 before one
+    first_looks: Turnstile | None = None
+    recoveries: int = 0  # paths that went on, after a probe had found nothing there
+    recovering: float = 0.0  # their share of the latest retries
+    rested_at: float = -math.inf  # when the router that answered the last has a token again
+    is_patchy: bool = False  # it answered a probe, and then not the same one
+    has_host: bool = False  # a destination's own quote has put it right behind
+    verdict: Task[bool] | None = None  # on whether other vantages see no further
+
+    @property
+    def is_strained(self) -> bool:
+        """Whether a router after it drops too many replies for silence to mean much."""
+        return self.recoveries > 1 + self.passes / 10
+
+    def trust(self) -> None:
+        self.look_at = constants.RECHECK_GROWTH * (self.ends + 1)
+
+    def tries(self, missing: float) -> float:
+        """The silences that make an end, if this share of probes find nothing where paths go on.
+
+        The odds that a path goes on are those of the others, and each silence multiplies them by
+        that share. While none has gone on, all their silences count together.
+        """
+        seen = min(self.recoveries / (self.passes + 2), constants.FICKLE_MISSES)
+        odds = self.passes / (self.ends + 0.5) or 1.0
+        tries = math.log(constants.FALSE_END_RISK / odds) / math.log(max(missing, seen))
+        return tries if self.passes else tries / (self.ends + 1)
+
+    def passing(self, *, is_retry: bool) -> float:
+        """The chance to book for a router after it. For retries it is twice what the latest have
+        found, so that their pace falls until none is dropped."""
+        share = (self.passes + 0.5) / (self.passes + self.ends + 1)
+        return min(2 * self.recovering + share / 4, 1.0) if is_retry else share
+
+    def successors(self, further: int, chance: float) -> list[tuple[Address, float]]:
+        onward = self.onward.items()
+        return [(far, chance * n / self.passes) for (hops, far), n in onward if hops == further]
+
+    def count_retry(self, now: float, *, recovered: bool) -> None:
+        self.recovering += (recovered - self.recovering) / constants.RECHECK_GROWTH
+        if recovered:
+            self.recoveries += 1
+            self.rested_at = now + constants.REFILL_S

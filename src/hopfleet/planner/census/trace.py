@@ -1,0 +1,117 @@
+"""What one flow has shown of the end of its path."""
+
+from typing import NamedTuple
+
+from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import PORT_UNREACHABLE, Outcome, Result
+from hopfleet.planner.constants import LONGEST_PATH
+from hopfleet.planner.probing import Flow
+
+
+class End(NamedTuple):
+    ending: Ending
+    last_hop: Address | None
+    hop: int
+    vantage: int
+
+
+def is_from_host(result: Result) -> bool:
+    """For a reply other than Time Exceeded. A host may answer from any of its addresses."""
+    if result.outcome is Outcome.REACHED or result.responder == result.target:
+        return True
+    return result.outcome is Outcome.UNREACHABLE and result.code == PORT_UNREACHABLE
+
+
+def distance(result: Result) -> int:
+    """How far away the sender is at most, by what was left of the hop limit."""
+    left = result.quoted_hop_limit
+    return result.hop_limit - left + 1 if 0 < left <= result.hop_limit else result.hop_limit
+
+
+class Trace:
+    __slots__ = (
+        "arrival",
+        "asked_at",
+        "awaited",
+        "flow",
+        "misses",
+        "refusal",
+        "routers",
+        "top",
+        "turn",
+    )
+
+    def __init__(self, flow: Flow) -> None:
+        self.flow = flow
+        self.routers: dict[int, Address] = {}  # that said Time Exceeded, by hop
+        self.top = 0  # the highest of those hops
+        self.misses: dict[int, int] = {}  # probes that no router answered, by hop
+        self.refusal: Result | None = None  # a router's Unreachable or Packet Too Big
+        self.arrival: Result | None = None  # the nearest reply from the destination
+        self.turn: range | None = None  # the hops of a loop's first turn
+        self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
+        self.asked_at = 0.0  # when a silence past the top was last put to the test again
+
+    def take(self, result: Result) -> None:
+        hop = result.hop_limit
+        if result.responder and result.outcome is Outcome.TIME_EXCEEDED:
+            self.routers[hop] = result.responder
+            self.top = max(self.top, hop)
+        elif result.responder and not is_from_host(result):
+            self.refusal = result
+        else:
+            self.misses[hop] = self.misses.get(hop, 0) + 1
+            if result.responder and not (
+                self.arrival and distance(self.arrival) < distance(result)
+            ):
+                self.arrival = result
+
+    @property
+    def has_two_lengths(self) -> bool:
+        """Whether a router has answered from as far as the destination, or further."""
+        return self.arrival is not None and distance(self.arrival) <= self.top
+
+    def is_open(self) -> bool:
+        """Whether only silence or the destination says that the top router is the last."""
+        return 0 < self.top < LONGEST_PATH and not (self.refusal or self.turn)
+
+    def is_at_host(self) -> bool:
+        """Whether the destination is right behind the top router."""
+        return self.arrival is not None and distance(self.arrival) == self.top + 1
+
+    def period(self) -> int:
+        """How many hops earlier the top router has answered too, or 0. The hop just before does
+        not count: there, a router has forwarded an expired packet."""
+        routers, top = self.routers, self.top
+        again = [top - hop for hop in routers if hop < top - 1 and routers[hop] == routers[top]]
+        return min(again, default=0)
+
+    def is_quoted(self) -> bool:
+        """Whether the destination has said how much of the hop limit was left."""
+        return (
+            self.arrival is not None and 0 < self.arrival.quoted_hop_limit <= self.arrival.hop_limit
+        )
+
+    def is_rewritten(self) -> bool:
+        """Whether something on the way has raised the hop limit, and so hides routers."""
+        reply = self.refusal or self.arrival
+        return reply is not None and reply.quoted_hop_limit > reply.hop_limit
+
+    def names_router(self, address: Address) -> bool:
+        return address != self.flow.target and is_identity(address)
+
+    def end(self) -> End:
+        """Of a path that does not loop."""
+        vantage, routers, top = self.flow.vantage, self.routers, self.top
+        if refusal := self.refusal:
+            too_big = refusal.outcome is Outcome.PACKET_TOO_BIG
+            ending = Ending.PACKET_TOO_BIG if too_big else Ending.UNREACHABLE
+            if any(hop < top and routers[hop] == refusal.responder for hop in routers):
+                return End(ending, routers[top], top, vantage)
+            return End(ending, refusal.responder, distance(refusal), vantage)
+        if not top:
+            return End(Ending.NO_REPLY, None, 0, vantage)
+        if top >= LONGEST_PATH:
+            return End(Ending.HOP_LIMIT, routers[top], top, vantage)
+        return End(Ending.REACHED if self.arrival else Ending.DARK, routers[top], top, vantage)

@@ -1,0 +1,91 @@
+"""Which vantages can be believed, and when."""
+
+import math
+from collections.abc import Container, Sequence
+from dataclasses import dataclass, replace
+from random import Random
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.tasks import Task
+from hopfleet.planner import constants
+from hopfleet.planner.probing import Flow, Prober
+
+
+@dataclass(slots=True)
+class _Record:
+    heard_at: float = -math.inf
+    deaf_at: float = -math.inf  # when a check last failed
+    check: Task[bool] | None = None
+    nearest: tuple[int, Address] | None = None  # the hop and router that answered the last check
+    strikes: int = 0
+
+
+class Vantages:
+    def __init__(self, prober: Prober, count: int, random: Random) -> None:
+        self._prober, self._random = prober, random
+        self._records = [_Record() for _ in range(count)]
+        self._started = prober.now
+        self.bad: set[int] = set()
+
+    def trusted(self) -> Sequence[int]:
+        alive = self._prober.alive
+        return [vantage for vantage in alive if vantage not in self.bad] if self.bad else alive
+
+    def pick(self, other_than: Container[int]) -> int | None:
+        """A live vantage, and a bad one only if no other is left."""
+        for pool in self.trusted(), self._prober.alive:
+            if others := [vantage for vantage in pool if vantage not in other_than]:
+                return self._random.choice(others)
+        return None
+
+    def judge(self, vantage: int, *, saw_less: bool) -> None:
+        record = self._records[vantage]
+        record.strikes = record.strikes + 1 if saw_less else 0
+        if record.strikes >= constants.FEW_TRIES:
+            self.bad.add(vantage)
+        else:
+            self.bad.discard(vantage)
+
+    def heard(self, vantage: int) -> None:
+        self._records[vantage].heard_at = self._prober.now
+
+    async def was_hearing(self, flow: Flow, since: float) -> bool:
+        """Whether the silence that a probe has just met means anything. A vantage without other
+        replies asks its nearest routers, once for all who want to know."""
+        record = self._records[flow.vantage]
+        if self._prober.now - record.heard_at > constants.FRESH_S:
+            if record.check is None or record.check.done:
+                record.check = self._prober.tasks.spawn(self._check(flow, record))
+            await record.check
+        return record.deaf_at < since
+
+    async def recovers(self, flow: Flow) -> bool:
+        """Wait out an outage. A vantage that is deaf while others hear is not waited for."""
+        prober, record = self._prober, self._records[flow.vantage]
+        while not await self.was_hearing(flow, prober.now):
+            latest = max(self._started, *(other.heard_at for other in self._records))
+            if latest > record.deaf_at - constants.FRESH_S or flow.vantage not in prober.alive:
+                return prober.now - record.heard_at <= constants.FRESH_S
+            if prober.now - latest > constants.OUTAGE_S:
+                return False
+            await prober.sleep(constants.REFILL_S)
+        return True
+
+    async def _check(self, flow: Flow, record: _Record) -> bool:
+        prober, flow = self._prober, replace(flow, results={}, rank=0)
+        first = record.nearest[0] if record.nearest else 1
+        if record.nearest and prober.heat(record.nearest[1]) > constants.SPARED_HEAT:
+            first = first % constants.HOPS_AT_ONCE + 1  # all would wait in its queue
+        for hops in [first], range(1, 2 * constants.HOPS_AT_ONCE):
+            nearest = record.nearest or (0, None)
+            asked = [
+                prober.probe(flow, hop, [(nearest[1], 1.0)] * (hop == nearest[0]), ("check", hop))
+                for hop in hops
+            ]
+            for future in asked:
+                if (result := await future) and result.responder:
+                    record.nearest = result.hop_limit, result.responder
+                    record.heard_at = prober.now
+                    return True
+        record.deaf_at = prober.now
+        return False

@@ -1,0 +1,292 @@
+"""Last hops as one vantage sees them in one block.
+
+A trace starts just past the likely end, where probes cost no budget, and comes down until a router
+answers. Silence past that router must then hold up, for as many probes as its record demands.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+from itertools import pairwise
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Ending
+from hopfleet.core.tasks import Turnstile
+from hopfleet.planner import constants
+from hopfleet.planner.census.asker import Asker, Unheard
+from hopfleet.planner.census.loops import Loops, last_of_loop
+from hopfleet.planner.census.records import Record
+from hopfleet.planner.census.trace import End, Trace, distance
+from hopfleet.planner.probing import Footprint
+
+
+class View:
+    def __init__(self, asker: Asker, size: int) -> None:
+        self.asker, self.vantage = asker, asker.vantage
+        self.start = 0  # the hop limit of a first probe; 0 until some path's length is known
+        self.window = Turnstile(asker.context.prober.tasks, 1)  # of traces that need `start`
+        self.is_vouched = False  # it has seen some path's true end
+        self._context, self._prober = asker.context, asker.context.prober
+        self._is_large = size > constants.LARGE_BLOCK
+        self._is_fickle = False  # one flow has taken two paths
+        self._is_patchy = False  # some router is on a branch that few probes take
+        self._lengths: Counter[int] = Counter()
+        self._records: dict[Address | int, Record] = {}
+        self._loops = Loops(asker)
+        self._rested_at: dict[int, float] = {}  # by hop
+        self._doubted_at = -math.inf
+
+    def record(self, trace: Trace, address: Address, hop: int) -> Record:
+        key = address if trace.names_router(address) else hop
+        # An address keeps its record, though it may prove to be another router's.
+        if key not in self._records:
+            first = self._context.router(key) if isinstance(key, bytes) else key
+            self._records[key] = self._records.setdefault(first, Record())
+        return self._records[key]
+
+    def end_of(self, trace: Trace) -> End:
+        if not trace.turn:
+            return trace.end()
+        hop = last_of_loop(trace, lambda a: self.record(trace, a, 0).ends > 0, self._context.router)
+        return End(Ending.LOOP, trace.routers[hop], hop, self.vantage)
+
+    async def approach(self, trace: Trace, guess: End | None, *, is_sure: bool = False) -> None:
+        """Come down to a router that answers, and go up from there while routers answer.
+
+        `is_sure` says that `guess` is this very prefix's end in the last map.
+        """
+        ask, at = self.asker.ask, (guess.last_hop, guess.hop) if guess else (None, 0)
+        hop = guess.hop + 1 if guess else self.start or round(self._context.usual_start)
+        if guess and is_sure:
+            hops = [hop, hop - 1] if guess.ending <= Ending.REACHED else [hop]
+            is_late = self._is_large and guess.ending is Ending.UNREACHABLE
+            await ask(trace, hops, guess.ending, at, constants.DISCOVERY_S * is_late)
+        else:
+            # Coming down during neighbour discovery would draw more errors from the last hop.
+            is_patient = self._is_large and self.window.width > constants.LARGE_BLOCK
+            await ask(trace, [hop], "first", at, constants.DISCOVERY_S * is_patient)
+        while not (trace.top or trace.refusal):
+            hop, is_placed = min(trace.misses) - 1, False
+            if trace.arrival and trace.arrival.quoted_hop_limit:
+                hop = min(hop, distance(trace.arrival) - 1)
+                is_placed = hop == distance(trace.arrival) - 1
+            if hop < 1:
+                return
+            is_near = is_placed or (self._lengths and hop >= min(self._lengths) - 1)
+            count = 1 if is_near else constants.HOPS_AT_ONCE
+            await ask(trace, range(hop, max(hop - count, 0), -1), ("down", is_placed), at)
+        await self._climb(trace)
+        self._learn_length(self.end_of(trace).hop)
+
+    def widen(self) -> None:
+        self.window.width += constants.WINDOW_GROWTH
+
+    def _learn_length(self, hop: int) -> None:
+        context, lengths = self._context, self._lengths
+        if not lengths:  # a running quantile
+            context.usual_start += (constants.START_QUANTILE - (hop < context.usual_start)) / 2
+        lengths[hop] += 1
+        self.widen()
+        left = constants.START_QUANTILE * lengths.total()
+        self.start = 1 + next(n for n in sorted(lengths) if (left := left - lengths[n]) <= 0)
+
+    async def _climb(self, trace: Trace) -> None:
+        while trace.is_open():
+            if len(trace.routers) > 1:
+                await self._loops.follow(trace)
+            if not trace.is_open() or trace.top + 1 in trace.misses or trace.is_at_host():
+                return
+            await self._ask_past(trace, [trace.top + 1])
+
+    async def finish(self, trace: Trace, *, as_before: bool = False) -> None:
+        """Probe until the end holds up. `as_before` says that the last map has the same end."""
+        while trace.is_open():
+            top, record = trace.top, self._record_at_top(trace)
+            self._is_fickle |= trace.has_two_lengths
+            is_spared = as_before and self._context.random.random() > 1 / constants.RECHECK_GROWTH
+            if not record.look_at and (is_spared or (trace.is_at_host() and not record.passes)):
+                record.trust()
+            if not record.look_at:
+                await self._look_first(trace, record)
+            await self._insist(trace, top, 1, 1 if as_before else constants.SHORT_LOOK)
+            is_due = record.ends >= record.look_at and not (trace.arrival or as_before)
+            if is_due and trace.top == top and trace.is_open():
+                record.trust()
+                await self._look_far(trace)
+            if trace.top == top:
+                break
+            as_before = False
+            await self._climb(trace)
+        self._learn(trace)
+
+    def _record_at_top(self, trace: Trace) -> Record:
+        return self.record(trace, trace.routers[trace.top], trace.top)
+
+    async def _look_first(self, trace: Trace, record: Record) -> None:
+        """No path is known to end at this router. One trace at a time finds out, so that a
+        successor with a tight limit can answer, and more once it has."""
+        gate = record.first_looks = record.first_looks or Turnstile(self._prober.tasks, 1)
+        top = trace.top
+        await gate.enter(0)
+        try:
+            if record.look_at:
+                return
+            if record.onward or gate.width > 1:
+                await self._insist(trace, top, 1, constants.SHORT_LOOK)
+            if trace.top == top and trace.is_open():
+                await self._look_far(trace)
+            if trace.top == top and trace.is_open():
+                await self._repeat(trace)
+            await self._insist(trace, top, constants.FEW_TRIES, 1)
+            if trace.top == top and trace.is_open():
+                record.trust()
+        finally:
+            gate.width = 1 if record.is_strained and not record.look_at else gate.width + 1
+            gate.leave()
+
+    async def _look_far(self, trace: Trace) -> None:
+        """Look past a long silence, and wait for late replies."""
+        first, last = trace.top + 1, min(trace.top + constants.LONG_LOOK, self._horizon(trace))
+        hops = [hop for hop in range(first, last + 1) if hop == first or hop not in trace.misses]
+        await self._ask_past(trace, hops, constants.DISCOVERY_S)
+
+    async def _repeat(self, trace: Trace) -> None:
+        """Check that the path still is what it was before the silences."""
+        top, address, context = trace.top, trace.routers[trace.top], self._context
+        for tries in range(constants.MOST_TRIES):
+            await self.asker.ask_of(trace, [(top, [(address, 1.0)])], "repeat")
+            if responder := trace.flow.results[top].responder:
+                context.repeats += 1
+                context.lost += tries > 0
+                self._record_at_top(trace).is_patchy |= tries > 0
+                self._is_patchy |= tries > 1
+                self._is_fickle |= responder != address
+                return
+            await self.asker.pause()
+        raise Unheard
+
+    async def _insist(self, trace: Trace, top: int, least: int, look: int) -> None:
+        while trace.top == top and trace.is_open() and (hops := self._wanted(trace, least, look)):
+            tries = trace.misses.get(hops[0], 0)
+            if tries > 1:
+                await self.asker.pause()
+            # Branches are drawn anew for each probe, while a drained bucket needs time.
+            is_random = self._is_fickle or self._is_on_rare_branch(self._record_at_top(trace))
+            copies = min(max(tries, 1), constants.MOST_TRIES) if is_random else 1
+            await self._ask_past(trace, hops * copies)
+
+    def _horizon(self, trace: Trace) -> int:
+        """The last hop at which a router may be."""
+        if trace.arrival is None:
+            return constants.LONGEST_PATH
+        is_doubtful = self._is_fickle or self._record_at_top(trace).passes > 0
+        return max(distance(trace.arrival) - 1, trace.top + is_doubtful)
+
+    def _is_on_rare_branch(self, record: Record) -> bool:
+        """Or so it may be: a router with a tight limit looks the same."""
+        is_suspect = record.is_patchy or (self._is_patchy and record.passes > record.ends)
+        return is_suspect and (self._is_patchy or not record.is_strained)
+
+    def _wanted(self, trace: Trace, least: int, look: int) -> list[int]:
+        """The hops past the top whose silence is not yet convincing."""
+        top, record = trace.top, self._record_at_top(trace)
+        if self._is_on_rare_branch(record):
+            tries = max(least, record.tries(constants.PATCHY_MISSES))
+        else:
+            missing = constants.FICKLE_MISSES if self._is_fickle else min(self._context.loss, 0.5)
+            tries = max(least, min(record.tries(missing), constants.MOST_TRIES))
+        wanted = dict.fromkeys(range(1, look + 1), 1.0) | {1: tries}
+        for further, _ in record.onward:
+            wanted[further] = tries
+        most = self._horizon(trace) - top
+        return [top + n for n in wanted if n <= most and trace.misses.get(top + n, 0) < wanted[n]]
+
+    def is_in_doubt(self, trace: Trace, *, widely: bool) -> bool:
+        """Whether what has been learned since calls for another probe past this end. A tight
+        router may lie behind any other at its hop, so `widely` doubts them all."""
+        if not self._silent_hops(trace):
+            return False
+        since = self._rested_at.get(self.end_of(trace).hop, -math.inf)
+        if widely and trace.asked_at < max(since, self._doubted_at):
+            return True
+        if trace.turn:
+            return False
+        is_stale = trace.asked_at < self._record_at_top(trace).rested_at
+        return is_stale or bool(self._wanted(trace, 1, 1))
+
+    def doubt_all(self) -> None:
+        self._doubted_at = self._prober.now
+
+    def _silent_hops(self, trace: Trace) -> list[int]:
+        """Where an answer would change the end."""
+        if turn := trace.turn:
+            return [hop for hop in (turn[0] - 1, *turn) if hop and hop not in trace.routers]
+        top, onward = trace.top, self._record_at_top(trace).onward
+        look = min(constants.SHORT_LOOK, max(self._lengths, default=0) - top)
+        further = {1, look, *(further for further, _ in onward)}
+        if look > 0 and not trace.asked_at:
+            further.add(constants.SHORT_LOOK + 1)
+        return [top + n for n in sorted(further) if 0 < n <= self._horizon(trace) - top]
+
+    async def ask_again(self, trace: Trace) -> bool:
+        """Whether the end still holds. If not, the trace goes on, or is void if it loops."""
+        top, record, hops = trace.top, self._record_at_top(trace), self._silent_hops(trace)
+        trace.asked_at = self._prober.now
+        if not hops:
+            return True
+        if trace.turn:
+            await self.asker.ask(trace, hops, "loop")
+            if trace.routers.keys().isdisjoint(hops):
+                return True
+            self._loops.forget()
+            raise Unheard
+        await self._ask_past(trace, hops)
+        await self._insist(trace, top, 1, 1)
+        if trace.top == top and trace.is_open():
+            return True
+        record.ends = max(record.ends - 1, 0)
+        await self._climb(trace)
+        return False
+
+    async def _ask_past(self, trace: Trace, hops: Sequence[int], wait_s: float = 0.0) -> None:
+        top, record = trace.top, self._record_at_top(trace)
+        address = trace.routers[top] if trace.names_router(trace.routers[top]) else None
+        missed = {hop for hop in hops if hop in trace.misses}
+        if not (missed or record.onward or wait_s):
+            kind = "past", bool(trace.misses), record.ends > 0
+            return await self.asker.ask(trace, hops, kind, (address, top))
+        passing = record.passing(is_retry=bool(missed))
+        # Late errors come together or not at all, so each of several probes is charged for all.
+        may_be_late = not trace.arrival and top >= trace.awaited and top > constants.OWN_HOPS
+        own = address, min(len(hops) * constants.LATE_SHARE, 1.0) * may_be_late
+        footprints: list[tuple[int, Footprint]] = [
+            (hop, [own, *record.successors(hop - top, passing), (None, 1 - passing)])
+            for hop in hops
+        ]
+        if not missed:
+            return await self.asker.ask_of(trace, footprints, "onward", wait_s)
+        trace.asked_at = self._prober.now
+        await self.asker.ask_of(trace, footprints, "again", wait_s)
+        refused = trace.refusal is not None and distance(trace.refusal) > top
+        recovered = refused or not missed.isdisjoint(trace.routers)
+        record.count_retry(self._prober.now, recovered=recovered)
+        if recovered:
+            self._rested_at[top] = record.rested_at
+            self._context.lossy_after.add(trace.routers[top])
+
+    def _learn(self, trace: Trace) -> None:
+        self._is_fickle |= trace.has_two_lengths
+        end = self.end_of(trace)
+        if end.last_hop is None or trace.turn:
+            return
+        record = self.record(trace, end.last_hop, end.hop)
+        record.ends += 1
+        record.has_host |= trace.is_at_host() and trace.is_quoted()
+        if trace.refusal and not record.look_at:
+            record.trust()
+        hops = trace.routers | {end.hop: end.last_hop}
+        for (hop, near), (far_hop, far) in pairwise(sorted(hops.items())):
+            if far_hop <= end.hop and near != far:
+                record = self.record(trace, near, hop)
+                record.passes += 1
+                record.onward[far_hop - hop, far] += 1

@@ -1,0 +1,127 @@
+"""Routers that answer each vantage from another address, such as the one that leads back to it.
+
+The map works out who sees which *face*. This only makes sure that the vantages have looked.
+"""
+
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from itertools import islice
+
+from hopfleet.planner import constants
+from hopfleet.planner.graph import Arc, Interface, Link, Node, key_of
+from hopfleet.planner.probing import Unsent
+from hopfleet.planner.stepping import step_from
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Place, Tree
+
+_TESTED, _PLAIN = 1 << 32, 1 << 33  # in the keys of searches, where others have a vantage
+
+
+async def ask_for_faces(tracer: Tracer, tree: Tree, most: int) -> None:
+    """Have up to `most` vantages meet each such router in the tree."""
+    tree.refresh()
+    suspects: dict[Node, list[Link]] = {}
+    for arcs in tree.next.values():
+        for arc in arcs:
+            if len(arc.far.interfaces) > 1 and _is_suspect(tracer, arc):
+                suspects.setdefault(arc.far, []).append(arc.links[0])
+    await tracer.tasks.gather(_Faces(tracer, tree, links).run(most) for links in suspects.values())
+
+
+def _is_suspect(tracer: Tracer, arc: Arc) -> bool:
+    if hash((arc.far.key, _PLAIN)) in tracer.searched:
+        return False
+    hides_ingress = len(arc.interfaces) > 1 or any(
+        len({link.near.identity for link in each.before}) > 1 for each in arc.far.interfaces
+    )
+    return hides_ingress and _met_by(tracer, arc.far) is not None
+
+
+def _met_by(tracer: Tracer, node: Node) -> int | None:
+    """A bit for each vantage that has seen the router, or None once one has seen two addresses."""
+    met = 0
+    for interface in node.interfaces:
+        if met & interface.seen_by:
+            if key := tracer.claim(node.key, _PLAIN):
+                tracer.finish_searches([key])
+            return None
+        met |= interface.seen_by
+    return met
+
+
+class _Faces:
+    """Of one router, which `links` lead to."""
+
+    def __init__(self, tracer: Tracer, tree: Tree, links: list[Link]) -> None:
+        self._tracer, self._tree, self._far = tracer, tree, links[0].far
+        self._places = {link: tree.places(link.near.node) for link in links}
+        self._keys: list[int] = []
+
+    async def run(self, most: int) -> None:
+        tracer = self._tracer
+        ways = [(link, place) for link, places in self._places.items() for place in places]
+        tracer.random.shuffle(ways)
+        # Parallel links look the same until one vantage has been asked several times.
+        if self._claim(_TESTED):
+            await tracer.tasks.gather(self._meet(*way) for way in ways[:2] * constants.TRIES)
+        for count in (constants.TRIES, most):
+            if (met := _met_by(tracer, self._far.node)) is None:
+                return
+            unmet = (way for way in ways if not met >> way[1][0] & 1 and self._claim(way[1][0]))
+            await tracer.tasks.gather(self._meet(*way) for way in islice(unmet, count))
+        if met := _met_by(tracer, self._far.node):
+            self._tell_vantages_apart(met)
+            await self._pair()
+        tracer.finish_searches(self._keys)
+
+    def _claim(self, *parts: int) -> bool:
+        if key := self._tracer.claim(self._far.node.key, *parts):
+            self._keys.append(key)
+        return bool(key)
+
+    async def _meet(self, link: Link, place: Place) -> None:
+        def has_met() -> bool:
+            return any(each.seen_by >> place[0] & 1 for each in self._far.node.interfaces)
+
+        await self._ask(link, [place], constants.TRIES, has_met)
+
+    async def _pair(self) -> None:
+        """Each way in is a link to each face that its vantages see."""
+
+        def leads_to(link: Link, face: Interface) -> bool:
+            return face in link.arc.interfaces
+
+        works = []
+        for link, places in self._places.items():
+            for face in self._far.node.interfaces:
+                seeing = [place for place in places if face.seen_by >> place[0] & 1]
+                is_paired = partial(leads_to, link, face)
+                is_lacking = seeing and not is_paired()
+                if is_lacking and self._claim(link.near.node.key, key_of(face.address)):
+                    works.append(self._ask(link, seeing, constants.AIMED_TRIES, is_paired))
+        await self._tracer.tasks.gather(works)
+
+    async def _ask(
+        self, link: Link, places: list[Place], tries: int, is_done: Callable[[], bool]
+    ) -> None:
+        tracer, tree = self._tracer, self._tree
+        for _ in range(tries):
+            vantage, hop = tracer.random.choice(places)
+            with suppress(Unsent):
+                tree.refresh()
+                await step_from(
+                    tracer, tree, tracer.flow(tree, vantage), link.near.node, hop, "face"
+                )
+            if is_done():
+                return
+
+    def _tell_vantages_apart(self, met: int) -> None:
+        """Only from a router whose faces many vantages have seen by the same way in."""
+        faces = self._far.node.interfaces
+        is_clear = any(link.arc.interfaces.issuperset(faces) for link in self._places)
+        if self._keys and is_clear and met.bit_count() >= constants.DRAWS:
+            for face in faces:
+                for vantage in range(face.seen_by.bit_length()):
+                    if face.seen_by >> vantage & 1:
+                        self._tracer.unlike[vantage] |= met & ~face.seen_by

@@ -1,0 +1,111 @@
+"""One tree serves all last hops of a routing class, up to the doors of their own network."""
+
+from contextlib import suppress
+
+from hopfleet.planner import constants
+from hopfleet.planner.graph import Interface, Link, Node
+from hopfleet.planner.probing import Unsent
+from hopfleet.planner.stepping import step_from
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Place, Tree
+from hopfleet.planner.walk import Walk
+
+
+class Border:
+    """Where a spanned tree's paths begin to depend on the last hop.
+
+    The first guess comes from the addresses. A graft that leaves the tree earlier moves it out.
+    """
+
+    def __init__(self, tree: Tree) -> None:
+        self._tree, self._revisions = tree, -1
+        self._doors: dict[Interface, list[Place]] = {}
+        tree.refresh()
+        owns = tree.destination.owns
+        spines = [spine for door in tree.doors if (spine := list(tree.spine(door.node)))]
+        own = [arcs[0] for arcs in tree.next.values() if any(map(owns, arcs[0].interfaces))]
+        tail = 2  # arcs: into the last hop, and from there to the end
+        if 2 * sum(owns(spine[0].links[0].far) for spine in spines) > len(spines):
+            own, tail = [], constants.USUAL_TAIL  # the addresses say nothing
+            tree.destination.networks.clear()
+        own += [arc for spine in spines for arc in spine[-tail:]]
+        self._inner = {arc.links[0].near for arc in own}
+        self.doors()
+
+    def doors(self) -> dict[Interface, list[Place]]:
+        """The first router inside on each vantage's spine. The same object until they change."""
+        tree = self._tree
+        tree.refresh()
+        if self._revisions != tree.revisions:
+            self._revisions, tree.outside = tree.revisions, set()
+            inside, stack = set(), [interface.node for interface in self._inner]
+            while stack:
+                if (node := stack.pop()) not in inside:
+                    inside.add(node)
+                    stack += [arc.far for arc in tree.next.get(node, ())]
+            tree.inside = inside
+            doors: dict[Interface, list[Place]] = {}
+            for start, [(vantage, hop)] in tree.doors.items():
+                for arc in tree.spine(start.node):
+                    if arc.near in inside:
+                        doors.setdefault(arc.near.interfaces[0], []).append((vantage, hop))
+                        break
+                    tree.outside.add(arc.near)
+                    hop += arc.length
+            if doors != self._doors:
+                self._doors = doors
+        return self._doors
+
+    def observe(self, link: Link) -> None:
+        """A router that other networks' paths pass is more likely balancing than inside."""
+        tree, arc = self._tree, link.arc
+        known = tree.next.get(arc.near, ()) if arc.near in tree.outside else ()
+        strays = known and arc not in known and arc.twins.isdisjoint(known)
+        if strays and arc.near.trees <= constants.OWN_TREES:
+            self._inner.add(link.near)
+            self._revisions = -1
+
+
+async def graft(tracer: Tracer, tail: Tree, border: Border) -> None:
+    """Walk to the tail's last hop from each door."""
+    for _ in range(constants.TRIES):
+        doors = border.doors()
+        if doors is tail.doors or not doors:
+            return
+        tail.doors = doors
+        first, *rest = sorted(doors, key=lambda door: -len(doors[door]))
+        await _enter(tracer, tail, border, first, doors[first])
+        rest = [door for door in rest if door.node not in tail.next]
+        await tracer.tasks.gather(_enter(tracer, tail, border, k, doors[k]) for k in rest)
+
+
+async def _enter(
+    tracer: Tracer, tail: Tree, border: Border, door: Interface, places: list[Place]
+) -> None:
+    base, vantages = tail.base, tracer.graph.vantages
+    assert base
+    for attempt in range(constants.AIMED_TRIES + 1):
+        tail.refresh()
+        if door.node in tail.next:
+            return
+        if not base.outside.isdisjoint(tail.next):
+            places = [each for each in places if not _meets(base, tail, vantages[each[0]].node)]
+            if not places:
+                return
+        vantage, hop = tracer.random.choice(places)
+        with suppress(Unsent):
+            flow = tracer.flow(tail, vantage, roam=attempt != 1)
+            if attempt < constants.AIMED_TRIES:
+                links = await step_from(tracer, tail, flow, door.node, hop, "graft")
+            else:  # its flows do not come this way at all
+                links = await Walk(tracer, tail, flow, "graft").run(vantages[vantage], 0) or []
+            for link in links:
+                border.observe(link)
+
+
+def _meets(base: Tree, tail: Tree, node: Node) -> bool:
+    """Whether the spine from `node` runs into the tail before it has passed its door."""
+    for arc in base.spine(node):
+        if arc.near in tail.next or arc.near not in base.outside:
+            return arc.near in tail.next
+    return False

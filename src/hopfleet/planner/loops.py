@@ -1,0 +1,84 @@
+"""A prefix that loops shows each link into its last hop from the other side."""
+
+from contextlib import suppress
+
+from hopfleet.planner import constants
+from hopfleet.planner.graph import Arc, Interface
+from hopfleet.planner.probing import Unsent
+from hopfleet.planner.search import Aim, stopping_point
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Place, Tree
+
+
+async def turn_back(tracer: Tracer, tree: Tree, prefix: int) -> None:
+    """`prefix` is a member of the tree, and loops."""
+    tree.refresh()
+    end, turns = tracer.graph.end.node, []
+    last_hops = [node for node, arcs in tree.next.items() if arcs[0].far is end]
+    for node, arcs in tree.next.items():
+        entering = [arc for arc in arcs if arc.far in last_hops and not arc.between]
+        keys = [tracer.claim(*_name(arc)) for arc in entering]
+        if node.before and any(keys):
+            entries = {each for arc in entering for each in arc.interfaces}
+            turn = _Turn(tracer, tree, prefix, entering[0].links[0].far, entries)
+            turns.append(turn.run(entering[0].links[0].near, [key for key in keys if key]))
+    # A tree has only one of the branches that other trees have searched.
+    for node in last_hops:
+        known = {link.arc for each in node.interfaces for link in each.before if not link.between}
+        if any(hash(_name(arc)) not in tracer.searched for arc in known):
+            last_hop = node.interfaces[0]
+            turns.append(_Turn(tracer, tree, prefix, last_hop, set()).run(last_hop, []))
+    await tracer.tasks.gather(turns)
+
+
+def _name(arc: Arc) -> tuple[int, ...]:
+    return arc.far.key, arc.near.key, len(arc.interfaces)
+
+
+class _Turn:
+    """From the last hop back along the links that end at `entries`, or along any."""
+
+    def __init__(
+        self, tracer: Tracer, tree: Tree, prefix: int, last_hop: Interface, entries: set[Interface]
+    ) -> None:
+        self._tracer, self._tree, self._prefix = tracer, tree, prefix
+        self._last_hop, self._entries = last_hop, entries
+        self._ways_back: set[Interface] = set()
+        self._aim = Aim()
+
+    async def run(self, through: Interface, keys: list[int]) -> None:
+        """`through` is the last hop, or the router before it that the flows should pass."""
+        tracer, aim, asked = self._tracer, self._aim, 0
+        hops = through is not self._last_hop
+        for _ in range(constants.MOST_WAVES):
+            width = max(len(self._ways_back), len(self._entries) or 2)
+            self._tree.refresh()
+            places = []
+            for _ in range(aim.wave(stopping_point(width) - aim.hits)):
+                if place := tracer.draw_place(self._tree, through.node, asked):
+                    asked |= 1 << place[0]
+                    places.append((place[0], place[1] + hops))
+            await tracer.tasks.gather(self._send(place, through) for place in places)
+        if aim.hits < stopping_point(len(self._entries)) / 2:
+            tracer.searched.difference_update(keys)
+        else:
+            tracer.finish_searches(keys)
+
+    async def _send(self, place: Place, through: Interface) -> None:
+        tracer, entries, (vantage, hop) = self._tracer, self._entries, place
+        flow = tracer.flows.draw(vantage, self._prefix, self._tree.destination.rank)
+        footprint = [(self._last_hop.address, constants.PASSING)]
+        with suppress(Unsent):
+            last = await tracer.ask(flow, hop, footprint, "loop")
+            if last and last.node in self._last_hop.node.before:  # a longer or a shorter branch
+                last = await tracer.ask(flow, hop := hop + 1, footprint, "loop")
+            if last is None or (last not in entries and last.node is not self._last_hop.node):
+                return
+            likely = [link.near for link in last.before[:1]] or [through]
+            footprint = [(likely[0].address, constants.PASSING)]
+            if back := await tracer.ask(flow, hop + 1, footprint, "loop"):
+                is_elsewhere = last.is_shared and back.node is not through.node and bool(back.after)
+                if not entries or (last in entries and not is_elsewhere):
+                    self._aim.hits += 1
+                    self._ways_back.add(back)
+                await tracer.proving.prove(flow, hop, hop + 1)

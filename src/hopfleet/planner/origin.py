@@ -1,0 +1,224 @@
+"""One block of targets, from its census to the trees of its routing classes."""
+
+from collections import defaultdict
+from collections.abc import Container
+from dataclasses import dataclass
+from functools import partial
+from itertools import cycle, islice
+
+from hopfleet.core.addresses import is_identity
+from hopfleet.core.findings import Ending
+from hopfleet.core.tasks import Future, Group, Task
+from hopfleet.planner import constants
+from hopfleet.planner.census import Census, End
+from hopfleet.planner.graph import Interface, Node
+from hopfleet.planner.route import Route
+from hopfleet.planner.sorting import Divider, Test, find_witness
+from hopfleet.planner.spanning import Spanning
+from hopfleet.planner.spines import Spines
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Destination, Tree
+from hopfleet.planner.warm.renewal import OldClass, Renewal
+
+# Which prefix a tree should be traced toward. Probes past the end of the first two cost no budget.
+_FITNESS = (Ending.REACHED, Ending.DARK, Ending.UNREACHABLE, Ending.PACKET_TOO_BIG, Ending.LOOP)
+
+
+@dataclass(frozen=True)
+class Crew:
+    """What all of a shard's blocks work with."""
+
+    tracer: Tracer
+    census: Census
+    spanning: Spanning
+    spines: Spines
+    placed: Container[int]  # prefixes that a predecessor has put in a tree
+    renewal: Renewal | None  # in a warm round
+
+
+class Origin:
+    def __init__(self, crew: Crew, prefixes: list[int], destination: Destination) -> None:
+        self.prefixes = prefixes
+        self.routes: list[Route] = []
+        self._crew, self._tracer, self._destination = crew, crew.tracer, destination
+        self._ends: dict[int, End] = {}
+        self._unplaced: list[int] = []
+        self._has_ends: Future[None] = Future()
+        destination.lossy_after = crew.census.lossy_after
+        self._rerouted: Task[bool] | None = None
+        self._census = self._tracer.tasks.spawn(self._count())
+
+    async def sort(self) -> None:
+        """Span a tree for each routing class, as soon as the census has a few ends."""
+        await self._has_ends
+        renewal = self._crew.renewal
+        if renewal and (classes := await renewal.classes(self.prefixes)):
+            await self._renew(renewal, classes)
+        if self._ends and not self.routes:
+            first = await self._span(min(self._ends, key=self._unfitness))
+            first.members = [prefix for prefix in self.prefixes if prefix not in self._crew.placed]
+            for route in self.routes:
+                while len(self.routes) < constants.MOST_ROUTES and await self._split(route):
+                    pass
+
+    async def place(self) -> None:
+        """Put each prefix in a tree for its class and last hop, as the census finds it."""
+        routes = {prefix: route for route in self.routes for prefix in route.members}
+        group = Group(self._tracer.tasks)
+        while not self._census.done:
+            self._place(routes, group, can_wait=True)
+            await self._tracer.prober.sleep(constants.IDENTITY_S)
+        self._place(routes, group, can_wait=False)
+        await group.finish()
+        for route in self.routes:
+            await route.own.written
+
+    async def _count(self) -> None:
+        await self._crew.census.run(self.prefixes, self._destination.rank, self._on_end)
+        self._tracer.tasks.resolve(self._has_ends, None)
+
+    def _on_end(self, prefix: int, end: End) -> None:
+        if end.ending in _FITNESS and end.last_hop and prefix not in self._crew.placed:
+            self._ends[prefix] = end
+            self._unplaced.append(prefix)
+            if goal := self._goal(prefix):
+                self._destination.last_hops[goal] = None
+            if len(self._ends) == constants.FIRST_ENDS:
+                self._tracer.tasks.resolve(self._has_ends, None)
+
+    def _goal(self, prefix: int) -> Interface | None:
+        address = self._ends[prefix].last_hop
+        return self._tracer.graph.interface(address) if address and is_identity(address) else None
+
+    def _unfitness(self, prefix: int) -> int:
+        return _FITNESS.index(self._ends[prefix].ending)
+
+    def _loops(self, prefix: int) -> bool:
+        return self._ends[prefix].ending is Ending.LOOP
+
+    def _tree(self, prefix: int, base: Tree | None = None) -> Tree:
+        goal, loops = self._goal(prefix), self._loops(prefix)
+        return Tree(self._tracer.graph, self._destination, prefix, goal, base, loops=loops)
+
+    async def _renew(self, renewal: Renewal, classes: list[OldClass]) -> None:
+        """Keep the last map's classes, and sort only the prefixes that are new or have moved."""
+        if is_due := renewal.is_due(self.prefixes):
+            # A copy of another class lost its members at the last turn, and goes at this one.
+            classes = [old for old in classes if len(old.members) > 1]
+
+        def is_steady(prefix: int) -> bool:
+            return renewal.ends_as_before(prefix, self._ends[prefix].last_hop)
+
+        async def renew(old: OldClass) -> None:
+            def leaders() -> list[int]:
+                return [prefix for prefix in old.own if prefix in self._ends and is_steady(prefix)]
+
+            while not self._census.done and min(map(self._unfitness, leaders()), default=2) > 1:
+                await self._tracer.prober.sleep(constants.REPRICE_S)
+            if ended := (own := leaders()) or [p for p in old.members if p in self._ends]:
+                route = await self._span(
+                    min(ended, key=self._unfitness), old if own and not is_due else None
+                )
+                route.members = [p for p in old.members if p not in self._crew.placed]
+
+        await self._tracer.tasks.gather(map(renew, classes))
+        if not self.routes:
+            return
+        first, *others = sorted(self.routes, key=lambda route: -len(route.members))
+        known = {prefix for route in self.routes for prefix in route.members}
+        moved = {*self.prefixes} if is_due else {p for p in self._ends if not is_steady(p)}
+        moved -= {route.tree.prefix for route in self.routes}
+        for route in self.routes:
+            route.members = [prefix for prefix in route.members if prefix not in moved]
+        unsure = [p for p in self.prefixes if p in moved or p not in known]
+        first.members += [prefix for prefix in unsure if prefix not in self._crew.placed]
+        for other in others if unsure else ():
+            await self._divide(first, other, sorted({*unsure}.intersection(first.members)))
+        for route in self.routes:
+            while len(self.routes) < constants.MOST_ROUTES and await self._split(route):
+                pass
+
+    async def _span(self, prefix: int, old: OldClass | None = None) -> Route:
+        crew, destination, tree = self._crew, self._destination, self._tree(prefix)
+        bad = crew.census.vantages.bad
+        vantages, recall = [v for v in range(len(crew.tracer.unlike)) if v not in bad], None
+        if crew.renewal and old:
+            await crew.renewal.span(tree, vantages, old)
+            recall = partial(crew.renewal.graft, old=old)
+        else:
+            await crew.spanning.span(tree, vantages)
+        destination.learn_networks()
+        route = Route(self._tracer, crew.spines, tree, len(self.prefixes), recall, self._respan)
+        self.routes.append(route)
+        return self.routes[-1]
+
+    async def _respan(self, tree: Tree) -> bool:
+        """If the route has changed, or its paths would be spliced from the old and the new."""
+        crew = self._crew
+        self._rerouted = self._rerouted or self._tracer.tasks.spawn(
+            crew.census.has_rerouted(self.prefixes)
+        )
+        if rerouted := await self._rerouted:
+            vantages = [vantage for [(vantage, _)] in tree.doors.values()]
+            tree.clear()
+            await crew.spanning.span(tree, list({*vantages, *crew.census.trusted()}))
+        return rerouted
+
+    async def _split(self, route: Route) -> bool:
+        """Look for members that are routed in another way, and make those a class of their own."""
+        tracer, leaders = self._tracer, {each.tree.prefix for each in self.routes}
+        known = [p for p in route.members if p in self._ends and not self._loops(p)]
+        known = [prefix for prefix in known if prefix not in leaders]
+        vantages = [vantage for [(vantage, _)] in route.tree.doors.values()]
+        tracer.random.shuffle(known)
+        tracer.random.shuffle(vantages)
+        most = constants.SORTING_TESTS + len(route.members) // constants.SORTING_TESTS
+        most //= constants.ROTATION if route.tree.is_kept else 1
+        pairs = zip(cycle(known), cycle(vantages))
+        tests = list(islice(pairs, min(2 * constants.TRIES * len(known), most)))
+        found = await tracer.tasks.gather(find_witness(tracer, route.tree, *t) for t in tests)
+        strangers = {test[0]: each for test, each in zip(tests, found, strict=True) if each}
+        if not strangers:
+            return False
+        new = await self._span(min(strangers, key=self._unfitness))
+        await self._divide(route, new, route.members, strangers[new.tree.prefix])
+        # Another look is for a third class, and not for what this division could not tell.
+        is_mixed = len(route.members) > most or not strangers.keys() <= set(new.members)
+        return len(new.members) > 1 and is_mixed
+
+    async def _divide(
+        self, route: Route, new: Route, prefixes: list[int], witness: Test | None = None
+    ) -> None:
+        """Move those of a class's `prefixes` that follow the new tree."""
+        tracer, leaders = self._tracer, {each.tree.prefix for each in self.routes}
+        divider, moved = Divider(tracer, route.tree, new.tree), {new.tree.prefix}
+        await divider.calibrate(min(4 + len(prefixes) // 4, constants.SORTING_TESTS), witness)
+
+        async def divide(prefix: int) -> None:
+            if prefix not in leaders and await divider.moves(prefix):
+                moved.add(prefix)
+
+        if divider.tests:
+            width = min(len(prefixes), constants.DIVIDED_AT_ONCE)
+            await tracer.tasks.each(prefixes, divide, width)
+        new.members += [prefix for prefix in route.members if prefix in moved]
+        route.members = [prefix for prefix in route.members if prefix not in moved]
+
+    def _place(self, routes: dict[int, Route], group: Group, *, can_wait: bool) -> None:
+        sites: defaultdict[tuple[Route, Node | None], list[int]] = defaultdict(list)
+        unplaced, self._unplaced = self._unplaced, []
+        for prefix in dict.fromkeys(unplaced):
+            goal = self._goal(prefix)
+            sites[routes[prefix], goal.node if goal else None].append(prefix)
+        for (route, _), prefixes in sites.items():
+            leader = min(prefixes, key=self._unfitness)
+            if not (site := route.site(self._goal(leader))):
+                # A prefix whose end was revised may lead a tree already.
+                free = [prefix for prefix in prefixes if not route.leads(prefix)]
+                leader = min(free, key=self._unfitness, default=-1)
+                if not free or (can_wait and self._unfitness(leader) > 1):
+                    self._unplaced += prefixes
+                    continue
+                expected = len(prefixes) * len(self.prefixes) // len(self._ends)
+                site = route.add_site(self._tree(leader, route.tree), expected)
+            group.start(route.join(site, prefixes, next(filter(self._loops, prefixes), None)))

@@ -1,0 +1,310 @@
+"""The extra probes that let `topology` accept or doubt a pair of hops."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
+from itertools import product
+from operator import attrgetter
+from typing import NamedTuple, TypeAlias
+
+from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.probes import Result
+from hopfleet.core.tasks import Group, Task
+from hopfleet.planner import constants
+from hopfleet.planner.probing import Flow, Footprint, Prober, Row
+from hopfleet.topology import rules
+from hopfleet.topology.links import Links
+
+Pair: TypeAlias = tuple[Address, Address, int]  # near, far, and the silent hops between them
+
+
+def router_of(result: Result | None) -> Address | None:
+    """Who answered, if it is a router at the probe's hop limit and the address names it."""
+    if result is None or not rules.is_hop(result.outcome, result.code, result.quoted_hop_limit):
+        return None
+    address = result.responder
+    return address if address and address != result.target and is_identity(address) else None
+
+
+def _is_early(result: Result | None, address: Address) -> bool:
+    """Whether the address answered in place of a router that forwards expired packets."""
+    if result is None or result.responder != address:
+        return False
+    return bool(rules.arrived_expired(result.outcome, result.quoted_hop_limit))
+
+
+class _Sighting(NamedTuple):
+    flow: Flow  # a copy, so that repeats leave the planner's results alone
+    near_hop: int
+    silent_hops: range
+
+
+@dataclass(slots=True, eq=False)
+class _End:
+    """How steadily one address has answered one flow at one hop."""
+
+    address: Address
+    hop: int
+    run: int = 1
+    longest_run: int = 1
+    unanswered: int = 0
+    wavers: bool = False
+    others: list[Address] = field(default_factory=list)  # the routers among the other responders
+
+    def take(self, result: Result) -> None:
+        responder, router = result.responder, router_of(result)
+        self.run = self.run + 1 if responder == self.address else 0
+        self.longest_run = max(self.longest_run, self.run)
+        self.unanswered += responder is None
+        self.wavers |= responder not in (None, self.address)
+        if router and router != self.address and router not in self.others:
+            self.others.append(router)
+
+
+class Proving:
+    """Proves each pair once in the fleet, and again if it later becomes suspect."""
+
+    def __init__(self, prober: Prober) -> None:
+        self.proven: set[Pair] = set()
+        self.doubted: set[Pair] = set()  # seen by a flow that takes several paths, and not proven
+        self.links: Links[Address] = Links()  # the proven pairs without a gap
+        self.wavering: set[Address] = set()  # the ends of pairs that were ever doubted
+        self._prober = prober
+        self._wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
+        self._nearest: dict[Address, tuple[int, Address]] = {}  # the least gap before each, and who
+        self._running: dict[Pair, Task[bool]] = {}
+        self._failed_from: dict[Pair, set[int]] = {}
+        self._failures: Counter[Pair] = Counter()
+        self._light: dict[Pair, _Sighting] = {}  # this shard's, proven while they were not suspect
+        self._light_at: dict[Address, list[Pair]] = {}
+        self._reviews = Group(prober.tasks)
+
+    async def prove(self, flow: Flow, near_hop: int, far_hop: int) -> bool:
+        """Whether the flow's answers at these hops are a link, with only silence between.
+
+        If a hop between them answers after all, or `far` answers the next hop too because the
+        router before it forwards expired packets, that result is added to the flow's.
+        """
+        results = flow.results
+        near, far = router_of(results.get(near_hop)), router_of(results.get(far_hop))
+        if near is None or far is None or near == far:
+            return False
+        pair = near, far, far_hop - near_hop - 1
+        if pair in self.proven:
+            return True
+        if running := self._running.get(pair):
+            return await running
+        if not self._is_worth_trying(pair, flow, near_hop):
+            return False
+        running = self._prober.tasks.spawn(self._try(pair, flow, near_hop))
+        self._running[pair] = running
+        return await running
+
+    def renew(self, pair: Pair, flow: Flow, near_hop: int) -> None:
+        """Take a pair that the last map proved, and that this flow has met again. The repeats
+        would only show once more that no balancer made it up."""
+        if pair not in self.proven:
+            self._note(pair, flow, near_hop, per_packet=False)
+            self._add_proven(pair)
+
+    def follow(self, rows: Sequence[Row]) -> None:
+        """Take `links` rows that another shard or a predecessor has saved."""
+        for near, far, gap, per_packet in rows:
+            (self._add_doubted if per_packet else self._add_proven)((near, far, gap))
+
+    async def finish(self) -> None:
+        """Wait for the proofs that new suspicions have reopened."""
+        await self._reviews.finish()
+
+    def _is_worth_trying(self, pair: Pair, flow: Flow, near_hop: int) -> bool:
+        """A true link may first be seen from behind a per-packet balancer, so other vantages get
+        their turn. A false one is seen again and again, so they get it ever more rarely."""
+        vantage = flow.vantage
+        if {(vantage, pair[0]), (vantage, pair[1])} <= self._wavering_from:
+            self._doubt(pair, flow, near_hop)
+            return False
+        if pair not in self._failures:
+            return True
+        failed_from = self._failed_from[pair]
+        if vantage in failed_from and pair in self.doubted:
+            return False
+        failed_from.add(vantage)
+        self._failures[pair] += 1
+        return self._failures[pair].bit_count() == 1 or self._failures[pair] == 3
+
+    async def _try(self, pair: Pair, flow: Flow, near_hop: int) -> bool:
+        far_hop = near_hop + pair[2] + 1
+        holds = False
+        if await self._is_in_place(flow, far_hop, pair[1]):
+            between = range(near_hop + 1, far_hop)
+            # Where `far` answered for routers that forward expired packets, nothing can be heard.
+            hidden = sum(_is_early(flow.results.get(hop), pair[1]) for hop in between)
+            sighting = _Sighting(replace(flow, results={}), near_hop, between[: pair[2] - hidden])
+            holds = await self._settle(pair, sighting, flow.results)
+        elif router_of(flow.results.get(far_hop + 1)) == pair[1]:
+            await self.prove(flow, near_hop, far_hop + 1)
+        if not holds:
+            self._failures.setdefault(pair, 1)
+            self._failed_from.setdefault(pair, {flow.vantage})
+        del self._running[pair]
+        return holds
+
+    async def _is_in_place(self, flow: Flow, hop: int, address: Address) -> bool:
+        """Some routers always quote a hop limit of 0. They do not answer the next hop too."""
+        if not _is_early(flow.results[hop], address):
+            return True
+        for _ in range(rules.SILENCES):
+            if (after := flow.results.get(hop + 1)) and after.responder:
+                return after.responder != address and address not in self.wavering
+            if not await self._prober.probe(flow, hop + 1, [(address, 0.9)], ("prove", "expired")):
+                return False
+        return router_of(flow.results[hop + 1]) != address
+
+    def _is_suspect(self, pair: Pair) -> bool:
+        near, far, _ = pair
+        return near in self.wavering or far in self.wavering or self.links.is_shortcut(near, far)
+
+    async def _settle(self, pair: Pair, sighting: _Sighting, results: dict[int, Result]) -> bool:
+        near, far, gap = pair
+        vantage = sighting.flow.vantage
+        # What follows branches of unequal length wavers too, however far on.
+        tainted = any((vantage, each.responder) in self._wavering_from for each in results.values())
+        suspect = tainted or self._is_suspect(pair)
+        if gap or not self.links.imply(near, far, suspect):
+            if not await self._stays_silent(pair, sighting, results):
+                return False
+            if not await self._ends_repeat(pair, sighting, tainted):
+                return False
+        if pair not in self.proven:
+            self._note(pair, sighting.flow, sighting.near_hop, per_packet=False)
+            if not self._is_suspect(pair):
+                self._light[pair] = sighting
+                self._light_at.setdefault(near, []).append(pair)
+                self._light_at.setdefault(far, []).append(pair)
+            self._add_proven(pair)
+        sighting.flow.results.clear()
+        return True
+
+    async def _stays_silent(
+        self, pair: Pair, sighting: _Sighting, results: dict[int, Result]
+    ) -> bool:
+        """Asks in two turns, with time between them for a drained bucket to refill. The ends are
+        asked afterwards, which shows that the vantage still hears."""
+        if not sighting.silent_hops:
+            return True
+        gap, before = self._nearest.get(pair[1], (pair[2], None))
+        # A router in the gap may be found only later, and true silence costs no budget.
+        more = rules.silences_needed(suspect=True) - 1
+        unheard: Footprint = [(before, 0.5), (None, 0.5)] if gap < pair[2] else [(None, 0.9)]
+        for times in (1, more - 1):
+            asked = [
+                self._prober.probe(
+                    sighting.flow, hop, unheard, ("prove", "silence"), constants.LATE_REPLY_S
+                )
+                for hop in sighting.silent_hops
+                for _ in range(times)
+            ]
+            got = [await future for future in asked]
+            heard = {result.hop_limit: result for result in got if result and result.responder}
+            results.update(heard)
+            if heard or None in got:
+                return False
+        return True
+
+    async def _ends_repeat(self, pair: Pair, sighting: _Sighting, tainted: bool) -> bool:
+        """Asks one end at a time: a balancer that takes turns would answer alternating probes
+        consistently."""
+        flow, vain_turns = sighting.flow, 0
+        near = _End(pair[0], sighting.near_hop)
+        far = _End(pair[1], sighting.near_hop + pair[2] + 1)
+        for turn in range(constants.PROOF_TURNS):
+            tainted |= rules.is_patchy(near.unanswered + far.unanswered)
+            needed = rules.repeats_needed(tainted or self._is_suspect(pair))
+            if rules.repeats(near.longest_run, far.longest_run) >= needed:
+                return True
+            # Most impostors fall at the first few repeats.
+            end, times = self._next_turn(near, far, rules.REPEATS if turn < 2 else needed)
+            if times <= 0:
+                continue
+            vain_turns += not await self._repeat(flow, end, times)
+            if end.wavers:
+                if not turn:  # the other end shows more of the balancer's links
+                    await self._repeat(flow, far if end is near else near, rules.REPEATS // 2)
+                self._doubt_all(flow, near, far)
+                break
+            if vain_turns == constants.VAIN_TURNS:
+                break
+        return False
+
+    def _next_turn(self, near: _End, far: _End, needed: int) -> tuple[_End, int]:
+        """Which end to ask, and how often. One that is hot, or loses replies, is spared."""
+        heat = {end: self._prober.heat(end.address) for end in (near, far)}
+        willing, spared = sorted(heat, key=lambda end: (end.unanswered, heat[end]))
+        is_hot = heat[spared] > max(constants.SPARED_HEAT, 2 * heat[willing])
+        share = rules.fewest_repeats(needed) if is_hot or spared.unanswered else needed // 2
+        rest = max(needed - max(share, spared.longest_run - 1), rules.fewest_repeats(needed))
+        end, repeats = (willing, rest) if willing.longest_run <= rest else (spared, share)
+        if end.longest_run > repeats:
+            return end, 0
+        return end, min(repeats + 1 - end.run, rules.SUSPECT_REPEATS // 2)
+
+    async def _repeat(self, flow: Flow, end: _End, times: int) -> bool:
+        """Whether anyone answered."""
+        wavers = (flow.vantage, end.address) in self._wavering_from
+        footprint = [(end.address, 0.5 if wavers else 0.98)]
+        like = "prove", "wavering" if wavers else "again"
+        wait_s = constants.LATE_REPLY_S if end.unanswered else 0.0
+        asked = [self._prober.probe(flow, end.hop, footprint, like, wait_s) for _ in range(times)]
+        results = [result for future in asked if (result := await future)]
+        for result in sorted(results, key=attrgetter("id")):
+            end.take(result)
+        return any(result.responder for result in results)
+
+    def _note(self, pair: Pair, flow: Flow, near_hop: int, *, per_packet: bool) -> None:
+        self._prober.note("links", *pair, per_packet)
+        place = flow.vantage, flow.prefix, near_hop + pair[2] + 1
+        self._prober.note("passages", *pair, *place, flow.target, flow.number)
+
+    def _doubt_all(self, flow: Flow, near: _End, far: _End) -> None:
+        nears, fars = [near.address, *near.others], [far.address, *far.others]
+        for answers in nears, fars:
+            self._wavering_from.update((flow.vantage, each) for each in answers if len(answers) > 1)
+        for ends in product(nears, fars):
+            self._doubt((*ends, far.hop - near.hop - 1), flow, near.hop)
+
+    def _doubt(self, pair: Pair, flow: Flow, near_hop: int) -> None:
+        if pair not in self.doubted and pair[0] != pair[1]:
+            self._note(pair, flow, near_hop, per_packet=True)
+            self._add_doubted(pair)
+
+    def _add_doubted(self, pair: Pair) -> None:
+        if pair not in self.proven:
+            self.doubted.add(pair)
+        for address in pair[:2]:
+            self.wavering.add(address)
+            for light in self._light_at.pop(address, ()):
+                self._reopen(light)
+
+    def _add_proven(self, pair: Pair) -> None:
+        self.proven.add(pair)
+        self.doubted.discard(pair)
+        near, far, gap = pair
+        if far not in self._nearest or gap < self._nearest[far][0]:
+            self._nearest[far] = gap, near
+        if not gap:
+            self.links.add(near, far)
+            for shortcut in self.links.shortcuts_past(near, far):
+                self._reopen((*shortcut, 0))
+
+    def _reopen(self, pair: Pair) -> None:
+        if sighting := self._light.pop(pair, None):
+            self._reviews.start(self._review(pair, sighting))
+
+    async def _review(self, pair: Pair, sighting: _Sighting) -> None:
+        near, far, gap = pair
+        if not gap and self.links.imply(near, far, suspect=True):
+            return
+        if not await self._ends_repeat(pair, sighting, tainted=True):
+            self.proven.discard(pair)
+            if not gap:
+                self.links.discard(near, far)

@@ -1,0 +1,115 @@
+"""One routing class: a tree from every vantage, and a tail for each of its other last hops."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TypeAlias
+
+from hopfleet.core.tasks import Task, Work
+from hopfleet.planner import constants
+from hopfleet.planner.faces import ask_for_faces
+from hopfleet.planner.grafting import Border, graft
+from hopfleet.planner.graph import Interface
+from hopfleet.planner.loops import turn_back
+from hopfleet.planner.search import Search
+from hopfleet.planner.spines import Spines
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Place, Tree
+
+Recaller: TypeAlias = Callable[[Tree, dict[Interface, list[Place]]], Work[None]]
+
+
+@dataclass(eq=False)
+class Site:
+    """The prefixes of one routing class behind one last hop."""
+
+    tree: Tree
+    written: Task[None]
+    has_loop: bool = False
+
+
+class Route:
+    """Starts to search `tree`, which has been spanned. It serves about `prefixes` of them.
+
+    `recall` fills a tail with what still holds of the last map's, from the given doors. `respan`
+    spans a tree afresh if its route has changed meanwhile, and says whether it did.
+    """
+
+    def __init__(
+        self,
+        tracer: Tracer,
+        spines: Spines,
+        tree: Tree,
+        prefixes: int,
+        recall: Recaller | None,
+        respan: Callable[[Tree], Work[bool]] | None = None,
+    ) -> None:
+        self._recall, self._respan = recall, respan
+        self.tree = tree
+        self.members: list[int] = []
+        self._tracer, self._spines = tracer, spines
+        self._border = Border(tree)
+        self._trees: dict[int, int] = {}  # that each prefix has last joined
+        self._shown: set[Interface] = set()
+        self.own = Site(tree, tracer.tasks.spawn(self._grow(prefixes)))
+        self._sites = {tree.goal: self.own}
+        self._leaders = {tree.prefix}
+
+    @property
+    def trees(self) -> list[Tree]:
+        """Its own first."""
+        return [self.tree, *(site.tree for site in self._sites.values() if site.tree.base)]
+
+    def site(self, goal: Interface | None) -> Site | None:
+        aliases = goal.node.interfaces if goal else [goal]
+        return next((self._sites[each] for each in aliases if each in self._sites), None)
+
+    def leads(self, prefix: int) -> bool:
+        return prefix in self._leaders
+
+    def add_site(self, tail: Tree, prefixes: int) -> Site:
+        site = Site(tail, self._tracer.tasks.spawn(self._grow_tail(tail, prefixes)))
+        self._sites[tail.goal] = site
+        self._leaders.add(tail.prefix)
+        return site
+
+    async def join(self, site: Site, prefixes: list[int], looping: int | None) -> None:
+        self._trees |= dict.fromkeys(prefixes, site.tree.prefix)
+        await site.written
+        if looping is not None and not site.has_loop and not site.tree.is_kept:
+            site.has_loop = True
+            await turn_back(self._tracer, site.tree, looping)
+        for prefix in prefixes:
+            self._note_member(prefix, site.tree)
+
+    def _note_member(self, prefix: int, tree: Tree) -> None:
+        """Unless its end has been revised, and it has joined another tree meanwhile."""
+        if self._trees.get(prefix, tree.prefix) == tree.prefix:
+            self._tracer.prober.note("members", prefix, tree.prefix)
+
+    async def _grow(self, prefixes: int) -> None:
+        await self._explore(self.tree, prefixes)
+        if prefixes and self._respan and await self._respan(self.tree):
+            self._border = Border(self.tree)
+            await self._explore(self.tree, prefixes)
+        self._shown |= self._spines.write(self.tree)
+        self._note_member(self.tree.prefix, self.tree)
+
+    async def _grow_tail(self, tail: Tree, prefixes: int) -> None:
+        border = self._border
+        if self._recall and not tail.next:
+            await self._recall(tail, border.doors())
+        await graft(self._tracer, tail, border)
+        await self._explore(tail, prefixes)
+        await self.own.written  # its search may have moved the doors
+        if border is not self._border:
+            tail.clear()
+            return await self._grow_tail(tail, prefixes)
+        await graft(self._tracer, tail, border)
+        self._spines.write_tail(tail, self.tree, self._shown)
+        if not tail.loops:  # or `join` does, once a successor need not turn back
+            self._note_member(tail.prefix, tail)
+
+    async def _explore(self, tree: Tree, prefixes: int) -> None:
+        await Search(self._tracer, tree).run()
+        if not tree.loops:
+            await ask_for_faces(self._tracer, tree, constants.FEWEST_FACES + 2 * prefixes)

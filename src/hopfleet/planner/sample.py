@@ -1,0 +1,147 @@
+"""Pairs traced in full: the operator's watch list, and a random sample to judge the map by.
+
+The sample knows nothing of the planner or its paths. It lists what answers at each hop of a pair,
+by the multipath detection algorithm, and the map's builder compares that with what it publishes.
+"""
+
+import math
+import zlib
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable
+from contextlib import suppress
+from random import Random
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Findings, Purpose
+from hopfleet.core.job import Job
+from hopfleet.core.probes import MAX_FLOW, Result
+from hopfleet.core.tasks import Group
+from hopfleet.planner import constants
+from hopfleet.planner.census.trace import Trace, is_from_host
+from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
+from hopfleet.topology import rules
+
+
+def sample_of(job: Job) -> list[tuple[int, int]]:
+    """The round's (vantage, prefix) pairs, which every shard and every successor draws alike."""
+    targets, random = len(job.targets), Random(f"{job.settings.seed} {job.settings.started}")
+    size = min(math.ceil(constants.SAMPLE_SCALE * math.sqrt(targets)), constants.LARGEST_SAMPLE)
+    prefixes = random.sample(range(targets), min(size, targets))
+    return [(random.randrange(len(job.vantages)), prefix) for prefix in prefixes]
+
+
+class Sample:
+    """Traces the pairs that lead to `prefixes`, less those that `saved` says are done."""
+
+    def __init__(
+        self,
+        prober: Prober,
+        job: Job,
+        flows: Flows,
+        random: Random,
+        prefixes: Iterable[int],
+        saved: Findings,
+    ) -> None:
+        self._prober, self._flows = prober, flows
+        wanted = {(*pair, False) for pair in sample_of(job)} | {(*p, True) for p in job.watched}
+        if done := saved.get("full_traces"):
+            wanted -= set(zip(*(column.to_pylist() for column in done.columns), strict=True))
+        own = {prefix for _, prefix, _ in wanted}.intersection(prefixes)
+        self._pairs = sorted(pair for pair in wanted if pair[1] in own)
+        random.shuffle(self._pairs)
+        # Who has answered after each responder, or first from each vantage.
+        self._after: defaultdict[Hashable, Counter[Address | None]] = defaultdict(Counter)
+
+    async def run(self) -> None:
+        width = max(len(self._pairs) // constants.SAMPLE_TURNS, constants.FEWEST_SAMPLED_AT_ONCE)
+        await self._prober.tasks.each(self._pairs, self._trace_pair, width)
+
+    async def _trace_pair(self, pair: tuple[int, int, bool]) -> None:
+        vantage, prefix, is_watched = pair
+        flow = self._flows.draw(vantage, prefix, rank=0, roam=not is_watched)
+        if is_watched:  # the same flow in every round, so that maps can be compared
+            flow.number = zlib.crc32(flow.target) & MAX_FLOW
+        else:
+            flow.purpose = Purpose.SAMPLE
+        branching = Group(self._prober.tasks)
+        with suppress(Unsent):
+            await self._trace(flow, is_watched, branching)
+            await branching.finish()
+            self._prober.note("full_traces", *pair)
+
+    async def _trace(self, first: Flow, is_watched: bool, branching: Group) -> None:
+        trace, flows = Trace(first), [first]
+        patience = constants.LONG_LOOK if is_watched else constants.SAMPLE_LOOK
+        last_hop, last_responder = 0, None
+        for hop in range(1, constants.LONGEST_PATH + 1):
+            before: Hashable = last_responder or first.vantage, hop - last_hop
+            footprint = _shares(self._after[before])
+            if not is_watched and footprint and self._is_hot(footprint[0][0]):
+                last_hop, last_responder = hop, footprint[0][0]
+                continue
+            results = await self._ask([first], hop, footprint, before)
+            if hop == last_hop + 1:
+                for _ in range(rules.SILENCES - 1 if is_watched else 1):
+                    if not results[-1].responder:
+                        results += await self._ask([first], hop, footprint, before)
+            trace.take(results[-1])
+            self._after[before][_spender(results[-1])] += 1
+            if not is_watched and hop <= last_hop + 2:
+                results = results[-1:]
+                work = self._branch_out(flows, hop, results, before)
+                if _is_hop(results[0]):
+                    branching.start(work)
+                else:
+                    await work  # another flow may go on
+            if hops := list(filter(_is_hop, results)):
+                last_hop, last_responder = hop, hops[0].responder
+            elif hop - last_hop == patience or all(result.responder for result in results):
+                return
+            if trace.top == hop and trace.names_router(trace.routers[hop]) and trace.period():
+                return
+
+    async def _branch_out(
+        self, flows: list[Flow], hop: int, results: list[Result], before: Hashable
+    ) -> None:
+        """Add flows' results, until a further branch is unlikely or a hot router answers."""
+        first = flows[0]
+        while True:
+            seen = Counter(map(_spender, results))
+            wanted = min(rules.flows_needed(len(seen)), constants.MOST_SAMPLED_FLOWS)
+            if len(results) >= wanted or any(map(self._is_hot, seen)):
+                return
+            wanted = min(wanted, len(results) + constants.SAMPLE_WAVE)
+            while len(flows) < wanted:
+                flows.append(self._flows.draw(first.vantage, first.prefix, first.rank))
+                flows[-1].purpose = Purpose.SAMPLE
+            try:
+                results += await self._ask(flows[len(results) : wanted], hop, _shares(seen), before)
+            except Unsent:
+                return  # the builder counts the flows that were sent
+
+    def _is_hot(self, address: Address | None) -> bool:
+        return address is not None and self._prober.heat(address) > constants.SAMPLED_HEAT
+
+    async def _ask(
+        self, flows: list[Flow], hop: int, footprint: Footprint, before: Hashable
+    ) -> list[Result]:
+        like = "sample", before, len(flows) > 1
+        futures = [self._prober.probe(flow, hop, footprint, like) for flow in flows]
+        results = [result for future in futures if (result := await future)]
+        if len(results) < len(flows):
+            raise Unsent
+        return results
+
+
+def _is_hop(result: Result) -> bool:
+    return bool(rules.is_hop(result.outcome, result.code, result.quoted_hop_limit))
+
+
+def _spender(result: Result) -> Address | None:
+    return result.responder if _is_hop(result) or not is_from_host(result) else None
+
+
+def _shares(seen: Counter[Address | None]) -> Footprint:
+    """One more answer is left to someone new."""
+    trials = seen.total() + 1
+    return [(address, n / trials) for address, n in seen.most_common(constants.SAMPLE_WAVE)]

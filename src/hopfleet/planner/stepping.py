@@ -1,0 +1,93 @@
+"""One step from a router in mid-path, and Doubletree's way back from wherever the probe lands."""
+
+from hopfleet.core.addresses import Address
+from hopfleet.planner import constants
+from hopfleet.planner.graph import Arc, Interface, Link, Node
+from hopfleet.planner.probing import Flow, Footprint
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Evidence, Tree
+from hopfleet.planner.walk import Walk
+
+
+async def step_from(
+    tracer: Tracer, tree: Tree, flow: Flow, node: Node, hop: int, step: str
+) -> list[Link]:
+    """Ask what follows `node`, which the flow may pass at `hop`, and take what it meets into the
+    tree: back to a router that the tree has, and from there on until it joins it again.
+
+    Returns the links that the flow crossed. Raises Unsent.
+    """
+    is_placed = hop in flow.results
+    sure = 0.9 if is_placed else constants.PASSING
+    arcs = tree.onward(node) or list(node.arcs.values())[: constants.FOOTPRINT]
+    reply = await tracer.ask(flow, (at := hop + 1), _footprint(tracer, arcs, 1, sure), step)
+    gaps = [arc.length for arc in arcs if arc.between and arc.flows]
+    if not reply and gaps and not is_placed:
+        at = hop + gaps[0]
+        reply = await tracer.ask(flow, at, _footprint(tracer, arcs, gaps[0], sure), step)
+    tree.refresh()
+    is_dear = node.price >= constants.DEAR and not is_placed
+    for back in range(at - 1, max(hop - constants.STEPS_BACK, -1), -1):
+        if reply and back not in flow.results and (link := _way_in(tree, reply, node, is_dear)):
+            return await _take(tracer, tree, flow, link, back + 1, step)
+        if is_dear and back == at - 1 and (not reply or _is_familiar(tree, reply)):
+            return []  # nothing new, and not worth a reply from the router to place
+        if not back:
+            reply = tracer.graph.vantages[flow.vantage]
+        elif back in flow.results:
+            reply = tracer.hear(flow, flow.results[back])
+        else:
+            likely = [link.near for link in reply.before[:1]] if reply else []
+            likely += node.interfaces[:1] if back == hop else []
+            footprint = [(each.address, 0.7 / len(likely)) for each in likely]
+            reply = await tracer.ask(flow, back, footprint, step)
+            tree.refresh()
+        if reply and (reply.node is node or tree.onward(reply.node)):
+            return await Walk(tracer, tree, flow, step).run(reply, back) or []
+    return []
+
+
+def _footprint(tracer: Tracer, arcs: list[Arc], length: int, sure: float) -> Footprint:
+    end = tracer.graph.end.node
+    shares = [(arc, arc.flows + 1) for arc in arcs if arc.links and arc.length >= length]
+    scale = sure / max(sum([share for _, share in shares]), 1)
+    footprint: dict[Address | None, float] = {}
+    for arc, share in shares:
+        answers = arc.length == length and arc.far is not end
+        address = arc.links[0].far.address if answers else None
+        footprint[address] = footprint.get(address, 0.0) + share * scale
+    return list(footprint.items())
+
+
+def _is_familiar(tree: Tree, reply: Interface) -> bool:
+    """An egress makes a new link with each router that leads to its own."""
+    return bool(reply.before) and reply.node in tree.next and not reply.node.is_egress
+
+
+def _way_in(tree: Tree, reply: Interface, expected: Node, is_dear: bool) -> Link | None:
+    """The link by which a flow came, if that can be told without asking the hop before."""
+    if reply.names_link:
+        link = reply.before[0]
+        return link if link.near.node is expected or tree.onward(link.near.node) else None
+    for link in reply.before:
+        if link.near.node is expected:
+            is_known = link.arc in tree.next.get(expected, ())
+            if link.between or reply.is_shared:
+                return link if is_known and (is_dear or link.between) else None
+            return link
+    return None
+
+
+async def _take(
+    tracer: Tracer, tree: Tree, flow: Flow, link: Link, hop: int, step: str
+) -> list[Link]:
+    """`link.far` answered at `hop`."""
+    onward = await Walk(tracer, tree, flow, step).run(link.far, hop)
+    if onward is None:
+        return []
+    if link.between or link.far.is_shared:
+        link.cross()
+    elif tracer.grow(tree, link, Evidence.MEASURED):
+        tracer.stretches.learn(link.arc, None, None)
+    tree.sight(link.near, (flow.vantage, hop - link.arc.length))
+    return [link, *onward]

@@ -1,0 +1,120 @@
+"""A shard's whole plan for a round."""
+
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from random import Random
+
+import pyarrow.compute as pc
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Findings
+from hopfleet.core.job import Job
+from hopfleet.core.tasks import Group, Turnstile
+from hopfleet.maps.reader import Map
+from hopfleet.planner import constants
+from hopfleet.planner.absentees import Absentees
+from hopfleet.planner.blocks import blocks_of
+from hopfleet.planner.census import Census
+from hopfleet.planner.origin import Crew, Origin
+from hopfleet.planner.probing import Prober, Progress, Row
+from hopfleet.planner.sample import Sample
+from hopfleet.planner.spanning import Spanning
+from hopfleet.planner.spines import Spines
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Destination
+from hopfleet.planner.warm.recall import Recall
+from hopfleet.planner.warm.renewal import Renewal
+
+SHARED = ("links", "claimed", "searched")  # the findings that other shards, and a successor, follow
+
+
+class Survey:
+    """`saved` is what this shard's earlier owners found, and `previous` the last map."""
+
+    def __init__(
+        self,
+        prober: Prober,
+        job: Job,
+        index: int,
+        random: Random,
+        saved: Findings,
+        previous: Path | None,
+    ) -> None:
+        self._tracer = tracer = Tracer(prober, job, random, index)
+        self.census = Census(prober, job, tracer.flows, random, saved, previous, tracer.vantages)
+        for a, b, is_terminal in zip(
+            *(c.to_pylist() for c in saved["siblings"].columns), strict=True
+        ):
+            if is_terminal:  # no link leads on from a last hop to tie its interfaces again
+                tracer.graph.join_leaves(tracer.graph.interface(a), tracer.graph.interface(b))
+        placed = _placed(saved)
+        spanning, renewal = Spanning(tracer), None
+        if previous and len((last := Map(previous)).index.taken.key):  # older maps lack them
+            renewal = Renewal(tracer, spanning, Recall(last, job), index, job.settings.shards)
+        self._crew = Crew(tracer, self.census, spanning, Spines(tracer), placed, renewal)
+        self._absentees = Absentees(tracer, spanning, self._crew.spines, saved)
+        self._blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
+        prefixes = [prefix for block in self._blocks for prefix in block]
+        self._sample = Sample(prober, job, tracer.flows, random, prefixes, saved)
+        self._targets = len(prefixes)
+        self._sorted = self._done = 0  # blocks
+        self._at_once = max(constants.PAIRS_AT_ONCE // len(job.vantages), 1)  # blocks
+        self._sorting = Turnstile(tracer.tasks, self._at_once)
+
+    async def run(self) -> None:
+        tracer, renewal = self._tracer, self._crew.renewal
+        replay = tracer.tasks.spawn(renewal.replay()) if renewal else None
+        sample, blocks = tracer.tasks.spawn(self._sample.run()), Group(tracer.tasks)
+        for rank, prefixes in enumerate(self._blocks):
+            await self._sorting.enter(rank)
+            blocks.start(self._map(prefixes, rank))
+        await blocks.finish()
+        await self._absentees.catch_up(set(self.census.trusted()), self._at_once)
+        await sample
+        if replay:
+            await replay
+        await tracer.proving.finish()
+
+    async def _map(self, prefixes: list[int], rank: int) -> None:
+        # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.
+        relative = len(prefixes) * len(self._blocks) / self._targets
+        doubt = constants.DOUBT / max(relative, 1 / constants.TRIES)
+        origin = Origin(self._crew, prefixes, Destination(rank, doubt))
+        await origin.sort()
+        self._sorting.leave()
+        self._sorted += 1
+        await origin.place()
+        self._done += 1
+        for route in origin.routes:
+            self._absentees.note(route)
+
+    def follow(self, table: str, rows: Sequence[Row]) -> None:
+        tracer, graph = self._tracer, self._tracer.graph
+        if table == "links":
+            tracer.proving.follow(rows)
+            for near, far, gap, is_doubted in rows:
+                if not is_doubted:
+                    graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
+        elif table == "claimed":
+            for shard, keys in rows:
+                if shard != tracer.shard:
+                    tracer.searched.update(keys)
+        elif table == "searched":
+            for (keys,) in rows:
+                tracer.searched.update(keys)
+
+    def identify(self, identities: Mapping[Address, Address]) -> None:
+        self._tracer.graph.identify(identities)
+        self.census.identify(identities)
+
+    def progress(self) -> Progress:
+        """The census, the spanning and the search each take about a third of the probes."""
+        ended, blocks = self.census.ended, max(len(self._blocks), 1)
+        done = ended / max(self._targets, 1) + (self._sorted + self._done) / blocks
+        return Progress(self._targets, ended, done / 3)
+
+
+def _placed(saved: Findings) -> set[int]:
+    """The prefixes that a predecessor has put in a tree that it has finished."""
+    members, trees = saved["members"], saved["trees"]["tree"]
+    return set(members["prefix"].filter(pc.is_in(members["tree"], trees)).to_pylist())

@@ -1,0 +1,159 @@
+"""What all of a shard's traces share: the graph, the price on heat, and the work already done."""
+
+from collections.abc import Iterable
+from random import Random
+
+from msgspec.structs import replace
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.job import Job
+from hopfleet.core.probes import Outcome, Result
+from hopfleet.planner import constants
+from hopfleet.planner.census.vantages import Vantages
+from hopfleet.planner.forecast import Forecast
+from hopfleet.planner.graph import Graph, Interface, Link, Node
+from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
+from hopfleet.planner.proving import Proving, router_of
+from hopfleet.planner.stretches import Stretches
+from hopfleet.planner.tree import Evidence, Place, Tree
+
+
+class Tracer:
+    def __init__(self, prober: Prober, job: Job, random: Random, shard: int = 0) -> None:
+        self.prober, self.tasks, self.random = prober, prober.tasks, random
+        self.shard, self.shards = shard, job.settings.shards
+        self.flows = Flows(job, random)
+        self.vantages = Vantages(prober, len(job.vantages), random)
+        self.proving = Proving(prober)
+        self.graph = Graph(len(job.vantages), job.inventory)
+        self.stretches = Stretches(self.graph.end.node)
+        self.forecast = Forecast(self.stretches, self.graph.end.node)
+        self.searched: set[int] = set()  # the keys of searches that are done, or under way here
+        self.unlike = [0] * len(job.vantages)  # a bit for each vantage that sees other faces
+        self._stands_in: dict[Address | None, bool] = {}
+        self.far_sighted: set[int] = set()  # vantages that have seen past their own routers
+        self.gateways: dict[int, Result | None] = {}  # None for one that is silent
+        self._dear: set[Node] = set()
+        self._priced_at = prober.now
+
+    def flow(self, tree: Tree, vantage: int, *, roam: bool = True) -> Flow:
+        return self.flows.draw(vantage, tree.prefix, tree.destination.rank, roam=roam)
+
+    async def ask(self, flow: Flow, hop: int, footprint: Footprint, step: str) -> Interface | None:
+        """The router that answers at a hop, if its address names it. Waits out an outage.
+
+        Raises Unsent, also if the vantage stays cut off.
+        """
+        prober, vantages = self.prober, self.vantages
+        for retries in reversed(range(constants.TRIES)):
+            since = prober.now
+            if (result := await prober.probe(flow, hop, footprint, (step, flow.prefix))) is None:
+                raise Unsent
+            if result.responder:
+                vantages.heard(flow.vantage)
+                break
+            if await vantages.was_hearing(flow, since):
+                return await self._ask_gateway(flow) if hop == 1 else None
+            if not (retries and await vantages.recovers(flow)):
+                raise Unsent
+            flow.results = {at: each for at, each in flow.results.items() if each.responder}
+        if result and (address := router_of(result)) and not result.quoted_hop_limit:
+            await self._place(flow, hop, address)
+        return self.hear(flow, result)
+
+    async def _ask_gateway(self, flow: Flow) -> Interface | None:
+        """No link leads to the first hop, so no proof tests its silence. But all flows meet it,
+        and so any answer of its serves."""
+        vantage, prober = flow.vantage, self.prober
+        for _ in range(constants.FEW_TRIES):
+            if vantage not in self.gateways:
+                await prober.sleep(constants.REFILL_S)
+                self.hear(flow, await prober.probe(flow, 1, [], ("gateway", vantage)))
+        if (known := self.gateways.setdefault(vantage, None)) is None:
+            return None
+        responder = flow.target if known.responder == known.target else known.responder
+        flow.results[1] = replace(known, target=flow.target, responder=responder)
+        return self.hear(flow, flow.results[1])
+
+    async def _place(self, flow: Flow, hop: int, address: Address) -> None:
+        """A quoted hop limit of 0 is a habit of some routers. From others it means that the
+        router before has forwarded an expired packet, and they answer the next hop too."""
+        for _ in range(constants.TRIES):
+            if address in self._stands_in:
+                return
+            after = await self.prober.probe(flow, hop + 1, [(address, 0.9)], ("place",))
+            if after and after.responder:
+                is_again = after.responder == address
+                self._stands_in[address] = is_again and bool(after.quoted_hop_limit)
+        self._stands_in.setdefault(address, False)
+
+    def is_early(self, result: Result) -> bool:
+        """Whether its sender answered for the router before it."""
+        return not result.quoted_hop_limit and self._stands_in.get(result.responder, False)
+
+    def hear(self, flow: Flow, result: Result | None) -> Interface | None:
+        is_expired = result is not None and result.outcome is Outcome.TIME_EXCEEDED
+        if result and is_expired and result.hop_limit == result.quoted_hop_limit == 1:
+            self.gateways[flow.vantage] = result
+        elif result and is_expired and result.hop_limit > constants.OWN_HOPS:
+            self.far_sighted.add(flow.vantage)
+        if result is None or (address := router_of(result)) is None or self.is_early(result):
+            return None
+        interface = self.graph.interface(address)
+        interface.seen_by |= 1 << flow.vantage
+        self._price(interface.node)
+        if self.prober.now > self._priced_at + constants.REPRICE_S:
+            self._priced_at, dear, self._dear = self.prober.now, self._dear, set()
+            for node in dear:
+                self._price(node)
+        return interface
+
+    def _price(self, node: Node) -> None:
+        if node.interfaces:
+            heat = self.prober.heat(node.interfaces[0].address)
+            node.price = 1 + constants.HEAT_PRICE * heat * heat
+            if node.price > 1.2:
+                self._dear.add(node)
+
+    def grow(self, tree: Tree, link: Link, evidence: Evidence) -> bool:
+        """Add a step to a tree, and say whether its arc is new there."""
+        arc = link.arc
+        arc.near.trees += not tree.base and arc.near not in tree.next
+        is_new = tree.add(link, evidence)
+        if evidence is Evidence.MEASURED:
+            tree.answered.add(link.far)
+            link.cross()
+            for other in tree.next[arc.near]:
+                if other is not arc and other not in arc.twins and tree.is_measured(other):
+                    arc.twins.add(other)
+                    other.twins.add(arc)
+                    arc.near.version += 1
+        return is_new
+
+    def draw_place(self, tree: Tree, node: Node, asked: int = 0) -> Place | None:
+        """Prefers a vantage that may see another face than all those with a bit in `asked`."""
+        first = None
+        for _ in range(constants.DRAWS if 0 < asked.bit_count() < constants.DRAWS else 1):
+            place = tree.draw_place(node, self.random)
+            if not place or not asked & ~self.unlike[place[0]]:
+                return place
+            first = first or place
+        return first
+
+    def claim(self, *parts: int) -> int | None:
+        """The key of a search that nobody has begun."""
+        if (key := hash(parts)) in self.searched:
+            return None
+        self.searched.add(key)
+        return key
+
+    def begin_searches(self, keys: list[int]) -> None:
+        """Keep other shards from these. A successor of this one takes them up again."""
+        if keys:
+            self.prober.note("claimed", self.shard, keys)
+
+    def finish_searches(self, keys: Iterable[int]) -> None:
+        """Spare other shards and a successor these."""
+        if keys := list(dict.fromkeys(keys)):
+            self.searched.update(keys)
+            self.prober.note("searched", keys)

@@ -1,0 +1,200 @@
+"""The global stop set of one routing class: each router's next hops toward its prefixes."""
+
+from collections import Counter
+from collections.abc import Container, Iterator
+from dataclasses import dataclass, field
+from enum import IntEnum
+from random import Random
+from typing import TypeAlias
+
+from hopfleet.core.addresses import Address
+from hopfleet.planner import constants
+from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
+
+Place: TypeAlias = tuple[int, int]  # a vantage, and a hop at which its flows may pass
+
+
+class Evidence(IntEnum):
+    GUESSED = 0  # it nearly always follows the routers before it
+    BRIDGED = 1  # it lies on the one known way between two replies
+    MEASURED = 2
+
+
+@dataclass(eq=False)
+class Destination:
+    """What the trees toward one block of targets have in common."""
+
+    rank: int  # of their probes
+    doubt: float  # that is worth a probe at an idle router
+    last_hops: dict[Interface, None] = field(default_factory=dict)  # by the census
+    lossy_after: Container[Address] = ()  # routers past which the census was misled by silence
+    networks: set[bytes] = field(default_factory=set)  # that its own routers are numbered from
+
+    def learn_networks(self) -> None:
+        """A lone last hop may answer from an address of its provider's."""
+        counts = Counter(map(network_of, {k.node: k for k in self.last_hops}.values()))
+        least = max(2, counts.total() // 3)
+        self.networks |= {network for network, count in counts.items() if count >= least}
+
+    def owns(self, interface: Interface) -> bool:
+        return network_of(interface) in self.networks
+
+
+def network_of(interface: Interface) -> bytes:
+    return interface.address[: constants.NETWORK_BYTES]
+
+
+class Tree:
+    """Toward `prefix`, which is also its id, and whose last hop is `goal`.
+
+    Vantages enter it at its `doors`. A *tail* holds only the last hops, and has a `base` that
+    leads to its doors. The first next hop of each router makes one flow's path, the *spine*.
+    """
+
+    def __init__(
+        self,
+        graph: Graph,
+        destination: Destination,
+        prefix: int,
+        goal: Interface | None,
+        base: "Tree | None" = None,
+        *,
+        loops: bool = False,
+    ) -> None:
+        self.destination, self.prefix, self.goal = destination, prefix, goal
+        self.base, self.loops = base, loops
+        self.next: dict[Node, list[Arc]] = {}  # the best attested first
+        self.doors: dict[Interface, list[Place]] = {}
+        self.outside: set[Node] = set()  # on its spines, and before the doors of its tails
+        self.inside: set[Node] = set()  # from those doors on
+        self.loose: list[Interface] = []  # that it leads to and not on from
+        self.fresh: list[Arc] = []  # that no search has looked at
+        self.early_ends: Counter[Interface] = Counter()  # flows that went no further
+        self.answered: set[Interface] = set()
+        self.revisions = 0  # of its spines
+        self.is_kept = False  # from the last map, which has its branches
+        self.adopted: set[Interface] = set()  # whose steps come from there
+        self._graph = graph
+        self._moves = len(graph.moves)
+        self._before: dict[Node, list[Arc]] = {}
+        self._steps: dict[Arc, tuple[Link, Evidence]] = {}
+        self._sightings: dict[Interface, list[Place]] = {}
+
+    def clear(self) -> None:
+        """Forget every step, as after a route change."""
+        for steps in self.next, self._before, self._steps, self._sightings, self.answered:
+            steps.clear()
+        self.doors, self.loose = {}, []
+        self.revisions += 1
+
+    def add(self, link: Link, evidence: Evidence) -> bool:
+        """Whether its arc is new to the tree."""
+        if self._moves < len(self._graph.moves):
+            self.refresh()
+        arc = link.arc
+        known = self._steps.get(arc)
+        if known and known[1] >= evidence:
+            return False
+        self._steps[arc] = link, evidence
+        arcs = self.next.setdefault(arc.near, [])
+        if not known:
+            arcs.append(arc)
+            self.fresh.append(arc)
+            self._before.setdefault(arc.far, []).append(arc)
+        first = arcs[0]
+        if (
+            evidence > self._steps[first][1]
+            and first not in arc.twins
+            and not any(each.far is arc.near for each in self.spine(arc.far))
+        ):
+            arcs.remove(arc)
+            arcs.insert(0, arc)
+            self.revisions += 1
+        return not known
+
+    def has(self, arc: Arc) -> bool:
+        return arc in self._steps
+
+    def is_measured(self, arc: Arc) -> bool:
+        return self._steps[arc][1] is Evidence.MEASURED
+
+    def onward(self, node: Node) -> list[Arc] | None:
+        """Its own next hops, or the base's on the way to a door."""
+        arcs = self.next.get(node)
+        if arcs is None and self.base and node in self.base.outside:
+            return self.base.next.get(node, [])[:1]
+        return arcs
+
+    def refresh(self) -> None:
+        """Follow the graph's changes of identity. Call after every wait."""
+        moves = self._graph.moves
+        if self._moves < len(moves):
+            moved, self._moves = moves[self._moves :], len(moves)
+            if self.next.keys().isdisjoint(moved) and self._before.keys().isdisjoint(moved):
+                moved = []
+            stale = {node: None for node in moved if node in self.next}
+            stale |= {arc.near: None for node in moved for arc in self._before.get(node, ())}
+            steps = []
+            for node in stale:
+                for arc in self.next.pop(node):
+                    steps.append(self._steps.pop(arc))
+                    self._before[arc.far].remove(arc)
+            for link, evidence in steps:
+                self.add(link, evidence)
+            for link, _ in steps:
+                self.mend(link.far)
+            self.revisions += bool(steps)
+        if self.base:
+            self.base.refresh()
+
+    def mend(self, far: Interface) -> None:
+        """An interface that has left its router has left the router's next hops behind."""
+        end = self._graph.end
+        if far is not end and far.node not in self.next:
+            known = [k for k in far.after.values() if k.far.node in self.next or k.far is end]
+            if len({link.arc for link in known}) == 1:
+                self.add(known[0], Evidence.GUESSED)
+            else:
+                self.loose.append(far)
+
+    def spine(self, node: Node) -> Iterator[Arc]:
+        """One flow's way from `node`, as far as it is known."""
+        for _ in range(constants.LONGEST_PATH):
+            if (arcs := self.next.get(node)) is None:
+                return
+            yield arcs[0]
+            node = arcs[0].far
+
+    def sight(self, interface: Interface, place: Place) -> None:
+        self._sightings.setdefault(interface, []).append(place)
+
+    def draw_place(self, node: Node, random: Random) -> Place | None:
+        """Where to meet a router: where a flow has, or else by a random way back to a door."""
+        met = [self._sightings[each] for each in node.interfaces if each in self._sightings]
+        if not met or random.getrandbits(1):
+            hops = 0
+            while hops < constants.LONGEST_PATH:
+                arcs = self._before.get(node, ())
+                doors = [self.doors[each] for each in node.interfaces if each in self.doors]
+                if doors and not random.randrange(len(arcs) + 1):
+                    vantage, hop = random.choice(random.choice(doors))
+                    return vantage, hop + hops
+                if not arcs:
+                    break
+                arc = random.choice(arcs)
+                node, hops = arc.near, hops + arc.length
+        return random.choice(random.choice(met)) if met else None
+
+    def places(self, node: Node) -> list[Place]:
+        """One for each vantage whose flows may pass a router."""
+        found: dict[int, int] = {}
+        seen, queue = {node}, [(node, 0)]
+        for node, hops in queue:
+            for each in node.interfaces:
+                for vantage, hop in self.doors.get(each, ()):
+                    found.setdefault(vantage, hop + hops)
+            for arc in self._before.get(node, ()):
+                if arc.near not in seen:
+                    seen.add(arc.near)
+                    queue.append((arc.near, hops + arc.length))
+        return list(found.items())

@@ -1,0 +1,175 @@
+"""Doubletree's walk: follow one flow until it joins its tree, probing only where in doubt."""
+
+from typing import NamedTuple
+
+from hopfleet.core.tasks import Task
+from hopfleet.planner import constants
+from hopfleet.planner.forecast import Advice, Step
+from hopfleet.planner.graph import Between, Interface, Link
+from hopfleet.planner.probing import Flow
+from hopfleet.planner.reading import Reading
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Evidence, Tree
+
+
+class _Leg(NamedTuple):
+    near: Interface
+    far: Interface
+    between: Between
+    evidence: Evidence
+    hop: int | None = None  # of `near`, if both ends answered
+    proof: Task[bool] | None = None
+
+
+class Walk:
+    def __init__(self, tracer: Tracer, tree: Tree, flow: Flow, step: str) -> None:
+        self._tracer, self._graph = tracer, tracer.graph
+        self._tree, self._flow, self._step = tree, flow, step
+        self._reading = Reading(tracer, tree, flow, step)
+
+    async def run(self, start: Interface, hop: int, *, insist: bool = False) -> list[Link] | None:
+        """Add the flow's way from `start` to the tree, and return the links that it measured.
+
+        None if it cannot be told. With `insist`, any way will do for a flow that takes several.
+        """
+        self._reading.update()
+        for _ in range(constants.TRIES):
+            if (legs := await self._follow(start, hop)) is None:
+                return None
+            unproven = [leg for leg in legs if leg.proof and not await leg.proof]
+            is_heard = not legs or await self._holds(legs[-1])
+            silences = self._reading.nameless
+            self._reading.update()
+            if silences != self._reading.nameless:  # a proof has found one of them untrue
+                continue
+            if is_heard and all(self._will_do(leg, insist) for leg in unproven):
+                return self._commit(legs)
+            break
+        return None
+
+    async def _holds(self, last: _Leg) -> bool:
+        if last.far is not self._graph.end or last.hop is None:
+            return True
+        return await self._reading.is_true_end(last.near, last.hop, len(last.between))
+
+    def _will_do(self, leg: _Leg, insist: bool) -> bool:
+        """Behind a per-packet balancer nothing can be proved, and a doubted link beats none."""
+        pair = leg.near.address, leg.far.address, len(leg.between)
+        is_needed = insist or not leg.far.before or not leg.near.after
+        return is_needed and (insist or pair in self._tracer.proving.doubted)
+
+    async def _follow(self, at: Interface, hop: int) -> list[_Leg] | None:
+        tree = self._tree
+        head = Step(at.node, hop, None, None)
+        legs: list[_Leg] = []
+        for _ in range(3 * constants.LONGEST_PATH):
+            tree.refresh()
+            hop = head.hop
+            if head.node is not at.node:
+                head = Step(at.node, hop, None, None)
+            # The next reply, and the first hop on the way to it that was not asked.
+            last, free = min([h for h in self._reading.replies if h > hop], default=0), hop + 1
+            while free in self._reading.nameless:
+                free += 1
+            if self._reading.ends_at(at, hop, free, last):
+                return [*legs, self._last_leg(at, hop, free)]
+            if last == free:
+                legs.append(leg := self._measured_leg(at, hop, last))
+                at = leg.far
+                head = Step(at.node, last, leg.near.node.arcs.get((at.node, leg.between)), head)
+            elif not last and at.node in tree.next:
+                return legs
+            elif (advice := self._advise(head, free, last)).hop:
+                await self._ask(advice, hop, free, last)
+            elif not last:
+                return legs + _inferred_legs(advice.path, Evidence.GUESSED)
+            else:
+                at, head = self._reading.replies[last], advice.path[-1]
+                link = next(each for each in at.before if each.arc is head.arc)
+                evidence = Evidence.MEASURED if at.names_link else Evidence.BRIDGED
+                legs += _inferred_legs(advice.path[:-1], Evidence.BRIDGED)
+                legs.append(_Leg(link.near, at, link.between, evidence))
+        return None
+
+    def _measured_leg(self, near: Interface, hop: int, far_hop: int) -> _Leg:
+        far, tracer, proof = self._reading.replies[far_hop], self._tracer, None
+        between = tuple([self._reading.nameless[h] for h in range(hop + 1, far_hop)])
+        if hop and not any(between) and not _equivalent(near, far, between):
+            proof = tracer.tasks.spawn(tracer.proving.prove(self._flow, hop, far_hop))
+        return _Leg(near, far, between, Evidence.MEASURED, hop, proof)
+
+    def _advise(self, head: Step, free: int, last: int) -> Advice:
+        tree, nameless, forecast = self._tree, self._reading.nameless, self._tracer.forecast
+        if tree.loops:  # a reply from further on may be from any turn
+            before = free + 1
+        elif not last:
+            silent = sorted(hop for hop, shown in nameless.items() if hop > free and not shown)
+            before = min([self._reading.beyond, *silent[1:]])
+            if before <= constants.LONGEST_PATH:
+                before = (free + before + 1) // 2
+        elif not (reply := self._reading.replies[last]).before:
+            return Advice([], max(hop for hop in range(free, last) if hop not in nameless))
+        elif advice := forecast.bridge(tree, head, reply, last, nameless):
+            return advice
+        else:
+            before = last
+        must_probe = tree.loops or max(self._flow.results, default=0) > head.hop
+        advice = forecast.look_ahead(tree, head, nameless, before, must_probe=must_probe)
+        return advice if advice.hop or advice.path else Advice([], free)
+
+    async def _ask(self, advice: Advice, hop: int, free: int, last: int) -> None:
+        tracer, flow = self._tracer, self._flow
+        further = []
+        if not last and advice.hop == free > hop + 1:  # silences are waited out together
+            look = constants.SHORT_LOOK if free <= hop + constants.SHORT_LOOK else constants.LOOK
+            further = [
+                tracer.prober.probe(flow, later, [(None, 0.8)], (self._step, flow.prefix))
+                for later in range(free + 1, min(hop + look + 1, self._reading.beyond))
+                if later not in flow.results
+            ]
+        await tracer.ask(flow, advice.hop, advice.footprint, self._step)
+        for result in further:
+            tracer.hear(flow, await result)
+        self._reading.update()
+
+    def _last_leg(self, at: Interface, hop: int, free: int) -> _Leg:
+        between = [self._reading.nameless[h] for h in range(hop + 1, free)]
+        while between and between[-1] is None:
+            between.pop()
+        return _Leg(at, self._graph.end, tuple(between), Evidence.MEASURED, hop)
+
+    def _commit(self, legs: list[_Leg]) -> list[Link]:
+        tracer, tree, graph = self._tracer, self._tree, self._graph
+        links = [_equivalent(*leg[:3]) or graph.link(*leg[:3]) for leg in legs]
+        if legs and legs[-1].far is graph.end and tree.goal and not tree.loops:
+            last_hop = legs[-1].near
+            if graph.join_leaves(last_hop, tree.goal):
+                tracer.prober.note("siblings", last_hop.address, tree.goal.address, True)
+        tree.refresh()
+        arc = earlier = None
+        for link, leg in zip(links, legs, strict=True):
+            if leg.evidence is Evidence.MEASURED or link.near.node not in tree.next:
+                is_new = tracer.grow(tree, link, leg.evidence)
+                if is_new and leg.evidence is not Evidence.GUESSED and leg.far is not graph.end:
+                    tracer.stretches.learn(link.arc, arc, earlier)
+            if leg.hop is not None:
+                tree.sight(link.near, (self._flow.vantage, leg.hop))
+            arc, earlier = link.arc, arc
+        for link in links:
+            tree.mend(link.far)
+        return [link for link, leg in zip(links, legs, strict=True) if leg.hop is not None]
+
+
+def _inferred_legs(path: list[Step], evidence: Evidence) -> list[_Leg]:
+    links = [step.arc.links[0] for step in path if step.arc]
+    return [_Leg(link.near, link.far, link.between, evidence) for link in links]
+
+
+def _equivalent(near: Interface, far: Interface, between: Between) -> Link | None:
+    """A known link that says the same: a hub's ways in need not be paired with all ways out."""
+    if link := near.after.get((far, between)):
+        return link
+    arc = near.node.arcs.get((far.node, between))
+    if arc and far in arc.interfaces and len(near.after) >= constants.PAIRINGS:
+        return next(link for link in arc.links if link.far is far)
+    return None

@@ -1,0 +1,69 @@
+from dataclasses import replace
+from random import Random
+
+import pyarrow as pa
+
+from hopfleet.core.findings import SCHEMAS, Purpose
+from hopfleet.core.probes import Outcome
+from hopfleet.planner.probing import Flows
+from hopfleet.planner.sample import Sample, sample_of
+from tests.support.instant import InstantProber, address
+from tests.support.maps import Sketch
+
+
+def run(job, path, prefixes, saved=None, **options):
+    def answer(flow, hop_limit, _):
+        name = [*path(flow).split()[hop_limit - 1 :], "*"][0]
+        reply = {"outcome": Outcome.TIME_EXCEEDED, "responder": address(name)}
+        return None if name == "*" else reply | {"quoted_hop_limit": 1}
+
+    prober, random = InstantProber(answer, **options), Random(1)
+    prober.run(Sample(prober, job, Flows(job, random), random, prefixes, saved or {}).run())
+    return prober
+
+
+def answers(prober, hop):
+    return [result.responder for _, result in prober.sent if result.hop_limit == hop]
+
+
+def test_every_branch_is_listed_but_a_hot_router_answers_once():
+    prober = run(
+        Sketch(1).job,
+        lambda flow: f"a hot b{flow.number % 4} * c",
+        [0],
+        heat=lambda at: float(at == address("hot")),
+    )
+    assert answers(prober, 2) == [address("hot")]
+    assert set(answers(prober, 3)) == {address(f"b{n}") for n in range(4)}
+    assert set(answers(prober, 5)) == {address("c")}
+    assert {flow.purpose for flow, _ in prober.sent} == {Purpose.SAMPLE}
+
+
+def test_a_hot_router_is_left_out_once_it_is_foreseen():
+    job = Sketch(10_000, vantages=1).job
+    prober = run(job, lambda _: "a hot b", range(10_000), heat=lambda at: at == address("hot"))
+    assert len(answers(prober, 2)) <= len(sample_of(job)) / 2
+    assert len({f.prefix for f, r in prober.sent if r.hop_limit == 3}) == len(sample_of(job))
+
+
+def test_a_loop_ends_the_trace():
+    prober = run(Sketch(1).job, lambda _: "a " + "b c " * 30, [0])
+    assert max(result.hop_limit for _, result in prober.sent) == 4
+
+
+def test_shards_and_successors_share_the_sample_out():
+    job = Sketch(400).job
+    first = run(job, lambda _: "a", range(200)).rows["full_traces"]
+    saved = {"full_traces": pa.table(list(zip(*first, strict=True)), schema=SCHEMAS["full_traces"])}
+    rest = run(job, lambda _: "a", range(400), saved).rows["full_traces"]
+    assert first and rest
+    assert sorted(row[:2] for row in first + rest) == sorted(sample_of(job))
+
+
+def test_a_watched_pair_is_measured_for_the_map_across_a_long_silence():
+    job = replace(Sketch(400).job, watched=((2, 7),))
+    assert 7 not in {prefix for _, prefix in sample_of(job)}
+    prober = run(job, lambda _: "a hot * * * * * c", [7], heat=lambda _: 1.0)
+    assert len({flow for flow, _ in prober.sent}) == 1
+    assert prober.sent[0][0].purpose is Purpose.MAP
+    assert answers(prober, 8) == [address("c")]

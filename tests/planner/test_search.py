@@ -1,0 +1,35 @@
+"""When a search has sent enough flows."""
+
+from math import comb
+
+import pytest
+
+from hopfleet.planner import constants
+from hopfleet.planner.search import Aim, stopping_point
+from hopfleet.topology.rules import flows_needed
+
+
+def miss_chance(links, flows):
+    """That so many flows leave one of these equally likely links unmet."""
+    return sum((-1) ** (n + 1) * comb(links, n) * (1 - n / links) ** flows for n in range(1, links))
+
+
+def test_the_stopping_points_are_the_mdas_at_its_usual_confidence():
+    usual = [6, 11, 16, 21, 27, 33, 38, 44, 51, 57, 63, 70, 76, 83, 90, 96]
+    more = [flows_needed(known, 0.05) - flows for known, flows in enumerate(usual, 1)]
+    assert set(more) <= {0, 1}  # the table is exact, and the formula a bound
+    assert more[:6] == [0] * 6
+
+
+@pytest.mark.parametrize("known", [1, 2, 3, 7, 15, 31])
+def test_a_stopping_point_keeps_the_chance_of_a_miss_and_wastes_no_flows(known):
+    flows = stopping_point(known)
+    assert miss_chance(known + 1, flows) <= constants.MISS < miss_chance(known + 1, flows - 2)
+
+
+def test_waves_widen_as_flows_go_astray_and_end_if_none_arrives():
+    aim = Aim()
+    waves = list(iter(lambda: aim.wave(3), 0))
+    assert waves[0] == 3 < waves[1] and max(waves) <= constants.WIDEST_WAVE
+    assert aim.is_hopeless
+    assert Aim(sent=10, hits=10).wave(3) == 3

@@ -1,0 +1,77 @@
+"""Telling apart an origin's prefixes that are announced through different providers."""
+
+from random import Random
+
+import pytest
+
+from hopfleet.core.probes import Outcome
+from hopfleet.planner.sorting import Divider, find_witness
+from hopfleet.planner.tracer import Tracer
+from tests.support.graphs import NamedGraph, address
+from tests.support.instant import InstantProber
+from tests.support.lab import tiny
+
+JOB = tiny().job()
+USUAL, ENGINEERED = "a b p1 p2 p3 p4 door edge", "a b q1 q2 q3 q4 door edge"
+
+
+class Origin:
+    """`way(flow)` names the routers that a flow passes."""
+
+    def __init__(self, way):
+        def answer(flow, hop, now):
+            responder = address(way(flow).split()[hop - 1])
+            return {"outcome": Outcome.TIME_EXCEEDED, "responder": responder, "quoted_hop_limit": 1}
+
+        self.prober = InstantProber(answer)
+        self.tracer = Tracer(self.prober, JOB, Random(0))
+        self.graph = self.tracer.graph = NamedGraph()
+
+    def tree(self, prefix, way):
+        tree = self.graph.tree(f"v {way} $")
+        tree.prefix, tree.outside = prefix, {self.graph[n].node for n in ["v", *way.split()[:-3]]}
+        return tree
+
+    def strangers(self, tree):
+        tests = (find_witness(self.tracer, tree, prefix, 0) for prefix in range(1, 10))
+        verdicts = self.prober.run(self.tracer.tasks.gather(tests))
+        return [prefix for prefix, verdict in enumerate(verdicts, 1) if verdict]
+
+
+def by_prefix(flow):
+    return ENGINEERED if flow.prefix % 3 == 2 else USUAL
+
+
+def test_only_prefixes_behind_another_provider_are_strangers():
+    origin = Origin(by_prefix)
+    assert origin.strangers(origin.tree(0, USUAL)) == [2, 5, 8]
+    assert sum(flow.prefix == 1 for flow, _ in origin.prober.sent) == 1
+
+
+def test_a_balancers_unseen_branch_makes_no_stranger():
+    origin = Origin(lambda flow: ENGINEERED if flow.number % 2 else USUAL)
+    assert origin.strangers(origin.tree(0, USUAL)) == []
+
+
+def divider(origin):
+    divider = Divider(origin.tracer, origin.tree(0, USUAL), origin.tree(2, ENGINEERED))
+    origin.prober.run(divider.calibrate(48))
+    return divider
+
+
+@pytest.mark.parametrize("hot", ["p1 p2 p3", "q2 q3 q4"])
+def test_one_probe_divides_a_prefix_and_mostly_spares_hot_routers(hot):
+    origin = Origin(by_prefix)
+    origin.prober.heat = lambda each: float(each in map(address, hot.split()))
+    for name in hot.split():
+        origin.graph[name].node.price = 31
+    tests, sent = divider(origin), origin.prober.sent
+    sent.clear()
+    moves = origin.prober.run(origin.tracer.tasks.gather(map(tests.moves, range(60))))
+    assert moves == [prefix % 3 == 2 for prefix in range(60)]
+    assert len(sent) == 60
+    assert sum(result.hop_limit == (6 if "p1" in hot else 3) for _, result in sent) > 30
+
+
+def test_two_trees_that_do_not_differ_in_truth_leave_no_test():
+    assert divider(Origin(lambda _: USUAL)).tests == []
