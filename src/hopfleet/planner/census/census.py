@@ -9,7 +9,7 @@ import numpy as np
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
-from hopfleet.maps.arrays import NONE, packed, strings
+from hopfleet.maps.arrays import NONE, inverse, packed
 from hopfleet.maps.reader import Map
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
@@ -68,9 +68,8 @@ class Census:
 def _last_ends(last: Map, job: Job) -> Callable[[int], End | None]:
     """Where each prefix's path ended in the last map, in this round's ids."""
     old, targets = last.index.prefixes, job.targets
-    now = {vantage.name: position for position, vantage in enumerate(job.vantages)}
-    vantages = np.array([now.get(vantage.name, NONE) for vantage in last.vantages])
-    ids = last.exact(strings(np.column_stack([targets.network, targets.length])))
+    old_vantages, ids = last.ids_of(job)
+    vantages = inverse(old_vantages, len(last.vantages))
     rows = np.flatnonzero(ids != NONE)
     rows = rows[(old.ending[ids[rows]] < Ending.NO_REPLY) & (old.last_hop[ids[rows]] != NONE)]
     ids, addresses = ids[rows], packed(last.index.addresses.address)
