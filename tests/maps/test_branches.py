@@ -152,6 +152,15 @@ def test_a_silence_is_in_doubt_if_the_tree_was_seen_only_on_another_way(sketch, 
     assert path_of(sketch.build(tmp_path / "both"), 1, 1) == "11 2 3|8 4 * 6"
 
 
+def test_only_flows_that_came_through_an_inferred_silence_are_listed_after_it(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, None, 4, 5, 6], [1, 2, None, 7, 5, 6], [1, 2, 3, 8, None, 6])
+    sketch.join(0, 1, [11, 2])
+    sketch.add("members", 1, 0)
+    map_ = sketch.build(tmp_path)
+    assert path_of(map_, 1, 0) == "11 2 * 4|7 5 6"
+    assert path_of(map_, 0, 1) == "1 2 * 4|7|8 5 6"  # this vantage met the silence
+
+
 def test_a_silence_says_whether_the_pair_met_it(sketch, tmp_path):
     measure(sketch, 0, [1, None, 3, 4])
     sketch.add("members", 1, 0)

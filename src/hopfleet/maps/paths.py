@@ -10,7 +10,7 @@ from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
 from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts, search, spans
-from hopfleet.maps.branching.layers import lay_out
+from hopfleet.maps.branching.layers import Layers, lay_out
 from hopfleet.maps.branching.widening import widen
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import (
@@ -63,8 +63,7 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     paths, columns = _doubted_silences(
         index, cells, expected, np.concatenate([own, lent]), disputed
     )
-    unmet = ~_was_missed(index, vantages[paths], prefixes[paths], columns + 1)
-    unmet &= ~_was_missed(index, vantages[paths], trees[paths], columns + 1)
+    unmet = ~_was_met(index, vantages[paths], prefixes[paths], columns + 1)
     cells[paths[unmet], columns[unmet]] = UNKNOWN
 
     measured = np.zeros(flat.shape, bool)
@@ -91,10 +90,24 @@ def _widened(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, 
         graphs = widen(index, cells, vantages, prefixes)
         layers, disputed = lay_out(graphs, len(cells)), graphs.disputed
         cells[layers.paths] = layers.cells
-        addresses = unmask(index, layers.addresses, prefixes[layers.places // WIDTH])
-        branches = ix.pair_key(layers.places, addresses)
+        kept = ~_passes_by(index, cells, layers, vantages, prefixes)
+        places = layers.places[kept]
+        addresses = unmask(index, layers.addresses[kept], prefixes[places // WIDTH])
+        branches = ix.pair_key(places, addresses)
     unmask_cells(index, cells, prefixes)
     return cells, branches, disputed
+
+
+def _passes_by(
+    index: ix.Index, cells: Array, layers: Layers, vantages: Array, prefixes: Array
+) -> Array:
+    """For each address, whether it follows a silent hop that is only inferred, though its own flow
+    answers there. If the silence were misplaced, it could be right and seem to confirm it."""
+    paths, columns = np.divmod(layers.places, WIDTH)
+    passing: Array = ~layers.after_silence & (cells[paths, columns - 1] == SILENT)
+    paths, hops = paths[passing], columns[passing]
+    passing[passing] = ~_was_met(index, vantages[paths], prefixes[paths], hops)
+    return passing
 
 
 def _doubted_silences(
@@ -111,6 +124,13 @@ def _doubted_silences(
     doubted = (stray[:-2] | stray[1:-1] | stray[2:]).reshape(cells.shape)
     doubted[disputed] = True
     return np.nonzero(doubted & (cells == SILENT))
+
+
+def _was_met(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
+    """Whether the vantage met a silence at that hop, toward the prefix or its tree's."""
+    trees = index.prefixes.tree[prefixes]
+    met: Array = _was_missed(index, vantages, prefixes, hops)
+    return met | _was_missed(index, vantages, trees, hops)
 
 
 def _was_missed(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
