@@ -172,6 +172,7 @@ def _with_last_hops(kinds: _Kinds, router: Array, near: Array, ends: Array) -> A
 def _by_way_out(router: Array, near: Array, way: Array, ends: Array) -> Array:
     """Part each router's addresses that have no next router in common."""
     count = len(router)
+    is_past_silence = ix.high(way) > 0  # all such may lie behind one next router
     way = distinct(way).searchsorted(way)
     out = ix.pair_key(router[near], way)
     outs = distinct(out)
@@ -179,7 +180,9 @@ def _by_way_out(router: Array, near: Array, way: Array, ends: Array) -> Array:
     node = components(count, a, b)
     # An address that nothing follows belongs with a part that has several ways out, and so is no
     # egress. Failing that, it belongs with its aliases at which the same tree ends.
-    ways_out = np.bincount(ix.high(distinct(ix.pair_key(node[near], way))), minlength=count)
+    ways_out = np.bincount(
+        ix.high(distinct(ix.pair_key(node[near], (way + 1) * ~is_past_silence))), minlength=count
+    )
     is_end = ways_out[node] == 0
     _, a, b = neighbours(ends[is_end[ix.low(ends)]])
     node = _joined(node, a[router[a] == router[b]], b[router[a] == router[b]])
