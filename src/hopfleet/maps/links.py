@@ -59,7 +59,9 @@ def judge(
     identity = identities(found["identities"], book)
     is_limited = _limited(habits, found["limits"], book, identity)[near]
     plausible = named & (proven | ~scrambled & ~expired)
-    limited = _hide_routers(identity[near], far, gap, identity, plausible, plausible & is_limited)
+    # Lost replies keep a limited router's own links from being proven, so any sighting counts.
+    hiding = named & is_limited & (proven | ~expired)
+    limited = _hide_routers(identity[near], far, gap, identity, plausible, hiding)
     silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
     silent |= noted & ~shortcut
 
