@@ -14,8 +14,10 @@ install_project() {
     if [[ ! -x $root/.venv/bin/pip ]]; then
         "${PYTHON:-python3}" -m venv --clear "$root/.venv"
     fi
-    (cd "$root" && python -m pip install --quiet --disable-pip-version-check --no-compile \
+    (cd "$root" && python -m pip install --quiet --disable-pip-version-check \
         --constraint constraints.txt --editable ".${1:+[$1]}") >&2
+    # Where PYTHONDONTWRITEBYTECODE is set, each command would compile all that it imports.
+    python -m compileall -q "$root/src"
     echo "$wanted $root" >"$stamp"
 }
 
