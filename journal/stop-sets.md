@@ -84,3 +84,9 @@ On `mid` 3, classes that were not found fell from 28 to 0 of about 110, for 16 d
 - Sorting is 12% of the probes, nearly all of it confirming that a balancer is no stranger.
 - Forecasts are over half of the planner's CPU.
 - On real graphs the missed links lie on ways that 1 to 5% of one or two vantages' flows take.
+
+## Targets without an origin
+
+Blocks by address mixed up to 27 origins, far more than sorting's 8 classes: `small` `crowded` had 69% of its paths right (seeds 1 and 9, virtual time, no budget).
+Now the census runs on those blocks first, and its last hops make the blocks that are traced: 99.7% and 99.3%, with a third fewer probes, the census included.
+The price is that tracing starts only when the shard's census has ended. One tree for each last hop would need no guess, at about three times the trees.

@@ -1,14 +1,18 @@
 """Blocks: runs of targets that are likely to be routed alike, and their division among shards.
 
-A block is only a hint. It says where to look first, and everything is then checked by probing.
+Targets without an origin are first put in blocks by address. Those serve only the census, whose
+last hops then tell the origins apart.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
 
+from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job, Targets
+from hopfleet.planner.constants import NETWORK_BYTES
 
 Prefixes = NDArray[np.intp]
 
@@ -28,6 +32,25 @@ def blocks_of(job: Job, shard: int) -> list[Prefixes]:
     owners = (middles * job.settings.shards).astype(int)
     own = [block for block, owner in zip(blocks, owners, strict=True) if owner == shard]
     return sorted(own, key=len, reverse=True)
+
+
+def by_last_hop(last_hops: Mapping[int, Address]) -> list[list[int]]:
+    """Prefixes by origin, largest first. Two last hops are one origin's if they are numbered from
+    one network and serve neighbouring prefixes. The network alone may be their provider's."""
+    prefixes, leaders = sorted(last_hops), {address: address for address in last_hops.values()}
+
+    def leader(address: Address) -> Address:
+        while leaders[address] != address:
+            leaders[address] = address = leaders[leaders[address]]
+        return address
+
+    for a, b in pairwise(map(last_hops.__getitem__, prefixes)):
+        if a[:NETWORK_BYTES] == b[:NETWORK_BYTES]:
+            leaders[leader(a)] = leader(b)
+    origins: dict[Address, list[int]] = {}
+    for prefix in prefixes:
+        origins.setdefault(leader(last_hops[prefix]), []).append(prefix)
+    return sorted(origins.values(), key=len, reverse=True)
 
 
 def _blocks(targets: Targets) -> Iterator[Prefixes]:

@@ -53,8 +53,10 @@ class Survey:
             renewal = Renewal(tracer, spanning, Recall(last, job), index, job.settings.shards)
         self._crew = Crew(tracer, self.census, spanning, Spines(tracer), placed, renewal)
         self._absentees = Absentees(tracer, spanning, self._crew.spines, saved)
-        self._blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
-        prefixes = [prefix for block in self._blocks for prefix in block]
+        blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
+        self._blocks = [block for block in blocks if job.targets.asn[block[0]]]
+        self._mixed = [block for block in blocks if not job.targets.asn[block[0]]]
+        prefixes = [prefix for block in blocks for prefix in block]
         self._sample = Sample(prober, job, tracer.flows, random, prefixes, saved)
         self._targets = len(prefixes)
         self._sorted = self._done = 0  # blocks
@@ -65,15 +67,21 @@ class Survey:
         tracer, renewal = self._tracer, self._crew.renewal
         replay = tracer.tasks.spawn(renewal.replay()) if renewal else None
         sample, blocks = tracer.tasks.spawn(self._sample.run()), Group(tracer.tasks)
-        for rank, prefixes in enumerate(self._blocks):
-            await self._sorting.enter(rank)
-            blocks.start(self._map(prefixes, rank))
+        origins = tracer.tasks.spawn(self.census.regroup(self._mixed, self._at_once))
+        await self._start(self._blocks, blocks)
+        self._blocks += await origins
+        await self._start(await origins, blocks)
         await blocks.finish()
         await self._absentees.catch_up(set(self.census.trusted()), self._at_once)
         await sample
         if replay:
             await replay
         await tracer.proving.finish()
+
+    async def _start(self, blocks: list[list[int]], group: Group) -> None:
+        for rank, prefixes in enumerate(blocks):
+            await self._sorting.enter(rank)
+            group.start(self._map(prefixes, rank))
 
     async def _map(self, prefixes: list[int], rank: int) -> None:
         # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.

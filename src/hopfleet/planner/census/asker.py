@@ -34,7 +34,7 @@ class Context:
     usual_start: float = constants.FIRST_GUESS
     repeats: int = 0  # of probes that had been answered, each at another router
     lost: int = 0  # of those
-    ended: int = 0
+    ended: set[int] = field(default_factory=set)  # prefixes
 
     def __post_init__(self) -> None:
         self.bulk = Turnstile(self.prober.tasks, constants.BULK_WINDOW)

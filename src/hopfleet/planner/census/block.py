@@ -40,7 +40,7 @@ class Block:
 
     async def run(self, saved: dict[int, End]) -> None:
         self._noted |= saved
-        self._context.ended += len(saved)
+        self._context.ended.update(saved)
         for prefix, end in saved.items():
             self._announce(prefix, end)
         prefixes = [prefix for prefix in self._prefixes if prefix not in saved]
@@ -183,7 +183,7 @@ class Block:
 
     def _save(self, prefix: int, end: End, code: int) -> None:
         if self._noted.get(prefix) != end:
-            self._context.ended += prefix not in self._noted
+            self._context.ended.add(prefix)
             self._noted[prefix] = end
             self._prober.note("ends", prefix, end.ending, code, end.vantage, end.hop, end.last_hop)
             self._announce(prefix, end)

@@ -11,6 +11,7 @@ from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
 from hopfleet.maps.arrays import NONE, inverse, packed
 from hopfleet.maps.reader import Map
+from hopfleet.planner.blocks import by_last_hop
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
 from hopfleet.planner.census.trace import End
@@ -44,7 +45,7 @@ class Census:
 
     @property
     def ended(self) -> int:
-        return self._context.ended
+        return len(self._context.ended)
 
     def identify(self, identities: Mapping[Address, Address]) -> None:
         self._context.identities.update(identities)
@@ -58,6 +59,20 @@ class Census:
         saved = {prefix: self._saved.pop(prefix) for prefix in prefixes if prefix in self._saved}
         block = self._blocks[prefixes[0]] = Block(self._context, prefixes, rank, self._hint, on_end)
         await block.run(saved)
+
+    async def regroup(self, blocks: list[list[int]], at_once: int) -> list[list[int]]:
+        """Find the ends of blocks that mix origins, and return a block for each origin."""
+        ends: dict[int, End] = {}
+
+        async def count(rank: int) -> None:
+            await self.run(blocks[rank], rank, ends.__setitem__)
+            del self._blocks[blocks[rank][0]]
+
+        await self._context.prober.tasks.each(range(len(blocks)), count, at_once)
+        origins = by_last_hop({p: end.last_hop for p, end in ends.items() if end.last_hop})
+        # `run` traces each one's first prefix again, so that a route change will show.
+        self._saved |= {prefix: ends[prefix] for origin in origins for prefix in origin[1:]}
+        return origins
 
     async def has_rerouted(self, prefixes: list[int]) -> bool:
         """Whether a block's route has changed since its census began. Each block is asked once."""
