@@ -53,7 +53,8 @@ def estimate(
     pair = find(pairs, _pair_keys(tally.sample))
     sample, pair = tally.sample.filter(pair != NONE), pair[pair != NONE]
     responder = book.ids(sample["responder"])
-    answers = answers_of(sample, responder, flow_hashes(sample))
+    flow = flow_hashes(sample)
+    answers = answers_of(sample, responder, flow)
 
     vantages, prefixes = ix.low(pairs), ix.high(pairs)
     paths = infer(index, vantages, prefixes)
@@ -61,7 +62,7 @@ def estimate(
     # Some routers answer from the probe's target, which differs from flow to flow.
     own = find(book.address, index.prefixes.address[prefixes])[pair]
     responder = np.where(is_hop & (answers.responder == NO_HOP), own, responder)
-    probes = Probes(pair * WIDTH + answers.hop - 1, responder, is_hop & ~answers.expired)
+    probes = Probes(pair * WIDTH + answers.hop - 1, flow, responder, is_hop & ~answers.expired)
     claims = claims_of(index, vantages, prefixes, paths, probes)
 
     endings = index.prefixes.ending

@@ -15,11 +15,14 @@ from hopfleet.maps.paths import Paths
 from hopfleet.maps.walk import SILENT, WIDTH, lengths, unmask, walk_masked
 from hopfleet.topology import rules
 
+_GOES_ON = SILENT + 1  # an answer that is neither silence nor an address
+
 
 class Probes(NamedTuple):
     """The sample's results."""
 
     place: Array  # the pair's number times WIDTH, plus the hop less one
+    flow: Array
     responder: Array
     is_hop: Array
 
@@ -46,7 +49,7 @@ def claims_of(
     rows = find(known, key)
     share = np.where(rows == NONE, 1 / np.bincount(place)[place], np.append(shares, 0)[rows])
 
-    answers = distinct(_key(probes.place, np.where(probes.is_hop, probes.responder, SILENT)))
+    answers = distinct(_key(probes.place, _answers(probes, ends)))
     seen = find(answers, key) != NONE
     asked, widths = (np.bincount(a, minlength=len(flat)) for a in (probes.place, ix.high(answers)))
     # Answers that the path does not list are further branches, which take their share.
@@ -57,6 +60,15 @@ def claims_of(
     enough = np.array([rules.flows_needed(max(n - 1, 1)) for n in range(widths.max() + 1)])
     flows = np.where(seen, np.minimum(asked[place], enough[widths[place]]), asked[place])
     return Claims(place // WIDTH, seen, (1 - share) ** flows)
+
+
+def _answers(probes: Probes, ends: Array) -> Array:
+    """Silence bears out the end of a path only in a flow that meets no router further on."""
+    flows, flow = np.unique(probes.flow, return_inverse=True)
+    furthest = np.zeros(len(flows), int)
+    np.maximum.at(furthest, flow[probes.is_hop], probes.place[probes.is_hop])
+    goes_on = np.isin(probes.place, ends) & (furthest[flow] > probes.place)
+    return np.select([probes.is_hop, goes_on], [probes.responder, _GOES_ON], SILENT)
 
 
 def _key(places: Array, addresses: Array | int) -> Array:
