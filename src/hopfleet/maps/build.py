@@ -23,6 +23,7 @@ from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage
 from hopfleet.maps.limits import write_limits
 from hopfleet.maps.links import judge
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
+from hopfleet.maps.merges import find_merges
 from hopfleet.maps.omissions import find_missing, withdraw_unheard_ends
 from hopfleet.maps.reader import Map
 from hopfleet.maps.selection import Selection, select
@@ -132,7 +133,7 @@ def _index(
         passages=passages,
         siblings=siblings.result(),
         faces=ix.Faces(),
-        merges=ix.Merges(),
+        merges=find_merges(links, tally.replies),
         aliases=aliases,
         stand_ins=stand_ins,
     )

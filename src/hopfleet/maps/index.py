@@ -245,8 +245,6 @@ class Faces:
 
 @dataclass(frozen=True)
 class Merges:
-    """Only in maps without `Arcs`."""
-
     key: Array = field(default_factory=_no_rows)  # a per-packet balancer, an interface two hops on
     other: Array = field(default_factory=_no_rows)  # that another branch leads to
 
