@@ -88,7 +88,11 @@ one round. About 1 point is still lost at hubs, where the map lacks one of the a
 
 ## Per-packet balancers
 
-The table of merging branches became useless, and on operators' graphs it cost 1.7 points. It is only read now.
+The first table of merging branches guessed from doubted links alone, and on operators' graphs it cost 1.7 points.
+Without one, a drawn diamond of three per-packet branches has 94% of its paths right: a path lists one branch and
+another's interface at the merge. The table now joins only interfaces that took turns at one hop of one flow. The
+diamond has 100%, and four `small` rounds with 2% per-packet balancers (simulated, seeds 21 and 22, `plain` and
+`operators`) have the same accuracy with it and without.
 
 ## Silent hops
 

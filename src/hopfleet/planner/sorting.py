@@ -49,10 +49,17 @@ class Test(NamedTuple):
 async def find_witness(tracer: Tracer, tree: Tree, prefix: int, vantage: int) -> Test | None:
     """A place where flows toward a prefix meet routers that those toward the tree never do."""
     tree.refresh()
-    way, end = _way(tracer, tree, vantage), tracer.graph.end
-    if not (arcs := list(way)):
+    if not (way := _way(tracer, tree, vantage)):
         return None
-    arc = _telling(tracer, tree, arcs)
+    return await _compare(tracer, tree, prefix, vantage, way, _telling(tracer, tree, list(way)))
+
+
+async def _compare(
+    tracer: Tracer, tree: Tree, prefix: int, vantage: int, way: dict[Arc, int], arc: Arc
+) -> Test | None:
+    arcs, end = list(way), tracer.graph.end
+    if not arc.links:  # its routers have been merged meanwhile
+        return None
     place, footprint = (vantage, way[arc]), [(arc.links[0].far.address, constants.PASSING)]
     # Flows that take a longer or a shorter branch answer from nearby.
     known = {each.far for each in arcs[max(arcs.index(arc) - 2, 0) :]}
@@ -73,11 +80,17 @@ async def find_witness(tracer: Tracer, tree: Tree, prefix: int, vantage: int) ->
             return None
         own += await meet(tree.prefix, ours)
         known.update(reply.node for reply in own if reply is not end)
-        forks = {reply.before[0].near.node for reply in own if reply.before}
+        # A wide balancer has branches that the tree's own flows have not happened on.
+        is_balanced = len({reply.node for reply in own}) > 1
+        forks = {reply.before[0].near.node for reply in own if reply.before and is_balanced}
         if any(reply.node in known or _lies_on(reply, forks) for reply in foreign):
             return None
         if end in foreign and 3 * own.count(end) > len(own):
-            return None
+            # The tree's shorter branches have ended here too, but not a few hops sooner.
+            sooner = arcs.index(arc) - tries
+            if sooner < 0 or own.count(end) == len(own) or foreign.count(end) < len(foreign):
+                return None
+            return await _compare(tracer, tree, prefix, vantage, way, arcs[sooner])
     ways = known, {reply.node for reply in foreign} - {reply.node for reply in own}
     return Test(place, (arc.far, foreign[0].node), ways)
 
