@@ -173,7 +173,8 @@ class Asker:
             trace.take(result)
             if odds:
                 odds.count(spender and router(spender), guess and router(guess))
-        if self.first is None and trace.top:
-            self.first = replace(flow, results={}), flow.results[trace.top]
+        # A trace that is revisited has dropped its old results.
+        if self.first is None and (top := flow.results.get(trace.top)) and top.responder:
+            self.first = replace(flow, results={}), top
         if not (is_answered or await vantages.was_hearing(flow, since)):
             raise Unheard
