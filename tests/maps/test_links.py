@@ -121,11 +121,13 @@ def test_a_limit_learned_at_another_interface_puts_a_gap_in_doubt(tmp_path):
     assert verdicts(sketch, tmp_path / "after")[1, 3, 1] == "rate_limited"
 
 
-def test_a_limited_router_puts_a_gap_in_doubt_though_its_own_link_is_doubtful(tmp_path):
-    sketch = traces(traces(Sketch(), *[[1, 2]] * 4), *[[1, None, 3]] * 10, flow=1)
-    traces(sketch, [5, 2, 3], [5, None, 4], [5, None, 3], [5, 2, 4], flow=2)
+def test_a_limited_router_puts_a_gap_in_doubt_though_its_own_links_are_doubtful(tmp_path):
+    sketch = traces(Sketch(), *[[1, None, 3]] * 20)
+    traces(sketch, [1, 2, 3], [5, None, 4], [1, None, 3], [5, 2, 4], flow=1)
+    sketch.link([1, None, 3])
     found = verdicts(sketch, tmp_path)
-    assert (found[2, 3, 0], found[1, 3, 1]) == ("per_packet", "rate_limited")
+    assert found[1, 2, 0] == found[2, 3, 0] == "per_packet"
+    assert found[1, 3, 1] == "rate_limited"
 
 
 def test_a_router_that_forwards_expired_packets_is_a_silent_hop(tmp_path):

@@ -58,10 +58,9 @@ def judge(
     np.minimum.at(least_gap, far[named & proven], gap[named & proven])
     identity = identities(found["identities"], book)
     is_limited = _limited(habits, found["limits"], book, identity)[near]
-    plausible = named & (proven | ~scrambled & ~expired)
     # Lost replies keep a limited router's own links from being proven, so any sighting counts.
-    hiding = named & is_limited & (proven | ~expired)
-    limited = _hide_routers(identity[near], far, gap, identity, plausible, hiding)
+    sighted = named & (proven | ~expired)
+    limited = _hide_routers(identity[near], far, gap, identity, sighted, sighted & is_limited)
     silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
     silent |= noted & ~shortcut
 
