@@ -14,6 +14,7 @@
 enum {
     MOST_NAMED = 16,
     MOST_POOLS = 5,
+    MOST_LIKELY = 6,
     MOST_ENTRIES = 384,
     MOST_WINDOWS = 5,
     FREE_PASSES = 2, /* from queue to queue, after which a claim defers to no other queue */
@@ -26,9 +27,16 @@ typedef struct {
     double start, end;
 } Span;
 typedef struct Claim Claim;
+typedef struct Interface Interface;
+typedef struct {
+    Interface *interface;
+    double chance;
+} Chance;
 typedef struct {
     int tier;
     Claim *claim;
+    double rank; /* copies of the claim's, which is seldom in the cache */
+    long long serial;
 } Waiter;
 
 typedef struct {
@@ -39,15 +47,16 @@ typedef struct {
     double replies, queued, review_replies, review_load, booked, heard; /* of a router */
     double trials, passed, recent, tried_at, left_out;                  /* of a pool */
     unsigned long long bits;                                            /* see `bloom` */
-    PyObject *family, *block, *likely;
-    char limited, crawls, frail, listed_to_serve;
+    PyObject *family, *block;
+    Chance *likely; /* of a pool, in counts */
+    char likely_count, limited, crawls, frail, listed_to_serve;
 } Account;
 
-typedef struct {
+struct Interface {
     PyObject_HEAD PyObject *address;
     Account *router;
     double replies, queued;
-} Interface;
+};
 typedef struct {
     PyObject_HEAD PyObject *slots;
     Claim **sent;
@@ -68,19 +77,15 @@ typedef struct {
     Account *pools[MOST_POOLS];
     int pooled, named;
     double doubt;
-    struct {
-        Interface *interface;
-        double chance;
-    } footprint[MOST_NAMED];
+    Chance footprint[MOST_NAMED];
 } Outlook;
 
 struct Claim {
-    PyObject *wish;
     Client *client;
     long long serial, id, bunch;
     unsigned long long booked_at; /* a Bloom filter of routers */
     double rank, not_before, delay_s;
-    int flags, moves, passes;
+    int vantage, flags, moves, passes;
     unsigned char hop_limit;
     Outlook outlook;
 };
@@ -112,9 +117,13 @@ static void *grown(void *items, int *room, size_t size) {
 static double grain(double at) { return (long long)(at / GRAIN_S) * GRAIN_S; }
 
 static int first_span_after(const Account *a, double at) {
-    int i = a->taken;
-    while (i && a->spans[i - 1].end >= at) i--;
-    return i;
+    int low = 0, high = a->taken;
+    while (low < high) {
+        int middle = (low + high) / 2;
+        if (a->spans[middle].end >= at) high = middle;
+        else low = middle + 1;
+    }
+    return low;
 }
 
 /* When `cost_s` of free time from `at` on would be used up. */
@@ -167,8 +176,11 @@ static void owe(Account *a, double cost_s, double now) {
 
 static int precedes(Waiter a, Waiter b) {
     if (a.tier != b.tier) return a.tier < b.tier;
-    if (a.claim->rank != b.claim->rank) return a.claim->rank < b.claim->rank;
-    return a.claim->serial < b.claim->serial;
+    return a.rank != b.rank ? a.rank < b.rank : a.serial < b.serial;
+}
+
+static Waiter waiter_of(Claim *claim, int tier) {
+    return (Waiter){tier, claim, claim->rank, claim->serial};
 }
 
 static int enqueue(Clerk *clerk, Account *a, Waiter waiter) {

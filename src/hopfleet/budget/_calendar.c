@@ -14,8 +14,7 @@ static int commit(Claim *claim, const Entries *entries, double arrival, double n
             return -1;
         }
     }
-    PyObject *slot =
-        Py_BuildValue("Od", PyTuple_GET_ITEM(claim->wish, 0), arrival - claim->delay_s);
+    PyObject *slot = Py_BuildValue("Ld", claim->id, arrival - claim->delay_s);
     int failed = !slot || PyList_Append(claim->client->slots, slot);
     Py_XDECREF(slot);
     keep_sent(claim->client, claim->id, claim);
@@ -44,12 +43,12 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
         Account *a = entry->account;
         if (!entry->cost_s) continue;
         if (a == turn && (arrival = earliest(a, from, entry->cost_s)) > from + WINDOW_S) {
-            enqueue(clerk, a, (Waiter){entry->tier, claim});
+            enqueue(clerk, a, waiter_of(claim, entry->tier));
             a->turn_at = now + smaller(arrival - from - WINDOW_S, WINDOW_S);
             return STAYS;
         }
         if (a != turn && claim->passes < FREE_PASSES && a->waiting &&
-            precedes(a->queue[0], (Waiter){entry->tier, claim}))
+            precedes(a->queue[0], waiter_of(claim, entry->tier)))
             if (!blocking || a->waiting > blocking->account->waiting) blocking = entry;
     }
     for (int i = 0, agreed = 0; !blocking && agreed < entries.count; i = (i + 1) % entries.count) {
@@ -59,7 +58,7 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
         if (entry->cost_s && (arrival = at) > limit) blocking = entry, claim->moves += turn != NULL;
     }
     if (!blocking) return commit(claim, &entries, arrival, now) ? FAILED : BOOKED;
-    if (enqueue(clerk, blocking->account, (Waiter){blocking->tier, claim})) return FAILED;
+    if (enqueue(clerk, blocking->account, waiter_of(claim, blocking->tier))) return FAILED;
     if (blocking->account == turn) return STAYS;
     return turn && ++claim->passes > FREE_PASSES ? BOUNCED : MOVED;
 }
@@ -68,15 +67,15 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
 
 static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
     Client *client;
-    PyObject *wishes, *vantage, *keys, *footprint;
+    PyObject *wishes, *keys, *footprint;
     double now, hold_s;
     if (!PyArg_ParseTuple(args, "O!O!d", &ClientType, &client, &PyList_Type, &wishes, &now))
         return NULL;
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(wishes); i++) {
-        Claim claim = {PyList_GET_ITEM(wishes, i), client, clerk->serial++};
-        if (!PyArg_ParseTuple(claim.wish, "LObiLdddO!O!", &claim.id, &vantage, &claim.hop_limit,
-                              &claim.flags, &claim.bunch, &claim.rank, &hold_s, &claim.delay_s,
-                              &PyTuple_Type, &keys, &PyTuple_Type, &footprint) ||
+        Claim claim = {client, clerk->serial++};
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(wishes, i), "LibiLdddO!O!", &claim.id, &claim.vantage,
+                              &claim.hop_limit, &claim.flags, &claim.bunch, &claim.rank, &hold_s,
+                              &claim.delay_s, &PyTuple_Type, &keys, &PyTuple_Type, &footprint) ||
             read_outlook(clerk, keys, footprint, &claim.outlook) ||
             count_queued(clerk, &claim.outlook, 1))
             return NULL;
@@ -84,7 +83,6 @@ static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
         size_t size = (char *)&claim.outlook.footprint[claim.outlook.named] - (char *)&claim;
         Claim *kept = PyMem_Malloc(size);
         if (!kept) return PyErr_NoMemory();
-        Py_INCREF(claim.wish);
         Py_INCREF(client);
         if (attempt(clerk, memcpy(kept, &claim, size), NULL, now) == FAILED) return NULL;
     }
@@ -220,6 +218,26 @@ static PyObject *account_owed_s(Account *a, PyObject *args) {
     return PyArg_ParseTuple(args, "d", &now) ? PyFloat_FromDouble(owed_s(a, now)) : NULL;
 }
 
+static void forget_likely(Account *a) {
+    for (int i = 0; i < a->likely_count; i++) Py_DECREF(a->likely[i].interface);
+    a->likely_count = 0;
+}
+
+static PyObject *account_expect(Account *a, PyObject *args) {
+    PyObject *pairs;
+    if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &pairs)) return NULL;
+    if (!a->likely && !(a->likely = PyMem_New(Chance, MOST_LIKELY))) return PyErr_NoMemory();
+    forget_likely(a);
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(pairs) && i < MOST_LIKELY; i++) {
+        Chance *each = &a->likely[i];
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(pairs, i), "Od", &each->interface, &each->chance))
+            return NULL;
+        Py_INCREF(each->interface);
+        a->likely_count++;
+    }
+    Py_RETURN_NONE;
+}
+
 /* Types */
 
 static void account_free(Account *a) {
@@ -228,7 +246,8 @@ static void account_free(Account *a) {
     PyMem_Free(a->queue);
     Py_XDECREF(a->family);
     Py_XDECREF(a->block);
-    Py_XDECREF(a->likely);
+    forget_likely(a);
+    PyMem_Free(a->likely);
     Py_TYPE(a)->tp_free(a);
 }
 
@@ -262,6 +281,7 @@ static void client_free(Client *client) {
                                       .tp_members = (PyMemberDef[]){__VA_ARGS__, {NULL}}}
 
 static PyMethodDef account_methods[] = {
+    {"expect", (PyCFunction)account_expect, METH_VARARGS},
     {"owe", (PyCFunction)account_owe, METH_VARARGS},
     {"owed_s", (PyCFunction)account_owed_s, METH_VARARGS},
     {NULL},
@@ -279,7 +299,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Acc
      NUMBER(Account, review_load), NUMBER(Account, booked), NUMBER(Account, heard),
      NUMBER(Account, trials), NUMBER(Account, passed), NUMBER(Account, recent),
      NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
-     OBJECT(Account, block), OBJECT(Account, likely), FLAG(Account, limited), FLAG(Account, frail),
+     OBJECT(Account, block), FLAG(Account, limited), FLAG(Account, frail),
      FLAG(Account, crawls), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, plain_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));

@@ -20,6 +20,8 @@ class Account:
         """Take the first free time, for something that has happened already."""
 
     def owed_s(self, now: float) -> float: ...
+    def expect(self, likely: list[tuple[Interface, float]]) -> None:
+        """Of a pool: the routers to add to its probes' footprints, and their counts."""
 
     # Of a router.
     replies: float
@@ -40,7 +42,6 @@ class Account:
     passed: float  # replies that it did not foresee either, and so passed on to wider pools
     recent: float  # trials, fading from `tried_at` on; of a router, its surprises
     tried_at: float
-    likely: tuple[tuple[Interface, float], ...]  # and their counts among the trials
     left_out: float  # the highest count of any other
 
 class Interface:
@@ -64,7 +65,8 @@ class Clerk:
     hops: list[Account]  # by hop limit; charged for routers that are unknown or on an allowance
     replies: float
     answering: float  # interfaces
-    gates: Callable[[Any, Claim], list[Account]]  # further accounts to charge beside a router
+    # Further accounts to charge beside a router, by a claim's vantage, flags and number of pools.
+    gates: Callable[[Any, int, int, int], list[Account]]
     unseen: float
     narrow_unseen: float
     unseen_price: float

@@ -65,7 +65,6 @@ static int count_queued(Clerk *clerk, const Outlook *o, int sign) {
 
 static void stop_waiting(Claim *claim) {
     count_queued(NULL, &claim->outlook, -1);
-    Py_DECREF(claim->wish);
     Py_DECREF(claim->client);
 }
 
@@ -118,11 +117,8 @@ static void foresee(Entries *entries, Interface *interface, double chance) {
 /* Return the doubt that is left for the wider pools. */
 static double foresee_by_pool(Entries *entries, const Account *pool, double doubt) {
     for (int i = 0; i < entries->count; i++) entries->at[i].level_chance = 0;
-    for (Py_ssize_t i = 0; pool->likely && i < PyTuple_GET_SIZE(pool->likely); i++) {
-        PyObject *pair = PyTuple_GET_ITEM(pool->likely, i);
-        double share = PyFloat_AS_DOUBLE(PyTuple_GET_ITEM(pair, 1)) / pool->trials;
-        foresee(entries, (Interface *)PyTuple_GET_ITEM(pair, 0), doubt * share);
-    }
+    for (const Chance *each = pool->likely; each < pool->likely + pool->likely_count; each++)
+        foresee(entries, each->interface, doubt * (each->chance / pool->trials));
     return smaller(doubt * (pool->passed + 1) / (pool->trials + 1), 1);
 }
 
@@ -143,6 +139,7 @@ static Account *bunch(const Clerk *clerk, unsigned long long hash) {
 /* Every account that a claim needs now, and what it costs there. The routers keep them alive. */
 static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries) {
     const Outlook *o = &claim->outlook;
+    for (int i = 0; i < o->pooled; i++) __builtin_prefetch(o->pools[i]->likely);
     foresee_by_planner(entries, o);
     double doubts[MOST_POOLS + 1] = {o->doubt};
     for (int i = 0; i < o->pooled; i++)
@@ -160,7 +157,8 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         entry->tier = entry->chance < UNLIKELY ? 1 : 2;
         if (router->allowance_s > router->slot_s) unproven += entry->chance;
         if (router->limited || claim->flags & ALIAS) {
-            PyObject *gates = PyObject_CallFunction(clerk->gates, "OO", router, claim->wish);
+            PyObject *gates = PyObject_CallFunction(clerk->gates, "Oiii", router, claim->vantage,
+                                                    claim->flags, o->pooled);
             if (!gates) return -1;
             for (Py_ssize_t j = 0; j < PyList_GET_SIZE(gates); j++) {
                 other = entry_of(entries, (Account *)PyList_GET_ITEM(gates, j));

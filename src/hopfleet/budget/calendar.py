@@ -14,7 +14,6 @@ from hopfleet.core.bookings import (
     BEYOND,
     LONGEST_DELAY_S,
     Booking,
-    Claim,
     Miss,
     Slots,
 )
@@ -213,8 +212,7 @@ class Calendar:
     def _router(self, address: Address) -> Router:
         return self.routers[address].router
 
-    def _gates(self, router: Router, claim: Claim) -> list[Account]:
-        _, vantage, _, flags, *_, in_pools, _ = claim
+    def _gates(self, router: Router, vantage: int, flags: int, in_pools: int) -> list[Account]:
         gates = [self._aliasing] if flags & ALIAS else []
         if not in_pools:
             router = router.whole

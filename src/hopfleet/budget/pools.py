@@ -24,7 +24,7 @@ LEAST_TRIALS = 30.0  # that a pool remembers, however long ago
 
 LEAST_SHARE = 0.04  # rarer routers are left out of footprints
 LEAST_COUNT = 3  # and so are those that a wide pool has met less often
-MOST_LIKELY = 6
+MOST_LIKELY = 6  # as in the booking loop
 MOST_COUNTED = 64
 IDLE_S = 60.0  # after which a pool is forgotten
 
@@ -64,8 +64,9 @@ class Pool(Account):
         common.sort(key=itemgetter(1), reverse=True)
         if len(common) > MOST_LIKELY:
             self.left_out = max(self.left_out, common[MOST_LIKELY][1])
-        self.likely = tuple(common[:MOST_LIKELY])
-        self.named = tuple(face for face, _ in self.likely)
+        del common[MOST_LIKELY:]
+        self.expect(common)
+        self.named = tuple([face for face, _ in common])
         self._stale_at = 1.03 * self.trials
 
 

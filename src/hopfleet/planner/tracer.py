@@ -50,7 +50,7 @@ class Tracer:
             if (result := await prober.probe(flow, hop, footprint, (step, flow.prefix))) is None:
                 raise Unsent
             if result.responder:
-                vantages.heard(flow.vantage)
+                vantages.heard(flow)
                 break
             if await vantages.was_hearing(flow, since):
                 return await self._ask_gateway(flow) if hop == 1 else None

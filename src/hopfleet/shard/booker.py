@@ -10,7 +10,8 @@ MOST_ROWS = 4_000  # of each kind in one Booking
 MOST_UNTOLD = 100_000  # answers, while there is no calendar
 IDLE_S = 0.25  # between Bookings, when nothing waits
 READINGS = 3  # of a new calendar's clock, before its slots are trusted
-PEAK_MEMORY_S, MOST_LAG_S = 1.0, 1.0
+PEAK_MEMORY_S, PEAK_MEMORY_SLOTS = 1.0, 15  # whichever is longer, as a busy calendar answers seldom
+MOST_LAG_S = 1.0
 
 
 class Booker:
@@ -69,7 +70,7 @@ class Booker:
         self.offset_s = offset_s = self._clock.offset_s
         gap_s, self._answered_at = min(now - self._answered_at, MOST_LAG_S), now
         if self._serial >= READINGS:
-            fade = PEAK_MEMORY_S / (PEAK_MEMORY_S + gap_s)
+            fade = 1 / (1 + min(gap_s / PEAK_MEMORY_S, 1 / PEAK_MEMORY_SLOTS))
             self._gap_s = max(gap_s, self._gap_s * fade)
             self.lead_s = max(min(now - offset_s - slots.clock, MOST_LAG_S), self.lead_s * fade)
         self._serial += 1

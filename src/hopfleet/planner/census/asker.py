@@ -163,7 +163,7 @@ class Asker:
                 raise Unsent
             if spender := result.responder:
                 is_answered = True
-                vantages.heard(self.vantage)
+                vantages.heard(flow)
                 if result.outcome is not Outcome.TIME_EXCEEDED:
                     spender = None if is_from_host(result) else spender
                 elif hop in trace.misses and result.rtt_ms > 1000 * constants.FRESH_S:

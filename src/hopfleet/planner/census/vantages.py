@@ -17,6 +17,7 @@ class _Record:
     deaf_at: float = -math.inf  # when a check last failed
     check: Task[bool] | None = None
     nearest: tuple[int, Address] | None = None  # the hop and router that answered the last check
+    flow: Flow | None = None  # for checks; one that draws no reply may end before any router
     strikes: int = 0
 
 
@@ -46,8 +47,9 @@ class Vantages:
         else:
             self.bad.discard(vantage)
 
-    def heard(self, vantage: int) -> None:
-        self._records[vantage].heard_at = self._prober.now
+    def heard(self, flow: Flow) -> None:
+        record = self._records[flow.vantage]
+        record.heard_at, record.flow = self._prober.now, record.flow or flow
 
     async def was_hearing(self, flow: Flow, since: float) -> bool:
         """Whether the silence that a probe has just met means anything. A vantage without other
@@ -72,7 +74,7 @@ class Vantages:
         return True
 
     async def _check(self, flow: Flow, record: _Record) -> bool:
-        prober, flow = self._prober, replace(flow, results={}, rank=0)
+        prober, flow = self._prober, replace(record.flow or flow, results={}, rank=0)
         first = record.nearest[0] if record.nearest else 1
         if record.nearest and prober.heat(record.nearest[1]) > constants.SPARED_HEAT:
             first = first % constants.HOPS_AT_ONCE + 1  # all would wait in its queue
@@ -87,5 +89,5 @@ class Vantages:
                     record.nearest = result.hop_limit, result.responder
                     record.heard_at = prober.now
                     return True
-        record.deaf_at = prober.now
+        record.deaf_at, record.flow = prober.now, None
         return False
