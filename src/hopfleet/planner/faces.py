@@ -3,7 +3,7 @@
 The map works out who sees which *face*. This only makes sure that the vantages have looked.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from itertools import islice
@@ -15,7 +15,8 @@ from hopfleet.planner.stepping import step_from
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 
-_TESTED, _PLAIN = 1 << 32, 1 << 33  # in the keys of searches, where others have a vantage
+# In the keys of searches, where others have a vantage.
+_TESTED, _PLAIN, _CROSSED = 1 << 32, 1 << 33, 1 << 34
 
 
 async def ask_for_faces(tracer: Tracer, tree: Tree, most: int) -> None:
@@ -27,6 +28,52 @@ async def ask_for_faces(tracer: Tracer, tree: Tree, most: int) -> None:
             if len(arc.far.interfaces) > 1 and _is_suspect(tracer, arc):
                 suspects.setdefault(arc.far, []).append(arc.links[0])
     await tracer.tasks.gather(_Faces(tracer, tree, links).run(most) for links in suspects.values())
+    await _ask_strangers(tracer, tree)
+
+
+async def _ask_strangers(tracer: Tracer, tree: Tree) -> None:
+    """Where the next hop hides its ingress, step there from each kind of vantage that comes by."""
+    tree.refresh()
+    passing: dict[Node, int] = {}
+    links = []
+    for near, arcs in tree.next.items():
+        for arc in arcs:
+            if arc.between or arc.far.is_egress or not (near.before and arc.far.before):
+                continue
+            if len(arc.interfaces) > 1 or any(each.is_shared for each in arc.far.interfaces):
+                strangers = _strangers(tracer, arc.interfaces)
+                if strangers and strangers & tree.passing(near, passing):
+                    links.append(arc.links[0])
+    await tracer.tasks.gather(_cross(tracer, tree, link) for link in links)
+
+
+def _strangers(tracer: Tracer, interfaces: Iterable[Interface]) -> int:
+    """A bit for each vantage that elsewhere sees other faces than all who have seen these."""
+    strangers = -1
+    for interface in interfaces:
+        seen_by = interface.seen_by
+        while seen_by and strangers:
+            vantage = seen_by.bit_length() - 1
+            strangers &= tracer.unlike[vantage]
+            seen_by ^= 1 << vantage
+    return max(strangers, 0)
+
+
+async def _cross(tracer: Tracer, tree: Tree, link: Link) -> None:
+    if not (key := tracer.claim(link.near.node.own_key, link.far.node.key, _CROSSED)):
+        return
+    places, met = tree.places(link.near.node), {link.far}
+    for _ in range(constants.AIMED_TRIES):
+        strangers = _strangers(tracer, met | link.arc.interfaces)
+        if not (places := [place for place in places if strangers >> place[0] & 1]):
+            tracer.searched.discard(key)  # another tree may bring other vantages
+            return
+        vantage, hop = tracer.random.choice(places)
+        with suppress(Unsent):
+            tree.refresh()
+            flow = tracer.flow(tree, vantage)
+            crossed = await step_from(tracer, tree, flow, link.near.node, hop, "face")
+            met |= {each.far for each in crossed if each.near.node is link.near.node}
 
 
 def _is_suspect(tracer: Tracer, arc: Arc) -> bool:
@@ -98,7 +145,7 @@ class _Faces:
                 seeing = [place for place in places if face.seen_by >> place[0] & 1]
                 is_paired = partial(leads_to, link, face)
                 is_lacking = seeing and not is_paired()
-                if is_lacking and self._claim(link.near.node.key, key_of(face.address)):
+                if is_lacking and self._claim(key_of(link.near.address), key_of(face.address)):
                     works.append(self._ask(link, seeing, constants.AIMED_TRIES, is_paired))
         await self._tracer.tasks.gather(works)
 

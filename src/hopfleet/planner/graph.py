@@ -44,6 +44,12 @@ class Node:
         self.price = 1.0  # of a reply
         self.trees = 0  # routing classes that pass it
 
+    @property
+    def own_key(self) -> int:
+        """Unlike `key`, it differs between the nodes of one identity. All ways into a router that
+        hides its ingress lead to the same addresses, and so may be given one."""
+        return key_of(min([each.address for each in self.interfaces]))
+
 
 class Interface:
     __slots__ = ("address", "after", "before", "identity", "node", "seen_by")

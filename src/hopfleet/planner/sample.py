@@ -11,6 +11,10 @@ from collections.abc import Hashable, Iterable
 from contextlib import suppress
 from random import Random
 
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings, Purpose
 from hopfleet.core.job import Job
@@ -20,6 +24,8 @@ from hopfleet.planner import constants
 from hopfleet.planner.census.trace import Trace, is_from_host
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
 from hopfleet.topology import rules
+
+_SAVED_FIELDS = Result.__struct_fields__[: Result.__struct_fields__.index("fragment_id")]
 
 
 def sample_of(job: Job) -> list[tuple[int, int]]:
@@ -49,6 +55,8 @@ class Sample:
         own = {prefix for _, prefix, _ in wanted}.intersection(prefixes)
         self._pairs = sorted(pair for pair in wanted if pair[1] in own)
         random.shuffle(self._pairs)
+        self._begun = _begun(saved, [prefix for _, prefix, _ in self._pairs])
+        self._saved: dict[Flow, dict[int, Result]] = {}  # and not yet taken up again
         # Who has answered after each responder, or first from each vantage.
         self._after: defaultdict[Hashable, Counter[Address | None]] = defaultdict(Counter)
 
@@ -58,16 +66,25 @@ class Sample:
 
     async def _trace_pair(self, pair: tuple[int, int, bool]) -> None:
         vantage, prefix, is_watched = pair
-        flow = self._flows.draw(vantage, prefix, rank=0, roam=not is_watched)
         if is_watched:  # the same flow in every round, so that maps can be compared
+            flow = self._flows.draw(vantage, prefix, rank=0, roam=False)
             flow.number = zlib.crc32(flow.target) & MAX_FLOW
         else:
-            flow.purpose = Purpose.SAMPLE
+            flow = self._draw(vantage, prefix)
         branching = Group(self._prober.tasks)
         with suppress(Unsent):
             await self._trace(flow, is_watched, branching)
             await branching.finish()
             self._prober.note("full_traces", *pair)
+
+    def _draw(self, vantage: int, prefix: int) -> Flow:
+        """A predecessor's flows come first, in the order in which it drew them."""
+        flow = self._flows.draw(vantage, prefix, rank=0)
+        flow.purpose = Purpose.SAMPLE
+        if begun := self._begun.get((vantage, prefix)):
+            flow.target, flow.number = name = next(iter(begun))
+            self._saved[flow] = begun.pop(name)
+        return flow
 
     async def _trace(self, first: Flow, is_watched: bool, branching: Group) -> None:
         trace, flows = Trace(first), [first]
@@ -112,8 +129,7 @@ class Sample:
                 return
             wanted = min(wanted, len(results) + constants.SAMPLE_WAVE)
             while len(flows) < wanted:
-                flows.append(self._flows.draw(first.vantage, first.prefix, first.rank))
-                flows[-1].purpose = Purpose.SAMPLE
+                flows.append(self._draw(first.vantage, first.prefix))
             try:
                 results += await self._ask(flows[len(results) : wanted], hop, _shares(seen), before)
             except Unsent:
@@ -126,11 +142,28 @@ class Sample:
         self, flows: list[Flow], hop: int, footprint: Footprint, before: Hashable
     ) -> list[Result]:
         like = "sample", before, len(flows) > 1
-        futures = [self._prober.probe(flow, hop, footprint, like) for flow in flows]
-        results = [result for future in futures if (result := await future)]
+        saved = [self._saved.get(flow, {}).pop(hop, None) for flow in flows]
+        unasked = [flow for flow, result in zip(flows, saved, strict=True) if not result]
+        futures = [self._prober.probe(flow, hop, footprint, like) for flow in unasked]
+        results = [*filter(None, saved), *[result for each in futures if (result := await each)]]
         if len(results) < len(flows):
             raise Unsent
         return results
+
+
+def _begun(
+    saved: Findings, prefixes: list[int]
+) -> dict[tuple[int, int], dict[tuple[Address, int], dict[int, Result]]]:
+    """A predecessor's results toward these, by pair, flow and hop."""
+    begun: dict[tuple[int, int], dict[tuple[Address, int], dict[int, Result]]] = {}
+    if hops := saved.get("hops"):
+        hops = hops.filter(pc.field("purpose") == Purpose.SAMPLE.value)
+        hops = hops.filter(pc.is_in(hops["prefix"], pa.array(prefixes, pa.uint32())))
+        for row in hops.sort_by("id").to_pylist():
+            result = msgspec.convert([row[name] for name in _SAVED_FIELDS], Result)
+            flows = begun.setdefault((row["vantage"], row["prefix"]), {})
+            flows.setdefault((result.target, result.flow), {})[result.hop_limit] = result
+    return begun
 
 
 def _is_hop(result: Result) -> bool:

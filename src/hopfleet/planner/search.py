@@ -5,6 +5,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cache
 
+from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Interface, Node
@@ -52,7 +53,7 @@ class _Tally(Aim):
     is_running: bool = False
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
-    lacks: list[Node] = field(default_factory=list)  # next hops that it is thought to have
+    lacks: set[Node] = field(default_factory=set)  # next hops that it is thought to have
     vantages: int = 0  # a bit for each whose flow has passed
 
 
@@ -77,6 +78,8 @@ class Search:
             tree.refresh()
             loose, tree.loose = dict.fromkeys(tree.loose), []
             await tracer.tasks.gather(self._tie(k) for k in loose if k.node not in tree.next)
+            self._pair()
+            await self._group.finish()
             if not (tree.fresh or tree.loose):
                 break
         self._settle()
@@ -97,6 +100,9 @@ class Search:
             await tracer.tasks.gather(self._send(tally, place) for place in places)
             self._enrol()
         tally.is_running = False
+        # A successor's tree has one flow's way, so it must search a fork again to reach the rest.
+        if self._lacks(tally) <= 0 and len(self._tree.next.get(tally.at.node, ())) == 1:
+            tracer.finish_searches(self._done(tally))
 
     async def _tie(self, loose: Interface) -> None:
         for _ in range(constants.AIMED_TRIES):
@@ -138,13 +144,10 @@ class Search:
                 continue
             own, stretch = self._keys(arc)
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
-            lacks = self._unpaired(arc) if arc.far.is_egress else []
-            is_new |= bool(lacks)
             if is_new or (stretch not in searched and self._worth(node) >= 1):
                 if node not in tallies:
                     tallies[node] = _Tally(at=arc.links[0].near)
                 tallies[node].has_new_arc |= is_new
-                tallies[node].lacks += lacks
                 keys = [key for key in (own, stretch) if key not in searched]
                 tallies[node].claimed += keys
                 claimed += keys
@@ -153,20 +156,52 @@ class Search:
         self._tracer.begin_searches(claimed)
         served = {arc.far for node in wanted for arc in tree.next[node] if not arc.between}
         for node in wanted:
-            if not tallies[node].is_running:
-                tallies[node].is_running = True
-                self._group.start(self._serve(tallies[node], node in served))
+            self._start(tallies[node], is_served=node in served)
 
-    def _unpaired(self, arc: Arc) -> list[Node]:
+    def _start(self, tally: _Tally, *, is_served: bool) -> None:
+        if not tally.is_running:
+            tally.is_running = True
+            self._group.start(self._serve(tally, is_served))
+
+    def _pair(self) -> None:
         """A router that answers from its egress has a link for each way in and each way out."""
-        tree, near = self._tree, arc.near
-        others = (each for node in arc.far.before for each in tree.next.get(node, ()))
-        identity = arc.links[0].far.identity
+        tracer, tree = self._tracer, self._tree
+        tree.refresh()
         egresses = {
-            k.far for k in others if k.far.is_egress and k.links[0].far.identity == identity
+            near: bundles
+            for near, arcs in tree.next.items()
+            if (bundles := [k for k in self._bundles(arcs) if k[0].far.is_egress]) and near.before
         }
-        unpaired = [far for far in egresses if (far, ()) not in near.arcs]
-        return [far for far in unpaired if self._tracer.claim(far.key, near.key)]
+        beside: dict[Node, dict[Node, None]] = {}  # each egress, those of its router
+        for bundles in egresses.values():
+            for bundle in bundles:
+                for arc in bundle:
+                    beside.setdefault(arc.far, {}).update({each.far: None for each in bundle})
+        for near, bundles in egresses.items():
+            ways_out = {far: None for arcs in bundles for k in arcs for far in beside[k.far]}
+            unpaired = [far for far in ways_out if (far, ()) not in near.arcs]
+            if keys := [key for far in unpaired if (key := tracer.claim(far.key, near.own_key))]:
+                tally = self._tallies.setdefault(near, _Tally(at=bundles[0][0].links[0].near))
+                tally.lacks.update(unpaired)
+                tally.claimed += keys
+                tracer.begin_searches(keys)
+                self._start(tally, is_served=False)
+
+    def _bundles(self, arcs: list[Arc]) -> list[list[Arc]]:
+        """The egresses of one router share its flows as parallel links do. They have one identity,
+        or lead to one router."""
+        bundles: list[list[Arc]] = []
+        named: dict[Address | Node, list[Arc]] = {}
+        for arc in arcs:
+            names: list[Address | Node] = []
+            if arc.far.is_egress and not arc.between:
+                onward = self._tree.next.get(arc.far, ())
+                names = [arc.links[0].far.identity, *[each.far for each in onward]]
+            if not (bundle := next((named[name] for name in names if name in named), [])):
+                bundles.append(bundle)
+            bundle.append(arc)
+            named |= dict.fromkeys(names, bundle)
+        return bundles
 
     def _worth(self, node: Node) -> float:
         """The flows that a new stretch deserves."""
@@ -190,10 +225,11 @@ class Search:
         lacking = self._worth(tally.at.node) - tally.passed
         width = sum([len(arc.interfaces) for arc in arcs])
         if tally.has_new_arc and tally.passed < 2 * stopping_point(width):
-            for arc in arcs:
-                links = len(arc.interfaces)
-                lacking = max(lacking, (stopping_point(links) - arc.flows) * width / links)
-                if arc.flows < 2 * links:
+            for bundle in self._bundles(arcs):
+                links = sum([len(arc.interfaces) for arc in bundle])
+                flows = sum([arc.flows for arc in bundle])
+                lacking = max(lacking, (stopping_point(links) - flows) * width / links)
+                if flows < 2 * links:
                     tally.promise = max(tally.promise, 2 * links)
         if unpaired := sum([(far, ()) not in tally.at.node.arcs for far in tally.lacks]):
             lacking = max(lacking, stopping_point(width + unpaired) - tally.passed)
@@ -234,13 +270,18 @@ class Search:
         return tally.has_new_arc and bool(met) and not met & ~self._tracer.unlike[vantage]
 
     def _settle(self) -> None:
-        tracer, tree, done = self._tracer, self._tree, []
+        tracer, done = self._tracer, []
         for tally in self._tallies.values():
             if self._lacks(tally) > tally.passed:  # few flows came this way: let another tree try
                 tracer.searched.difference_update(tally.claimed)
-                continue
-            done += tally.claimed
-            for arc in tree.next.get(tally.at.node, ()):
-                if tree.is_measured(arc):
-                    done += self._keys(arc)[not tally.has_new_arc :]
+            else:
+                done += self._done(tally)
         tracer.finish_searches(done)
+
+    def _done(self, tally: _Tally) -> list[int]:
+        """The keys of what it has searched."""
+        tree, keys = self._tree, tally.claimed[:]
+        for arc in tree.next.get(tally.at.node, ()):
+            if tree.is_measured(arc):
+                keys += self._keys(arc)[not tally.has_new_arc :]
+        return keys

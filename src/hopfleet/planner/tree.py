@@ -185,6 +185,18 @@ class Tree:
                 node, hops = arc.near, hops + arc.length
         return random.choice(random.choice(met)) if met else None
 
+    def passing(self, node: Node, known: dict[Node, int], hops: int = 0) -> int:
+        """A bit for each vantage whose flows may pass a router. `known` keeps earlier answers."""
+        if node not in known and hops < constants.LONGEST_PATH:
+            known[node] = vantages = 0
+            for each in node.interfaces:
+                for vantage, _ in self.doors.get(each, ()):
+                    vantages |= 1 << vantage
+            for arc in self._before.get(node, ()):
+                vantages |= self.passing(arc.near, known, hops + 1)
+            known[node] = vantages
+        return known.get(node, 0)
+
     def places(self, node: Node) -> list[Place]:
         """One for each vantage whose flows may pass a router."""
         found: dict[int, int] = {}
