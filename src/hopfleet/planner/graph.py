@@ -72,7 +72,7 @@ class Interface:
         """Whether it is the far end of one link, and so tells which router came before. A router's
         only known address may be a loopback, whatever has led to it so far."""
         before = self.before
-        is_direct = bool(before) and not before[0].between
+        is_direct = bool(before) and not (before[0].between or self.node.is_egress)
         return is_direct and len(self.node.interfaces) > 1 and not self.is_shared
 
 
