@@ -38,7 +38,7 @@ _encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
 
 
 class Dispatcher:
-    """A `plan.probing.Prober`."""
+    """A `planner.probing.Prober`."""
 
     def __init__(self, job: Job, index: int, desk: Desk, notebook: Notebook, now: float) -> None:
         self.now, self.desk, self.tasks = now, desk, Tasks()
