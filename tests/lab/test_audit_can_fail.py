@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from hopfleet.budget.calendar import Calendar
+from hopfleet.planner.proving import Proving
 from tests.support.lab import tiny
 from tests.support.scripted import Round
 
@@ -27,8 +28,15 @@ def test_without_leases_the_audit_finds_overruns(tmp_path, monkeypatch):
 
 
 def test_without_leases_the_audit_finds_false_silent_hops(tmp_path, monkeypatch):
-    """The routers are tight, so that even the planner's retries find their buckets empty."""
-    network = tiny(1, agents=12, prefixes=400, rate=3, burst=2)
+    """The planner's repeats would expose the lost replies, so it believes every silence here."""
+
+    async def believe(*_):
+        return True
+
+    monkeypatch.setattr(Proving, "_stays_silent", believe)
+    network = tiny(1, agents=12, prefixes=400)
+    Round(network, network.job(), tmp_path / "leased").check_promises()
+
     monkeypatch.setattr("hopfleet.shard.keeper.Calendar", NoLeases)
-    score = Round(network, network.job(), tmp_path).score
+    score = Round(network, network.job(), tmp_path / "unleased").score
     assert {"overruns", "false silent hops"} <= set(score.failures())
