@@ -12,7 +12,7 @@ from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Views
-from hopfleet.planner.census.trace import End, Trace
+from hopfleet.planner.census.trace import End, Trace, distance
 from hopfleet.planner.census.view import View
 from hopfleet.planner.probing import Unsent
 
@@ -103,6 +103,8 @@ class Block:
         with suppress(Unsent, Unheard):
             if await view.ask_again(trace):
                 return
+            if trace.refusal:  # it may have taken the token that another path's refusal needed
+                self._views.doubt_ends_at(distance(trace.refusal) - 1)
             await view.finish(trace)
             if await self._views.holds(view, trace):
                 return self._conclude(view, trace)

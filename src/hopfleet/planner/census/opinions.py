@@ -24,6 +24,10 @@ class Views:
     def discard(self, trace: Trace) -> None:
         self._compared.pop((trace.flow.vantage, trace.flow.prefix), None)
 
+    def doubt_ends_at(self, hop: int) -> None:
+        for view in self._views.values():
+            view.doubt_ends_at(hop)
+
     def forget(self) -> None:
         self._views, self._compared = {}, {}
 
