@@ -38,15 +38,16 @@ def within_budget(result, also):
 @pytest.hookimpl(trylast=True)  # so that a round's claims run one after the other
 def pytest_generate_tests(metafunc):
     if "claim" in metafunc.fixturenames:
-        claims = [
-            pytest.param(claim, marks=[pytest.mark.xfail] * _fails(metafunc.function, claim))
-            for claim in (nothing_false, right_answer, within_budget)
-        ]
-        metafunc.parametrize("claim", claims)
+        metafunc.parametrize("claim", [nothing_false, right_answer, within_budget])
 
 
-def _fails(test, claim):
-    return claim.__name__ in FAILING.get(test.__name__.removeprefix("test_"), "").split()
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if "judge" in item.fixturenames:
+            shape, *_, claim = item.callspec.id.split("-")
+            failing = FAILING.get(item.originalname.removeprefix("test_"), {})
+            if claim in failing.get(shape, "").split():
+                item.add_marker(pytest.mark.xfail)
 
 
 @contextmanager

@@ -1,15 +1,27 @@
-"""The claims that today's fleet does not yet meet, on at least one shape or seed of a case."""
+"""The claims that today's fleet does not yet meet, on at least one seed of a case's shape."""
 
 _MAP = "nothing_false right_answer"
 _ALL = "nothing_false right_answer within_budget"
 
 FAILING = {
-    "hub_with_a_shared_fragment_counter": "right_answer",
-    "one_vantage_sees_nothing_past_its_upstream": "right_answer",
-    "only_the_listed_address_is_routed": "right_answer",
-    "routes_change_in_mid_round": _MAP,
-    "tight_limits_are_remembered": "right_answer within_budget",
-    "unlisted_core_is_tight": _ALL,
-    "unlisted_edges_are_tight": _ALL,
-    "unreachables_have_a_limit_of_their_own": _ALL,
+    # The search stops with a few of a bundle's eight links unseen.
+    "hub_with_a_shared_fragment_counter": {"in_bundles": "right_answer"},
+    # The link into the router that resets hop limits is missed with its vantage.
+    "one_vantage_sees_nothing_past_its_upstream": {"resets_hop_limit": "right_answer"},
+    # A last hop, or a branch, is left from the old route.
+    "routes_change_in_mid_round": {"longer": _MAP},
+    # A limit that nobody listed is learned only by overdrawing it, in this case and all below.
+    # In the next round, over 2% of the replies are still dropped.
+    "tight_limits_are_remembered": {
+        "for_all": "right_answer within_budget",
+        "for_each_source": "within_budget",
+    },
+    # A hub stays overdrawn. Its links go unproved, and the round may not end in time.
+    "unlisted_core_is_tight": {"also_upstream": _ALL, "whole_path": "within_budget"},
+    # Some paths end one router short, where the edge's bucket stayed empty.
+    "unlisted_edges_are_tight": {"for_each_source": _ALL, "for_all": "within_budget"},
+    "unreachables_have_a_limit_of_their_own": {
+        "mixed": "within_budget",
+        "whole_sites": "within_budget",
+    },
 }

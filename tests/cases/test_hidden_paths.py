@@ -1,7 +1,11 @@
 """Paths that some vantages, some flows or some hops do not show."""
 
+from hopfleet.lab.audit import paths
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
+from hopfleet.lab.emulator.truth import Flows
+from hopfleet.maps.paths import routes
+from hopfleet.maps.reader import Map
 from tests.cases.shapes import shapes
 
 
@@ -23,6 +27,12 @@ def test_one_vantage_sees_nothing_past_its_upstream(judge, shape):
         ]
         for n in {0, 1, 2} - {bad}:
             assert result.path(vantage=n) == f"gw{n} up{n} core agg0 edge0"
+            prefixes, truth = range(len(result.run.network.prefixes)), Flows(result.run.network)
+            found = routes(Map(result.run.map_dir), [n] * len(prefixes), prefixes)
+            for prefix, route in enumerate(found):
+                verdict = paths.judge(truth, n, prefix, route.hops)
+                assert not verdict.mistake
+                assert verdict.branches_listed == verdict.branches
 
     judge(Drawing().sites("core agg# edge#", 15, targets=4).set(router, filters=filters), also)
 
