@@ -182,6 +182,7 @@ def test_a_steady_vantage_settles_ends_behind_a_rare_long_branch(tmp_path, seed)
     script = Script(*chains, vantages="v w", prefixes={"g": 90}).set("a", hashed=Hashed.PACKET)
     result = script.run(tmp_path, job={"settings": Settings(seed=seed)})
     assert result.score.targets.last_hops.share == 1
+    assert "|" not in result.path(vantage=1)
 
 
 @pytest.mark.parametrize("seed", [0, 1, 15])

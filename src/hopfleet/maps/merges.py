@@ -17,13 +17,15 @@ def find_merges(links: ix.Links, replies: ix.Replies) -> ix.Merges:
     before = _grouped(doubted.far, doubted.near)
     onward = links.take(np.isin(links.near, doubted.far))
     after = _grouped(onward.near, onward.far)
+    rivals = _rivals(replies, distinct(doubted.far))
+    wavering = set[int]().union(*rivals)
     rows = []
-    for interfaces in _rivals(replies, distinct(doubted.far)):
+    for interfaces in rivals:
         branches = set[int]().union(*(before[each] for each in interfaces))
-        # After branches of unequal length, routers that follow one another share a hop.
         if len(branches) < 2 or not branches.isdisjoint(interfaces):
             continue
-        for balancer in set.intersection(*(before[each] for each in branches)):
+        # After branches of unequal length every hop wavers, and looks like a merge.
+        for balancer in set.intersection(*(before[each] for each in branches)) - wavering:
             rows += [
                 (balancer, one, other)
                 for one in interfaces
