@@ -8,6 +8,8 @@ FAILING = {
     "hub_with_a_shared_fragment_counter": {"in_bundles": "right_answer"},
     # The link into the router that resets hop limits is missed with its vantage.
     "one_vantage_sees_nothing_past_its_upstream": {"resets_hop_limit": "right_answer"},
+    # Flows to other addresses of the prefix are refused, and a few branches go unseen.
+    "only_the_listed_address_is_routed": {"rejected": "right_answer"},
     # A last hop, or a branch, is left from the old route.
     "routes_change_in_mid_round": {"longer": _MAP},
     # A limit that nobody listed is learned only by overdrawing it, in this case and all below.

@@ -62,8 +62,10 @@ class Reading:
         tree, flow, goal = self._tree, self._flow, self._tree.goal
         if at.node in tree.next or (goal and at.node is goal.node):
             return True
-        is_last_hop = at in tree.destination.last_hops or self._faces_goal(at)
-        has_gap = hop + 1 < self.beyond <= constants.LONGEST_PATH and not is_last_hop
+        faces_goal = self._faces_goal(at)
+        is_last_hop = faces_goal or at in tree.destination.last_hops
+        # Another prefix's end excuses no gap: the census may yet revise it.
+        has_gap = hop + 1 < self.beyond <= constants.LONGEST_PATH and not faces_goal
         is_lossy = at.address in tree.destination.lossy_after
         tries = constants.MOST_TRIES if is_lossy else 2 * constants.FEW_TRIES * has_gap
         if goal and not await self._insist(hop + 1, goal, tries):
