@@ -13,15 +13,13 @@ FAILING = {
     # A last hop, or a branch, is left from the old route.
     "routes_change_in_mid_round": {"longer": _MAP},
     # A limit that nobody listed is learned only by overdrawing it, in this case and all below.
-    # In the next round, over 2% of the replies are still dropped.
     "tight_limits_are_remembered": {
-        "for_all": "right_answer within_budget",
+        "for_all": "within_budget",
         "for_each_source": "within_budget",
     },
     # A hub stays overdrawn. Its links go unproved, and the round may not end in time.
     "unlisted_core_is_tight": {"also_upstream": _ALL, "whole_path": "within_budget"},
-    # Some paths end one router short, where the edge's bucket stayed empty.
-    "unlisted_edges_are_tight": {"for_each_source": _ALL, "for_all": "within_budget"},
+    "unlisted_edges_are_tight": {"for_each_source": "within_budget", "for_all": "within_budget"},
     "unreachables_have_a_limit_of_their_own": {
         "mixed": "within_budget",
         "whole_sites": "within_budget",
