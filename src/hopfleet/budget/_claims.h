@@ -89,14 +89,17 @@ static void keep_sent(Client *client, long long id, Claim *claim) {
 
 /* Prices */
 
+/* A router's replies for each that was booked. */
+static double came_true(const Account *a) { return a->booked ? a->heard / a->booked : 1; }
+
 static double cost_s(const Account *a, double chance) {
     if (!a->theta) return chance * a->slot_s;
-    double came_true = a->booked ? a->heard / a->booked : 1, root = sqrt(chance);
+    double expected = chance * came_true(a), root = sqrt(chance);
     /* Its part of the share. A wave of chances may all be too low, so small ones are marked up. */
-    double cost = a->slot_s * larger(chance * came_true, root * sqrt(root));
+    double cost = a->slot_s * larger(expected, root * sqrt(root));
     if (cost < a->token_s) /* its effective bandwidth at the bucket */
         cost = larger(cost, log1p(chance * expm1(a->theta)) / a->theta * a->token_s);
-    return larger(cost, chance * came_true * a->allowance_s);
+    return larger(cost, expected * a->allowance_s);
 }
 
 static Entry *entry_of(Entries *entries, Account *account) {
@@ -155,7 +158,8 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
             continue;
         }
         entry->tier = entry->chance < UNLIKELY ? 1 : 2;
-        if (router->allowance_s > router->slot_s) unproven += entry->chance;
+        if (router->allowance_s > router->slot_s)
+            unproven += entry->chance * larger(came_true(router), 1);
         if (router->limited || claim->flags & ALIAS) {
             PyObject *gates = PyObject_CallFunction(clerk->gates, "Oiii", router, claim->vantage,
                                                     claim->flags, o->pooled);

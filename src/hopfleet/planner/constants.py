@@ -71,6 +71,7 @@ FOOTPRINT = 6  # routers; the budget learns the rest
 LOOK = 6  # silent hops that end a walk where the census has found no last hop
 PAIRINGS = 3  # links from an interface, after which its router's speak for it
 TRIES, AIMED_TRIES = 3, 12  # flows: where most will do, and where they must pass one router
+AIMED_WAVES = 1, 1, 2, 8  # of those, as each may wait out silences
 FIRST_WALKS, MOST_WALKS = 64, 4_000  # at once in a shard; more would only wait for its CPU
 WALK_GROWTH = 3  # walks that each finished one starts in its tree
 PAIRS_AT_ONCE = 100_000  # of vantage and block, so that timeouts are hidden and trees fit in memory

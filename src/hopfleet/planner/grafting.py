@@ -84,7 +84,21 @@ async def _enter(
 ) -> None:
     base, vantages = tail.base, tracer.graph.vantages
     assert base
-    for attempt in range(constants.AIMED_TRIES + 1):
+
+    async def attempt(place: Place, *, roam: bool = True, is_aimed: bool = True) -> None:
+        vantage, hop = place
+        with suppress(Unsent):
+            flow = tracer.flow(tail, vantage, roam=roam)
+            if is_aimed:
+                links = await step_from(tracer, tail, flow, door.node, hop, "graft")
+            else:
+                links = await Walk(tracer, tail, flow, "graft").run(vantages[vantage], 0) or []
+            for link in links:
+                border.observe(link)
+
+    # The last wave has no aimed flow, since they do not come this way at all.
+    waves = () if door in tail.missed_doors else constants.AIMED_WAVES
+    for wave, flows in enumerate([*waves, 0]):
         tail.refresh()
         if door.node in tail.next:
             return
@@ -92,15 +106,9 @@ async def _enter(
             places = [each for each in places if not _meets(base, tail, vantages[each[0]].node)]
             if not places:
                 return
-        vantage, hop = tracer.random.choice(places)
-        with suppress(Unsent):
-            flow = tracer.flow(tail, vantage, roam=attempt != 1)
-            if attempt < constants.AIMED_TRIES:
-                links = await step_from(tracer, tail, flow, door.node, hop, "graft")
-            else:  # its flows do not come this way at all
-                links = await Walk(tracer, tail, flow, "graft").run(vantages[vantage], 0) or []
-            for link in links:
-                border.observe(link)
+        drawn = [tracer.random.choice(places) for _ in range(flows or 1)]
+        await tracer.tasks.gather(attempt(k, roam=wave != 1, is_aimed=flows > 0) for k in drawn)
+    tail.missed_doors.add(door)
 
 
 def _meets(base: Tree, tail: Tree, node: Node) -> bool:

@@ -105,12 +105,13 @@ class Search:
             tracer.finish_searches(self._done(tally))
 
     async def _tie(self, loose: Interface) -> None:
-        for _ in range(constants.AIMED_TRIES):
-            self._tree.refresh()
-            place = self._tracer.draw_place(self._tree, loose.node)
-            if not place or loose.node in self._tree.next:
+        tracer, tree = self._tracer, self._tree
+        for flows in constants.AIMED_WAVES:
+            tree.refresh()
+            if loose.node in tree.next:
                 return
-            await self._send(_Tally(at=loose), place)
+            places = filter(None, [tracer.draw_place(tree, loose.node) for _ in range(flows)])
+            await tracer.tasks.gather(self._send(_Tally(at=loose), place) for place in places)
 
     def _keys(self, arc: Arc) -> tuple[int, int]:
         """Of the arc with its present links, and of the stretch that it begins."""

@@ -67,6 +67,7 @@ class Tree:
         self.doors: dict[Interface, list[Place]] = {}
         self.outside: set[Node] = set()  # on its spines, and before the doors of its tails
         self.inside: set[Node] = set()  # from those doors on
+        self.missed_doors: set[Interface] = set()  # of a tail: those that aimed flows did not pass
         self.loose: list[Interface] = []  # that it leads to and not on from
         self.fresh: list[Arc] = []  # that no search has looked at
         self.early_ends: Counter[Interface] = Counter()  # flows that went no further
@@ -84,7 +85,7 @@ class Tree:
         """Forget every step, as after a route change."""
         for steps in self.next, self._before, self._steps, self._sightings, self.answered:
             steps.clear()
-        self.doors, self.loose = {}, []
+        self.doors, self.loose, self.missed_doors = {}, [], set()
         self.revisions += 1
 
     def add(self, link: Link, evidence: Evidence) -> bool:
