@@ -17,7 +17,7 @@ FAILING = {
         "for_all": "within_budget",
         "for_each_source": "within_budget",
     },
-    # A hub stays overdrawn. Its links go unproved, and the round may not end in time.
+    # A hub stays overdrawn. It may pass for silent, and the round may not end in time.
     "unlisted_core_is_tight": {"also_upstream": _ALL, "whole_path": "within_budget"},
     "unlisted_edges_are_tight": {"for_each_source": "within_budget", "for_all": "within_budget"},
     "unreachables_have_a_limit_of_their_own": {
