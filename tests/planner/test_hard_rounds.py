@@ -153,11 +153,3 @@ def test_interfaces_that_lead_only_to_a_silent_router_keep_one_budget(tmp_path):
     prefixes = {f"y{n}": 1 for n in range(80)}
     script = Script(*ways_in, "hub quiet", *tails, vantages=" ".join(vantages), prefixes=prefixes)
     script.set("quiet", silent=True).run(tmp_path).check_promises()
-
-
-@pytest.mark.parametrize("shards", [1, 3])
-def test_origins_that_share_an_allocation_are_told_apart_without_their_numbers(tmp_path, shards):
-    network = tiny(4, prefixes=300, origins=30, routers=200)
-    job = network.job(asn=False, settings=Settings(shards=shards))
-    result = Round(network, job, tmp_path).check_promises()
-    assert result.score.paths.accuracy.share > 0.95

@@ -1,0 +1,38 @@
+"""Targets without an origin are told apart by their last hops."""
+
+from collections import defaultdict
+
+import pytest
+
+from hopfleet.core.addresses import parse
+from hopfleet.core.job import Settings
+from hopfleet.planner.blocks import by_last_hop
+from tests.support.lab import tiny
+from tests.support.scripted import Round
+
+
+def origins(*last_hops):
+    return by_last_hop({n: parse(f"2001:db8:{each}") for n, each in enumerate(last_hops)})
+
+
+def test_neighbouring_last_hops_of_one_network_are_one_origins():
+    assert origins("a::1", "a::2", "b::1", "a::2", "a::3") == [[0, 1, 3, 4], [2]]
+
+
+def test_customers_that_one_provider_has_numbered_stay_apart():
+    assert origins("f::1", "a::1", "f::2") == [[0], [1], [2]]
+
+
+@pytest.mark.parametrize("shards", [1, 3])
+def test_origins_that_share_an_allocation_get_trees_of_their_own(tmp_path, shards):
+    network = tiny(4, prefixes=300, origins=30, routers=200)
+    job = network.job(asn=False, settings=Settings(shards=shards))
+    batches = Round(network, job, tmp_path).check_promises().run.batches
+    trees, members = (
+        dict(row.values() for batch in batches if name in batch for row in batch[name].to_pylist())
+        for name in ("trees", "members")
+    )
+    domains, served = network.routes["domain"][network.prefixes["route"]], defaultdict(list)
+    for prefix, tree in members.items():
+        served[tree if trees[tree] is None else trees[tree]].append(domains[prefix])
+    assert sum(len(each) for each in served.values() if len(set(each)) == 1) > 0.95 * len(domains)
