@@ -68,6 +68,17 @@ def test_two_routers_before_a_loopback_are_no_bundle(sketch, tmp_path):
     assert (path_of(map_, 1, 1), path_of(map_, 1, 2)) == ("11 2 30 5", "11 2 30|31 4")
 
 
+def test_routers_with_their_own_links_to_one_neighbour_stay_apart(sketch, tmp_path):
+    """Though both precede the same egress addresses, and the budget has pooled them."""
+    ways = [(30, 50), (31, 50), (32, 50), (40, 51), (41, 51), (42, 51)]
+    measure(sketch, 0, *([1, 2, near, out, 7] for near, _ in ways for out in (60, 61)))
+    for near, far in ways:
+        sketch.link([near, far, 6])
+    one_budget(sketch, 30, 31, 32, 40, 41, 42)
+    infer(sketch, 1, [11, 2, 30, 50, 6])
+    assert "40" not in path_of(sketch.build(tmp_path), 1, 1)
+
+
 def test_a_router_that_answers_from_its_egress_shows_only_the_ways_taken(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 30, 4])
     measure(sketch, 2, [1, 2, 31, 5])

@@ -23,6 +23,7 @@ from hopfleet.maps.branching.arcs import rows_under
 MOST_COMPARED = 4  # of the others before the same address; the rest follow from those
 LEAST_OVERLAP = 3  # vantages that would have seen both of two addresses, were they not faces
 LEAST_VIEWERS = 4  # of two addresses together, for them to be faces
+LEAST_ALIASES = 3  # before one set of links, for it to be all that their router has
 
 _ID_HABITS = Signals.COUNTER | Signals.RANDOM_IDS
 
@@ -45,6 +46,9 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     telling = ~np.isin(after, after[kinds.differ(a, b)])
     after, a, b = after[telling], a[telling], b[telling]
     generous = parted(_with_last_hops(kinds, _joined(kinds.router, a, b), near, ends))
+    wiring = kinds.router[near[gap == 0]], far[gap == 0]
+    telling = ~np.isin(after, after[_are_wired_apart(*wiring, generous, a, b)])
+    after, a, b = after[telling], a[telling], b[telling]
     is_ingress = varies(generous, views)[after]  # it is neither a loopback nor a face
     router = _joined(kinds.router, a[is_ingress], b[is_ingress])
     generous = _joined(generous, np.arange(len(router)), identity)
@@ -55,6 +59,22 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     router = _joined(router, a, b)
     has_faces = np.isin(router, router[a]) & ~varies(router, views)
     return np.where(has_faces, router, parted(router))
+
+
+def _are_wired_apart(near: Array, far: Array, node: Array, a: Array, b: Array) -> Array:
+    """Whether each two routers reach one node by separate sets of links, as aliases would not.
+
+    Few of a wide bundle's links are seen from each alias, so a set must serve several.
+    """
+    ways = distinct(key := ix.pair_key(near, node[far]))
+    _, one, other = neighbours(distinct(ix.pair_key(far, ways.searchsorted(key))))
+    links = components(len(ways), one, other)
+    sure = np.bincount(links, minlength=len(ways))[links] >= LEAST_ALIASES
+    ways, links = ways[sure], links[sure]
+    owners, ours = rows_under(ways, a)
+    theirs = find(ways, ix.pair_key(b[owners], ix.low(ways[ours])))
+    apart = (theirs != NONE) & (links[ours] != links[theirs])
+    return np.bincount(owners[apart], minlength=len(a)) > 0
 
 
 def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tuple[Array, Array]:
