@@ -69,6 +69,13 @@ a vantage costs 2 points of paths, and a false split costs only a few branches.
 | and the successor must be a proven ingress, or one of two | 96.7, 92.8, 94.8 |
 | and with the faces and crowding below | 96.8, 95.7, 95.2 |
 
+On `mid` seed 5, only 90.2% of paths were right, and 215 of the 245 wrong ones had right spines. Three
+siblings, which the budget had pooled, all preceded one router's egress addresses, and those passed for
+ingresses. But each sibling had its own link to another neighbour. An address now joins nothing if two
+routers before it reach one node by separate sets of links, each seen from three addresses. That gave
+94.8% there. On nine other networks it left the paths' share as it was, and cost up to 0.2 of recall. Sets of two did the same
+on the six maps where I tried them. Another 2.5 points of that map are one false diamond at a tie between two providers, and remain.
+
 A router that answers from its egress is parted by its next router, so the reader has no case for it. The
 price is that its fork must be learned from each router before it.
 
@@ -105,8 +112,27 @@ wrong spines or a false longer branch: with more addresses at each hop, the neig
 | follow the flow with the fewest silences, not the longest | 12 to 8, of 75,000 | none; held rose by up to 2 |
 | keep a silence at the spine's distance | 8 to 4 | up to 0.2 of recall |
 
-Listing fewer addresses beside a silence would bring the count down further, but the silence would be no truer.
 Doubting every silence that its own tree or base did not measure would cost 4 to 15 points of paths.
+
+A real `medium` round still had 4 in 10,000 paths. I tried these on five saved maps (390,000 pairs; costs
+on 3,000 pairs of each, in points). They spare a silence that the vantage met toward the prefix or its tree's.
+
+| rule | paths with a false one | with any untrue one | cost: paths | recall |
+|---|--:|--:|--:|--:|
+| none | 33 | 370 | | |
+| `unknown` where the spine answers | 9 | 320 | 0 to 0.4 | 0 |
+| `unknown` where the next hop has a branch that passed no silence | 0 | 263 | 0.3 to 3.9 | 0 |
+| leave those branches out of the next hop; taken | 0 | 370 | 0 | 0 to 0.9 |
+| the same, also where the silence was met | 0 | 370 | 0 | 0.05 to 0.9 |
+
+The rule taken makes no silence truer. Those paths are wrong as before, but no longer show a right hop
+after the silence to vouch for it. As built, a vantage's own reply from a branch left out also puts the
+silence in doubt, which costs up to 0.2 of paths. Five further maps without link failures
+had no false silent hop in 100,000 pairs each.
+
+One audit then found two that the vantage had *met*, because its probe had gone past the path's end.
+A false detour and a true short cut had tied with the spine in price, and won by length. A silence on a
+branch and one after a branch now each cost more, which removed both and moved nothing else by over 0.1.
 
 ## Result
 

@@ -79,3 +79,13 @@ old rule flagged, 700 are now only unconfirmed. That share depends on a warm rou
 With per-packet balancers at 30% instead of 0.2%, 4 of 5,900 pairs were wrongly rerouted although
 addresses on doubted links are ignored. Requiring the new responder to be new to that pair and hop
 removed one of them and cost nothing. The other three lie behind a balancer that neither round noticed.
+
+## Branches
+
+Once paths listed their branches, a pair was called rerouted though both maps listed the same ones. Its
+two spines took different sides of an uneven diamond, and another vantage's flow had moved between
+those sides. Routers that both maps list for the pair now neither part its paths nor prove anything.
+Only pairs whose spines part are widened for that.
+
+Routers on any doubted link were barred from proofs. When `unconfirmed` became a doubt, that silently
+took in most hubs; now only `per_packet` does. The tables above were not measured again.

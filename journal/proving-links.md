@@ -90,6 +90,23 @@ The false gaps that were looked at each hid an unlisted router of 10 replies a s
 probes or so unanswered. Mostly it had never been heard before that far end, so nothing tied its limit
 to the gap. Asking again at the round's end, when limits are learned, is the next thing to try.
 
+The next false gaps that I read were of another kind: the limited router *had* been heard on both
+sides, but its losses had made those pairs `per_packet`, and such pairs did not count. On eight saved
+`rough` rounds with about 1,640 gaps:
+
+| a limited router hides in a gap if | false gaps | true gaps doubted |
+|---|--:|--:|
+| plausible pairs put it there | 7 | |
+| the pair after it may be any sighting | 1 | 0 |
+| and the pair before it too; taken | 0 | 22 |
+
+Two `field` and three `plain` rounds lost no gap. Doubting every gap whose near end has a limited
+successor, which would cover a router never heard before the far end, costs 17 to 46% of the true gaps.
+
+I also spread the nine repeats over 2 s, since probes that come together find a bucket empty together.
+On three `rough` seeds the planner then noted 33 false gaps, not 45, and one or two still reached each of two maps.
+Those rounds and a `plain` one took about 20% longer, one run each, so it was not taken.
+
 Silence at a path's start has no link to bear it out, and one lost reply at hop 1 made it. Checking it
 against the vantage's other probes took false silent hops on three `field` maps from 140, 117 and 159
 to 1, 16 and 1, and added 4 to 7 points of path accuracy.

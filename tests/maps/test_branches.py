@@ -74,9 +74,11 @@ def test_routers_with_their_own_links_to_one_neighbour_stay_apart(sketch, tmp_pa
     measure(sketch, 0, *([1, 2, near, out, 7] for near, _ in ways for out in (60, 61)))
     for near, far in ways:
         sketch.link([near, far, 6])
+        sketch.probe(0, 2, [1, 2, near, far], flow=near)
     one_budget(sketch, 30, 31, 32, 40, 41, 42)
+    one_budget(sketch, 60, 61)
     infer(sketch, 1, [11, 2, 30, 50, 6])
-    assert "40" not in path_of(sketch.build(tmp_path), 1, 1)
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 30|31|32 50 6"
 
 
 def test_a_router_that_answers_from_its_egress_shows_only_the_ways_taken(sketch, tmp_path):
@@ -170,6 +172,14 @@ def test_only_flows_that_came_through_an_inferred_silence_are_listed_after_it(sk
     map_ = sketch.build(tmp_path)
     assert path_of(map_, 1, 0) == "11 2 * 4|7 5 6"
     assert path_of(map_, 0, 1) == "1 2 * 4|7|8 5 6"  # this vantage met the silence
+
+
+def test_two_branches_in_a_row_do_not_move_the_spines_silences(sketch, tmp_path):
+    spine = [1, 2, 3, 4, None, None, 5, None, 8]
+    measure(sketch, 0, spine, [1, 2, 20, 21, 22, 3, None, 5, None, 8])
+    sketch.join(0, 1, [11, 2])
+    (route,) = routes(sketch.build(tmp_path), [1], [0])
+    assert [hop.hop for hop in route.hops if hop.evidence == "silent"] == [5, 6, 8]
 
 
 def test_a_silence_says_whether_the_pair_met_it(sketch, tmp_path):

@@ -11,8 +11,8 @@ from hopfleet.maps.branching.widening import Graphs
 from hopfleet.maps.walk import END, SILENT, WIDTH
 
 # A flow's price is the sum over its edges. A silent hop hides other flows' answers, so the list
-# follows the longest of the flows with the least silence. A silence counts for more after a branch,
-# which could shift it to a wrong hop.
+# follows the longest of the flows with the least silence. A silence counts for more on a branch,
+# and more again after one, which could shift it to a wrong hop.
 _OFF_SPINE, _SILENCE, _NO_ADDRESS = 1, WIDTH, WIDTH**3
 _UNREACHED = WIDTH**4
 
@@ -63,6 +63,7 @@ def lay_out(graphs: Graphs, path_count: int) -> Layers:
 def _spread(graphs: Graphs, shown: Array) -> tuple[list[Array], list[Array], list[Array]]:
     """By hop: the edges that end there, and for each place the least price and its last edge."""
     cost = _OFF_SPINE * ~graphs.on_spine + 2 * _SILENCE * graphs.gap + _NO_ADDRESS * (shown == NONE)
+    cost += _SILENCE * (~graphs.on_spine & (graphs.gap > 0))
     count = len(graphs.path)
     bounds = graphs.near.searchsorted(np.arange(count + 1))
     reached = np.flatnonzero(graphs.node == NONE)
@@ -73,9 +74,9 @@ def _spread(graphs: Graphs, shown: Array) -> tuple[list[Array], list[Array], lis
     for hop in range(1, MAX_HOP_LIMIT + 2):
         owners, leaving = spans(bounds[reached], bounds[reached + 1])
         edge, due = np.append(edge, leaving), np.append(due, hop + graphs.gap[leaving])
-        price = prices[-1][reached[owners]] + cost[leaving]
+        price = prices[-1][reached[owners]]
         has_strayed = (graphs.gap[leaving] > 0) & (price % _SILENCE > 0)
-        offer = np.append(offer, price + _SILENCE * has_strayed)
+        offer = np.append(offer, price + cost[leaving] + _SILENCE * has_strayed)
         if not len(edge):
             break
         now = (due == hop) | (hop > MAX_HOP_LIMIT)
