@@ -98,7 +98,7 @@ sides, but its losses had made those pairs `per_packet`, and such pairs did not 
 |---|--:|--:|
 | plausible pairs put it there | 7 | |
 | the pair after it may be any sighting | 1 | 0 |
-| and the pair before it too; taken | 0 | 22 |
+| and the pair before it too; taken | 0 | 21 |
 
 Two `field` and three `plain` rounds lost no gap. Doubting every gap whose near end has a limited
 successor, which would cover a router never heard before the far end, costs 17 to 46% of the true gaps.
