@@ -237,3 +237,13 @@ def test_a_drain_counts_the_branches_that_a_pair_only_shares(sketch, tmp_path):
     map_ = sketch.build(tmp_path)
     aside, after = traffic.through_link(map_, ip(8), ip(51)), traffic.through_router(map_, ip(6))
     assert (aside.pairs, aside.sole.pairs, after.pairs, after.sole.pairs) == (2, 0, 2, 2)
+
+
+def test_a_drain_counts_a_pair_that_was_seen_on_one_of_two_links_to_an_address(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 4, 6])
+    sketch.link([3, 4])
+    sketch.probe(2, 5, [21, 3, 4])
+    sketch.probe(3, 5, [22, 3])
+    sketch.probe(3, 5, [22, 2, 4], flow=1)
+    answer = traffic.through_link(sketch.build(tmp_path), ip(3), ip(4))
+    assert [each.name for each in answer.vantages] == ["v2"]

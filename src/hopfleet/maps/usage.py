@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
+from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
 from hopfleet.maps.candidates import Candidates, Subject
 from hopfleet.maps.passing import forks, uses
 from hopfleet.maps.walk import END, UNKNOWN, answering_before, chunks, walk
@@ -120,12 +120,27 @@ class _Tally:
         behind[links.far[touched]] = True
         behind[links.far[~touched]] = False
         behind |= subject(np.full(addresses, END), np.arange(addresses))
-        rows = np.flatnonzero(behind[index.replies.address])
+        unclear = np.zeros(addresses, bool)
+        unclear[links.far[touched & ~behind[links.near] & ~behind[links.far]]] = True
+        rows = np.append(np.flatnonzero(behind[index.replies.address]), self._came_across(unclear))
         answered = ix.pair_key(ix.high(index.replies.key[rows]), index.replies.vantage(rows))
         rows = np.flatnonzero(subject(passages.near, passages.far))
         rows = rows[passages.prefix[rows] < len(self.trees)]
         passed = ix.pair_key(passages.prefix[rows], passages.vantage[rows])
         return distinct(np.concatenate([answered, passed]))
+
+    def _came_across(self, addresses: Array) -> Array:
+        """The chosen addresses' replies whose flow crossed the subject from the hop before."""
+        replies = self._index.replies
+        if not (addresses.any() and len(replies.flow)):
+            return np.zeros(0, np.int64)
+        rows = np.flatnonzero(addresses[replies.address])
+        stop = replies.key[rows] & ~0xFF
+        owners, before = spans(search(replies.key, stop - 0x100), search(replies.key, stop))
+        rows = rows[owners]
+        same_flow = replies.flow[before] == replies.flow[rows]
+        crossed = same_flow & self._subject(replies.address[before], replies.address[rows])
+        return np.compress(crossed, rows)
 
     def _surroundings(self) -> Array:
         """The addresses by which a spine that misses the subject may yet lead to it."""
