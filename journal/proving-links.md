@@ -100,6 +100,7 @@ sides, but its losses had made those pairs `per_packet`, and such pairs did not 
 | the pair after it may be any sighting | 1 | 0 |
 | and the pair before it too; taken | 0 | 21 |
 
+Eleven new `rough` rounds (seeds 5 and 11 to 20) then had no false gap or link.
 Two `field` and three `plain` rounds lost no gap. Doubting every gap whose near end has a limited
 successor, which would cover a router never heard before the far end, costs 17 to 46% of the true gaps.
 
