@@ -68,6 +68,44 @@ the hottest router cannot stop that: the search makes the hottest hotter, and al
 
 A Python detail cost a tenth of a point of links for a while: `hash(-1) == hash(-2)`, so the keys for "tested" and "has no faces" were one.
 
+## Egresses and faces
+
+A hub with 10 ways in and 24 egresses showed 71 to 82% of its links (whole simulated rounds, four seeds).
+
+| change, each on top of the last | links | probes |
+|---|--:|--:|
+| pair ways in with egresses after the tree's search, not when an arc is first seen; count one router's egresses as one bundle | 83-91% | 5,100-5,400, from 5,600-6,200 |
+| also bundle egresses that lead to one router | the same | the same |
+| key each pairing by the way in's own address | 100% on five seeds, 99.3% on one | 5,400-5,800 |
+
+The wrong guess was that the egresses lacked a common identity. The ways in had one: they all lead to the same addresses, so the keeper pools them, and one claim stood for all.
+
+For faces, a link into an address that may hide its ingress is now crossed by each kind of vantage, and each interface of a tentative router is paired with each face.
+A diamond into such a router looks just like parallel links, so its routers had been one node, with one link to each face.
+
+| | probes | hottest router | links (least) |
+|---|--:|--:|--:|
+| `mid` 1-3: before | 397k | 1,975 | 99.23 (99.03) |
+| after | 404k | 1,902 | 99.44 (99.38) |
+| `small` 1-10: before | 82k | 1,531 | 99.50 (99.09) |
+| after | 83k | 1,457 | 99.58 (99.09) |
+
+That is about the size of the noise. Real graphs (one seed, midway) stayed at 98.2%. Tried and dropped, on `mid` 2 and 3, against 402k and 99.40%:
+
+- Every link crossed by each kind of vantage: 406k, 99.28%.
+- No search from an egress that shares a /120 with its next hop: 398k, 99.33%. Consecutive /127s look the same.
+- Every arc into an egress or a shared address keyed by its near address: 412k, 99.28%. Into egresses only, on `mid` 1-3: 399k, 99.40%.
+
+A vantage that hangs on a silent last hop waited 11 s at that hop in each of 13 attempts at a graft, in turn. Rounds of `mid` then ended after up to 400 s. Without that wait they average 126 s.
+
+## Takeover
+
+After a crash at 30% of a round of 600 prefixes, two thirds of the repeated probes were the sample's, whose pairs are all under way at once. A successor now takes
+their saved flows and results: 1.16 times the probes became 1.06 to 1.09. Searches of routers with one next hop are saved as they end. On six networks,
+crashes at 30, 60 and 90% cost up to 1.11, 1.17 and 1.05 times the probes. In the worst, half of that was searching again, and a quarter sorting again.
+
+The links that one successor lost were behind a tail that had been grafted on another class's tree. We found no search that was saved too early.
+
 ## Sorting
 
 Half of the missed links belonged to classes that were never found. In order of discovery:

@@ -1,7 +1,9 @@
+from collections import Counter
 from dataclasses import replace
 from random import Random
 
 import pyarrow as pa
+from msgspec.structs import asdict
 
 from hopfleet.core.findings import SCHEMAS, Purpose
 from hopfleet.core.probes import Outcome
@@ -58,6 +60,21 @@ def test_shards_and_successors_share_the_sample_out():
     rest = run(job, lambda _: "a", range(400), saved).rows["full_traces"]
     assert first and rest
     assert sorted(row[:2] for row in first + rest) == sorted(sample_of(job))
+
+
+def test_a_successor_sends_only_what_an_unfinished_pair_lacks():
+    def path(flow):
+        return f"a b{flow.number % 4} c d"
+
+    job = Sketch(1).job
+    whole = run(job, path, [0]).sent
+    begun = whole[: len(whole) // 2]
+    rows = [
+        asdict(result) | {"vantage": flow.vantage, "prefix": 0, "purpose": flow.purpose}
+        for flow, result in begun
+    ]
+    rest = run(job, path, [0], {"hops": pa.Table.from_pylist(rows, SCHEMAS["hops"])}).sent
+    assert Counter(r.hop_limit for _, r in begun + rest) == Counter(r.hop_limit for _, r in whole)
 
 
 def test_a_watched_pair_is_measured_for_the_map_across_a_long_silence():

@@ -40,7 +40,8 @@ async def _ask_strangers(tracer: Tracer, tree: Tree) -> None:
         for arc in arcs:
             if arc.between or arc.far.is_egress or not (near.before and arc.far.before):
                 continue
-            if len(arc.interfaces) > 1 or any(each.is_shared for each in arc.far.interfaces):
+            is_wide = near.is_tentative or len(arc.interfaces) > 1
+            if is_wide or any(each.is_shared for each in arc.far.interfaces):
                 strangers = _strangers(tracer, arc.interfaces)
                 if strangers and strangers & tree.passing(near, passing):
                     links.append(arc.links[0])
@@ -143,11 +144,32 @@ class _Faces:
         for link, places in self._places.items():
             for face in self._far.node.interfaces:
                 seeing = [place for place in places if face.seen_by >> place[0] & 1]
+                near = link.near.node
+                if seeing and near.is_tentative and self._claim(near.own_key, key_of(face.address)):
+                    works.append(self._pair_each(near.interfaces[:], face, seeing))
+                    continue
                 is_paired = partial(leads_to, link, face)
                 is_lacking = seeing and not is_paired()
                 if is_lacking and self._claim(key_of(link.near.address), key_of(face.address)):
                     works.append(self._ask(link, seeing, constants.AIMED_TRIES, is_paired))
         await self._tracer.tasks.gather(works)
+
+    async def _pair_each(self, ways: list[Interface], face: Interface, places: list[Place]) -> None:
+        """Parallel links to one router look like as many routers that all lead to this one."""
+        tracer, tree, proven = self._tracer, self._tree, self._tracer.proving.proven
+        lacking = {way for way in ways if (way.address, face.address, 0) not in proven}
+
+        async def send(vantage: int, hop: int) -> None:
+            flow, like = tracer.flow(tree, vantage), [(ways[0].address, constants.PASSING)]
+            with suppress(Unsent):
+                if (way := await tracer.ask(flow, hop, like, "face")) in lacking:
+                    lacking.remove(way)
+                    await tracer.ask(flow, hop + 1, [(face.address, 0.9)], "face")
+                    await tracer.proving.prove(flow, hop, hop + 1)
+
+        for _ in range(constants.TRIES):
+            wave = tracer.random.choices(places, k=len(ways) if lacking else 0)
+            await tracer.tasks.gather(send(*place) for place in wave)
 
     async def _ask(
         self, link: Link, places: list[Place], tries: int, is_done: Callable[[], bool]

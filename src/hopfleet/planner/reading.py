@@ -66,6 +66,7 @@ class Reading:
         is_last_hop = faces_goal or at in tree.destination.last_hops
         # Another prefix's end excuses no gap: the census may yet revise it.
         has_gap = hop + 1 < self.beyond <= constants.LONGEST_PATH and not faces_goal
+        has_gap &= hop > 0  # the tracer has insisted on the first hop
         is_lossy = at.address in tree.destination.lossy_after
         tries = constants.MOST_TRIES if is_lossy else 2 * constants.FEW_TRIES * has_gap
         if goal and not await self._insist(hop + 1, goal, tries):
