@@ -67,3 +67,17 @@ between rows, and the seeds were tuned on.
   A claim now defers to another queue only twice, which gave 32 µs. That is about 25,000 probes a second, since resolving identities takes a fifth of the core.
 - Hubs whose pieces nothing has tied yet still cause the rare overrun.
 - A tight router that showed only one miss in a round is not learned, and is overrun again in the next.
+
+## At full size
+
+On `meridian` with 14 shards, on a machine with other work on it, the keeper's one core was the limit. Its time went to cache misses, not arithmetic.
+
+| commit | change | probes in the first 340 s | in the first 600 s |
+|---|---|--:|--:|
+| 955aa8d, seed 601 | | 7.0M | 11.5M |
+| 56dfe24, seed 602 | a claim's tuple is freed at once; pools' routers and queues' ranks are held in C; spans are bisected; a shard remembers its lag for 15 answers | 9.0M | 14.8M |
+
+One run each, on different seeds, so this is a lead and no benchmark. A tenth of the slots still reach their shard too late and are booked again.
+
+A hop limit's guard counted probes by their footprints' chances. The sample gives one half to a router that it has met once, so twelve untied interfaces of one last hop
+were asked 102 times a second. The guard now uses each router's measured replies for each booked one: peaks of 75 to 81 on six seeds.

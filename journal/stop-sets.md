@@ -128,3 +128,9 @@ On `mid` 3, classes that were not found fell from 28 to 0 of about 110, for 16 d
 Blocks by address mixed up to 27 origins, far more than sorting's 8 classes: `small` `crowded` had 69% of its paths right (seeds 1 and 9, virtual time, no budget).
 Now the census runs on those blocks first, and its last hops make the blocks that are traced: 99.7% and 99.3%, with a third fewer probes, the census included.
 The price is that tracing starts only when the shard's census has ended. One tree for each last hop would need no guess, at about three times the trees.
+
+## Serial tails
+
+A real round on separate machines sent 2 probes a second for over 160 s at its end. A graft tried 13 flows one after another at a door that none passed, each waiting out
+silences, and again whenever the border moved. Flows now go in waves of 1, 1, 2 and 8, and a missed door gets only the full walk after that.
+A vantage inside the target's network also seemed deaf, as it was checked with the very flow that ended before any router. Checks now use a flow that has answered.
