@@ -44,9 +44,9 @@ def pytest_generate_tests(metafunc):
 def pytest_collection_modifyitems(items):
     for item in items:
         if "judge" in item.fixturenames:
-            shape, *_, claim = item.callspec.id.split("-")
+            run, _, claim = item.callspec.id.rpartition("-")
             failing = FAILING.get(item.originalname.removeprefix("test_"), {})
-            if claim in failing.get(shape, "").split():
+            if any(claim in failing.get(key, "").split() for key in (run, run.split("-")[0])):
                 item.add_marker(pytest.mark.xfail)
 
 

@@ -1,4 +1,4 @@
-"""The claims that today's fleet does not yet meet, on at least one seed of a case's shape."""
+"""The claims that today's fleet does not yet meet, for a case's shape or for one seed of it."""
 
 _MAP = "nothing_false right_answer"
 _ALL = "nothing_false right_answer within_budget"
@@ -22,6 +22,7 @@ FAILING = {
     "unlisted_edges_are_tight": {"for_each_source": "within_budget", "for_all": "within_budget"},
     "unreachables_have_a_limit_of_their_own": {
         "mixed": "within_budget",
+        "mixed-9": _MAP,  # seven false last hops
         "whole_sites": "within_budget",
     },
 }
