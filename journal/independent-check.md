@@ -4,10 +4,47 @@ The checkers in `lab/faults` were written with the system, and may share its bli
 and checkers were written apart from it, as black boxes around `hopfleet map`. They use only the
 emulator, its counters and its truth. 43ca9d0, 9a5cee1, fc8f64b and 686c17c each got a new one. None is in the repository.
 
+**At 7131dfb, with the one calendar, the new planner and the relays, promise 2 was broken on one network of seven.** The other batches tested the earlier design.
+
 **At fa9a796 all five promises and every gate held, in 21 rounds on one machine (716 faults).**
 At 686c17c they held in 74 rounds on one machine (1,532 faults) and 12 [on separate machines](separate-machines.md#the-batch-at-686c17c) (154 faults).
 Only one of those networks was `small`. The promises also held at 88fb2f6 (179 rounds, 5,931 faults) and at fc8f64b (163 rounds, 5,256 faults), where 14 and 22 `small` maps missed a gate.
 At df61c2d, promise 2 had been broken in 1 of 76 rounds, which [hosts](hosts.md) answer. At 9a5cee1, all five had held in 102 rounds.
+
+## The batch at 7131dfb
+
+**Promise 2 was broken in 2 of 18 rounds, both on seed 21007, one of them without faults. The other four held in all.** A model that had written none of the code wrote a new
+recorder and checker. Five replicas on etcd stood 30 to 60 ms apart and 30 to 140 ms from the agents, with 4 shards, in real time. They were 4-core AMD EPYC virtual machines that two to five
+fleets shared, so times are rough. The network was that of [the batch at 686c17c](#the-batch-at-686c17c) with 60 agents, and `small` for overload. Seeds 21002, 21004 and 21007 had no inventory.
+
+**The overrun.** An unlisted core router with 57 interfaces and no alias signal dropped 6 replies at 65 s without faults (peak 91 a second), and 1 at 80 s with them (88). It had been answering for about a minute,
+so the audit counts it as known. Without faults its largest identity then had 13 interfaces and 34 replies a second, so the likely cause is the sum of its pieces. The first 100 s in virtual time peak at 85, with no drop.
+
+At peak, two replicas lost power together for 26 s: the keeper's and, but for seed 21002, the leader's. Then one was cut off for 18 s, one was paused for 12 s, and 3 agents died for good.
+Each pair is one cold round without and one with these faults, on like machines.
+
+| seed | commit | seconds | more probes | paths, % | false silent hops | peak, % |
+|---|---|--:|--:|--:|--:|--:|
+| 21001 | 56dfe24 | 418, 577 | 9.0% | 96.9, **94.1** | 0, 0 | 77, 74 |
+| 21002 | 56dfe24 | 452, 473 | 6.9% | 96.1, 96.1 | **1**, 0 | 67, 77 |
+| 21006 | 7131dfb | 271, 265 | 11.0% | 95.8, **94.3** | **1**, **4** | 70, 72 |
+| 21007 | 7131dfb | 360, 273 | 7.2% | 96.2, **94.8** | 0, 0 | 91, 88, **with drops** |
+
+The power cut and the pause each stopped all probing for 2 to 5.5 s, and 90% of the rate was back after 8 to 19 s. On 21001 and 21002, up to 220 s of a round without faults was a tail of a few probes a
+second, in which grafts from a vantage with silent first hops waited out one silence after another.
+
+| the other rounds | commit | result |
+|---|---|---|
+| 21001 and 21002, cold, without faults | 955aa8d | 432 and 407 s; one false silent hop on 21002 |
+| five warm and one cold (21004), under 55 random faults | 584fe35, 7131dfb | every gate passed; probing stopped for at most 14 s. The three at 584fe35 were struck only after 200 s |
+| 21005 at 25/5, under the same faults | 584fe35 | 1,112 s, peak 56%, one false silent hop |
+| 21003 at 10/5, under those and one set of the faults above | 955aa8d | peak 80%; **cancelled** after 2,477 s, at 63%. Progress stood still for some 700 s of takeovers |
+
+The random faults were power cuts, lost disks, pauses, partitions (some one-way), and kills and pauses of the keeper. Four times a replica was also frozen while it built a map.
+The evidence was 10,540,453 receipts, 406,000 targets (all traced) and 166,651 manifests, read from all five replicas. Link recall in finished rounds was at least 99.07%, with no false link, and no run was void.
+The checker noticed 233 of 234 falsified records; the other set a drop count to the value that it really had.
+
+Not covered: `hopfleet map`, the embedded store, old or full disks, clock faults, packet loss and `meridian`.
 
 ## The batch at fa9a796
 
