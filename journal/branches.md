@@ -155,3 +155,16 @@ tree lends its steps to all the tree's members, which cost 1.4 points on a tiny 
 
 One path takes 4 ms, and 7 at the 99th percentile; 10,000 take 1.5 s on operators' graphs. On synthetic
 findings of `meridian`'s size, which have no forks, learning takes 9.5 s on two threads.
+
+## Support for a diamond
+
+With the new planner, real `medium` rounds had only 94.4 to 95.5% of their paths right. On two saved rounds that missed the gate, over 2 points came from diamonds that
+some trees contradicted. Rebuilt with less weight for a tree that took both sides (3,000 pairs each):
+
+| nats | `mid` 5: paths, recall | `small` `narrow` 21 |
+|--:|--:|--:|
+| 4 | 94.7, 89.0 | 95.0, 96.8 |
+| 2 | 97.3, 90.6 | 95.0, 96.7 |
+| 1, taken | 97.3, 90.5 | 97.1, 93.8 |
+| 0.5 | 97.2, 89.0 | 97.1, 93.1 |
+| no diamonds | 97.1, 68.1 | 97.3, 72.3 |

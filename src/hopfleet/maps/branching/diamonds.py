@@ -27,8 +27,9 @@ from hopfleet.maps.branching.arcs import far_of, near_of, rows_at
 REACH = 6  # nodes ahead that an arc is known to lead to
 STEPS_PER_TASK = 1 << 18
 # In nats: what a tree that took both sides counts for a diamond, and the most that one which took
-# only one counts against it. Its flows may all have hashed alike.
-SUPPORT, MOST_DOUBT = 4.0, 2.0
+# only one counts against it. Its flows may all have hashed alike, but a false diamond spoils every
+# path through it.
+SUPPORT, MOST_DOUBT = 1.0, 2.0
 
 
 def find_diamonds(index: ix.Index, flows: Array, pool: Executor) -> tuple[ix.Forks, ix.Leads]:
