@@ -117,3 +117,43 @@ than one, and 16 sent 10% and 16% more, with about twice the load on the hottest
 
 **Tight budgets** are used at about a third of the allowed share, and 5% of routers at 10 a second make a `medium` round at least ten times as long. Unlisted ones are overrun until they are noticed. With a default
 burst of 2, surprises overrun routers.
+
+## Promises and faults
+
+A checker written apart from the system ran on `medium` cut to 25,000 prefixes. All five promises held, every map passed every gate,
+and no router was asked for more than 74% of its rate, or 90% in a `small` round under overload. [Its record](independent-check.md) has the method.
+
+| where | commit | rounds | faults |
+|---|---|--:|--:|
+| one machine | fa9a796 | 21 | 716 |
+| five replicas on separate machines, with partitions, power loss, stepped clocks, slow disks and replaced machines | 686c17c | 12 | 154 |
+
+### Failover
+
+`python -m bench.failover --shards 4 --control etcd --seed 13400` kills or freezes a coordinator 20 times, at the
+peak of a `medium` round, at commit fa9a796 on 10 cores of a busy AMD EPYC virtual machine.
+
+| seconds | median | 99th percentile | most |
+|---|--:|--:|--:|
+| until a second has 90% of the rate before the fault; the goal is 10 | 7.6 | | 9.8 |
+| from an agent's having a result until it hears that it is saved, with those faults | 0.25 | 3.60 | 5.27 |
+| the same without faults | 0.26 | 0.47 | 0.87 |
+
+The rate does not always stay there: in 12 tries, a later second (of the 14 watched) had 70% to 89%. No router was overrun.
+
+### What faults cost
+
+`hopfleet demo --size medium --seed N --control etcd -- --shards 4`, without and with `--faults --fault-every 30`, once each at commit 1404a47,
+four rounds at a time on 32 cores. The goals are 1.3 times as long and 2% more probes. **All six seeds met both, and passed every gate.**
+
+| seed | faults | shards taken over | seconds | more probes | link recall, % | paths, % |
+|---|--:|--:|--:|--:|--:|--:|
+| 13301 | 10 | 5 | 333, 334 | 0.9% | 99.37, 99.30 | 97.4, 97.6 |
+| 13302 | 9 | 4 | 325, 372 | -0.3% | 99.64, 99.54 | 97.8, 97.4 |
+| 13303 | 11 | 6 | 470, 371 | -1.5% | 99.34, 99.26 | 97.1, 96.6 |
+| 13304 | 11 | 10 | 405, 425 | -0.8% | 99.44, 99.50 | 97.9, 96.9 |
+| 13305 | 12 | 7 | 396, 398 | 0.3% | 99.43, 99.41 | 97.2, 97.2 |
+| 13306 | 12 | 6 | 362, 395 | 1.0% | 99.44, 99.51 | 97.4, 97.4 |
+
+Rounds without faults differ too: by 0.3% and 1% of their probes on two seeds, and a slow tail can add 3%. So a single pair can miss: two seeds that the takeover was tuned on had 2.2% and 0.7%.
+[A successor repeats some probes](../docs/architecture.md#after-a-takeover).

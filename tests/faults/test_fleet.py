@@ -20,7 +20,7 @@ from tests.support.etcd import needs_etcd
 from tests.support.lab import tiny
 
 SAVED, BUDGETS, TARGETS, READERS, OVERLOAD = CHECKERS
-ROUND_LIMIT_S = 1200  # the overloaded round takes about 7 minutes
+ROUND_LIMIT_S = 600
 PRIVATE_MOUNTS = "unshare", "--map-root-user", "--mount"
 
 # Each fault waits for new receipts, so it meets a fleet that has got over the last one. The two
