@@ -24,6 +24,7 @@ class Site:
 
     tree: Tree
     written: Task[None]
+    number: int = 0  # in the order in which its route made them
     has_loop: bool = False
 
 
@@ -67,7 +68,9 @@ class Route:
         return prefix in self._leaders
 
     def add_site(self, tail: Tree, prefixes: int) -> Site:
-        site = Site(tail, self._tracer.tasks.spawn(self._grow_tail(tail, prefixes)))
+        site = Site(
+            tail, self._tracer.tasks.spawn(self._grow_tail(tail, prefixes)), len(self._sites)
+        )
         self._sites[tail.goal] = site
         self._leaders.add(tail.prefix)
         return site
@@ -78,8 +81,19 @@ class Route:
         if looping is not None and not site.has_loop and not site.tree.is_kept:
             site.has_loop = True
             await turn_back(self._tracer, site.tree, looping)
+        first = self._first_like(site)
+        await first.written
         for prefix in prefixes:
-            self._note_member(prefix, site.tree)
+            if self._trees[prefix] == site.tree.prefix:
+                self._trees[prefix] = first.tree.prefix
+                self._note_member(prefix, first.tree)
+
+    def _first_like(self, site: Site) -> Site:
+        """Two interfaces of a last hop may each get a tree before they are tied. The later one is
+        spared the search, and so lacks the branches to the other interface."""
+        aliases = site.tree.goal.node.interfaces if site.tree.goal else []
+        alike = [self._sites[each] for each in aliases if each in self._sites]
+        return min([site, *(each for each in alike if not each.tree.loops)], key=lambda s: s.number)
 
     def _note_member(self, prefix: int, tree: Tree) -> None:
         """Unless its end has been revised, and it has joined another tree meanwhile."""
