@@ -13,7 +13,7 @@ class Experience(NamedGraph):
     def __init__(self, trees):
         super().__init__()
         self.stretches = Stretches(self.end.node)
-        self.forecast = Forecast(self.stretches, self.end.node)
+        self.forecast = Forecast(self.stretches)
         for chain, times in trees.items():
             arcs = [None, None, *(link.arc for link in self.chain(chain))]
             for _ in range(times):

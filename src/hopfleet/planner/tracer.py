@@ -27,7 +27,7 @@ class Tracer:
         self.proving = Proving(prober)
         self.graph = Graph(len(job.vantages), job.inventory)
         self.stretches = Stretches(self.graph.end.node)
-        self.forecast = Forecast(self.stretches, self.graph.end.node)
+        self.forecast = Forecast(self.stretches)
         self.searched: set[int] = set()  # the keys of searches that are done, or under way here
         self.unlike = [0] * len(job.vantages)  # a bit for each vantage that sees other faces
         self._stands_in: dict[Address | None, bool] = {}
