@@ -9,6 +9,8 @@
 #define MOST_DEBT_S 3.0
 #define UNLIKELY 0.25 /* such claims cost a router little, and so go first there */
 #define REMOTE 0.15
+#define SLIGHT_S 0.002 /* a booking that costs less passes an account's queue */
+#define LEAST_TRUE 0.6 /* of chances, however few replies they draw */
 #define CALIBRATING_REPLIES 30
 #define ROUNDING_S 1e-7
 enum {
@@ -43,7 +45,7 @@ typedef struct {
     PyObject_HEAD Span *spans; /* taken time: disjoint and in order */
     Waiter *queue;             /* a heap */
     int taken, span_room, waiting, queue_room;
-    double slot_s, allowance_s, token_s, theta, opens_at, turn_at;
+    double slot_s, allowance_s, token_s, theta, growth, opens_at, turn_at;
     double replies, queued, review_replies, review_load, booked, heard; /* of a router */
     double trials, passed, recent, tried_at, left_out;                  /* of a pool */
     unsigned long long bits;                                            /* see `bloom` */
@@ -92,7 +94,7 @@ struct Claim {
 
 typedef struct {
     Account *account;
-    double chance, level_chance, cost_s;
+    double chance, named, level_chance, cost_s;
     int tier;
 } Entry;
 typedef struct {

@@ -47,15 +47,20 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
             a->turn_at = now + smaller(arrival - from - WINDOW_S, WINDOW_S);
             return STAYS;
         }
-        if (a != turn && claim->passes < FREE_PASSES && a->waiting &&
+        if (a != turn && claim->passes < FREE_PASSES && a->waiting && entry->cost_s > SLIGHT_S &&
             precedes(a->queue[0], waiter_of(claim, entry->tier)))
             if (!blocking || a->waiting > blocking->account->waiting) blocking = entry;
     }
+    /* Of the accounts that put it off, the one where it needs most time is likeliest to again. */
+    Entry *dearest = NULL;
     for (int i = 0, agreed = 0; !blocking && agreed < entries.count; i = (i + 1) % entries.count) {
         Entry *entry = &entries.at[i];
         double at = entry->cost_s ? earliest(entry->account, arrival, entry->cost_s) : arrival;
         agreed = at > arrival ? 1 : agreed + 1;
-        if (entry->cost_s && (arrival = at) > limit) blocking = entry, claim->moves += turn != NULL;
+        if (at > arrival && (!dearest || at > limit + WINDOW_S || entry->cost_s > dearest->cost_s))
+            dearest = entry;
+        if (entry->cost_s && (arrival = at) > limit)
+            blocking = dearest ? dearest : entry, claim->moves += turn != NULL;
     }
     if (!blocking) return commit(claim, &entries, arrival, now) ? FAILED : BOOKED;
     if (enqueue(clerk, blocking->account, waiter_of(claim, blocking->tier))) return FAILED;
@@ -155,9 +160,9 @@ static int hear(Clerk *clerk, Interface *responder, int was_booked, PyObject *an
     if (was_booked) {
         tally(router, 0, 1);
     } else { /* a surprise, for which the router's booked probes make way */
-        owe(router, cost_s(router, 1), now);
+        owe(router, cost_s(router, 1, 1), now);
         if (router->family)
-            owe((Account *)router->family, cost_s((Account *)router->family, 1), now);
+            owe((Account *)router->family, cost_s((Account *)router->family, 1, 1), now);
         router->recent = recent_trials(clerk, router, now) + 1, router->tried_at = now;
     }
     clerk->answering += !responder->replies++;
@@ -294,7 +299,8 @@ static PyMethodDef clerk_methods[] = {
 };
 
 TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, allowance_s),
-     NUMBER(Account, token_s), NUMBER(Account, theta), NUMBER(Account, opens_at),
+     NUMBER(Account, token_s), NUMBER(Account, theta), NUMBER(Account, growth),
+     NUMBER(Account, opens_at),
      NUMBER(Account, replies), NUMBER(Account, queued), NUMBER(Account, review_replies),
      NUMBER(Account, review_load), NUMBER(Account, booked), NUMBER(Account, heard),
      NUMBER(Account, trials), NUMBER(Account, passed), NUMBER(Account, recent),

@@ -13,6 +13,7 @@ class Account:
     allowance_s: float  # the least that a reply takes, as far as chances come true
     token_s: float  # with `theta`, what a less sure one takes of the bucket; see `pace.Pace`
     theta: float
+    growth: float  # e^theta - 1
     opens_at: float
     @property
     def waiting(self) -> int: ...

@@ -92,21 +92,22 @@ static void keep_sent(Client *client, long long id, Claim *claim) {
 /* A router's replies for each that was booked. */
 static double came_true(const Account *a) { return a->booked ? a->heard / a->booked : 1; }
 
-static double cost_s(const Account *a, double chance) {
+static double cost_s(const Account *a, double chance, double named) {
     if (!a->theta) return chance * a->slot_s;
-    double expected = chance * came_true(a), root = sqrt(chance);
-    /* Its part of the share. A wave of chances may all be too low, so small ones are marked up. */
-    double cost = a->slot_s * larger(expected, root * sqrt(root));
+    double expected = chance * larger(came_true(a), LEAST_TRUE), root = sqrt(named);
+    /* Its part of the share. A wave of the planner's chances may all be too low, so those are
+     * marked up. A pool's were counted. */
+    double cost = larger(a->slot_s * larger(expected, root * sqrt(root)), expected * a->allowance_s);
     if (cost < a->token_s) /* its effective bandwidth at the bucket */
-        cost = larger(cost, log1p(chance * expm1(a->theta)) / a->theta * a->token_s);
-    return larger(cost, expected * a->allowance_s);
+        cost = larger(cost, log1p(expected * a->growth) / a->theta * a->token_s);
+    return cost;
 }
 
 static Entry *entry_of(Entries *entries, Account *account) {
     for (int i = 0; i < entries->count; i++)
         if (entries->at[i].account == account) return &entries->at[i];
     if (entries->count == MOST_ENTRIES) Py_FatalError("a probe has too many accounts");
-    entries->at[entries->count] = (Entry){account, 0, 0, 0, 2};
+    entries->at[entries->count] = (Entry){account, .tier = 2};
     return &entries->at[entries->count++];
 }
 
@@ -129,6 +130,7 @@ static void foresee_by_planner(Entries *entries, const Outlook *o) {
     entries->count = 0;
     for (int i = 0; i < o->named; i++)
         foresee(entries, o->footprint[i].interface, o->footprint[i].chance);
+    for (int i = 0; i < entries->count; i++) entries->at[i].named = entries->at[i].chance;
 }
 
 static double recent_trials(const Clerk *clerk, const Account *pool, double now) {
@@ -154,7 +156,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         Account *router = entry->account;
         /* A learned limit is no promise, and must not hold up probes that will hardly go there. */
         if (router->crawls && entry->chance < REMOTE && !(claim->flags & ALIAS)) {
-            entry->chance = 0;
+            entry->chance = entry->named = 0;
             continue;
         }
         entry->tier = entry->chance < UNLIKELY ? 1 : 2;
@@ -166,14 +168,17 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
             if (!gates) return -1;
             for (Py_ssize_t j = 0; j < PyList_GET_SIZE(gates); j++) {
                 other = entry_of(entries, (Account *)PyList_GET_ITEM(gates, j));
-                other->chance = entry->chance, other->tier = entry->tier;
+                other->chance = entry->chance, other->named = entry->named;
+                other->tier = entry->tier;
             }
             Py_DECREF(gates);
-            if (claim->flags & ALIAS && !o->pooled) entry->chance = 0; /* it draws no error */
+            if (claim->flags & ALIAS && !o->pooled) /* it draws no error */
+                entry->chance = entry->named = 0;
         }
         if (router->family && entry->chance) {
             other = entry_of(entries, (Account *)router->family);
             other->chance = smaller(other->chance + entry->chance, 1);
+            other->named = smaller(other->named + entry->named, 1);
             other->tier = other->chance < UNLIKELY ? 1 : 2;
         }
     }
@@ -207,7 +212,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     }
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
-        entry->cost_s = cost_s(entry->account, entry->chance);
+        entry->cost_s = cost_s(entry->account, entry->chance, entry->named);
         /* The sample proves no link, so it must not outrun those that tie a router's pieces. */
         Account *a = entry->account;
         if (claim->flags & SAMPLE && a->allowance_s > a->slot_s)

@@ -214,6 +214,7 @@ class Routers(dict[Address, Interface]):
     def set_pace(self, account: Account, full: Pace) -> None:
         account.slot_s = full.slot_s
         account.token_s, account.theta = full.token_s, full.theta
+        account.growth = math.expm1(full.theta)
         account.opens_at = self._born + full.slot_s  # an earlier calendar may have taken that
 
     def _heat(self, router: Router, slot_s: float) -> None:

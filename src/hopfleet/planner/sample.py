@@ -79,7 +79,7 @@ class Sample:
 
     def _draw(self, vantage: int, prefix: int) -> Flow:
         """A predecessor's flows come first, in the order in which it drew them."""
-        flow = self._flows.draw(vantage, prefix, rank=0)
+        flow = self._flows.draw(vantage, prefix, constants.LAST_RANK)
         flow.purpose = Purpose.SAMPLE
         if begun := self._begun.get((vantage, prefix)):
             flow.target, flow.number = name = next(iter(begun))
