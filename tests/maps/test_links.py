@@ -86,6 +86,17 @@ def test_one_sighting_is_enough_behind_another_interface_of_a_known_router(tmp_p
     assert (found[2, 9, 0], found[3, 9, 0]) == (None, "unconfirmed")
 
 
+@pytest.mark.parametrize(("vantage", "why"), [(0, "per_packet"), (1, None)])
+def test_one_sighting_is_not_enough_where_its_vantage_saw_an_end_waver(tmp_path, vantage, why):
+    sketch = Sketch()
+    for flow, path in enumerate([[1, 7], [2, 7], [1, 8], [2, 8], [1, 9]]):
+        traces(sketch, *[path] * 10, flow=flow)
+    traces(sketch, [2, 9], flow=8).link([2, 9])
+    for responder in 1, 2:
+        sketch.hop(vantage, 1, 1, responder)
+    assert verdicts(sketch, tmp_path)[2, 9, 0] == why
+
+
 @pytest.mark.parametrize(("times", "why"), [(3, "unconfirmed"), (4, None)])
 def test_a_gap_needs_lasting_silence(tmp_path, times, why):
     sketch = traces(Sketch(), *[[1, None, 3]] * times)

@@ -76,6 +76,20 @@ def test_a_silence_beside_a_stray_answer_stands_only_if_it_was_met(sketch, tmp_p
     assert path_of(sketch.build(tmp_path / "met"), 0, 1).split()[5] == "*"
 
 
+def test_a_probe_past_the_end_of_its_flow_bears_out_no_silence(sketch, tmp_path):
+    sketch.hop(0, 1, 5, 40)
+    sketch.hop(0, 1, 6, None)
+    assert path_of(sketch.build(tmp_path / "ended"), 0, 1).split()[5] == "?"
+    sketch.hop(0, 1, 7, 41)
+    assert path_of(sketch.build(tmp_path / "went on"), 0, 1).split()[5] == "*"
+
+
+def test_a_silence_past_a_sighting_of_the_last_hop_is_in_doubt(sketch, tmp_path):
+    last = int(path_of(sketch.build(tmp_path / "before"), 0, 1).split()[-1].strip("!"))
+    sketch.hop(0, 1, 3, last)
+    assert path_of(sketch.build(tmp_path / "after"), 0, 1).split()[5] == "?"
+
+
 @pytest.mark.parametrize(
     ("answers", "misses", "shown"), [(1, 1, "?"), (30, 2, "?"), (6, 2, "*")], ids=str
 )

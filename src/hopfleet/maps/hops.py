@@ -12,7 +12,17 @@ import pyarrow.parquet as pq
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts, spans, to_numpy
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    distinct,
+    find,
+    octets,
+    run_starts,
+    search,
+    spans,
+    to_numpy,
+)
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.selection import ROWS_PER_PART, Selection
@@ -121,13 +131,23 @@ def find_witnesses(replies: ix.Replies, approaches: ix.Approaches, pool: Executo
 
 
 def _misses(keys: Array, flows: Array, answered: Array) -> Array:
-    """Of reply keys in order, one for each hop at which a vantage met a silence."""
+    """Of reply keys in order, one for each hop at which a vantage met a silence. One after a
+    flow's last answer does not count: that flow may have ended, while others go on."""
+    place = flows >> np.uint64(8) << np.uint64(8) | ix.hop_of(keys).astype(np.uint64)
+    heard = np.append(np.sort(place[answered]), ~np.uint64(0))
+    unheard = place[~answered]
+    after = search(heard, unheard)
+    before, later = (heard[rows] ^ unheard < 1 << 8 for rows in (after - 1, after))
+    kept = answered.copy()
+    kept[~answered] = later | ~before
+    keys, flows, answered = keys[kept], flows[kept] >> np.uint64(32), answered[kept]
+
     starts = run_starts(keys >> 8)
     probes = np.diff(starts, append=len(keys))
     missed = probes - np.add.reduceat(answered, starts, dtype=np.int64)
     is_mixed = (missed > 0) & (missed < probes)
     mixed, rows = spans(starts[is_mixed], starts[is_mixed] + probes[is_mixed])
-    tries = ix.pair_key(mixed, flows[rows])
+    tries = ix.pair_key(mixed, flows[rows].astype(np.uint32))
     lost = np.intersect1d(tries[answered[rows]], tries[~answered[rows]])
     is_lossy = len(lost) > LOSSY_SHARE * len(keys)
     are_few = missed < np.maximum(LEAST_MISSES, LEAST_MISSED_SHARE * probes)
@@ -156,6 +176,7 @@ def answers_of(hops: pa.Table, responder: Array, flows: Array) -> Answers:
     is_router = rules.is_hop(outcome, code, quoted) & ~is_target
     return Answers(
         flow=(flows ^ vantage) * _GOLDEN,
+        vantage=vantage,
         hop=hop,
         id=ids,
         responder=np.where(is_router | (responder == NONE), responder, NO_HOP),
@@ -230,7 +251,7 @@ def _write_part(
             key[mapped], responder[mapped], rtt_ms[mapped], (flows[mapped] >> 32).astype(np.uint32)
         ),
         expired=heard.expired[mapped],
-        misses=_misses(key[mapping], to_numpy(table["flow"])[mapping], answered[mapping]),
+        misses=_misses(key[mapping], heard.flow[mapping], answered[mapping]),
         sightings=sightings,
         habits=habits,
     )

@@ -29,7 +29,12 @@ def judge(
     )
     named = book.is_identity[near] & book.is_identity[far]
     wavers = (wavering[near] > 0) | (wavering[far] > 0)
-    scrambled = seen.scrambled | noted_doubt
+    # A vantage that has seen an end waver proves nothing there without a suspect's repeats.
+    shaken = np.zeros(len(book), np.uint64)
+    np.bitwise_or.at(shaken, habits.wavering, habits.wavering_from)
+    is_shaky = (seen.vantages > 0) & (seen.vantages & ~(shaken[near] | shaken[far]) == 0)
+    is_shaky &= gap == 0
+    scrambled = seen.scrambled | noted_doubt | is_shaky
     # A router that never quotes more than 0 tells nothing by it.
     expired = seen.expired & ((quoting[far] > 0) | ~noted) & (seen.repeats == 0)
 
@@ -50,7 +55,7 @@ def judge(
     shortcut = test(links.is_shortcut, likely & ~certain | (gap == 1))
     proven = certain | likely & ~shortcut
     # Two hops that no planner took for a pair may have been asked long apart, and so are suspect.
-    open_ = adjacent & ~proven & ~expired & (noted | ~wavers)
+    open_ = adjacent & ~proven & ~expired & ~is_shaky & (noted | ~wavers)
     proven |= test(links.imply, open_, wavers | ~noted)
 
     # Where a router is known to answer in a gap, it may be the one that went unheard.

@@ -65,6 +65,7 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     )
     unmet = ~_was_met(index, vantages[paths], prefixes[paths], columns + 1)
     cells[paths[unmet], columns[unmet]] = UNKNOWN
+    cells[_overshot_silences(index, cells, own)] = UNKNOWN
 
     measured = np.zeros(flat.shape, bool)
     measured[places] = find(got, expected[: len(places)]) != NONE
@@ -124,6 +125,19 @@ def _doubted_silences(
     doubted = (stray[:-2] | stray[1:-1] | stray[2:]).reshape(cells.shape)
     doubted[disputed] = True
     return np.nonzero(doubted & (cells == SILENT))
+
+
+def _overshot_silences(index: ix.Index, cells: Array, sighted: Array) -> Array:
+    """Which cells are silent though the pair has met the path's last router sooner. Its probes
+    to them may have been past the end."""
+    node = index.nodes.node if len(index.nodes.node) else index.addresses.router
+    paths, columns = np.divmod(ix.high(sighted), WIDTH)
+    last = cells[paths, lengths(cells)[paths] - 1]
+    is_last = (last >= 0) & (node[np.maximum(last, 0)] == node[ix.low(sighted)])
+    ended = np.full(len(cells), WIDTH)
+    np.minimum.at(ended, paths[is_last], columns[is_last])
+    overshot: Array = (cells == SILENT) & (np.arange(WIDTH) > ended[:, None])
+    return overshot
 
 
 def _was_met(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:

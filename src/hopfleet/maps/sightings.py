@@ -15,6 +15,7 @@ class Answers(NamedTuple):
     """One row for each probe."""
 
     flow: Array  # 64 bits, of which the highest 56 tell flows apart
+    vantage: Array
     hop: Array
     id: Array  # grows with time
     responder: Array  # or NONE or NO_HOP
@@ -29,6 +30,7 @@ class Sightings(NamedTuple):
     silences: Array  # the fewest unanswered probes at a hop between its ends
     scrambled: Array  # neither end was steady, and one had several responders
     expired: Array  # the far end got a packet whose hop limit had run out
+    vantages: Array  # that saw it, as from `_bits`
 
 
 class Habits(NamedTuple):
@@ -36,6 +38,7 @@ class Habits(NamedTuple):
 
     met: Array  # once for each flow and hop
     wavering: Array  # another one answered the same probe
+    wavering_from: Array  # for each of those, the vantage, as from `_bits`
     asked_again: Array
     lost: Array  # the same probe also went unanswered
     quoting: Array  # it quoted a hop limit above 0
@@ -52,11 +55,18 @@ def link_of(key: Array) -> tuple[Array, Array, Array]:
 
 
 def merge(parts: Sequence[Sightings]) -> Sightings:
-    key, *evidence = map(np.concatenate, zip(*parts, strict=True))
+    key, *evidence, vantages = map(np.concatenate, zip(*parts, strict=True))
     order = key.argsort()
     starts = run_starts(key[order])
     best = (np.maximum.reduceat(column[order], starts) for column in evidence)
-    return Sightings(key[order[starts]], *best)
+    columns = [*best, np.bitwise_or.reduceat(vantages[order], starts)]
+    return Sightings(key[order[starts]], *columns)
+
+
+def _bits(vantages: Array) -> Array:
+    """Vantages that share a bit only make each other's sightings count for less."""
+    bits: Array = np.uint64(1) << (vantages % 64).astype(np.uint64)
+    return bits
 
 
 def sight(answers: Answers) -> tuple[Sightings, Habits]:
@@ -84,6 +94,7 @@ class _Hops:
         ids, responder = answers.id[order], answers.responder[order]
 
         self.place = place[starts].view(np.int64)  # consecutive for consecutive hops of a flow
+        self.vantage = answers.vantage[order[starts]]
         self.last_id = ids[starts + probes - 1]
         self.unanswered = np.bincount(row[responder == NONE], minlength=len(starts))
 
@@ -145,6 +156,7 @@ class _Hops:
             silences=silences[pair] * still_heard,
             scrambled=scrambled[pair],
             expired=self.expired[b],
+            vantages=_bits(self.vantage[near[pair]]),
         )
 
     def habits(self) -> Habits:
@@ -154,6 +166,7 @@ class _Hops:
         return Habits(
             met=self.responder[is_router],
             wavering=self.responder[is_router & wavers],
+            wavering_from=_bits(self.vantage[self.reply_hop[is_router & wavers]]),
             asked_again=self.responder.repeat(lost + (self.times - 1) * is_router),
             lost=self.responder.repeat(lost),
             quoting=distinct(self.responder[is_router & ~self.expired]),

@@ -125,10 +125,14 @@ class _Proofs:
 
 
 def _kin(both: Alignment, prefixes: Array) -> Array:
-    """A row for each of the new map's prefixes: itself, and its tree's prefix in either map."""
+    """A row for each of the new map's prefixes: itself, and its tree's prefix in either map. The
+    old tree's stands for it no longer if the two are now in different routing classes."""
+    table = both.new.index.prefixes
     earlier = both.old.index.prefixes.tree[both.new.prefixes_in(both.old, prefixes)]
-    trees = both.new.index.prefixes.tree[prefixes], both.old.prefixes_in(both.new, earlier)
-    return np.column_stack([prefixes, *trees])
+    earlier = both.old.prefixes_in(both.new, earlier)
+    trees = table.tree[np.stack([prefixes, earlier])]
+    own, its = np.where(table.base[trees] == NONE, trees, table.base[trees])
+    return np.column_stack([prefixes, trees[0], np.where(own == its, earlier, NONE)])
 
 
 def _steady(here: Side, there: Side) -> Array:
