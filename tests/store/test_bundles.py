@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from hopfleet.core.job import Budget, Job, Prefix, Router, Settings, Targets, Vantage
-from hopfleet.store import Fenced, Highest, Lost, NotKept, files, protocol
+from hopfleet.store import Fenced, Highest, Lost, NotKept, files, protocol, shelf, transfer
 from hopfleet.store.marks import Bundle
 from tests.support.store import flip_bit, map_text, stalls
 
@@ -90,6 +90,26 @@ async def test_a_map_keeps_its_empty_files_and_folders(cluster):
         assert (directory / "hollow").is_dir()
         assert (directory / "blank").read_bytes() == b""
         assert (directory / "hops" / "part").read_text() == MANY_CHUNKS
+
+
+async def test_a_long_file_does_not_take_a_round_trip_for_each_chunk(cluster, monkeypatch):
+    monkeypatch.setattr(protocol, "CHUNK_BYTES", 10)
+    monkeypatch.setattr(shelf, "CHUNK_BYTES", 10)
+    await (await cluster.start()).settle()
+    cluster.switch.delay_s, text = 0.5, "".join(map(str, range(300)))  # 79 chunks
+    assert not await stalls(cluster.client().publish(1, 1, cluster.built(text), epoch=1), 60)
+    assert not await stalls(map_text(cluster.client(), 1), 60)
+    assert await map_text(cluster.client(), 1) == text
+
+
+def test_a_chunk_that_would_leave_a_hole_is_refused(tmp_path):
+    bundle, receiver = Bundle("map", 1, "0" * 32), shelf.Shelf(tmp_path)
+    offer = protocol.Offer(bundle, protocol.Index([], {"part": (6, "")}))
+    assert receiver.install(offer) == {"part": 0}
+    receiver.write(protocol.Chunk(protocol.Place(bundle, "part", 0), b"ab"))
+    with pytest.raises(OSError, match="earlier chunk"):
+        receiver.write(protocol.Chunk(protocol.Place(bundle, "part", 4), b"ef"))
+    assert receiver.install(offer) == {"part": 2}
 
 
 async def test_a_builder_may_die_at_any_moment(cluster):
@@ -186,9 +206,9 @@ async def test_pruning_waits_for_a_reader(cluster, monkeypatch):
 
 async def test_pruning_waits_for_a_download(cluster):
     await cluster.start()
-    store = cluster.client(beside=0)
+    store, text = cluster.client(beside=0), MANY_CHUNKS * transfer.CHUNKS_AT_ONCE
     for version in 1, 2:
-        await store.publish(version, version, cluster.built(MANY_CHUNKS), epoch=1)
+        await store.publish(version, version, cluster.built(text), epoch=1)
     await asyncio.sleep(10)
     for index in range(3):
         files.os.utime(stored_maps(cluster, index)[0], (0, 0))  # nobody has read it for long
@@ -198,7 +218,7 @@ async def test_pruning_waits_for_a_download(cluster):
         await asyncio.sleep(0.1)
     await store.prune(2, 2)
     assert not reading.done()
-    assert await reading == MANY_CHUNKS
+    assert await reading == text
     assert sorted(len(stored_maps(cluster, index)) for index in range(3)) == [1, 1, 2]
 
 

@@ -1,5 +1,6 @@
 """A replica's long steps. Each runs in a process of its own, so that no tenure waits on it."""
 
+import asyncio
 import logging
 import shutil
 import time
@@ -41,14 +42,17 @@ async def publish(config: Config, replica: str, epoch: int, state: State) -> Man
     """Seal the round, build its map and copy that to a majority."""
     store, round = config.store(replica), state.round
     assert round
-    batches = await store.seal(round.number)
-    job = await saved_job(store, round.number)
+    began = time.monotonic()
+    batches, job = await asyncio.gather(store.seal(round.number), saved_job(store, round.number))
     directory = config.data / replica / "building"
     shutil.rmtree(directory, ignore_errors=True)
     directory.mkdir(parents=True)
     async with AsyncExitStack() as held:
         previous, times = await last_map(store, state.version, held), (round.started, time.time())
         build(job, batches, directory, round.number, *times, round.cancelled, previous)
+    built = time.monotonic()
     await store.publish(round.number, round.number, directory, epoch)
+    took_s = built - began, time.monotonic() - built
+    log.info("map %d was built in %.1f s and copied in %.1f s", round.number, *took_s)
     async with store.open_map(round.number) as published:  # an earlier builder's may stand
         return read_manifest(published)

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.maps.checksums import CHECKSUMS, MapFiles
 from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
 from hopfleet.store import files
+from hopfleet.store.shelf import FILES_AT_ONCE
 
 _STAGING = ".hopfleet-staging"
 _JOURNAL = ".hopfleet-journal"
@@ -59,12 +61,26 @@ def deliver(source: Path, out: Path) -> None:
     staged = out / _STAGING
     shutil.rmtree(staged, ignore_errors=True)
     try:
-        shutil.copytree(source, staged, copy_function=shutil.copyfile)
+        _stage(source, staged)
         _replace(staged, out)
-    except shutil.Error as error:  # a list, with an entry for every file
-        raise OSError(f"cannot copy the map to {out}: {error.args[0][0][-1]}") from None
     finally:
         shutil.rmtree(staged, ignore_errors=True)
+
+
+def _stage(source: Path, staged: Path) -> None:
+    def copy(origin: str, place: str) -> None:
+        files.sync(Path(shutil.copyfile(origin, place)))
+
+    copies = []
+    try:
+        with ThreadPoolExecutor(FILES_AT_ONCE) as pool:
+            shutil.copytree(
+                source, staged, copy_function=lambda *ends: copies.append(pool.submit(copy, *ends))
+            )
+        for each in copies:
+            each.result()
+    except OSError as error:
+        raise OSError(f"cannot copy the map to {staged.parent}: {error}") from None
 
 
 def _replace(staged: Path, out: Path) -> None:
@@ -73,8 +89,6 @@ def _replace(staged: Path, out: Path) -> None:
         raise InputError(f"another map {held.manifest.version} has appeared in {out}")
     old = held.files if held else set()
     _refuse_any(out, new - old)
-    for name in new:
-        files.sync(staged / name)
     files.replace(out / _JOURNAL, msgspec.json.encode(Held(manifest, old | new)))
     for name in MANIFEST, *(old - new):
         (out / name).unlink(missing_ok=True)

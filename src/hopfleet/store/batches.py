@@ -23,7 +23,7 @@ FORMAT = 5
 # A round has a great many small batches, and Arrow's cost is mostly per table. So neighbours are
 # read as one, up to this size.
 JOINED_BYTES = 16 << 20
-THREADS, RUN_RECORDS = 4, 128  # each decodes that many at a time
+MAX_THREADS, RUN_RECORDS = 8, 128  # each decodes that many at a time
 
 _ZSTD = pa.Codec("zstd")
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
@@ -100,10 +100,11 @@ class Batches:
 
     def __iter__(self) -> Iterator[Findings]:
         ahead: deque[Future[list[Findings]]] = deque()
-        with ThreadPoolExecutor(THREADS) as pool:
+        threads = min(MAX_THREADS, pa.cpu_count())
+        with ThreadPoolExecutor(threads) as pool:
             for payloads in self._runs():
                 ahead.append(pool.submit(list, decode(payloads, self._tables)))
-                if len(ahead) > THREADS:  # so that a slow reader holds only a few
+                if len(ahead) > threads:  # so that a slow reader holds only a few
                     yield from ahead.popleft().result()
             while ahead:
                 yield from ahead.popleft().result()

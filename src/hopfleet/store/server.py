@@ -17,7 +17,7 @@ from hopfleet.store import protocol, transfer
 from hopfleet.store.disk import Disk
 from hopfleet.store.errors import PASSING, Corrupt, Fenced
 from hopfleet.store.marks import MAP, Bundle, Marks, Segment
-from hopfleet.store.protocol import CALL_S, Held, Holdings, Offer, Progress, Receipt, Record
+from hopfleet.store.protocol import CALL_S, Chunk, Held, Holdings, Offer, Progress, Receipt, Record
 from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved, merged
 
 REPAIR_S = 1.0  # between comparisons, with one peer after another
@@ -42,6 +42,7 @@ class StoreServer:
         self._directory = directory
         self._disk: Disk | None = None
         self._incarnation: int | None = None  # None until it has caught up
+        self._writing = asyncio.Lock()  # keeps chunks in the order in which they came
 
     def mount(self, server: Server) -> None:
         def handle(
@@ -56,7 +57,7 @@ class StoreServer:
         handle(protocol.FETCH, Disk.read)
         handle(protocol.READ_INDEX, lambda disk, bundle: to_thread(disk.shelf.verify, bundle))
         handle(protocol.READ_CHUNK, lambda disk, place: to_thread(disk.shelf.read, place))
-        handle(protocol.WRITE_CHUNK, lambda disk, chunk: to_thread(disk.shelf.write, chunk))
+        handle(protocol.WRITE_CHUNK, self._write)
 
     @property
     def serving(self) -> bool:
@@ -128,6 +129,10 @@ class StoreServer:
     async def _keep(self, disk: Disk, record: Record) -> Receipt:
         await disk.append(record.segment, [(record.sequence, record.payload)])
         return Receipt(serving=self.serving, incarnations=disk.marks.incarnations)
+
+    async def _write(self, disk: Disk, chunk: Chunk) -> None:
+        async with self._writing:
+            await to_thread(disk.shelf.write, chunk)
 
     async def _install(self, disk: Disk, offer: Offer) -> Progress:
         unfinished = await to_thread(disk.shelf.install, offer)

@@ -93,6 +93,8 @@ class Shelf:
         staged = self.scratch / chunk.place.bundle.name
         path = staged / _CONTENT / chunk.place.path
         with files.pinned(staged), files.opened(path, os.O_WRONLY) as descriptor:
+            if chunk.place.offset > os.fstat(descriptor).st_size:
+                raise OSError(f"{path} lacks an earlier chunk")
             os.pwrite(descriptor, chunk.data, chunk.place.offset)
 
     def install(self, offer: Offer) -> dict[str, int]:

@@ -2,8 +2,18 @@
 
 import asyncio
 from asyncio import to_thread
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable
-from typing import Any
+from collections import deque
+from collections.abc import (
+    AsyncGenerator,
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Coroutine,
+    Iterable,
+    Iterator,
+)
+from contextlib import aclosing
+from typing import Any, TypeVar
 
 from hopfleet.net import Client
 from hopfleet.store import protocol
@@ -12,7 +22,9 @@ from hopfleet.store.protocol import INSTALL_S, TRANSFER_S, Chunk, Offer, Place, 
 from hopfleet.store.shelf import Shelf
 
 MAX_WANTED = 1024  # records named in one call
-FILES_AT_ONCE = 4  # so that reading, round trips and writing overlap
+CHUNKS_AT_ONCE = 6  # so that reading, round trips and writing overlap
+
+T = TypeVar("T")
 
 
 async def fetch(
@@ -27,40 +39,55 @@ async def fetch(
 
 
 async def download(source: Client, bundle: Bundle, shelf: Shelf) -> None:
-    async def copy(place: Place) -> None:
+    async def read(place: Place) -> Chunk:
         data = await source.call(protocol.READ_CHUNK, place, TRANSFER_S)
         if not data:
             raise OSError(f"{source.address} has a truncated {bundle.name}/{place.path}")
-        await to_thread(shelf.write, Chunk(place, data))
+        return Chunk(place, data)
+
+    async def begin(place: Place) -> "asyncio.Task[Chunk]":
+        return asyncio.create_task(read(place))
 
     offer = Offer(bundle, await source.call(protocol.READ_INDEX, bundle, TRANSFER_S))
     while unfinished := await to_thread(shelf.install, offer):
-        await _finish(offer, unfinished, copy)
+        async with aclosing(_in_order(begin, _places(offer, unfinished))) as chunks:
+            async for chunk in chunks:
+                await to_thread(shelf.write, chunk)
 
 
 async def upload(shelf: Shelf, offer: Offer, sink: Client) -> Progress:
-    async def copy(place: Place) -> None:
+    async def begin(place: Place) -> "asyncio.Task[None]":
         chunk = Chunk(place, await to_thread(shelf.read, place))
-        await sink.call(protocol.WRITE_CHUNK, chunk, TRANSFER_S)
+        return asyncio.create_task(sink.call(protocol.WRITE_CHUNK, chunk, TRANSFER_S))
 
     while (progress := await sink.call(protocol.INSTALL, offer, INSTALL_S)).unfinished:
-        await _finish(offer, progress.unfinished, copy)
+        async for _ in _in_order(begin, _places(offer, progress.unfinished)):
+            pass
     return progress
 
 
-async def _finish(
-    offer: Offer, unfinished: dict[str, int], copy: Callable[[Place], Awaitable[None]]
-) -> None:
+def _places(offer: Offer, unfinished: dict[str, int]) -> Iterator[Place]:
     """Each file's chunks go in order, so that its size says how much of it has arrived."""
-    sizes = {path: offer.index.files[path][0] for path in unfinished}
-    queue = iter(sorted(sizes, key=sizes.__getitem__, reverse=True))
+    for path, arrived in unfinished.items():
+        for offset in range(arrived, offer.index.files[path][0], protocol.CHUNK_BYTES):
+            yield Place(offer.bundle, path, offset)
 
-    async def copy_files() -> None:
-        for path in queue:
-            for offset in range(unfinished[path], sizes[path], protocol.CHUNK_BYTES):
-                await copy(Place(offer.bundle, path, offset))
 
-    await together(copy_files() for _ in range(FILES_AT_ONCE))
+async def _in_order(
+    begin: Callable[[Place], Awaitable["asyncio.Task[T]"]], places: Iterable[Place]
+) -> AsyncGenerator[T, None]:
+    under_way: deque[asyncio.Task[T]] = deque()
+    try:
+        for place in places:
+            under_way.append(await begin(place))
+            if len(under_way) == CHUNKS_AT_ONCE:
+                yield await under_way.popleft()
+        while under_way:
+            yield await under_way.popleft()
+    finally:
+        for task in under_way:
+            if not task.cancel() and not task.cancelled():
+                task.exception()  # only the first failure is reported
 
 
 async def together(work: Iterable[Coroutine[Any, Any, None]]) -> None:
