@@ -83,6 +83,7 @@ def test_parts_and_batch_sizes_change_nothing(tmp_path, monkeypatch):
     sketch.hop(0, NO_PREFIX, 1, 1)
     sketch.build(tmp_path / "whole")
     monkeypatch.setattr(selection, "ROWS_PER_PART", 7)
+    monkeypatch.setattr(selection, "ROWS_PER_SLICE", 5)
     monkeypatch.setattr(compact, "MAX_LOOSE_BATCHES", 4)
     map_ = sketch.build(tmp_path / "parts")
     assert len(list((tmp_path / "parts/hops.parquet").iterdir())) == 9

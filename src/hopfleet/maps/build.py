@@ -12,7 +12,7 @@ from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
 from hopfleet.maps import compact, spines
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, distinct, gather
+from hopfleet.maps.arrays import NONE, Array, distinct, gather, strings
 from hopfleet.maps.branching.inheritance import Inheritance
 from hopfleet.maps.branching.learning import with_branches
 from hopfleet.maps.checksums import write_checksums
@@ -30,7 +30,8 @@ from hopfleet.maps.selection import Selection, select
 from hopfleet.maps.spelling import prefix_column
 
 # Arrow and numpy release the GIL. A thread holds about 200 MB while it writes a part of the hops.
-MAX_THREADS = 12
+MAX_THREADS = 16
+STEPS_ASIDE = 4  # that run beside the main thread's, and may wait for the pool
 
 
 def build(
@@ -50,15 +51,20 @@ def build(
     """
     out_dir = out_dir.absolute()  # Arrow takes `a:b` for a URI
     out_dir.mkdir(parents=True, exist_ok=True)
-    found = compact.collect(batches)
-    with ThreadPoolExecutor(min(MAX_THREADS, pa.cpu_count())) as pool:
-        book = AddressBook(found, job, pool)
+    threads = min(MAX_THREADS, pa.cpu_count())
+    with ThreadPoolExecutor(threads) as pool, ThreadPoolExecutor(STEPS_ASIDE) as aside:
+        labelling = aside.submit(_labels, job)
+        found = compact.collect(batches)
+        numbering = aside.submit(AddressBook, dict(found), job, pool)
         selection = select(found.pop("hops"), job, pool)
-        index, labels, tally = _index(job, found, selection, book, out_dir, pool, previous)
+        book, labels = numbering.result(), labelling.result()
+        index, identity, tally = _index(job, found, selection, book, labels, out_dir, pool, aside)
         del selection
+        writing = aside.submit(_write_tables, out_dir, index, book, labels, job, cancelled)
+        inheritance = Inheritance(Map(previous), job, index, found, book) if previous else None
+        index = with_branches(index, identity, pool, inheritance)
         fleet = ix.Fleet(job.vantages, job.inventory, job.settings, job.watched, job.origins)
-        stored = pool.submit(ix.write_index, out_dir, index, fleet)
-        writing = pool.submit(_write_tables, out_dir, index, book, labels, job, cancelled)
+        stored = aside.submit(ix.write_index, out_dir, index, fleet, pool)
         write_limits(out_dir, found["limits"])
         missing = find_missing(index, job.vantages, tally.probes, tally.answers, cancelled)
         quality = estimate(
@@ -88,28 +94,35 @@ def build(
     return manifest
 
 
+def _labels(job: Job) -> Labels:
+    return Labels(
+        vantages=pa.array([vantage.name for vantage in job.vantages], pa.string()),
+        prefixes=prefix_column(strings(np.column_stack([job.targets.network, job.targets.length]))),
+    )
+
+
 def _index(
     job: Job,
     found: Findings,
     selection: Selection,
     book: AddressBook,
+    labels: Labels,
     out_dir: Path,
     pool: Executor,
-    previous: Path | None,
-) -> tuple[ix.Index, Labels, Tally]:
+    aside: Executor,
+) -> tuple[ix.Index, Array, Tally]:
+    """The index without its branches, and each address's identity in the budget."""
+    written = write_hops(out_dir, selection, book, labels, found["outdated"], pool)
+    siblings = aside.submit(compact.siblings, found["siblings"], book)
+    identity = aside.submit(compact.identities, found["identities"], book)
     aliases = compact.aliases(found["aliases"], book)
     router, inventory = compact.routers(job.inventory, aliases, book)
-    siblings = pool.submit(compact.siblings, found["siblings"], book)
     prefixes = compact.prefixes(job, found, book)
-    labels = Labels(
-        vantages=pa.array([vantage.name for vantage in job.vantages], pa.string()),
-        prefixes=prefix_column(prefixes.key),
-    )
-    written = write_hops(out_dir, selection, book, labels, found["outdated"], pool)
+    stand_ins = spines.stand_ins(found["stand_ins"], book)
     tally = add_up(selection, written, book)
     vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
     links = judge(tally.sightings, tally.habits, found, book, router)
-    stand_ins = spines.stand_ins(found["stand_ins"], book)
+    merges = pool.submit(find_merges, links, tally.replies)
     silences = spines.Silences(links, stand_ins)
     begun = pool.submit(spines.beginnings, found, silences, book)
     onward = pool.submit(spines.onward, found["onward"], silences, book)
@@ -133,13 +146,11 @@ def _index(
         passages=passages,
         siblings=siblings.result(),
         faces=ix.Faces(),
-        merges=find_merges(links, tally.replies),
+        merges=merges.result(),
         aliases=aliases,
         stand_ins=stand_ins,
     )
-    inheritance = Inheritance(Map(previous), job, index, found, book) if previous else None
-    index = with_branches(index, compact.identities(found["identities"], book), pool, inheritance)
-    return index, labels, tally
+    return index, identity.result(), tally
 
 
 def _write_tables(

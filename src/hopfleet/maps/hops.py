@@ -74,13 +74,13 @@ def write_hops(
     outdated: pa.Table,
     pool: Executor,
 ) -> list[Future[_Part]]:
-    folder, hops = map_dir / HOPS, selection.hops
+    folder = map_dir / HOPS
     folder.mkdir(exist_ok=True)
     since = np.full(len(labels.prefixes) + 1, NONE, np.int64)  # the last is for NO_PREFIX
     np.maximum.at(since, to_numpy(outdated["prefix"]), to_numpy(outdated["id"]))
     return [
-        pool.submit(_write_part, folder / f"part-{n:05}.parquet", hops, rows, book, labels, since)
-        for n, rows in enumerate(selection.parts)
+        pool.submit(_write_part, folder / f"part-{n:05}.parquet", part, book, labels, since)
+        for n, part in enumerate(selection.parts)
     ]
 
 
@@ -186,13 +186,12 @@ def answers_of(hops: pa.Table, responder: Array, flows: Array) -> Answers:
 
 def _write_part(
     path: Path,
-    hops: pa.Table,
-    rows: list[Array],
+    part: pa.Table,
     book: AddressBook,
     labels: Labels,
     since: Array,
 ) -> _Part:
-    table, keys = hops.take(np.concatenate(rows)), ("prefix", "vantage", "hop_limit", "outcome")
+    table, keys = part.combine_chunks(), ("prefix", "vantage", "hop_limit", "outcome")
     key = ix.reply_key(*(to_numpy(table[name]) for name in keys))
     # A reply from before a route change still vouches for a last hop, but places no router.
     is_old = to_numpy(table["id"]) <= since.take(to_numpy(table["prefix"]), mode="clip")

@@ -3,6 +3,7 @@
 Addresses are named by their row in `Addresses`, prefixes and vantages by their position in the job.
 """
 
+from concurrent.futures import Executor
 from dataclasses import MISSING, dataclass, field, fields
 from pathlib import Path
 from typing import Any, get_type_hints
@@ -358,15 +359,18 @@ class Index:
 _OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is not MISSING)
 
 
-def write_index(map_dir: Path, index: Index, fleet: Fleet) -> None:
+def write_index(map_dir: Path, index: Index, fleet: Fleet, pool: Executor) -> None:
     folder = map_dir / INDEX
     folder.mkdir(exist_ok=True)
     (folder / FLEET).write_bytes(msgspec.msgpack.encode(replace(fleet, tables=_OPTIONAL)))
-    for part in fields(index):
-        columns = vars(getattr(index, part.name))
+
+    def write(table: str) -> None:
+        columns = vars(getattr(index, table))
         batch = pa.record_batch({name: to_arrow(values) for name, values in columns.items()})
-        with pa.ipc.new_file(str(folder / f"{part.name}.arrow"), batch.schema) as writer:
+        with pa.ipc.new_file(str(folder / f"{table}.arrow"), batch.schema) as writer:
             writer.write_batch(batch)
+
+    list(pool.map(write, vars(index)))
 
 
 def read_index(files: MapFiles, lazy: bool) -> tuple[Index, Fleet]:
