@@ -27,6 +27,7 @@ def test_an_operators_day(site):
 
     fleet.round("pause")
     paused = fleet.until(lambda status: status.round.phase == "paused")
+    assert any(name.startswith("booked_in_") for name in paused.round.counters)
     fleet.until(lambda status: status.time > paused.time + 5)  # the stated delay, and a reply's
     sent = site.emulator.counters().probes
     fleet.until(lambda status: status.time > paused.time + 7)

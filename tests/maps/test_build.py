@@ -52,7 +52,9 @@ def test_a_round_without_findings_makes_a_readable_map(tmp_path, prefixes):
     assert [path_of(map_, 0, p) for p in range(prefixes)] == ["?"] * prefixes
 
 
-def test_each_saved_hop_result_is_published_once(tmp_path):
+@pytest.mark.parametrize("rows_per_slice", [1, 2, 1_000])
+def test_each_saved_hop_result_is_published_once(tmp_path, monkeypatch, rows_per_slice):
+    monkeypatch.setattr(selection, "ROWS_PER_SLICE", rows_per_slice)
     sketch = Sketch()
     sketch.hop(0, NO_PREFIX, 1, 1, id=100, target="2001:db8:1::1")
     sketch.hop(0, 0, 1, 1, id=100)

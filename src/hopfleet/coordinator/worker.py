@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+from collections import Counter
 from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack, closing
 from pathlib import Path
@@ -43,6 +44,7 @@ REPORT_TIMEOUT_S = 30.0  # late advice is safe, and asking again would only add 
 TURNS_PER_TICK = 8  # of the loop, which reads only 32 KiB from a connection in each
 MAX_TRACES = 64  # live ones at once
 COLLECT_S = 1.0
+BOOKING_LIMITS_MS = (10, 25, 50, 100, 200, 500, 1_000)  # Bookings are counted by their wait
 
 log = logging.getLogger(__name__)
 
@@ -171,6 +173,7 @@ class _ShardWorker(_Worker):
         saved = self._log.saved if self._log else ()
         self.planner = Shard(self.job, duty.round, index, epoch, monotonic(), saved, previous)
         self._traces = 0
+        self._waits: Counter[str] = Counter()
         self._ticked = asyncio.Event()
         self._trunks = Trunks(self.server, self._receive, self._is_in_office)
         self.server.handle(calls.DONE, self._done)
@@ -192,7 +195,9 @@ class _ShardWorker(_Worker):
     def _status(self, round: int, _: Peer) -> calls.WorkerStatus:
         self.check_round(round)
         names = [vantage.name for vantage in self.job.vantages]
-        return calls.WorkerStatus(self.planner.status(monotonic()), names, self.job.settings.share)
+        status = self.planner.status(monotonic())
+        status.counters |= self._waits
+        return calls.WorkerStatus(status, names, self.job.settings.share)
 
     async def _identities(self, round: int, _: Peer) -> list[RouterLoad]:
         if self.place > 1:
@@ -266,7 +271,7 @@ class _ShardWorker(_Worker):
         while True:
             await self._ticked.wait()
             self._ticked.clear()
-            if booking := self.planner.booking(monotonic(), self.mandate.authority_until):
+            if booking := self.planner.booking(began := monotonic(), self.mandate.authority_until):
                 try:
                     slots = await keeper.call(
                         calls.BOOK, calls.RoundBooking(self.duty.round, booking)
@@ -274,8 +279,13 @@ class _ShardWorker(_Worker):
                 except RpcError as error:
                     log.debug("no slots: %s", error)
                 else:
+                    self._note_wait(1000 * (monotonic() - began))
                     self.planner.lease(slots, monotonic(), self.mandate.authority_until)
                     self._dispatch()
+
+    def _note_wait(self, took_ms: float) -> None:
+        limit = next((f"{ms}ms" for ms in BOOKING_LIMITS_MS if took_ms <= ms), "longer")
+        self._waits[f"booked_in_{limit}"] += 1
 
     async def _consult(self, keeper: Client) -> NoReturn:
         while True:
