@@ -1,14 +1,26 @@
 """One tree serves all last hops of a routing class, up to the doors of their own network."""
 
 from contextlib import suppress
+from typing import NamedTuple
 
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Interface, Link, Node
 from hopfleet.planner.probing import Unsent
 from hopfleet.planner.stepping import step_from
-from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Place, Tree
 from hopfleet.planner.walk import Walk
+
+
+class _Wave(NamedTuple):
+    """Flows toward a tail's last hop that go at once, as each may wait out silences."""
+
+    aimed: int  # at the door
+    listed: int = 0  # of those, to the target's own address, which a filter may pass alone
+    whole: int = 0  # from the vantage, in case they do not come by the door at all
+
+
+_WAVES = _Wave(1), _Wave(3, listed=1), _Wave(8, whole=1)
 
 
 class Border:
@@ -74,13 +86,21 @@ async def graft(tracer: Tracer, tail: Tree, border: Border) -> None:
             return
         tail.doors = doors
         first, *rest = sorted(doors, key=lambda door: -len(doors[door]))
-        await _enter(tracer, tail, border, first, doors[first])
-        rest = [door for door in rest if door.node not in tail.next]
-        await tracer.tasks.gather(_enter(tracer, tail, border, k, doors[k]) for k in rest)
+        # One flow goes ahead, since the others stop where they join it.
+        await _enter(tracer, tail, border, first, doors[first], _WAVES[:1])
+        await tracer.tasks.gather(
+            _enter(tracer, tail, border, door, doors[door], _WAVES[door is first :])
+            for door in (first, *rest)
+        )
 
 
 async def _enter(
-    tracer: Tracer, tail: Tree, border: Border, door: Interface, places: list[Place]
+    tracer: Tracer,
+    tail: Tree,
+    border: Border,
+    door: Interface,
+    places: list[Place],
+    waves: tuple[_Wave, ...],
 ) -> None:
     base, vantages = tail.base, tracer.graph.vantages
     assert base
@@ -88,7 +108,7 @@ async def _enter(
     async def attempt(place: Place, *, roam: bool = True, is_aimed: bool = True) -> None:
         vantage, hop = place
         with suppress(Unsent):
-            flow = tracer.flow(tail, vantage, roam=roam)
+            flow = tracer.flow(tail, vantage, roam=roam, stage=Stage.GRAFT)
             if is_aimed:
                 links = await step_from(tracer, tail, flow, door.node, hop, "graft")
             else:
@@ -96,9 +116,7 @@ async def _enter(
             for link in links:
                 border.observe(link)
 
-    # The last wave has no aimed flow, since they do not come this way at all.
-    waves = () if door in tail.missed_doors else constants.AIMED_WAVES
-    for wave, flows in enumerate([*waves, 0]):
+    for wave in waves:
         tail.refresh()
         if door.node in tail.next:
             return
@@ -106,9 +124,13 @@ async def _enter(
             places = [each for each in places if not _meets(base, tail, vantages[each[0]].node)]
             if not places:
                 return
-        drawn = [tracer.random.choice(places) for _ in range(flows or 1)]
-        await tracer.tasks.gather(attempt(k, roam=wave != 1, is_aimed=flows > 0) for k in drawn)
-    tail.missed_doors.add(door)
+        aimed = 0 if door in tail.missed_doors else wave.aimed
+        await tracer.tasks.gather(
+            attempt(tracer.random.choice(places), roam=n >= wave.listed, is_aimed=n < aimed)
+            for n in range(aimed + wave.whole)
+        )
+        if wave.whole:
+            tail.missed_doors.add(door)
 
 
 def _meets(base: Tree, tail: Tree, node: Node) -> bool:

@@ -16,7 +16,7 @@ from hopfleet.planner.route import Route
 from hopfleet.planner.sorting import Divider, Test, find_witness
 from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.spines import Spines
-from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Destination, Tree
 from hopfleet.planner.warm.renewal import OldClass, Renewal
 
@@ -43,6 +43,7 @@ class Origin:
         self._crew, self._tracer, self._destination = crew, crew.tracer, destination
         self._ends: dict[int, End] = {}
         self._unplaced: list[int] = []
+        self._classes = 0  # with those that are being spanned
         self._has_ends: Future[None] = Future()
         destination.lossy_after = crew.census.lossy_after
         self._rerouted: Task[bool] | None = None
@@ -57,9 +58,7 @@ class Origin:
         if self._ends and not self.routes:
             first = await self._span(min(self._ends, key=self._unfitness))
             first.members = [prefix for prefix in self.prefixes if prefix not in self._crew.placed]
-            for route in self.routes:
-                while len(self.routes) < constants.MOST_ROUTES and await self._split(route):
-                    pass
+            await self._split_all()
 
     async def place(self) -> None:
         """Put each prefix in a tree for its class and last hop, as the census finds it."""
@@ -74,7 +73,8 @@ class Origin:
             await route.own.written
 
     async def _count(self) -> None:
-        await self._crew.census.run(self.prefixes, self._destination.rank, self._on_end)
+        rank = self._tracer.rank(self._destination, Stage.SPAN)
+        await self._crew.census.run(self.prefixes, rank, self._on_end)
         self._tracer.tasks.resolve(self._has_ends, None)
 
     def _on_end(self, prefix: int, end: End) -> None:
@@ -134,9 +134,7 @@ class Origin:
         first.members += [prefix for prefix in unsure if prefix not in self._crew.placed]
         for other in others if unsure else ():
             await self._divide(first, other, sorted({*unsure}.intersection(first.members)))
-        for route in self.routes:
-            while len(self.routes) < constants.MOST_ROUTES and await self._split(route):
-                pass
+        await self._split_all()
 
     async def _span(self, prefix: int, old: OldClass | None = None) -> Route:
         crew, destination, tree = self._crew, self._destination, self._tree(prefix)
@@ -164,8 +162,16 @@ class Origin:
             await crew.spanning.span(tree, list({*vantages, *crew.census.trusted()}))
         return rerouted
 
-    async def _split(self, route: Route) -> bool:
+    async def _split_all(self) -> None:
+        group, self._classes = Group(self._tracer.tasks), len(self.routes)
+        for route in self.routes:
+            group.start(self._split(route, group))
+        await group.finish()
+
+    async def _split(self, route: Route, group: Group) -> None:
         """Look for members that are routed in another way, and make those a class of their own."""
+        if self._classes >= constants.MOST_ROUTES:
+            return
         tracer, leaders = self._tracer, {each.tree.prefix for each in self.routes}
         known = [p for p in route.members if p in self._ends and not self._loops(p)]
         known = [prefix for prefix in known if prefix not in leaders]
@@ -178,13 +184,16 @@ class Origin:
         tests = list(islice(pairs, min(2 * constants.TRIES * len(known), most)))
         found = await tracer.tasks.gather(find_witness(tracer, route.tree, *t) for t in tests)
         strangers = {test[0]: each for test, each in zip(tests, found, strict=True) if each}
-        if not strangers:
-            return False
+        if not strangers or self._classes >= constants.MOST_ROUTES:
+            return
+        self._classes += 1
         new = await self._span(min(strangers, key=self._unfitness))
         await self._divide(route, new, route.members, strangers[new.tree.prefix])
         # Another look is for a third class, and not for what this division could not tell.
         is_mixed = len(route.members) > most or not strangers.keys() <= set(new.members)
-        return len(new.members) > 1 and is_mixed
+        if len(new.members) > 1:
+            for each in [new, route][: 1 + is_mixed]:
+                group.start(self._split(each, group))
 
     async def _divide(
         self, route: Route, new: Route, prefixes: list[int], witness: Test | None = None

@@ -1,11 +1,13 @@
 """What one flow's results say so far: who is at each hop, and whether its path has ended."""
 
+from contextlib import suppress
+
 from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.probes import Outcome
 from hopfleet.planner import constants
 from hopfleet.planner.census.trace import is_from_host
 from hopfleet.planner.graph import THE_TARGET, Interface
-from hopfleet.planner.probing import Flow
+from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.proving import router_of
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree, network_of
@@ -69,7 +71,7 @@ class Reading:
         has_gap &= hop > 0  # the tracer has insisted on the first hop
         is_lossy = at.address in tree.destination.lossy_after
         tries = constants.MOST_TRIES if is_lossy else 2 * constants.FEW_TRIES * has_gap
-        if goal and not await self._insist(hop + 1, goal, tries):
+        if goal and not await self._stays_silent(at, hop + 1, goal, tries):
             return False
         is_plausible = self._is_plausible(at, hop, is_last_hop)
         after = flow.results.get(hop + 1) if hop and self.beyond == hop + 1 else None
@@ -90,8 +92,9 @@ class Reading:
         tree, goal = self._tree, self._tree.goal
         if goal and at.node in goal.node.before:
             # Both may come before a silent last hop, which takes a few flows to believe.
-            tree.early_ends[at] += goal.node in tree.next
-            if tree.early_ends[at] < constants.TRIES:
+            # More while none has got through, since all later walks will stop here too.
+            tree.early_ends[at] += 1
+            if tree.early_ends[at] < constants.TRIES ** (1 + (goal.node not in tree.next)):
                 return False
         # A path that ends this near is more likely filtered, unless the vantage is in that network.
         is_home = goal is not None and network_of(goal) == network_of(at)
@@ -134,12 +137,26 @@ class Reading:
             )
         )
 
+    async def _stays_silent(self, at: Interface, hop: int, goal: Interface, tries: int) -> bool:
+        """Of the hop after `at`, where a last hop with a tight limit may be. One flow finds out
+        for all that end there, and they try for themselves only if it draws a reply."""
+        tracer = self._tracer
+        if not tries or hop >= self.beyond:
+            return True
+        if (running := tracer.silences.get((at, goal))) and await running:
+            return True
+        tracer.silences[at, goal] = own = tracer.tasks.spawn(self._insist(hop, goal, tries))
+        return await own
+
     async def _insist(self, hop: int, goal: Interface, tries: int) -> bool:
-        """Whether a hop stays silent, where a last hop with a tight limit may be."""
         tracer, flow = self._tracer, self._flow
-        for _ in range(tries if hop < self.beyond else 0):
-            await tracer.prober.sleep(constants.REFILL_S * (0.5 + tracer.random.random()))
-            await tracer.ask(flow, hop, [(goal.address, 0.5), (None, 0.5)], self._step)
-            if flow.results[hop].responder:
-                return False
-        return True
+        with suppress(Unsent):
+            pause = tracer.prober.sleep(constants.REFILL_S / 2)
+            for _ in range(tries):
+                await pause
+                pause = tracer.prober.sleep(constants.REFILL_S * (0.5 + tracer.random.random()))
+                await tracer.ask(flow, hop, [(goal.address, 0.5), (None, 0.5)], self._step)
+                if flow.results[hop].responder:
+                    return False
+            return True
+        return False

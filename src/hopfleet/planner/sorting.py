@@ -6,7 +6,7 @@ from typing import NamedTuple
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Interface, Node
 from hopfleet.planner.probing import Footprint
-from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Place, Tree, network_of
 
 
@@ -31,7 +31,7 @@ async def _ask(
     tracer: Tracer, tree: Tree, prefix: int, place: Place, footprint: Footprint, step: str
 ) -> Interface:
     """A path that has ended before the hop, or is silent there, meets the graph's end."""
-    flow = tracer.flows.draw(place[0], prefix, tree.destination.rank)
+    flow = tracer.flows.draw(place[0], prefix, tracer.rank(tree.destination, Stage.SPAN))
     result = await tracer.prober.probe(flow, place[1], footprint, (step, tree.prefix))
     return tracer.hear(flow, result) or tracer.graph.end
 

@@ -5,7 +5,8 @@ from contextlib import suppress
 from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow, Unsent
-from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.proving import router_of
+from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Tree
 from hopfleet.planner.walk import Walk
 
@@ -15,6 +16,7 @@ class Spanning:
 
     def __init__(self, tracer: Tracer) -> None:
         self._tracer = tracer
+        self.blind: set[tuple[int, int]] = set()  # trees, and vantages that meet no router at all
         self._walks = Turnstile(
             tracer.tasks, max(len(tracer.graph.vantages), constants.FIRST_WALKS)
         )
@@ -30,27 +32,56 @@ class Spanning:
         # Those without an agent go last, so that nobody waits for them.
         waiting.sort(key=set(tracer.prober.alive).__contains__)
 
+        failed: list[int] = []
+
         def start(count: int) -> None:
             for _ in range(min(count, len(waiting))):
                 group.start(reach(waiting.pop()))
 
         async def reach(vantage: int) -> None:
             await walks.enter(tree.destination.rank)
-            await self._reach(tree, vantage, begun.get(vantage) if begun else None)
+            with suppress(Unsent):
+                if not await self._reach(tree, vantage, begun.get(vantage) if begun else None):
+                    failed.append(vantage)
             walks.width = min(walks.width + 1, constants.MOST_WALKS)
             walks.leave()
             start(constants.WALK_GROWTH)
 
+        async def insist(vantage: int) -> None:
+            with suppress(Unsent):
+                await self._walk(tree, tracer.flow(tree, vantage, stage=Stage.SPAN), insist=True)
+
         start(1 + len(tree.doors))
         await group.finish()
+        # By now the others have shown where paths may end.
+        await tracer.tasks.gather(map(insist, failed))
 
-    async def _reach(self, tree: Tree, vantage: int, begun: Flow | None) -> None:
-        tracer, start = self._tracer, self._tracer.graph.vantages[vantage]
-        with suppress(Unsent):
-            for attempt in range(constants.TRIES + 1):
-                flow, begun = begun or tracer.flow(tree, vantage, roam=attempt > 0), None
-                walk = Walk(tracer, tree, flow, "span")
-                if await walk.run(start, 0, insist=attempt == constants.TRIES) is not None:
-                    tree.doors[start] = [(vantage, 0)]
-                    tree.revisions += 1
-                    return
+    async def _reach(self, tree: Tree, vantage: int, begun: Flow | None) -> bool:
+        """False if it is worth one more try. Raises Unsent."""
+        tracer = self._tracer
+        first = begun or tracer.flow(tree, vantage, roam=False, stage=Stage.SPAN)
+        if await self._walk(tree, first):
+            return True
+        others = [tracer.flow(tree, vantage, stage=Stage.SPAN) for _ in range(constants.TRIES - 1)]
+
+        async def retry(flow: Flow) -> bool | None:
+            with suppress(Unsent):
+                return await self._walk(tree, flow)
+            return None
+
+        if any(verdicts := await tracer.tasks.gather(map(retry, others))):
+            return True
+        if None in verdicts:
+            raise Unsent
+        if any(router_of(each) for flow in (first, *others) for each in flow.results.values()):
+            return False
+        self.blind.add((tree.prefix, vantage))
+        return True
+
+    async def _walk(self, tree: Tree, flow: Flow, *, insist: bool = False) -> bool:
+        start = self._tracer.graph.vantages[flow.vantage]
+        if await Walk(self._tracer, tree, flow, "span").run(start, 0, insist=insist) is None:
+            return False
+        tree.doors[start] = [(flow.vantage, 0)]
+        tree.revisions += 1
+        return True

@@ -20,7 +20,7 @@ from hopfleet.planner.probing import Prober, Progress, Row
 from hopfleet.planner.sample import Sample
 from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.spines import Spines
-from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Destination
 from hopfleet.planner.warm.recall import Recall
 from hopfleet.planner.warm.renewal import Renewal
@@ -60,7 +60,7 @@ class Survey:
         self._sample = Sample(prober, job, tracer.flows, random, prefixes, saved)
         self._targets = len(prefixes)
         self._sorted = self._done = 0  # blocks
-        self._at_once = max(constants.PAIRS_AT_ONCE // len(job.vantages), 1)  # blocks
+        self._at_once = tracer.at_once
         self._sorting = Turnstile(tracer.tasks, self._at_once)
 
     async def run(self) -> None:
@@ -87,7 +87,7 @@ class Survey:
         # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.
         relative = len(prefixes) * len(self._blocks) / self._targets
         doubt = constants.DOUBT / max(relative, 1 / constants.TRIES)
-        origin = Origin(self._crew, prefixes, Destination(rank, doubt))
+        origin = Origin(self._crew, prefixes, Destination(rank + Stage.SPAN * self._at_once, doubt))
         await origin.sort()
         self._sorting.leave()
         self._sorted += 1

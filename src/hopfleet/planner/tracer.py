@@ -1,6 +1,7 @@
 """What all of a shard's traces share: the graph, the price on heat, and the work already done."""
 
 from collections.abc import Iterable
+from enum import IntEnum
 from random import Random
 
 from msgspec.structs import replace
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.forecast import Forecast
@@ -15,7 +17,15 @@ from hopfleet.planner.graph import Graph, Interface, Link, Node
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
 from hopfleet.planner.proving import Proving, router_of
 from hopfleet.planner.stretches import Stretches
-from hopfleet.planner.tree import Evidence, Place, Tree
+from hopfleet.planner.tree import Destination, Evidence, Place, Tree
+
+
+class Stage(IntEnum):
+    """How many steps of its block still follow a probe's. The longest chain goes first."""
+
+    SEARCH = 0
+    GRAFT = 1
+    SPAN = 2  # and sorting
 
 
 class Tracer:
@@ -33,11 +43,20 @@ class Tracer:
         self._stands_in: dict[Address | None, bool] = {}
         self.far_sighted: set[int] = set()  # vantages that have seen past their own routers
         self.gateways: dict[int, Result | None] = {}  # None for one that is silent
+        # Whether flows that end at the first stay silent where the second, a last hop, could be.
+        self.silences: dict[tuple[Interface, Interface], Task[bool]] = {}
+        self.at_once = max(constants.PAIRS_AT_ONCE // len(job.vantages), 1)  # blocks being spanned
         self._dear: set[Node] = set()
         self._priced_at = prober.now
 
-    def flow(self, tree: Tree, vantage: int, *, roam: bool = True) -> Flow:
-        return self.flows.draw(vantage, tree.prefix, tree.destination.rank, roam=roam)
+    def rank(self, destination: Destination, stage: Stage) -> int:
+        """A search yields to the spanning of only so many later blocks, or trees would pile up."""
+        return max(destination.rank - stage * self.at_once, 0)
+
+    def flow(
+        self, tree: Tree, vantage: int, *, roam: bool = True, stage: Stage = Stage.SEARCH
+    ) -> Flow:
+        return self.flows.draw(vantage, tree.prefix, self.rank(tree.destination, stage), roam=roam)
 
     async def ask(self, flow: Flow, hop: int, footprint: Footprint, step: str) -> Interface | None:
         """The router that answers at a hop, if its address names it. Waits out an outage.

@@ -120,12 +120,13 @@ class Walk:
     async def _ask(self, advice: Advice, hop: int, free: int, last: int) -> None:
         tracer, flow = self._tracer, self._flow
         further = []
-        if not last and advice.hop == free > hop + 1:  # silences are waited out together
+        # Silences are waited out together.
+        if not last and (advice.hop == free > hop + 1 or free > hop + constants.SHORT_LOOK + 1):
             look = constants.SHORT_LOOK if free <= hop + constants.SHORT_LOOK else constants.LOOK
             further = [
                 tracer.prober.probe(flow, later, [(None, 0.8)], (self._step, flow.prefix))
-                for later in range(free + 1, min(hop + look + 1, self._reading.beyond))
-                if later not in flow.results
+                for later in range(free, min(hop + look + 1, self._reading.beyond))
+                if later not in flow.results and later != advice.hop
             ]
         await tracer.ask(flow, advice.hop, advice.footprint, self._step)
         for result in further:

@@ -17,7 +17,7 @@ from hopfleet.planner.graph import Interface, Link, Node
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.stepping import step_from
-from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Evidence, Place, Tree, network_of
 from hopfleet.planner.warm.recall import Recall, Stop
 from hopfleet.planner.warm.replay import Replay
@@ -175,9 +175,10 @@ class Renewal:
         """Ask each vantage at its hop. Returns the flows that did not meet the last map's path."""
         tracer, recall, failed = self._tracer, self._recall, {}
         listed = recall.listed(hops, like) if hops else {}
+        stage = Stage.GRAFT if tree.base else Stage.SPAN
 
         async def check(vantage: int) -> None:
-            hop, flow = hops[vantage], tracer.flow(tree, vantage, roam=False)
+            hop, flow = hops[vantage], tracer.flow(tree, vantage, roam=False, stage=stage)
             flow.number = zlib.crc32(flow.target, vantage) & MAX_FLOW  # so that maps compare
             own = next(stop.address for stop in spines[vantage] if stop.hop == hop)
             likely = {recall.node(address): address for address in (*listed[vantage], own)}
