@@ -11,6 +11,7 @@ from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.probes import Result
 from hopfleet.core.tasks import Group, Task
 from hopfleet.planner import constants
+from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flow, Footprint, Prober, Row
 from hopfleet.topology import rules
 from hopfleet.topology.links import Links
@@ -69,6 +70,7 @@ class Proving:
         self.doubted: set[Pair] = set()  # seen by a flow that takes several paths, and not proven
         self.links: Links[Address] = Links()  # the proven pairs without a gap
         self.wavering: set[Address] = set()  # the ends of pairs that were ever doubted
+        self.loss = Loss()  # of the repeats that proved links
         self._prober = prober
         self._wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
         self._nearest: dict[Address, tuple[int, Address]] = {}  # the least gap before each, and who
@@ -221,6 +223,8 @@ class Proving:
             tainted |= rules.is_patchy(near.unanswered + far.unanswered)
             needed = rules.repeats_needed(tainted or self._is_suspect(pair))
             if rules.repeats(near.longest_run, far.longest_run) >= needed:
+                # Each counts once, or a tight router would make loss seem usual.
+                self.loss.count(rules.REPEATS, lost=bool(near.unanswered or far.unanswered))
                 return True
             # Most impostors fall at the first few repeats.
             end, times = self._next_turn(near, far, rules.REPEATS if turn < 2 else needed)

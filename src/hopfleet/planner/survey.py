@@ -41,7 +41,9 @@ class Survey:
         previous: Path | None,
     ) -> None:
         self._tracer = tracer = Tracer(prober, job, random, index)
-        self.census = Census(prober, job, tracer.flows, random, saved, previous, tracer.vantages)
+        self.census = Census(
+            prober, job, tracer.flows, random, saved, previous, tracer.vantages, tracer.proving.loss
+        )
         for a, b, is_terminal in zip(
             *(c.to_pylist() for c in saved["siblings"].columns), strict=True
         ):

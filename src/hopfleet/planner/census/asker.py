@@ -13,6 +13,7 @@ from hopfleet.core.tasks import Tasks, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.census.trace import Trace, is_from_host
 from hopfleet.planner.census.vantages import Vantages
+from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
 
 
@@ -29,11 +30,11 @@ class Context:
     flows: Flows
     random: Random
     vantages: Vantages
+    proofs_loss: Loss | None = None
     identities: dict[Address, Address] = field(default_factory=dict)
     lossy_after: set[Address] = field(default_factory=set)  # silence past these has misled
     usual_start: float = constants.FIRST_GUESS
-    repeats: int = 0  # of probes that had been answered, each at another router
-    lost: int = 0  # of those
+    own_loss: Loss = field(default_factory=Loss)  # of repeats, each at another router
     ended: set[int] = field(default_factory=set)  # prefixes
 
     def __post_init__(self) -> None:
@@ -44,8 +45,8 @@ class Context:
 
     @property
     def loss(self) -> float:
-        """The share of replies that are lost. It is taken to be high until more is known."""
-        return (self.lost + 0.1) / (self.repeats + 10)
+        """The share of replies that are lost. The census repeats too few probes to notice 1%."""
+        return max(self.own_loss.share, self.proofs_loss.share if self.proofs_loss else 0.0)
 
 
 class _Odds:

@@ -16,6 +16,7 @@ from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
 from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.vantages import Vantages
+from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flows, Prober
 
 
@@ -31,9 +32,10 @@ class Census:
         saved: Findings,
         previous: Path | None,
         vantages: Vantages | None = None,
+        proofs_loss: Loss | None = None,
     ) -> None:
         self.vantages = vantages or Vantages(prober, len(job.vantages), random)
-        self._context = Context(prober, job, flows, random, self.vantages)
+        self._context = Context(prober, job, flows, random, self.vantages, proofs_loss)
         self.lossy_after = self._context.lossy_after
         self._hint = _last_ends(Map(previous), job) if previous else lambda _: None
         self._blocks: dict[int, Block] = {}  # by first prefix

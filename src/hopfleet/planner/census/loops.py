@@ -3,9 +3,12 @@
 from collections.abc import Callable
 
 from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.core.findings import Purpose
+from hopfleet.core.probes import Outcome
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker
-from hopfleet.planner.census.trace import Trace
+from hopfleet.planner.census.trace import Trace, is_from_host
+from hopfleet.planner.probing import Flow
 
 
 class Loops:
@@ -25,21 +28,48 @@ class Loops:
             return
         # Placed by the hop modulo the period, so that all traces through one loop agree.
         members = tuple(routers.get(top - (top - phase) % period) for phase in range(period))
+        # A loop answers every probe. Branches of two lengths can look like a known one.
+        is_unbroken = not trace.arrival and max(trace.misses, default=0) < top - period
         if members in self._walked:
             turn, walked = self._walked[members]
             way_in = walked.routers.get(turn[0] - 1)
             if turn[0] == 1 or await self._router(trace, turn[0] - 1, way_in) == way_in:
-                trace.routers, trace.turn = walked.routers | routers, turn
-                trace.flow.results |= walked.flow.results
+                if is_unbroken or await self._goes_on(trace, top, turn):
+                    trace.routers, trace.turn = walked.routers | routers, turn
+                    trace.is_way_back = walked.is_way_back
+                    trace.flow.results |= walked.flow.results
                 return
         turn = await self._first_turn(trace, top, period)
-        # A longer route, branches of two lengths or a shared address repeat too, but not for long.
-        far = top + period * max(-((top - turn[0] - constants.LONG_LOOK) // period), 0)
-        if (
-            far > constants.LONGEST_PATH
-            or await self._router(trace, far, routers[top]) == routers[top]
-        ):
+        if await self._goes_on(trace, top, turn):
+            trace.is_way_back = await self._is_way_back(trace, turn)
             trace.turn, self._walked[members] = turn, (turn, trace)
+
+    async def _goes_on(self, trace: Trace, top: int, turn: range) -> bool:
+        """A longer route, branches of two lengths or a shared address repeat too, but not for
+        long."""
+        router, period = trace.routers[top], len(turn)
+        far = top + period * max(-((top - turn[0] - constants.LONG_LOOK) // period), 0)
+        return far > constants.LONGEST_PATH or await self._router(trace, far, router) == router
+
+    async def _is_way_back(self, trace: Trace, turn: range) -> bool | None:
+        """In `a b c b c`, whether `c` is on the router of `a`, by a probe toward `c` itself that
+        expires at `a`. A router takes delivery of such a probe to an address of its own."""
+        hop, context = turn[0] - 1, self._asker.context
+        a, c = trace.routers.get(hop), trace.routers.get(turn[-1])
+        if not (a and c and trace.names_router(a) and trace.names_router(c)):
+            return None
+        own = trace.flow
+        flow = Flow(own.vantage, own.method, c, own.number, purpose=Purpose.ALIAS, rank=own.rank)
+        for further in range(constants.FEW_TRIES):  # another flow may take a longer branch
+            result = await context.prober.probe(flow, hop + further, [(a, 0.9)], ("census", "loop"))
+            if not (result and result.responder):
+                break
+            if result.outcome is not Outcome.TIME_EXCEEDED:
+                is_there = is_from_host(result) and result.quoted_hop_limit == 1 and not further
+                return True if is_there else None
+            if result.responder == a:
+                return False
+        return None
 
     async def _first_turn(self, trace: Trace, top: int, period: int) -> range:
         routers, entry = trace.routers, top - period
@@ -70,13 +100,16 @@ def last_of_loop(
     """The hop of the last router that is new to the path.
 
     In `a b c b c`, `c` is mostly the way back into the router of `a`. It is a new router if `b`
-    answers from one address whichever way a packet comes. No one sign tells.
+    answers from one address whichever way a packet comes. Unless a probe has told, no one
+    sign does.
     """
     assert trace.turn
     turn, routers = trace.turn, trace.routers
     *earlier, last = (hop for hop in turn if hop in routers)
     if last != turn[-1] or turn[0] - 1 not in routers:
         return last
+    if trace.is_way_back is not None:
+        return [turn[0] - 1, *earlier][-1] if trace.is_way_back else last
     # Identities are generous, and the loop itself gives `a` and `c` a common successor.
     is_alike = _come_back_alike(trace, turn[0] - 1, last)
     if is_alike is False:

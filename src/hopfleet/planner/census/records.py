@@ -21,6 +21,7 @@ class Record:
     rested_at: float = -math.inf  # when the router that answered the last has a token again
     is_patchy: bool = False  # it answered a probe, and then not the same one
     has_host: bool = False  # a destination's own quote has put it right behind
+    has_refused: bool = False
     verdict: Task[bool] | None = None  # on whether other vantages see no further
 
     @property

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import PORT_UNREACHABLE, Outcome, Result
-from hopfleet.planner.constants import LONGEST_PATH
+from hopfleet.planner.constants import LONGEST_PATH, REFILL_S
 from hopfleet.planner.probing import Flow
 
 
@@ -35,6 +35,7 @@ class Trace:
         "asked_at",
         "awaited",
         "flow",
+        "is_way_back",
         "misses",
         "refusal",
         "routers",
@@ -50,6 +51,7 @@ class Trace:
         self.refusal: Result | None = None  # a router's Unreachable or Packet Too Big
         self.arrival: Result | None = None  # the nearest reply from the destination
         self.turn: range | None = None  # the hops of a loop's first turn
+        self.is_way_back: bool | None = None  # if known: that turn ends in the router before it
         self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
         self.asked_at = 0.0  # when a silence past the top was last put to the test again
 
@@ -86,6 +88,12 @@ class Trace:
         routers, top = self.routers, self.top
         again = [top - hop for hop in routers if hop < top - 1 and routers[hop] == routers[top]]
         return min(again, default=0)
+
+    def has_lost_refusal(self) -> bool:
+        """Whether a probe that went as far as a prompt refusal drew nothing."""
+        if (refusal := self.refusal) is None or refusal.rtt_ms > 1000 * REFILL_S:
+            return False
+        return max(self.misses, default=0) >= distance(refusal)
 
     def is_quoted(self) -> bool:
         """Whether the destination has said how much of the hop limit was left."""

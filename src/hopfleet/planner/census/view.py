@@ -35,6 +35,7 @@ class View:
         self._loops = Loops(asker)
         self._rested_at: dict[int, float] = {}  # by hop
         self._doubted_at = -math.inf
+        self._lossy_hops: set[int] = set()  # after which a router's refusals have been lost
 
     def record(self, trace: Trace, address: Address, hop: int) -> Record:
         key = address if trace.names_router(address) else hop
@@ -105,6 +106,10 @@ class View:
             self._is_fickle |= trace.has_two_lengths
             is_spared = as_before and self._context.random.random() > 1 / constants.RECHECK_GROWTH
             if not record.look_at and (is_spared or (trace.is_at_host() and not record.passes)):
+                await self._ask_host_again(trace, record)
+                if trace.top != top:
+                    await self._climb(trace)
+                    continue
                 record.trust()
             if not record.look_at:
                 await self._look_first(trace, record)
@@ -118,6 +123,12 @@ class View:
             as_before = False
             await self._climb(trace)
         self._learn(trace)
+
+    async def _ask_host_again(self, trace: Trace, record: Record) -> None:
+        """Its answer came before the router's, and the route may have grown longer in between."""
+        router = trace.flow.results.get(trace.top)
+        if trace.arrival and router and trace.arrival.id <= router.id and not record.ends:
+            await self.asker.ask_of(trace, [(trace.top + 1, [(None, 0.9)])], "host")
 
     def _record_at_top(self, trace: Trace) -> Record:
         return self.record(trace, trace.routers[trace.top], trace.top)
@@ -156,8 +167,7 @@ class View:
         for tries in range(constants.MOST_TRIES):
             await self.asker.ask_of(trace, [(top, [(address, 1.0)])], "repeat")
             if responder := trace.flow.results[top].responder:
-                context.repeats += 1
-                context.lost += tries > 0
+                context.own_loss.count(1, lost=tries > 0)
                 self._record_at_top(trace).is_patchy |= tries > 0
                 self._is_patchy |= tries > 1
                 self._is_fickle |= responder != address
@@ -190,6 +200,8 @@ class View:
     def _wanted(self, trace: Trace, least: int, look: int) -> list[int]:
         """The hops past the top whose silence is not yet convincing."""
         top, record = trace.top, self._record_at_top(trace)
+        if top in self._lossy_hops and not (record.has_host or record.has_refused or trace.arrival):
+            least = 2 * constants.FEW_TRIES  # other work may keep that router's bucket drained
         if self._is_on_rare_branch(record):
             tries = max(least, record.tries(constants.PATCHY_MISSES))
         else:
@@ -227,6 +239,8 @@ class View:
             return [hop for hop in (turn[0] - 1, *turn) if hop and hop not in trace.routers]
         top, onward = trace.top, self._record_at_top(trace).onward
         look = min(constants.SHORT_LOOK, max(self._lengths, default=0) - top)
+        if self._doubted_at > -math.inf and self._record_at_top(trace).ends <= constants.FEW_TRIES:
+            look = constants.SHORT_LOOK  # one lost reply may have hidden the only longer path
         further = {1, look, *(further for further, _ in onward)}
         if look > 0 and not trace.asked_at:
             further.add(constants.SHORT_LOOK + 1)
@@ -286,6 +300,9 @@ class View:
         record = self.record(trace, end.last_hop, end.hop)
         record.ends += 1
         record.has_host |= trace.is_at_host() and trace.is_quoted()
+        record.has_refused |= trace.refusal is not None
+        if trace.has_lost_refusal():
+            self._lossy_hops.add(end.hop - 1)
         if trace.refusal and not record.look_at:
             record.trust()
         hops = trace.routers | {end.hop: end.last_hop}
