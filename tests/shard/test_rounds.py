@@ -52,8 +52,6 @@ def test_an_unlisted_hub_of_forty_interfaces_keeps_one_budget(tmp_path, sites, w
     result = check(play(hub(sites, width, 600 // sites, **traits), tmp_path, shards=2))
     rows = [row for row in result.rows("interfaces") if result.name(row["address"]) == "hub"]
     confirmed = max(Counter(row["router"] for row in rows).values())
-    if traits and width > 1 and 16 <= confirmed < 30:
-        pytest.xfail("the resolver may leave a router's bundles in two groups")
     assert confirmed >= 30 if traits else confirmed == 1
 
 

@@ -29,6 +29,7 @@ NEW_ROUTER_ODDS = 3.0
 LEAST_CHANCE = 0.05  # that is worth a probe
 SHORTLIST = 48  # checked for repeated ids
 MAX_CANDIDATES = 6
+FEWEST_WITH_RIVALS = 4  # addresses; those of a smaller router seldom come to light at once
 
 
 class Reading(NamedTuple):
@@ -71,6 +72,8 @@ class Counter:
     ids: set[int] = field(default_factory=set)
     addresses: int = 1
     same_as: "Counter | None" = None
+    tested: list["Counter"] = field(default_factory=list)  # against it, just now
+    rivals_at: int = FEWEST_WITH_RIVALS  # addresses, at which other roots are looked at again
 
     @property
     def root(self) -> "Counter":
@@ -170,6 +173,7 @@ class Counters:
         gone.same_as = kept
         kept.readings += gone.readings
         kept.addresses += gone.addresses
+        kept.tested += gone.tested
         if len(kept.ids) < MAX_IDS:
             kept.ids |= gone.ids
         gone.ids.clear()
@@ -202,6 +206,18 @@ class Counters:
         new_router = NEW_ROUTER_ODDS * self.density(counter.last) / len(self._rows)
         best = best[odds[best] > LEAST_CHANCE * odds[best[0]] + new_router]
         return [self._rows[row] for row in rows[best]]
+
+    def rivals(self, counter: Counter) -> list[Counter]:
+        """The roots that stand nearest to this one's and may be it, each time that it has doubled.
+        Addresses that come to light together can found two roots for one router."""
+        root, size = counter.root, len(self._rows)
+        if root.addresses < root.rivals_at:
+            return []
+        root.rivals_at = 2 * root.addresses
+        gaps = np.abs((np.uint32(root.last.id) - self._ids[:size]).view(np.int32))
+        (rows,) = np.nonzero((gaps <= SLACK) & (self._motion[1, :size] > root.first.asked))
+        nearest = (self._rows[row] for row in rows[gaps[rows].argsort()[:SHORTLIST]])
+        return [other for other in nearest if other.addresses > 1 and root.may_be(other)]
 
     def _fits(self, counter: Counter) -> tuple[NDArray[np.intp], NDArray[np.float64]]:
         """The rows that can have given a new counter's two ids, and how likely each is to."""

@@ -133,11 +133,20 @@ class Resolver:
             self._emit(address, signals, alias)
         self._done.add(address)
         self._follow_later(address)
+        if alias is not None:
+            await self._meet_rivals(address)
 
     async def _follow_hints(self, address: Address) -> None:
         for suspect in self._speedtrap.suspects(address, self._leads(address))[:MAX_SUSPECTS]:
             if await self._speedtrap.compare(address, suspect):
                 self._emit(address, Signals.COUNTER, suspect.address)
+        await self._meet_rivals(address)
+
+    async def _meet_rivals(self, address: Address) -> None:
+        while rivals := self._speedtrap.rivals(address):
+            for rival in rivals[:MAX_SUSPECTS]:
+                if await self._speedtrap.compare(address, rival, hinted=False):
+                    self._emit(address, Signals.COUNTER, rival.address)
 
     async def _source(self, address: Address) -> Address | None:
         source = await error_source(self._prober, address)

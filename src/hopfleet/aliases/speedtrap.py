@@ -6,7 +6,8 @@ confirm one.
 """
 
 import heapq
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 
 from hopfleet.aliases.counters import LOW_IDS, SLACK, Counter, Counters, Reading
 from hopfleet.aliases.probing import Prober, Retries, induce_id, read_id
@@ -26,6 +27,18 @@ MOST_TURN_DOUBT = 0.1
 PUSHES, MOST_PUSHES = 3, 6  # ids drawn at once in a turn
 SLOW_GAP = 32  # a counter that moves more between two readings cannot be pushed noticeably
 SPOT_CHECKS, LEAST_PASSED = 16, 0.75  # of a predecessor's counters
+
+
+@contextmanager
+def _testing(counter: Counter, others: list[Counter]) -> Iterator[None]:
+    pairs = [pair for other in others for pair in ((counter, other), (other, counter))]
+    for one, other in pairs:
+        one.root.tested.append(other)
+    try:
+        yield
+    finally:
+        for one, other in pairs:
+            one.root.tested.remove(other)
 
 
 class Speedtrap:
@@ -78,10 +91,11 @@ class Speedtrap:
         # The likeliest is nearly always right. The others are read together, to save time.
         for part in candidates[:1], candidates[1:]:
             wave = [other for other in part if counter.may_be(other)]
-            readings = await self._tasks.gather(self._read(other) for other in wave)
-            for other, reading in zip(wave, readings, strict=True):
-                if await self._confirm(counter, lead, other, reading, other in hinted):
-                    return other.address
+            with _testing(counter, wave):
+                readings = await self._tasks.gather(self._read(other) for other in wave)
+                for other, reading in zip(wave, readings, strict=True):
+                    if await self._confirm(counter, lead, other, reading, other in hinted):
+                        return other.address
         return None
 
     def suspects(self, address: Address, hints: Iterable[Address]) -> list[Counter]:
@@ -91,13 +105,20 @@ class Speedtrap:
         roots = dict.fromkeys(other.root for other in map(self._counters.get, hints) if other)
         return [other for other in roots if counter.may_be(other)]
 
-    async def compare(self, address: Address, suspect: Counter) -> bool:
+    def rivals(self, address: Address) -> list[Counter]:
+        return self._table.rivals(self._counters[address])
+
+    async def compare(self, address: Address, suspect: Counter, *, hinted: bool = True) -> bool:
         """Whether this proves that the suspect's address is an alias. The root is read, so that
         one address on the wrong router cannot pull that router into its own."""
         counter = self._counters[address].root
-        if not counter.may_be(suspect) or (lead := await self._read(counter)) is None:
+        # All of a hub's addresses are hinted to the same few, and Echoes have a budget too.
+        if not counter.may_be(suspect) or suspect.root in (each.root for each in counter.tested):
             return False
-        return await self._confirm(counter, lead, suspect, await self._read(suspect), hinted=True)
+        with _testing(counter, [suspect]):
+            if (lead := await self._read(counter)) is None:
+                return False
+            return await self._confirm(counter, lead, suspect, await self._read(suspect), hinted)
 
     async def _confirm(
         self, one: Counter, lead: Reading, other: Counter, reading: Reading | None, hinted: bool
