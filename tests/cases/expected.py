@@ -1,6 +1,5 @@
 """The claims that today's fleet does not yet meet, for a case's shape or for one seed of it."""
 
-_MAP = "nothing_false right_answer"
 _ALL = "nothing_false right_answer within_budget"
 
 FAILING = {
@@ -10,8 +9,6 @@ FAILING = {
     "one_vantage_sees_nothing_past_its_upstream": {"resets_hop_limit": "right_answer"},
     # Flows to other addresses of the prefix are refused, and a few branches go unseen.
     "only_the_listed_address_is_routed": {"rejected": "right_answer"},
-    # A last hop, or a branch, is left from the old route.
-    "routes_change_in_mid_round": {"longer": _MAP},
     # A limit that nobody listed is learned only by overdrawing it, in this case and all below.
     "tight_limits_are_remembered": {
         "for_all": "within_budget",
@@ -22,7 +19,6 @@ FAILING = {
     "unlisted_edges_are_tight": {"for_each_source": "within_budget", "for_all": "within_budget"},
     "unreachables_have_a_limit_of_their_own": {
         "mixed": "within_budget",
-        "mixed-9": _MAP,  # seven false last hops
         "whole_sites": "within_budget",
     },
 }

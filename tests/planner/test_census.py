@@ -94,6 +94,23 @@ def test_loops_through_odd_routers(odd, where):
     count_right(drawing.set(where, **ODD_ROUTERS[odd]))
 
 
+@pytest.mark.parametrize("source", [Source.LOOPBACK, Source.TO_DESTINATION])
+def test_a_last_hop_that_only_loops_is_not_taken_for_the_way_back(source):
+    drawing = Drawing().sites("core mid# agg# edge#", 4, targets=3, fates=[Fate.LOOP])
+    count_right(drawing.set("agg#", source=source))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_branches_of_two_lengths_are_not_taken_for_a_known_loop(seed):
+    fates = [Fate.LOOP, Fate.DARK, Fate.DARK, Fate.ANSWERS]
+    drawing = Drawing(seed=seed).sites("core fork# a# b# agg# edge#", 6, targets=60, fates=fates)
+    for site in range(6):
+        drawing.link(f"fork{site} b{site}").link(f"fork{site} agg{site}")
+    count = Count(drawing.set("fork#", hashed=Hashed.PACKET).network(), seed=seed)
+    looping = {prefix for prefix, end in count.ends.items() if end.ending is Ending.LOOP}
+    assert all(count.network.prefixes["fate"][prefix] == Fate.LOOP for prefix in looping)
+
+
 @pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("gap", [1, 5, 8])
 def test_a_path_is_followed_past_a_long_silence(gap, seed):

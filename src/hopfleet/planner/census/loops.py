@@ -4,10 +4,10 @@ from collections.abc import Callable
 
 from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.findings import Purpose
-from hopfleet.core.probes import Outcome
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker
-from hopfleet.planner.census.trace import Trace, is_from_host
+from hopfleet.planner.census.trace import Trace, distance, is_from_host
 from hopfleet.planner.probing import Flow
 
 
@@ -65,11 +65,24 @@ class Loops:
             if not (result and result.responder):
                 break
             if result.outcome is not Outcome.TIME_EXCEEDED:
-                is_there = is_from_host(result) and result.quoted_hop_limit == 1 and not further
-                return True if is_there else None
+                is_there = is_from_host(result) and not further
+                return (is_there and await self._is_same_way(trace, turn, flow, result)) or None
             if result.responder == a:
                 return False
         return None
+
+    async def _is_same_way(self, trace: Trace, turn: range, flow: Flow, arrival: Result) -> bool:
+        """Whether `flow` has come to `c` as the trace came to `a`, and not by a shorter route."""
+        context, b, hop = self._asker.context, trace.routers.get(turn[-2]), distance(arrival) - 1
+        if b and share_a_link(b, flow.target):
+            return hop == turn[0] - 2
+        if min(hop, turn[0] - 2) < 1 or not (
+            before := await self._router(trace, turn[0] - 2, None)
+        ):
+            return False
+        result = await context.prober.probe(flow, hop, [(before, 0.6)], ("census", "loop"))
+        other = result and result.responder
+        return bool(other and context.router(other) == context.router(before))
 
     async def _first_turn(self, trace: Trace, top: int, period: int) -> range:
         routers, entry = trace.routers, top - period
