@@ -165,6 +165,38 @@ def test_a_silence_is_in_doubt_if_the_tree_was_seen_only_on_another_way(sketch, 
     assert path_of(sketch.build(tmp_path / "both"), 1, 1) == "11 2 3|8 4 * 6"
 
 
+def test_an_inferred_spine_gives_way_to_a_measured_one(sketch, tmp_path):
+    infer(sketch, 1, [11, 2, 3, 4, 50, 6])
+    sketch.probe(2, 1, [21, 2, 8, 51, 6])
+    sketch.link([21, 2, 8, 51, 6])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 8 51 6"
+
+
+def test_a_tail_has_the_branches_that_its_base_measured_before_the_graft(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 3, 4, 5, 50, 6], [1, 2, 13, 14, 15, 51, 6])
+    sketch.probe(0, 0, [1, 2, 3, 4, 5, 50, 6], flow=9)
+    for flow in range(3):  # another class does not balance there, so no diamond is believed
+        sketch.probe(0, 2, [1, 2, 3, 4, 5, 50, 8], flow=flow)
+    infer(sketch, 2, [1, 2, 3, 4, 5, 50, 8], vantage=0)
+    sketch.link([50, 7])
+    sketch.onward(1, [50, 7])
+    sketch.add("trees", 1, 0)
+    sketch.add("members", 1, 1)
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 2 3|13 4|14 5|15 50|51 7"
+
+
+def test_routers_before_the_same_egresses_stay_apart(sketch, tmp_path):
+    """An egress is followed by the other end of its link."""
+    out = ["2001:db8:bbbb:1::1", "2001:db8:bbbb:2::1"]
+    on = dict(zip(out, ["2001:db8:bbbb:1::2", "2001:db8:bbbb:2::2"], strict=True))
+    measure(sketch, 0, *([1, 2, near, k, on[k]] for near in (30, 40) for k in out))
+    one_budget(sketch, 30, 40)
+    one_router(sketch, *out)
+    one_router(sketch, *on.values())
+    infer(sketch, 1, [11, 2, 30, 7])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 30 7"
+
+
 def test_only_flows_that_came_through_an_inferred_silence_are_listed_after_it(sketch, tmp_path):
     measure(sketch, 0, [1, 2, None, 4, 5, 6], [1, 2, None, 7, 5, 6], [1, 2, 3, 8, None, 6])
     sketch.join(0, 1, [11, 2])

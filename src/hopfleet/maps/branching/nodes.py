@@ -6,6 +6,7 @@ aliases that no probe has confirmed count if they lead to the same interface.
 
 import numpy as np
 
+from hopfleet.core.addresses import share_a_link
 from hopfleet.core.findings import Signals
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import (
@@ -16,6 +17,7 @@ from hopfleet.maps.arrays import (
     find,
     hashed,
     neighbours,
+    packed,
     pairs_in_runs,
 )
 from hopfleet.maps.branching.arcs import rows_under
@@ -44,6 +46,7 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     # All that precedes an ingress is one router, but many precede a loopback, a LAN or an egress.
     after, a, b = neighbours(distinct(ix.pair_key(far, kinds.router[near])[gap == 0]))
     telling = ~np.isin(after, after[kinds.differ(a, b)])
+    telling &= ~_may_be_egress(index, identity, near[gap == 0], far[gap == 0])[after]
     after, a, b = after[telling], a[telling], b[telling]
     generous = parted(_with_last_hops(kinds, _joined(kinds.router, a, b), near, ends))
     wiring = kinds.router[near[gap == 0]], far[gap == 0]
@@ -59,6 +62,13 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     router = _joined(router, a, b)
     has_faces = np.isin(router, router[a]) & ~varies(router, views)
     return np.where(has_faces, router, parted(router))
+
+
+def _may_be_egress(index: ix.Index, identity: Array, near: Array, far: Array) -> Array:
+    """For each address: whether one of its identity was followed by the other end of its link."""
+    ends = (packed(index.addresses.address[each]) for each in (near, far))
+    is_egress = np.fromiter(map(share_a_link, *ends), bool, len(near))
+    return np.isin(identity, identity[near[is_egress]])
 
 
 def _are_wired_apart(near: Array, far: Array, node: Array, a: Array, b: Array) -> Array:

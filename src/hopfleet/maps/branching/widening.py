@@ -35,7 +35,9 @@ class Graphs:
     on_spine: Array
     edge: Array  # by address that answers at an edge's far end, in order; the spine's comes first
     address: Array
-    disputed: Array  # paths whose tree was seen only on other ways from one of their nodes
+    disputed: (
+        Array  # paths whose tree was seen only on other ways, of which none is known to its end
+    )
 
 
 class _Spines:
@@ -80,14 +82,14 @@ def widen(index: ix.Index, cells: Array, vantages: Array, prefixes: Array) -> Gr
     """`cells` are the spines, from `walk_masked`. One that cannot be widened gets no places."""
     growth = _Growth(index, spines := _Spines(index, cells), index.prefixes.tree[prefixes])
     inner = np.flatnonzero(spines.near != NONE)
-    own = _Moves(inner, spines.arc[inner])
-    arcs, _ = growth.steps(_Moves(inner, spines.near[inner]), on_spine=True)
-    disputed = growth.disputed(arcs)
-    arcs = _together(arcs, growth.twins(own))
+    arcs = growth.measured(_Moves(inner, spines.near[inner]))
+    refuted = growth.refuted(arcs)
+    inner = np.setdiff1d(inner, refuted)
+    arcs = _together(arcs, growth.twins(_Moves(inner, spines.arc[inner])))
     while len(arcs.row):
         growth.follow(arcs)
         arcs = growth.twins(growth.rejoining())
-    return _graphs(index, spines, growth.arcs, np.concatenate(growth.ends), vantages, disputed)
+    return _graphs(index, spines, growth.arcs, np.concatenate(growth.ends), vantages, refuted)
 
 
 class _Growth:
@@ -95,6 +97,7 @@ class _Growth:
 
     def __init__(self, index: ix.Index, spines: _Spines, trees: Array) -> None:
         self._index, self._spines, self._trees = index, spines, trees[spines.path]
+        self._bases = _bases(index, spines, self._trees)
         places = ix.pair_key(spines.path, spines.node)
         self._spine_rows = places.argsort()
         self._spine_places = self._visited = places[self._spine_rows]
@@ -116,27 +119,33 @@ class _Growth:
             rows = rows[find(self._visited, keys[rows]) == NONE]
             self._visited = np.sort(np.append(self._visited, keys[rows]))
             arcs, lost = self.steps(nodes.take(rows))
-            guessed = _guess(self._index, self._spines, lost, self._trees[lost.row])
+            guessed = _guess(self._index, self._spines, lost, self._bases[lost.row])
             arcs = _together(arcs, guessed)
 
-    def steps(self, nodes: _Moves, on_spine: bool = False) -> tuple[_Moves, _Moves]:
+    def steps(self, nodes: _Moves) -> tuple[_Moves, _Moves]:
         """The tree's own arcs from these nodes, and the nodes that it does not have."""
         steps = self._index.steps
         owners, rows = rows_at(steps.key, ix.pair_key(self._trees[nodes.row], nodes.what))
         arcs = _Moves(nodes.row[owners], steps.arc[rows])
         self.ends.append(self._keys(nodes.take(owners[arcs.what == NONE])))
         is_lost = np.bincount(owners, minlength=len(nodes.row)) == 0
-        # A step that was only inferred is no reason to leave the spine.
-        return arcs.take(steps.measured[rows] if on_spine else arcs.what != NONE), nodes.take(
-            is_lost
-        )
+        return arcs.take(arcs.what != NONE), nodes.take(is_lost)
 
-    def disputed(self, taken: _Moves) -> Array:
-        """The paths with a node where neither these steps nor their twins are the spine's arc."""
+    def measured(self, nodes: _Moves) -> _Moves:
+        """The arcs that flows were seen to take from these nodes of the spines. A step that was
+        only inferred is no reason to leave a spine."""
+        steps, found = self._index.steps, []
+        for trees in self._trees, self._bases:
+            owners, rows = rows_at(steps.key, ix.pair_key(trees[nodes.row], nodes.what))
+            found.append(_Moves(nodes.row[owners], steps.arc[rows]).take(steps.measured[rows]))
+        self.steps(nodes)  # for the ends among them
+        return _together(*found)
+
+    def refuted(self, taken: _Moves) -> Array:
+        """The rows of the spines whose arc is neither among these steps nor among their twins."""
         spines, (owners, twins) = self._spines, self._twins(taken)
         ways = _together(taken, _Moves(taken.row[owners], twins.what))
-        agreed = ways.row[ways.what == spines.arc[ways.row]]
-        return distinct(spines.path[np.setdiff1d(taken.row, agreed)])
+        return np.setdiff1d(taken.row, ways.row[ways.what == spines.arc[ways.row]])
 
     def rejoining(self) -> _Moves:
         """The arcs newly known to lead back to the spine, with the first row that they reach."""
@@ -167,50 +176,55 @@ class _Growth:
         return owners[which], _Moves(ahead[which], forks.arc[rows])
 
 
-def _guess(index: ix.Index, spines: _Spines, nodes: _Moves, trees: Array) -> _Moves:
+def _bases(index: ix.Index, spines: _Spines, trees: Array) -> Array:
+    """By row: the tree's base, up to the node from which on the tree has every step. Else NONE."""
+    lacking = np.flatnonzero(find(index.steps.key, ix.pair_key(trees, spines.node)) == NONE)
+    graft = np.full(len(spines.stop), NONE)
+    graft[spines.path[lacking]] = lacking + 1
+    return np.where(np.arange(len(trees)) <= graft[spines.path], index.prefixes.base[trees], NONE)
+
+
+def _guess(index: ix.Index, spines: _Spines, nodes: _Moves, bases: Array) -> _Moves:
     """The way on from nodes that the tree does not have, by other trees' ways to the spine.
 
     Before a graft, the base's ways count. Others part with this tree somewhere, so one arc must
-    lead both furthest along the spine and to the most of its nodes, or the branch is left open.
+    lead both furthest along the spine and to more of its nodes, or the branch is left open.
     """
     owners, ahead = spines.ahead(nodes.row, WIDTH)
     which, rows = rows_at(index.leads.key, ix.pair_key(nodes.what[owners], spines.node[ahead]))
     leads = ix.pair_key(owners[which], index.leads.arc[rows])
     choices, votes = np.unique(leads, return_counts=True)
     owner, furthest = ix.high(choices), ahead[which][last_rows(leads)]
-    by_reach, by_votes = (
-        np.lexsort((*ranks, owner))[last_rows(owner)] for ranks in ((votes, furthest), (votes,))
-    )
-    best = by_reach[votes[by_reach] == votes[by_votes]]
+    best = np.lexsort((votes, furthest, owner))[last_rows(owner)]
+    rivals = np.zeros(len(nodes.row), int)
+    np.maximum.at(rivals, np.delete(owner, best), np.delete(votes, best))
+    best = best[votes[best] > rivals[owner[best]]]
     # Any way may cross the spine once. It has joined if it stays for another node, or ends.
     is_last = furthest[best] == spines.stop[spines.path[furthest[best]]] - 1
     best = best[(votes[best] > 1) | is_last]
 
-    steps = index.steps
-    is_before = find(steps.key, ix.pair_key(trees, spines.node[nodes.row])) == NONE
-    bases = np.where(is_before, index.prefixes.base[trees], NONE)
-    known, rows = rows_at(steps.key, ix.pair_key(bases, nodes.what))
-    in_base = find(choices, ix.pair_key(known, steps.arc[rows]))
+    known, rows = rows_at(index.steps.key, ix.pair_key(bases, nodes.what))
+    in_base = find(choices, ix.pair_key(known, index.steps.arc[rows]))
     best = np.append(best[~np.isin(owner[best], known)], in_base[in_base != NONE])
     return _Moves(nodes.row[owner[best]], ix.low(choices[best]))
 
 
 def _graphs(
-    index: ix.Index, spines: _Spines, found: Array, ends: Array, vantages: Array, disputed: Array
+    index: ix.Index, spines: _Spines, found: Array, ends: Array, vantages: Array, refuted: Array
 ) -> Graphs:
-    """`found` and `ends` are keys (path, arc) and (path, node)."""
+    """`found` and `ends` are keys (path, arc) and (path, node). `refuted` are rows of `spines`."""
     key = index.arcs.key[ix.low(found)]
     path = np.concatenate([spines.path, ix.high(found)])
     near = ix.pair_key(path, np.concatenate([spines.near, near_of(key)]) + 1)
     far = ix.pair_key(path, np.concatenate([spines.node, far_of(key)]) + 1)
-    order = near.argsort(kind="stable")
-    places = distinct(np.concatenate([near, far]))
+    kept, disputed = _without(near, far, ends + 1, refuted)
+    order = np.flatnonzero(kept)[near[kept].argsort(kind="stable")]
+    places = distinct(np.concatenate([near[order], far[order]]))
     near, far = places.searchsorted(near[order]), places.searchsorted(far[order])
     arc = np.concatenate([spines.arc, ix.low(found)])[order]
     own = np.append(spines.address, np.full(len(found), NONE))[order]
     edge, address = _addresses(index, near, arc, own, vantages[path[order]])
-    is_end = np.zeros(len(places), bool)
-    is_end[places.searchsorted(ends + 1)] = True
+    is_end = find(np.sort(ends + 1), places) != NONE
     gap = np.concatenate([spines.gap, gap_of(key)])[order]
     return Graphs(
         ix.high(places),
@@ -224,6 +238,20 @@ def _graphs(
         address,
         disputed,
     )
+
+
+def _without(near: Array, far: Array, ends: Array, refuted: Array) -> tuple[Array, Array]:
+    """The edges that flows get to without the `refuted` ones. A path on which none would get to
+    an end keeps all its edges, and is among the second result."""
+    path, cut = ix.high(near), distinct(ix.high(near[refuted]))
+    kept = ~np.isin(path, cut)
+    waiting = np.setdiff1d(np.flatnonzero(~kept), refuted)
+    reached = cut << 32  # the vantages
+    while (is_next := np.isin(near[waiting], reached)).any():
+        kept[waiting[is_next]] = True
+        reached, waiting = far[waiting[is_next]], waiting[~is_next]
+    disputed = np.setdiff1d(cut, path[kept & np.isin(far, ends)])
+    return kept | np.isin(path, disputed), disputed
 
 
 def _addresses(
