@@ -8,8 +8,10 @@ from random import Random
 import numpy as np
 import pytest
 
+from hopfleet.budget import pools
+from hopfleet.budget._calendar import pack
 from hopfleet.budget.calendar import Calendar
-from hopfleet.core.bookings import ALIAS, LIVE, Booking
+from hopfleet.core.bookings import ALIAS, LIVE, Booking, Slots
 from hopfleet.core.job import Budget, Job, Router, Settings
 from hopfleet.lab.simulator.faults import Conditions, Mishap
 from hopfleet.lab.simulator.world import Process, World
@@ -160,7 +162,7 @@ class Counter:
         self.slots = {}
 
     def book(self, claims=(), **told):
-        booking = Booking(0, 1, 1, self.serial, 0.0, 0.0, list(claims), **told)
+        booking = Booking(0, 1, 1, self.serial, 0.0, 0.0, pack(list(claims)), **told)
         self.serial += 1
         booked = self.calendar.book(booking, self.now, math.inf).slots
         self.slots |= booked
@@ -262,7 +264,7 @@ def test_a_repeated_booking_is_booked_once():
     calendar = Calendar(JOB, 1, -10.0)
     book = partial(calendar.book, now=0.0, authority_until=math.inf)
     book(Booking(0, 1, 1, 0, 0.0, 0.0))
-    booking = Booking(0, 1, 1, 1, 0.0, 0.0, [claim(1, [(CRAWLER, 1.0)])])
+    booking = Booking(0, 1, 1, 1, 0.0, 0.0, pack([claim(1, [(CRAWLER, 1.0)])]))
     assert book(booking).slots == book(booking).slots == [(1, 0.0)]
     assert not calendar.queues
     assert not book(Booking(0, 1, 1, 3, 0.0, 0.0)).known
@@ -288,3 +290,30 @@ def test_the_newcomers_of_one_address_block_share_a_routers_rate():
     counter.book(claim(n, [(address(100 + n % 30), 1.0)], like=b"%d" % n) for n in range(240))
     counter.run(6)
     assert len(counter.slots) == 240 and most_excess(list(counter.slots.values()), 50) <= 1
+
+
+@pytest.mark.parametrize("cut", [1, 8, 40])
+def test_claims_that_are_cut_short_are_refused(cut):
+    calendar = Calendar(JOB, 1, -10.0)
+    packed = pack([claim(1, [(HUB[0], 1.0)])])
+    with pytest.raises(ValueError, match="malformed"):
+        calendar.book(Booking(0, 1, 1, 0, 0.0, 0.0, packed[:-cut]), 0.0, math.inf)
+
+
+def test_a_pool_that_is_in_use_keeps_what_it_has_learned():
+    counter = Counter()
+    for turn in range(4):
+        counter.book(claim(100 * turn + n, []) for n in range(100))
+        counter.run(0.7 * pools.IDLE_S, answer=lambda _: SLOW)
+    assert len(counter.slots) == 400
+    assert most_excess([at for number, at in counter.slots.items() if number >= 100], 10) <= 1
+
+
+def test_one_late_answer_is_allowed_for_once():
+    booker, late_s = Booker(0, 1), 0.4
+    for turn in range(10):
+        booker.ask([], 0.0, now := turn * TICK_S, eager=True)
+        booker.accept(Slots(1, now, True), now + late_s * (turn == 9))
+    booking = booker.ask([], 0.0, now + late_s, eager=True)
+    assert booking.lead_s == pytest.approx(late_s, abs=0.01)
+    assert booking.queue_lead_s == pytest.approx(late_s + TICK_S, abs=0.01)

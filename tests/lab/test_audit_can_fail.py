@@ -1,5 +1,6 @@
 """The whole fleet with its leases off, which only this test can arrange, fails the audit."""
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from hopfleet.budget.calendar import Calendar
@@ -12,16 +13,24 @@ class NoLeases(Calendar):
     """Lets every probe go at once."""
 
     def book(self, booking, now, authority_until):
-        slots = super().book(replace(booking, claims=[], answers=[]), now, authority_until)
+        slots = super().book(replace(booking, claims=b"", answers=[]), now, authority_until)
         at_once = now + booking.queue_lead_s
-        return replace(slots, slots=[(id, at_once) for id, *_ in booking.claims])
+        return replace(slots, slots=[(id, at_once) for id in msgpack.decode(booking.claims)])
+
+
+def turn_leases_off(monkeypatch):
+    def pack_ids(claims):
+        return msgpack.encode([id for id, *_ in claims])
+
+    monkeypatch.setattr("hopfleet.shard.keeper.Calendar", NoLeases)
+    monkeypatch.setattr("hopfleet.shard.booker.pack", pack_ids)
 
 
 def test_without_leases_the_audit_finds_overruns(tmp_path, monkeypatch):
     network = tiny(1, agents=12, prefixes=400)
     Round(network, network.job(), tmp_path / "leased").check_promises()
 
-    monkeypatch.setattr("hopfleet.shard.keeper.Calendar", NoLeases)
+    turn_leases_off(monkeypatch)
     score = Round(network, network.job(), tmp_path / "unleased").score
     assert "overruns" in score.failures()
     assert score.load.overruns_known > 0
@@ -37,6 +46,6 @@ def test_without_leases_the_audit_finds_false_silent_hops(tmp_path, monkeypatch)
     network = tiny(1, agents=12, prefixes=400)
     Round(network, network.job(), tmp_path / "leased").check_promises()
 
-    monkeypatch.setattr("hopfleet.shard.keeper.Calendar", NoLeases)
+    turn_leases_off(monkeypatch)
     score = Round(network, network.job(), tmp_path / "unleased").score
     assert {"overruns", "false silent hops"} <= set(score.failures())

@@ -36,22 +36,26 @@ typedef struct {
 } Chance;
 typedef struct {
     int tier;
+    float cost_s; /* here, when it was last priced */
     Claim *claim;
     double rank; /* copies of the claim's, which is seldom in the cache */
     long long serial;
 } Waiter;
 
+/* Its fields are in the order in which _prefetch.h needs them. */
 typedef struct {
-    PyObject_HEAD Span *spans; /* taken time: disjoint and in order */
-    Waiter *queue;             /* a heap */
-    int taken, span_room, waiting, queue_room;
-    double slot_s, allowance_s, token_s, theta, growth, opens_at, turn_at;
-    double replies, queued, review_replies, review_load, booked, heard; /* of a router */
-    double trials, passed, recent, tried_at, left_out;                  /* of a pool */
-    unsigned long long bits;                                            /* see `bloom` */
-    PyObject *family, *block;
-    Chance *likely; /* of a pool, in counts */
+    PyObject_HEAD Chance *likely;                      /* of a pool, in counts */
+    double trials, passed, recent, tried_at, left_out; /* of a pool */
+    Span *spans;                                       /* taken time: disjoint and in order */
+    Waiter *queue;                                     /* a heap */
+    int taken, waiting, span_room, queue_room;
     char likely_count, limited, crawls, frail, listed_to_serve;
+    double turn_at, free_at; /* its queue's next turn, and the end of its last span */
+    double slot_s, allowance_s, theta, opens_at;
+    double token_s, growth, booked, heard; /* of a router, like all that follows */
+    PyObject *family, *block;
+    unsigned long long bits; /* see `bloom` */
+    double replies, queued, review_replies, review_load;
 } Account;
 
 struct Interface {
@@ -66,12 +70,19 @@ typedef struct {
     char gone;
 } Client;
 
+typedef struct Line Line;
+typedef struct {
+    Line *lines;
+    size_t mask, count;
+} Index;
+
 typedef struct {
     PyObject_HEAD PyObject *interfaces, *pools, *bunches, *hops, *sample, *gates, *to_serve,
         *to_review, *strays, *watched;
     double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, scouting,
         sample_price, until, replies, answering;
     long long serial;
+    Index by_address, by_hash; /* of `interfaces` and `pools` */
 } Clerk;
 
 /* Who may answer a probe, as its planner sees it. */
@@ -139,6 +150,7 @@ static double finish(const Account *a, double at, double cost_s) {
 
 static double earliest(const Account *a, double at, double cost_s) {
     at = larger(at, a->opens_at);
+    if (!a->taken || a->free_at < grain(at)) return at;
     for (double late_s;
          (late_s = finish(a, grain(at), cost_s) - (at + cost_s + GRAIN_S)) > ROUNDING_S;)
         at += late_s;
@@ -160,6 +172,7 @@ static double take(Account *a, double at, double cost_s, double now) {
     memmove(a->spans + first - old + 1, a->spans + last, (a->taken - last) * sizeof(Span));
     a->spans[first - old] = span;
     a->taken += first - old + 1 - last;
+    a->free_at = a->spans[a->taken - 1].end;
     return end;
 }
 
@@ -181,8 +194,8 @@ static int precedes(Waiter a, Waiter b) {
     return a.rank != b.rank ? a.rank < b.rank : a.serial < b.serial;
 }
 
-static Waiter waiter_of(Claim *claim, int tier) {
-    return (Waiter){tier, claim, claim->rank, claim->serial};
+static Waiter waiter_of(Claim *claim, const Entry *entry) {
+    return (Waiter){entry->tier, entry->cost_s, claim, claim->rank, claim->serial};
 }
 
 static int enqueue(Clerk *clerk, Account *a, Waiter waiter) {

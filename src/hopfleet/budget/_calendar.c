@@ -24,15 +24,27 @@ static int commit(Claim *claim, const Entries *entries, double arrival, double n
 
 typedef enum { FAILED = -1, BOOKED, MOVED, BOUNCED, STAYS } Fate;
 
+static double soonest(const Claim *claim, double now) {
+    return larger(claim->not_before, now + claim->client->lead_s) + claim->delay_s;
+}
+
+static double horizon_of(const Claim *claim, double now) {
+    return larger(soonest(claim, now), now + claim->client->queue_lead_s);
+}
+
+/* Whether the first of an account's queue must wait on. If so, the queue's next turn is set. */
+static int is_full(Account *a, double horizon, double cost_s, double now) {
+    double wait_s = earliest(a, horizon, cost_s) - horizon - WINDOW_S;
+    if (wait_s > 0) a->turn_at = now + smaller(wait_s, WINDOW_S);
+    return wait_s > 0;
+}
+
 /* Book a claim, or queue it at the account that holds it up. `turn` is the one that it waited at.
  */
 static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
     Entries entries;
     if (price(clerk, claim, now, &entries)) return FAILED;
-    Client *client = claim->client;
-    double from = larger(claim->not_before, now + client->lead_s) + claim->delay_s;
-    double horizon = larger(from, now + client->queue_lead_s);
-    if (turn) from = horizon;
+    double horizon = horizon_of(claim, now), from = turn ? horizon : soonest(claim, now);
     /* One that two busy routers pass back and forth looks ever further ahead. */
     double limit =
         smaller(horizon + WINDOW_S * smaller(claim->moves + 1, MOST_WINDOWS), clerk->until);
@@ -42,13 +54,10 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
         Entry *entry = &entries.at[i];
         Account *a = entry->account;
         if (!entry->cost_s) continue;
-        if (a == turn && (arrival = earliest(a, from, entry->cost_s)) > from + WINDOW_S) {
-            enqueue(clerk, a, waiter_of(claim, entry->tier));
-            a->turn_at = now + smaller(arrival - from - WINDOW_S, WINDOW_S);
-            return STAYS;
-        }
+        if (a == turn && (arrival = earliest(a, from, entry->cost_s)) > from + WINDOW_S)
+            return enqueue(clerk, a, waiter_of(claim, entry)) ? FAILED : STAYS;
         if (a != turn && claim->passes < FREE_PASSES && a->waiting && entry->cost_s > SLIGHT_S &&
-            precedes(a->queue[0], waiter_of(claim, entry->tier)))
+            precedes(a->queue[0], waiter_of(claim, entry)))
             if (!blocking || a->waiting > blocking->account->waiting) blocking = entry;
     }
     /* Of the accounts that put it off, the one where it needs most time is likeliest to again. */
@@ -63,7 +72,7 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
             blocking = dearest ? dearest : entry, claim->moves += turn != NULL;
     }
     if (!blocking) return commit(claim, &entries, arrival, now) ? FAILED : BOOKED;
-    if (enqueue(clerk, blocking->account, waiter_of(claim, blocking->tier))) return FAILED;
+    if (enqueue(clerk, blocking->account, waiter_of(claim, blocking))) return FAILED;
     if (blocking->account == turn) return STAYS;
     return turn && ++claim->passes > FREE_PASSES ? BOUNCED : MOVED;
 }
@@ -72,19 +81,21 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
 
 static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
     Client *client;
-    PyObject *wishes, *keys, *footprint;
-    double now, hold_s;
-    if (!PyArg_ParseTuple(args, "O!O!d", &ClientType, &client, &PyList_Type, &wishes, &now))
-        return NULL;
-    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(wishes); i++) {
-        Claim claim = {client, clerk->serial++};
-        if (!PyArg_ParseTuple(PyList_GET_ITEM(wishes, i), "LibiLdddO!O!", &claim.id, &claim.vantage,
-                              &claim.hop_limit, &claim.flags, &claim.bunch, &claim.rank, &hold_s,
-                              &claim.delay_s, &PyTuple_Type, &keys, &PyTuple_Type, &footprint) ||
-            read_outlook(clerk, keys, footprint, &claim.outlook) ||
-            count_queued(clerk, &claim.outlook, 1))
+    PyObject *packed;
+    double now;
+    if (!PyArg_ParseTuple(args, "O!Sd", &ClientType, &client, &packed, &now)) return NULL;
+    const char *at = PyBytes_AS_STRING(packed), *end = at + PyBytes_GET_SIZE(packed);
+    if (!is_well_packed(at, end)) return PyErr_Format(PyExc_ValueError, "malformed claims");
+    make_room(&clerk->by_address), make_room(&clerk->by_hash);
+    for (const Wish *wish; at < end; at += size_of(wish)) {
+        const char *ahead = (const char *)(wish = (const Wish *)at);
+        for (int depth = DEPTHS - 1; depth >= -1 && (ahead += size_of((Wish *)ahead)) < end; depth--)
+            fetch_wish(clerk, (Wish *)ahead, depth);
+        Claim claim = {client, clerk->serial++, wish->id, wish->bunch, .rank = wish->rank,
+                       .not_before = now + client->lead_s + wish->hold_s, .delay_s = wish->delay_s,
+                       .vantage = wish->vantage, .flags = wish->flags, .hop_limit = wish->hop_limit};
+        if (read_outlook(clerk, wish, &claim.outlook) || count_queued(clerk, &claim.outlook, 1))
             return NULL;
-        claim.not_before = now + client->lead_s + hold_s;
         size_t size = (char *)&claim.outlook.footprint[claim.outlook.named] - (char *)&claim;
         Claim *kept = PyMem_Malloc(size);
         if (!kept) return PyErr_NoMemory();
@@ -100,12 +111,18 @@ static PyObject *clerk_serve(Clerk *clerk, PyObject *arg) {
     if (PyErr_Occurred()) return NULL;
     for (Py_ssize_t i = PyList_GET_SIZE(accounts) - 1; i >= 0; i--) {
         Account *a = (Account *)PyList_GET_ITEM(accounts, i);
+        fetch_queues(accounts, i, now);
         for (int bounces = 0; a->waiting && a->turn_at <= now;) {
-            Claim *claim = dequeue(a);
+            Claim *claim = a->queue[0].claim;
             if (claim->client->gone) {
-                discard(claim);
+                discard(dequeue(a));
                 continue;
             }
+            if (is_full(a, horizon_of(claim, now), a->queue[0].cost_s, now)) break;
+            fetch_outlook(&claim->outlook, 0);
+            dequeue(a);
+            if (a->waiting) fetch_claim(a->queue[0].claim);
+            for (int depth = 1; depth < DEPTHS; depth++) fetch_outlook(&claim->outlook, depth);
             Fate fate = attempt(clerk, claim, a, now);
             if (fate == FAILED) return NULL;
             /* If so many are held up elsewhere yet again, so are those behind them. */
@@ -179,14 +196,19 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
     double now;
     if (!PyArg_ParseTuple(args, "O!O!d", &ClientType, &client, &PyList_Type, &answers, &now))
         return NULL;
+    make_room(&clerk->by_address);
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(answers); i++) {
         PyObject *answer = PyList_GET_ITEM(answers, i);
         Interface *interface = NULL;
         Entries entries;
+        Key address;
+        for (int depth = -1; depth < DEPTHS; depth++)
+            if (i + DEPTHS - depth < PyList_GET_SIZE(answers))
+                fetch_answer(clerk, client, PyList_GET_ITEM(answers, i + DEPTHS - depth), depth);
         if (!PyArg_UnpackTuple(answer, "answer", 4, 4, &id, &responder, &vantage, &refused))
             return NULL;
         if (responder != Py_None &&
-            !(interface = (Interface *)look_up(clerk->interfaces, responder)))
+            (read_address(responder, &address) || !(interface = interface_at(clerk, address))))
             return NULL;
         long long number = PyLong_AsLongLong(id);
         Claim *claim = client->sent ? client->sent[number & (MOST_SENT - 1)] : NULL;
@@ -209,6 +231,12 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
         Py_XDECREF(interface);
     }
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+static PyObject *clerk_forget_pools(Clerk *clerk, PyObject *unused) {
+    PyMem_Free(clerk->by_hash.lines);
+    clerk->by_hash = (Index){0};
+    Py_RETURN_NONE;
 }
 
 static PyObject *account_owe(Account *a, PyObject *args) {
@@ -256,13 +284,18 @@ static void account_free(Account *a) {
     Py_TYPE(a)->tp_free(a);
 }
 
-/* For the types that own nothing but their members. */
-static void plain_free(PyObject *self) {
-    PyTypeObject *type = Py_TYPE(self);
-    while (type->tp_dealloc != plain_free) type = type->tp_base;
-    for (PyMemberDef *member = type->tp_members; member->name; member++)
-        if (member->type == T_OBJECT_EX) Py_XDECREF(*(PyObject **)((char *)self + member->offset));
-    Py_TYPE(self)->tp_free(self);
+static void interface_free(Interface *interface) {
+    Py_XDECREF(interface->address);
+    Py_XDECREF(interface->router);
+    Py_TYPE(interface)->tp_free(interface);
+}
+
+static void clerk_free(Clerk *clerk) {
+    for (PyMemberDef *member = ClerkType.tp_members; member->name; member++)
+        if (member->type == T_OBJECT_EX) Py_XDECREF(*(PyObject **)((char *)clerk + member->offset));
+    PyMem_Free(clerk->by_address.lines);
+    PyMem_Free(clerk->by_hash.lines);
+    Py_TYPE(clerk)->tp_free(clerk);
 }
 
 static void client_free(Client *client) {
@@ -295,6 +328,7 @@ static PyMethodDef clerk_methods[] = {
     {"submit", (PyCFunction)clerk_submit, METH_VARARGS},
     {"serve", (PyCFunction)clerk_serve, METH_O},
     {"settle", (PyCFunction)clerk_settle, METH_VARARGS},
+    {"forget_pools", (PyCFunction)clerk_forget_pools, METH_NOARGS},
     {NULL},
 };
 
@@ -307,11 +341,11 @@ TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Acc
      NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
      OBJECT(Account, block), FLAG(Account, limited), FLAG(Account, frail),
      FLAG(Account, crawls), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
-TYPE(Interface, plain_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
+TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));
 TYPE(Client, client_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s),
      NUMBER(Client, queue_lead_s), FLAG(Client, gone));
-TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools),
+TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools),
      OBJECT(Clerk, bunches), OBJECT(Clerk, gates), OBJECT(Clerk, to_serve),
      OBJECT(Clerk, to_review), OBJECT(Clerk, strays), OBJECT(Clerk, watched), OBJECT(Clerk, hops),
      OBJECT(Clerk, sample), NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen),
@@ -319,7 +353,8 @@ TYPE(Clerk, plain_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, 
      NUMBER(Clerk, least_doubt), NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, scouting),
      NUMBER(Clerk, sample_price), NUMBER(Clerk, until));
 
-static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL, -1};
+static PyMethodDef functions[] = {{"pack", pack, METH_VARARGS}, {NULL}};
+static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__calendar(void) {
     PyObject *module = PyModule_Create(&definition);

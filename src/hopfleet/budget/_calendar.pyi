@@ -1,10 +1,12 @@
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from typing import Any
 
 from hopfleet.budget.pools import Pool
 from hopfleet.budget.routers import Router
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Answer, Claim
+
+def pack(claims: list[Claim], /) -> bytes: ...
 
 class Account:
     """A timeline of which each booking takes a piece, and the claims that wait for one."""
@@ -60,8 +62,8 @@ class Client:
 class Clerk:
     """Set every attribute before the first call. The tables make what they are missing."""
 
-    interfaces: dict[Address, Interface]
-    pools: dict[Hashable, Pool]
+    interfaces: dict[Address, Interface]  # none may ever leave it
+    pools: dict[bytes, Pool]  # by a hash of their keys
     bunches: list[Account]  # by a hash
     hops: list[Account]  # by hop limit; charged for routers that are unknown or on an allowance
     replies: float
@@ -83,7 +85,7 @@ class Clerk:
     strays: list[tuple[Pool, Interface, bool, bool]]  # is it the narrowest; is it a place's
     watched: list[Answer]
 
-    def submit(self, client: Client, claims: list[Claim], now: float) -> None:
+    def submit(self, client: Client, claims: bytes, now: float) -> None:
         """Book each claim at all its accounts, or queue it at one that holds it up."""
 
     def serve(self, now: float) -> None:
@@ -91,3 +93,6 @@ class Clerk:
 
     def settle(self, client: Client, answers: list[Answer], now: float) -> None:
         """Count probes that were sent, and charge surprises."""
+
+    def forget_pools(self) -> None:
+        """Call as soon as any has left `pools`."""

@@ -1,10 +1,5 @@
 /* A claim's life, and what it costs at each account. */
-#include "_accounts.h"
-
-static PyObject *look_up(PyObject *table, PyObject *key) {
-    PyObject *value = PyDict_GetItemWithError(table, key);
-    return value ? Py_NewRef(value) : PyObject_GetItem(table, key);
-}
+#include "_prefetch.h"
 
 static void release(Outlook *o) {
     while (o->pooled) {
@@ -17,22 +12,14 @@ static void release(Outlook *o) {
     }
 }
 
-static int read_outlook(Clerk *clerk, PyObject *keys, PyObject *footprint, Outlook *o) {
+static int read_outlook(Clerk *clerk, const Wish *wish, Outlook *o) {
     double surest = 0, chance;
-    PyObject *address, *found;
-    o->pooled = o->named = 0;
-    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(keys) && i < MOST_POOLS; i++) {
-        if (!(found = look_up(clerk->pools, PyTuple_GET_ITEM(keys, i)))) return -1;
-        o->pools[o->pooled++] = (Account *)found;
-    }
-    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(footprint) && o->named < MOST_NAMED; i++) {
-        PyObject *pair = PyTuple_GET_ITEM(footprint, i);
-        if (!(address = PyTuple_GetItem(pair, 0)) || !(found = PyTuple_GetItem(pair, 1))) return -1;
-        if ((chance = PyFloat_AsDouble(found)) < 0 && PyErr_Occurred()) return -1;
-        if (address == Py_None || !(chance > 0)) continue;
-        if (!(found = look_up(clerk->interfaces, address))) return -1;
-        o->footprint[o->named].interface = (Interface *)found;
-        o->footprint[o->named++].chance = smaller(chance, 1);
+    for (o->pooled = 0; o->pooled < wish->pooled; o->pooled++)
+        if (!(o->pools[o->pooled] = pool_at(clerk, pools_of(wish)[o->pooled]))) return -1;
+    for (o->named = 0; o->named < wish->named; o->named++) {
+        const Guess *guess = guesses_of(wish) + o->named;
+        if (!(o->footprint[o->named].interface = interface_at(clerk, guess->address))) return -1;
+        o->footprint[o->named].chance = smaller(guess->chance, 1);
     }
     for (int i = 0; i < o->named; i++) {
         chance = 0;
@@ -113,6 +100,7 @@ static Entry *entry_of(Entries *entries, Account *account) {
 
 /* One witness's chances add up over a router's interfaces. Of several, the highest counts. */
 static void foresee(Entries *entries, Interface *interface, double chance) {
+    FETCH_FIELDS(interface->router, spans, replies);
     Entry *entry = entry_of(entries, interface->router);
     entry->level_chance += chance;
     entry->chance = larger(entry->chance, smaller(entry->level_chance, 1));
@@ -144,7 +132,9 @@ static Account *bunch(const Clerk *clerk, unsigned long long hash) {
 /* Every account that a claim needs now, and what it costs there. The routers keep them alive. */
 static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries) {
     const Outlook *o = &claim->outlook;
-    for (int i = 0; i < o->pooled; i++) __builtin_prefetch(o->pools[i]->likely);
+    Account *at_any_hop = bunch(clerk, claim->bunch);
+    Account *at_hop = bunch(clerk, claim->bunch + 1 + claim->hop_limit);
+    FETCH_FIELDS(at_any_hop, spans, token_s), FETCH_FIELDS(at_hop, spans, token_s);
     foresee_by_planner(entries, o);
     double doubts[MOST_POOLS + 1] = {o->doubt};
     for (int i = 0; i < o->pooled; i++)
@@ -200,8 +190,8 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     }
     if (o->pooled) {
         /* One vantage's probes toward one prefix: at one hop, and at any, as in a loop. */
-        entry_of(entries, bunch(clerk, claim->bunch))->chance = o->doubt / 2;
-        entry_of(entries, bunch(clerk, claim->bunch + 1 + claim->hop_limit))->chance = 1;
+        entry_of(entries, at_any_hop)->chance = o->doubt / 2;
+        entry_of(entries, at_hop)->chance = 1;
         /* The first probes of a hop go alone, and where a frail router lies, each vantage's. */
         Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
         double tried = 1 + (hop->frail && o->pooled > 2 ? o->pools[o->pooled - 2] : hop)->heard;
@@ -212,6 +202,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     }
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
+        fetch_timeline(entry->account);
         entry->cost_s = cost_s(entry->account, entry->chance, entry->named);
         /* The sample proves no link, so it must not outrun those that tie a router's pieces. */
         Account *a = entry->account;

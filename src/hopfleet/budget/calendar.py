@@ -151,7 +151,8 @@ class Calendar:
         self._served_at = now
         for shard in self._shards.values():
             shard.gone |= now > shard.heard_at + SILENT_S
-        self._pools.age(now)
+        if self._pools.age(now, may_be_frail=self._clerk.scouting > 0):
+            self._clerk.forget_pools()
         self.routers.age()
         self._clerk.serve(now)
 

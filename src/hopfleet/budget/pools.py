@@ -5,7 +5,6 @@ their footprints. As an account, it holds the likeliest of the rest to the reser
 """
 
 import heapq
-from collections.abc import Hashable
 from operator import itemgetter
 
 from hopfleet.budget._calendar import Account, Interface
@@ -27,6 +26,7 @@ LEAST_COUNT = 3  # and so are those that a wide pool has met less often
 MOST_LIKELY = 6  # as in the booking loop
 MOST_COUNTED = 64
 IDLE_S = 60.0  # after which a pool is forgotten
+FREED_AT_ONCE = 500
 
 
 class Pool(Account):
@@ -70,25 +70,31 @@ class Pool(Account):
         self._stale_at = 1.03 * self.trials
 
 
-class Pools(dict[Hashable, Pool]):
+class Pools(dict[bytes, Pool]):
     """Two generations, so that idle pools go without a search. Those of frail routers stay."""
 
     def __init__(self, reserve: float, now: float) -> None:
         self._reserve = reserve
-        self._older: dict[Hashable, Pool] = {}
+        self._older: dict[bytes, Pool] = {}
+        self._idle: dict[bytes, Pool] = {}  # freed a few at a time, since all probes wait meanwhile
         self._aged_at = now
 
-    def __missing__(self, key: Hashable) -> Pool:
+    def __missing__(self, key: bytes) -> Pool:
         pool = self[key] = self._older.pop(key) if key in self._older else Pool(self._reserve)
         return pool
 
-    def age(self, now: float) -> None:
-        if now > self._aged_at + IDLE_S:
-            self._older, self._aged_at = dict(self), now
-            self.clear()
-            for key, pool in self._older.items():
-                if any(face.router.frail for face in pool.named):
-                    self[key] = pool
+    def age(self, now: float, may_be_frail: bool) -> bool:
+        """Whether a new generation has begun."""
+        for _ in range(min(FREED_AT_ONCE, len(self._idle))):
+            self._idle.popitem()
+        if now <= self._aged_at + IDLE_S:
+            return False
+        self._idle, self._older, self._aged_at = self._older, dict(self), now
+        self.clear()
+        for key, pool in self._older.items() if may_be_frail else ():
+            if any(face.router.frail for face in pool.named):
+                self[key] = pool
+        return True
 
     def revise(self, reserve: float) -> None:
         self._reserve = reserve

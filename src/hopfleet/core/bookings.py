@@ -36,7 +36,7 @@ class Booking(msgspec.Struct, array_like=True):
     serial: int  # 0 voids the shard's earlier claims
     lead_s: float  # from the making of Slots until the shard can pass them on
     queue_lead_s: float  # from any booking until its agent can send
-    claims: list[Claim] = []
+    claims: bytes = b""  # from `budget._calendar.pack`
     answers: list[Answer] = []
     misses: list[Miss] = []
     steps: list[tuple[Address, Address]] = []  # adjacent hops of the sample, which notes no links

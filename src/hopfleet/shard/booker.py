@@ -3,10 +3,13 @@
 import math
 
 from hopfleet.agent.clock import ShardClock
+from hopfleet.budget._calendar import pack
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Answer, Booking, Claim, Miss, Slots
 
-MOST_ROWS = 4_000  # of each kind in one Booking
+# In one Booking. Slots wait for their shard's next one, and so for the other shards' turns, which
+# a busy calendar should take quickly.
+MOST_CLAIMS, MOST_ANSWERS = 1_000, 4_000
 MOST_UNTOLD = 100_000  # answers, while there is no calendar
 IDLE_S = 0.25  # between Bookings, when nothing waits
 READINGS = 3  # of a new calendar's clock, before its slots are trusted
@@ -29,8 +32,9 @@ class Booker:
         self._calendar = self._serial = 0
         self._clock = ShardClock()
         self._open: Booking | None = None  # not yet answered
-        self._asked_at = self._answered_at = -math.inf
-        self._gap_s = 0.0  # the recent peak between two Slots
+        self._asked_at = -math.inf
+        self._made_at = -math.inf  # the last Slots, on our clock
+        self._queue_lead_s = 0.0  # the recent peak from the making of Slots until the next came
 
     @property
     def is_ready(self) -> bool:
@@ -45,17 +49,17 @@ class Booker:
         if self._open is None:
             is_due = eager or self.answers or self._serial < READINGS
             if not is_due and now < self._asked_at + IDLE_S:
-                self._answered_at = now
+                self._made_at = now - self.lead_s
                 return None
             self._asked_at = now
-            leads = self.lead_s, self.lead_s + self._gap_s + notice_s
+            leads = self.lead_s, self._queue_lead_s + notice_s
             head = self._shard, self._epoch, self._calendar, self._serial
-            answers = self.answers[:MOST_ROWS]
-            self._open = Booking(*head, *leads, claims, answers, self._misses)
+            answers = self.answers[:MOST_ANSWERS]
+            self._open = Booking(*head, *leads, pack(claims), answers, self._misses)
             self._open.wavering, self._open.siblings = self.wavering, self.siblings
             self._misses, self.wavering, self.siblings = [], [], []
             self._open.steps, self.steps = self.steps, []
-            del self.answers[:MOST_ROWS]
+            del self.answers[:MOST_ANSWERS]
         del self.answers[:-MOST_UNTOLD]
         return self._open
 
@@ -68,10 +72,11 @@ class Booker:
             return None
         self._clock.observe(self._asked_at, slots.clock, slots.clock, now)
         self.offset_s = offset_s = self._clock.offset_s
-        gap_s, self._answered_at = min(now - self._answered_at, MOST_LAG_S), now
+        made_at = slots.clock + offset_s
+        waited_s, self._made_at = min(now - self._made_at, MOST_LAG_S), made_at
         if self._serial >= READINGS:
-            fade = 1 / (1 + min(gap_s / PEAK_MEMORY_S, 1 / PEAK_MEMORY_SLOTS))
-            self._gap_s = max(gap_s, self._gap_s * fade)
-            self.lead_s = max(min(now - offset_s - slots.clock, MOST_LAG_S), self.lead_s * fade)
+            fade = 1 / (1 + min(waited_s / PEAK_MEMORY_S, 1 / PEAK_MEMORY_SLOTS))
+            self._queue_lead_s = max(waited_s, self._queue_lead_s * fade)
+            self.lead_s = max(min(now - made_at, MOST_LAG_S), self.lead_s * fade)
         self._serial += 1
         return [(claim, slot + offset_s) for claim, slot in slots.slots]

@@ -24,7 +24,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe, Result
 from hopfleet.core.tasks import Future, Tasks
 from hopfleet.planner.probing import Flow, Footprint
-from hopfleet.shard.booker import MOST_ROWS, Booker
+from hopfleet.shard.booker import MOST_CLAIMS, Booker
 from hopfleet.shard.desk import Desk
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.notebook import Notebook
@@ -174,7 +174,7 @@ class Dispatcher:
     def _claims(self, now: float) -> list[Claim]:
         desk, delay_s, blocklist = self.desk, self.gauges.delay_s, self.blocklist or ()
         claims: list[Claim] = []
-        while self._unclaimed and len(claims) < MOST_ROWS:
+        while self._unclaimed and len(claims) < MOST_CLAIMS:
             request = self._unclaimed.popleft()
             flow, footprint = request.flow, request.footprint
             vantage = flow.vantage

@@ -1,0 +1,89 @@
+/* A claim touches some fifty places that are seldom in the cache, and waiting for each in turn took
+ * most of the keeper's time. So they are asked for early, and together. Nothing here has any other
+ * effect. Each `depth` follows the pointers that the one before it has fetched. */
+#include "_wire.h"
+
+enum { DEPTHS = 3, CACHE_LINE = 64 };
+
+static inline void fetch(const void *start, size_t size) {
+    uintptr_t end = (uintptr_t)start + size;
+    for (uintptr_t at = (uintptr_t)start & -CACHE_LINE; at < end; at += CACHE_LINE)
+        __builtin_prefetch((void *)at);
+    __asm__ volatile(""); /* or GCC drops calls to functions that only prefetch */
+}
+
+#define FETCH_FIELDS(a, first, beyond)                                                             \
+    fetch(&(a)->first, offsetof(Account, beyond) - offsetof(Account, first))
+
+static inline void fetch_timeline(const Account *a) {
+    if (a->taken) fetch(a->spans, (a->taken < 16 ? a->taken : 16) * sizeof(Span));
+    if (a->waiting) fetch(a->queue, 1);
+}
+
+static inline void fetch_claim(const Claim *claim) {
+    fetch(claim, offsetof(Claim, outlook.footprint[3]));
+}
+
+static inline void fetch_pool(const Account *pool, int depth) {
+    if (depth == 0)
+        FETCH_FIELDS(pool, likely, token_s);
+    else if (depth == 1 && pool->likely_count)
+        fetch(pool->likely, pool->likely_count * sizeof(Chance));
+    else if (depth == 2)
+        for (int i = 0; i < pool->likely_count; i++)
+            fetch(&pool->likely[i].interface->router, 1);
+}
+
+static inline void fetch_interface(const Interface *interface, int depth) {
+    if (depth == 0)
+        fetch(interface, sizeof *interface);
+    else if (depth == 1)
+        FETCH_FIELDS(interface->router, spans, replies);
+}
+
+static void fetch_outlook(const Outlook *o, int depth) {
+    for (int i = 0; i < o->pooled; i++) fetch_pool(o->pools[i], depth);
+    for (int i = 0; i < o->named; i++) fetch_interface(o->footprint[i].interface, depth);
+}
+
+/* Depth -1 is that of the index. */
+static void fetch_address(const Clerk *clerk, Key address, int depth) {
+    PyObject *interface;
+    if (depth < 0)
+        fetch(home(&clerk->by_address, address), sizeof(Line));
+    else if (depth < 2 && (interface = line_of(&clerk->by_address, address)->value))
+        fetch_interface((Interface *)interface, depth);
+}
+
+static void fetch_wish(const Clerk *clerk, const Wish *wish, int depth) {
+    for (int i = 0; i < wish->pooled; i++) {
+        Key key = {pools_of(wish)[i]};
+        PyObject *pool;
+        if (depth < 0)
+            fetch(home(&clerk->by_hash, key), sizeof(Line));
+        else if ((pool = line_of(&clerk->by_hash, key)->value))
+            fetch_pool((Account *)pool, depth);
+    }
+    for (int i = 0; i < wish->named; i++) fetch_address(clerk, guesses_of(wish)[i].address, depth);
+}
+
+static void fetch_answer(const Clerk *clerk, const Client *client, PyObject *answer, int depth) {
+    if (!PyTuple_Check(answer) || PyTuple_GET_SIZE(answer) < 2) return;
+    PyObject *id = PyTuple_GET_ITEM(answer, 0), *responder = PyTuple_GET_ITEM(answer, 1);
+    if (PyBytes_Check(responder) && PyBytes_GET_SIZE(responder) == sizeof(Key))
+        fetch_address(clerk, *(Key *)PyBytes_AS_STRING(responder), depth);
+    if (!client->sent || !PyLong_Check(id)) return;
+    Claim *claim = client->sent[PyLong_AsUnsignedLongLongMask(id) & (MOST_SENT - 1)];
+    if (claim && depth < 0)
+        fetch_claim(claim);
+    else if (claim)
+        fetch_outlook(&claim->outlook, depth);
+}
+
+/* For a loop that goes down the list, and is at `place`. */
+static void fetch_queues(PyObject *accounts, Py_ssize_t place, double now) {
+    Account **a = (Account **)PySequence_Fast_ITEMS(accounts) + place;
+    if (place >= 12) FETCH_FIELDS(a[-12], spans, free_at);
+    if (place >= 6 && a[-6]->turn_at <= now) fetch_timeline(a[-6]);
+    if (place >= 3 && a[-3]->turn_at <= now && a[-3]->waiting) fetch_claim(a[-3]->queue[0].claim);
+}

@@ -1,0 +1,128 @@
+/* Claims as they travel, and how their keys are looked up. As tuples and dictionaries, these took a
+ * third of the keeper's time. */
+#include "_accounts.h"
+
+/* In the byte order of the machine. `pooled` hashes follow it, and then `named` guesses. */
+typedef struct {
+    long long id, bunch;
+    double rank, hold_s, delay_s;
+    int vantage;
+    unsigned char hop_limit, flags, pooled, named;
+} Wish;
+typedef struct {
+    uint64_t high, low;
+} Key;
+typedef struct {
+    Key address;
+    double chance;
+} Guess;
+
+static size_t size_of(const Wish *wish) {
+    return sizeof *wish + wish->pooled * sizeof(uint64_t) + wish->named * sizeof(Guess);
+}
+
+static const uint64_t *pools_of(const Wish *wish) { return (const uint64_t *)(wish + 1); }
+static const Guess *guesses_of(const Wish *wish) { return (const Guess *)(pools_of(wish) + wish->pooled); }
+
+static int read_address(PyObject *address, Key *key) {
+    if (PyBytes_Check(address) && PyBytes_GET_SIZE(address) == sizeof *key)
+        return memcpy(key, PyBytes_AS_STRING(address), sizeof *key), 0;
+    PyErr_SetString(PyExc_ValueError, "not an address");
+    return -1;
+}
+
+/* FNV-1a, which unlike Python's hash is the same in every process. */
+static uint64_t hash_of(PyObject *pool) {
+    if (!PyBytes_Check(pool)) return PyLong_AsUnsignedLongLongMask(pool);
+    uint64_t hash = 0xCBF29CE484222325u;
+    for (Py_ssize_t i = 0; i < PyBytes_GET_SIZE(pool); i++)
+        hash = (hash ^ (unsigned char)PyBytes_AS_STRING(pool)[i]) * 0x100000001B3u;
+    return hash;
+}
+
+static int write_wish(PyObject *claim, Wish *wish) {
+    PyObject *keys, *footprint, *address, *chance;
+    *wish = (Wish){0};
+    if (!PyArg_ParseTuple(claim, "LibbLdddO!O!", &wish->id, &wish->vantage, &wish->hop_limit,
+                          &wish->flags, &wish->bunch, &wish->rank, &wish->hold_s, &wish->delay_s,
+                          &PyTuple_Type, &keys, &PyTuple_Type, &footprint))
+        return -1;
+    for (; wish->pooled < PyTuple_GET_SIZE(keys) && wish->pooled < MOST_POOLS; wish->pooled++)
+        ((uint64_t *)pools_of(wish))[wish->pooled] = hash_of(PyTuple_GET_ITEM(keys, wish->pooled));
+    for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(footprint) && wish->named < MOST_NAMED; i++) {
+        PyObject *pair = PyTuple_GET_ITEM(footprint, i);
+        Guess *guess = (Guess *)guesses_of(wish) + wish->named;
+        if (!(address = PyTuple_GetItem(pair, 0)) || !(chance = PyTuple_GetItem(pair, 1))) return -1;
+        if (address == Py_None || !((guess->chance = PyFloat_AsDouble(chance)) > 0)) continue;
+        if (read_address(address, &guess->address)) return -1;
+        wish->named++;
+    }
+    return PyErr_Occurred() ? -1 : 0;
+}
+
+static PyObject *pack(PyObject *module, PyObject *args) {
+    const Wish largest = {.pooled = MOST_POOLS, .named = MOST_NAMED};
+    PyObject *claims, *packed = NULL;
+    if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &claims)) return NULL;
+    char *start = PyMem_Malloc(PyList_GET_SIZE(claims) * size_of(&largest)), *end = start;
+    if (!start) return PyErr_NoMemory();
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(claims); i++, end += size_of((Wish *)end))
+        if (write_wish(PyList_GET_ITEM(claims, i), (Wish *)end)) break;
+    if (!PyErr_Occurred()) packed = PyBytes_FromStringAndSize(start, end - start);
+    PyMem_Free(start);
+    return packed;
+}
+
+static int is_well_packed(const char *at, const char *end) {
+    for (const Wish *wish; end - at >= (Py_ssize_t)sizeof *wish; at += size_of(wish))
+        if ((wish = (const Wish *)at)->pooled > MOST_POOLS || wish->named > MOST_NAMED) return 0;
+    return at == end;
+}
+
+/* An index repeats what a dictionary holds, where one fetch from memory finds it. */
+
+struct Line {
+    Key key;
+    PyObject *value; /* the dictionary's reference */
+};
+
+static Line *home(const Index *index, Key key) {
+    uint64_t hash = (key.high ^ key.high >> 32) * 0xC2B2AE3D27D4EB4Fu + key.low;
+    return &index->lines[(hash ^ hash >> 32) * 0x9E3779B97F4A7C15u >> 32 & index->mask];
+}
+
+static Line *line_of(const Index *index, Key key) {
+    Line *line = home(index, key);
+    while (line->value && memcmp(&line->key, &key, sizeof key))
+        line = line == index->lines + index->mask ? index->lines : line + 1;
+    return line;
+}
+
+static void make_room(Index *index) {
+    if (2 * index->count < index->mask) return;
+    Index old = *index;
+    index->mask = 2 * old.mask + 1 + 1022 * !old.mask;
+    if (!(index->lines = PyMem_Calloc(index->mask + 1, sizeof(Line)))) Py_FatalError("out of memory");
+    for (size_t i = 0; old.lines && i <= old.mask; i++)
+        if (old.lines[i].value) *line_of(index, old.lines[i].key) = old.lines[i];
+    PyMem_Free(old.lines);
+}
+
+/* A new reference. The dictionary makes what it is missing. */
+static PyObject *look_up(Index *index, PyObject *table, Key key, size_t key_size) {
+    make_room(index);
+    Line *line = line_of(index, key);
+    if (line->value) return Py_NewRef(line->value);
+    PyObject *name = PyBytes_FromStringAndSize((char *)&key, key_size);
+    if (name && (line->value = PyObject_GetItem(table, name))) line->key = key, index->count++;
+    Py_XDECREF(name);
+    return line->value;
+}
+
+static Interface *interface_at(Clerk *clerk, Key address) {
+    return (Interface *)look_up(&clerk->by_address, clerk->interfaces, address, sizeof address);
+}
+
+static Account *pool_at(Clerk *clerk, uint64_t hash) {
+    return (Account *)look_up(&clerk->by_hash, clerk->pools, (Key){hash}, sizeof hash);
+}
