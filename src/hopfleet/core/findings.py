@@ -145,6 +145,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "searched": _schema(keys=pa.list_(pa.int64())),
     # And those that a shard has begun.
     "claimed": _schema(shard=_U16, keys=pa.list_(pa.int64())),
+    # Further flows of one shard's that have crossed a link, for the others' searches to count.
+    "crossed": _schema(shard=_U16, near=ADDRESS, far=ADDRESS, gap=_U8, flows=_U32),
     # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.
     "identities": _schema(address=ADDRESS, identity=ADDRESS),
     # Limits that were learned: `kind` is a LimitKind, and `rate` is null for none.

@@ -251,6 +251,8 @@ class Search:
                     links = await step_from(tracer, self._tree, flow, tally.at.node, hop, "search")
                 finally:
                     tally.pending -= 1
+                if tally.has_new_arc:
+                    tracer.counts.share(links)
                 for node in [link.near.node for link in links]:
                     if node not in passed and node in tallies:
                         tallies[node].passed += 1

@@ -25,7 +25,8 @@ from hopfleet.planner.tree import Destination
 from hopfleet.planner.warm.recall import Recall
 from hopfleet.planner.warm.renewal import Renewal
 
-SHARED = ("links", "claimed", "searched")  # the findings that other shards, and a successor, follow
+# The findings that other shards, and a successor, follow.
+SHARED = ("links", "crossed", "claimed", "searched")
 
 
 class Survey:
@@ -105,6 +106,8 @@ class Survey:
             for near, far, gap, is_doubted in rows:
                 if not is_doubted:
                     graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
+        elif table == "crossed":
+            tracer.counts.follow(rows)
         elif table == "claimed":
             for shard, keys in rows:
                 if shard != tracer.shard:

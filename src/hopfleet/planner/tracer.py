@@ -12,6 +12,7 @@ from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
 from hopfleet.planner.census.vantages import Vantages
+from hopfleet.planner.counts import Counts
 from hopfleet.planner.forecast import Forecast
 from hopfleet.planner.graph import Graph, Interface, Link, Node
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
@@ -36,6 +37,7 @@ class Tracer:
         self.vantages = Vantages(prober, len(job.vantages), random)
         self.proving = Proving(prober)
         self.graph = Graph(len(job.vantages), job.inventory)
+        self.counts = Counts(prober, self.graph, shard)
         self.stretches = Stretches(self.graph.end.node)
         self.forecast = Forecast(self.stretches)
         self.searched: set[int] = set()  # the keys of searches that are done, or under way here

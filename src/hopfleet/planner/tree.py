@@ -103,10 +103,8 @@ class Tree:
             self.fresh.append(arc)
             self._before.setdefault(arc.far, []).append(arc)
         first = arcs[0]
-        if (
-            evidence > self._steps[first][1]
-            and first not in arc.twins
-            and not any(each.far is arc.near for each in self.spine(arc.far))
+        if evidence > self._steps[first][1] and not any(
+            each.far is arc.near for each in self.spine(arc.far)
         ):
             arcs.remove(arc)
             arcs.insert(0, arc)
