@@ -177,10 +177,12 @@ class _Growth:
 
 
 def _bases(index: ix.Index, spines: _Spines, trees: Array) -> Array:
-    """By row: the tree's base, up to the node from which on the tree has every step. Else NONE."""
-    lacking = np.flatnonzero(find(index.steps.key, ix.pair_key(trees, spines.node)) == NONE)
-    graft = np.full(len(spines.stop), NONE)
-    graft[spines.path[lacking]] = lacking + 1
+    """By row: the tree's base if the path has not been grafted before it, or else NONE."""
+    is_own = find(index.onward.key, ix.pair_key(trees, spines.address)) != NONE
+    has_step = find(index.steps.key, ix.pair_key(trees, spines.node)) != NONE
+    own = np.flatnonzero(is_own | (has_step & index.nodes.has_faces[spines.address]))
+    graft = np.full(len(spines.stop), len(trees))
+    np.minimum.at(graft, spines.path[own], own)
     return np.where(np.arange(len(trees)) <= graft[spines.path], index.prefixes.base[trees], NONE)
 
 
