@@ -17,8 +17,12 @@ from hopfleet.core.job import Budget, Job
 FIRST_PART, PART_PER_REPLY = 0.12, 0.0025
 GUARDED_INTERFACES = 400  # with fewer, the hop limits guard too, and it earns up to twice that
 # Some routers stay in two or three pieces for good. So an identity gets only this part, and the
-# rest as its load nears the hottest one's, of which it can be no small piece.
-LEAST_TRUST, TRUSTED_LOAD, LEAST_TRUSTED = 0.4, 0.33, 500
+# rest as its replies near the busiest one's, of which it can be no small piece.
+LEAST_TRUST, TRUSTED_SHARE = 0.4, 0.33
+# Nor before this many for each interface known, within bounds: larger networks have larger hubs.
+TRUSTED_PER_INTERFACE, TRUSTED_FROM = 0.25, (500, 1_200)
+# A hub's new interfaces answer on top of its own slots. While some keep joining it, it makes way.
+JOINING_S = 20.0
 
 PLACING_S, PLACING_REPLIES = 8.0, 40  # after which an interface has found its router, if ever
 
@@ -78,7 +82,7 @@ class Routers(dict[Address, Interface]):
         self.hottest_s = 0.0
         self._hottest: Router | None = None
         self._busiest: Router | None = None
-        self._most_load = 0.0
+        self._most_replies = 0.0
         self._blocks: defaultdict[bytes, Account] = defaultdict(Account)
         self._block_sizes: Counter[bytes] = Counter()
         self._suspected: dict[Address, Address] = {}
@@ -187,13 +191,14 @@ class Routers(dict[Address, Interface]):
         full = router.pace if router.rate == router.pace.budget.rate else self.learned(router.rate)
         if load or router.hosted:
             self._heat(router, full.slot_s)
-        if load > self._most_load or router is self._busiest:
-            self._most_load, self._busiest = load, router
+        if router.replies > self._most_replies or router is self._busiest:
+            self._most_replies, self._busiest = router.replies, router
         earned = FIRST_PART + PART_PER_REPLY * (router.replies + router.remembered)
         earned *= min(max(GUARDED_INTERFACES / max(len(self), 1), 1), 2)
-        trusted = LEAST_TRUST + (1 - LEAST_TRUST) * load / max(
-            TRUSTED_LOAD * self._most_load, LEAST_TRUSTED
-        )
+        least, most = TRUSTED_FROM
+        sized = min(TRUSTED_PER_INTERFACE * len(self), most)
+        trusted_from = max(TRUSTED_SHARE * self._most_replies, sized, least)
+        trusted = LEAST_TRUST + (1 - LEAST_TRUST) * router.replies / trusted_from
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
         learned = router.limits.learned.values() if router.limits else ()
         router.crawls = any(limit.rate <= CRAWLING_RATE for limit in learned)
@@ -246,6 +251,8 @@ class Routers(dict[Address, Interface]):
         old.addresses.remove(interface.address)
         old.replies -= interface.replies
         old.queued -= interface.queued
+        if new.replies > interface.replies and old.known_since > self.now - JOINING_S:
+            new.owe(interface.replies * new.slot_s, self.now)
         new.known_since = min(new.known_since, old.known_since)
         new.passed_at = min(new.passed_at, old.passed_at)
         if old.addresses:

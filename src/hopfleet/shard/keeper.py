@@ -3,7 +3,7 @@
 All that it knows can be rebuilt from saved findings and from the shards.
 """
 
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -32,7 +32,6 @@ FOLLOWED = (*TABLES, "identities", "limits")  # the findings that it needs
 RESOLVE_S = 0.025
 EFFORT = 0.1
 MOST_NEWS_BYTES = 256 << 10  # in one Advice
-STEP_SIGHTINGS = 3  # after which an unproven link is evidence of identity; busy ones soon have them
 MOST_SIGHTINGS = 5_000
 
 
@@ -57,7 +56,6 @@ class Keeper:
         self._news: list[tuple[int, News]] = []  # after the shard that saved each
         self._sightings: list[tuple[Address, int]] = []
         self._sighted: set[Address] = set()
-        self._steps: Counter[tuple[Address, Address]] = Counter()
         self._credited: set[int] = set()
         self._traced: set[int] = set()
         last = None if previous is None else Map(previous)
@@ -80,10 +78,6 @@ class Keeper:
         self.busy = bool(self._unweighed)  # catching up
 
     def book(self, booking: Booking, now: float, authority_until: float) -> Slots:
-        for step in booking.steps:
-            self._steps[step] += 1
-            if self._steps[step] == STEP_SIGHTINGS:
-                self._identities.add_step(*step)
         return self.calendar.book(booking, now, authority_until)
 
     def exchange(self, report: Report, now: float) -> Advice:

@@ -4,7 +4,6 @@ from collections import deque
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS
-from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.shard.booker import Booker
 from hopfleet.shard.gauges import Gauges
@@ -14,6 +13,7 @@ from hopfleet.shard.requests import Request, bunch, spender
 # show that a probe cost nothing.
 LATE_S = 3.3
 MEMORY_S = 20.0
+NEW_REPLIES = 10  # to one shard, up to which an interface may not have been tied to its router
 SURE = 0.85  # the silence of such a probe is a sign of a limit, if probes like it were answered
 
 
@@ -26,6 +26,7 @@ class Witness:
         self._answered_late: set[int] = set()
         self._last_met: dict[bytes | int, Address] = {}  # by `like`
         self._first_met: dict[int, Address] = {}  # by bunch, hop and way back
+        self._before: dict[Address, Address] = {}  # the first interface that led to each
 
     def tick(self, now: float) -> None:
         while self._silent and self._silent[0][1].slot < now - LATE_S:
@@ -56,8 +57,8 @@ class Witness:
         self._tell(request, router, result.outcome is Outcome.UNREACHABLE)
         if router and not request.flags & ALIAS:
             self._relate(request, result, router)
-            if flow.purpose is Purpose.SAMPLE and result.outcome is Outcome.TIME_EXCEEDED:
-                self._note_steps(request, router)
+            if result.outcome is Outcome.TIME_EXCEEDED:
+                self._take_neighbours(request, result, router)
         if twin and (earlier := self._forget(twin)):
             self._miss(earlier, result)
         elif twin and twin.responder and twin.responder != result.responder:
@@ -77,13 +78,26 @@ class Witness:
         if not self._gauges.are_one(router, first := self._first_met.setdefault(place, router)):
             self._booker.siblings.append((router, first))
 
-    def _note_steps(self, request: Request, router: Address) -> None:
-        """The sample's traces load routers before any link ties their interfaces together."""
-        hop, results = request.hop_limit, request.flow.results
-        for other in filter(None, (results.get(hop - 1), results.get(hop + 1))):
-            if other.outcome is Outcome.TIME_EXCEEDED and (address := spender(request.flow, other)):
-                step = (address, router) if other.hop_limit < hop else (router, address)
-                self._booker.steps.append(step)
+    def _take_neighbours(self, request: Request, result: Result, router: Address) -> None:
+        hop, flow = request.hop_limit, request.flow
+        for other in flow.results.get(hop - 1), flow.results.get(hop + 1):
+            if not (other and other.outcome is Outcome.TIME_EXCEEDED):
+                continue
+            if (address := spender(flow, other)) == router:
+                # The path's length varies by packet, so a silence here may be a neighbour's.
+                if other.quoted_hop_limit == result.quoted_hop_limit:
+                    self._booker.wavering.append(router)
+            elif address:
+                self._take_step(
+                    *((address, router) if other.hop_limit < hop else (router, address))
+                )
+
+    def _take_step(self, near: Address, far: Address) -> None:
+        """Interfaces that lead to one address are likely one router's. The proofs that would tie
+        them ask all of them at once, so the calendar must hear of it first."""
+        first, gauges = self._before.setdefault(far, near), self._gauges
+        if gauges.replies[near] <= NEW_REPLIES and not gauges.are_one(near, first):
+            self._booker.siblings.append((near, first))
 
     def _forget(self, result: Result) -> Request | None:
         """The request, if it went unanswered."""

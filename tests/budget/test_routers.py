@@ -1,0 +1,25 @@
+"""What an identity is allowed while it may be a piece of a larger router."""
+
+import pytest
+
+from hopfleet.budget.routers import JOINING_S, Routers
+from hopfleet.core.job import Job
+
+HUB, PIECE = (bytes([0x20, n]) + bytes(14) for n in range(2))
+
+
+@pytest.mark.parametrize(("later_s", "owed_s"), [(1, 20 / 50), (JOINING_S + 1, 0)])
+def test_a_hub_makes_way_for_what_a_new_piece_has_just_answered(later_s, owed_s):
+    routers = Routers(Job(range(1_000), (), ()), 0.0)
+    routers.credit({HUB: 5_000, PIECE: 20})
+    routers.now = later_s
+    routers.identify({PIECE: HUB})
+    assert routers[HUB].router.owed_s(later_s) == pytest.approx(owed_s)
+
+
+def test_a_long_queue_earns_no_trust():
+    routers = Routers(Job(range(1_000), (), ()), 0.0)
+    routers.credit({HUB: 200})
+    (hub := routers[HUB].router).queued = 10_000
+    routers.review(hub)
+    assert 25 < 1 / hub.allowance_s < 100 / 3

@@ -1,0 +1,40 @@
+"""What a shard tells the calendar about a flow's neighbouring hops."""
+
+from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.planner.probing import Flow
+from hopfleet.shard.booker import Booker
+from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.requests import Request
+from hopfleet.shard.witness import Witness
+
+A, B, NEXT, TARGET = (bytes([0x20, n]) + bytes(14) for n in range(4))
+
+
+def told(*traces):
+    """Each trace is another vantage's (hop, responder, quoted hop limit)."""
+    booker = Booker(0, 1)
+    witness = Witness(booker, Gauges(len(traces)), 0.0)
+    for vantage, trace in enumerate(traces):
+        flow = Flow(vantage, Method.UDP, TARGET, 0)
+        for hop, responder, quoted in trace:
+            request = Request()
+            request.flow, request.hop_limit, request.pools = flow, hop, (b"like",)
+            request.flags = request.claim = 0
+            result = Result(hop, Method.UDP, TARGET, 0, hop, Outcome.TIME_EXCEEDED, responder)
+            result.quoted_hop_limit = quoted
+            witness.take(request, result, 0.0)
+            flow.results[hop] = result
+    return booker
+
+
+def test_new_interfaces_that_lead_to_one_address_may_be_one_router():
+    assert told([(5, A, 1), (6, NEXT, 1)], [(9, NEXT, 1), (8, B, 1)]).siblings == [(B, A)]
+    assert not told([(5, NEXT, 1), (6, A, 1)], [(8, NEXT, 1), (9, B, 1)]).siblings
+
+
+def test_a_router_that_answers_two_hops_of_one_flow_is_excused_its_silences():
+    assert told([(5, A, 1), (6, A, 1)]).wavering == [A]
+
+
+def test_but_not_one_that_answers_for_a_router_that_forwards_expired_packets():
+    assert not told([(5, A, 0), (6, A, 1)]).wavering
