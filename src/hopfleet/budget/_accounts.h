@@ -29,6 +29,7 @@ typedef struct {
     double start, end;
 } Span;
 typedef struct Claim Claim;
+typedef struct Counts Counts;
 typedef struct Interface Interface;
 typedef struct {
     Interface *interface;
@@ -44,7 +45,8 @@ typedef struct {
 
 /* Its fields are in the order in which _prefetch.h needs them. */
 typedef struct {
-    PyObject_HEAD Chance *likely;                      /* of a pool, in counts */
+    PyObject_HEAD Counts *counts;                      /* of a pool */
+    Chance *likely;                                    /* of a pool, in counts */
     double trials, passed, recent, tried_at, left_out; /* of a pool */
     Span *spans;                                       /* taken time: disjoint and in order */
     Waiter *queue;                                     /* a heap */
@@ -55,7 +57,8 @@ typedef struct {
     double token_s, growth, booked, heard; /* of a router, like all that follows */
     PyObject *family, *block;
     unsigned long long bits; /* see `bloom` */
-    double replies, queued, review_replies, review_load;
+    double replies, queued, review_replies, review_load, reserve;
+    Interface *face;
 } Account;
 
 struct Interface {
@@ -78,9 +81,9 @@ typedef struct {
 
 typedef struct {
     PyObject_HEAD PyObject *interfaces, *pools, *bunches, *hops, *sample, *gates, *to_serve,
-        *to_review, *strays, *watched;
+        *to_review, *watched;
     double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, scouting,
-        sample_price, until, replies, answering;
+        sample_price, reserve, until, replies, answering;
     long long serial;
     Index by_address, by_hash; /* of `interfaces` and `pools` */
 } Clerk;

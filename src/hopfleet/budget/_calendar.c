@@ -1,6 +1,6 @@
 /* The booking loop: committing claims, serving queues, and learning. _calendar.pyi documents the
  * types, and the Python around it decides every rate. */
-#include "_claims.h"
+#include "_pools.h"
 
 static int commit(Claim *claim, const Entries *entries, double arrival, double now) {
     for (int i = 0; i < entries->count; i++) {
@@ -145,7 +145,7 @@ static void tally(Account *router, double booked, double heard) {
 }
 
 /* Count a probe in its pools, and its reply in those that had to foresee it. */
-static int learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries *entries,
+static void learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries *entries,
                  double now) {
     foresee_by_planner(entries, o);
     Entry *answered = responder ? entry_of(entries, responder->router) : NULL;
@@ -155,12 +155,8 @@ static int learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries *
         int is_place = i == o->pooled - 2; /* the pool of a vantage and hop */
         /* The narrowest also corrects a chance that may be far too low. */
         if (answered &&
-            (answered->chance <= (i ? 0 : UNLIKELY) || (is_place && answered->account->frail))) {
-            PyObject *stray = PyTuple_Pack(4, pool, responder, i ? Py_False : Py_True,
-                                           is_place ? Py_True : Py_False);
-            if (!stray || PyList_Append(clerk->strays, stray)) return -1;
-            Py_DECREF(stray);
-        }
+            (answered->chance <= (i ? 0 : UNLIKELY) || (is_place && answered->account->frail)))
+            note_stray((Stray){pool, responder, !i, is_place});
         double rest = foresee_by_pool(entries, pool, doubt);
         pool->heard++;
         pool->trials += doubt;
@@ -169,7 +165,6 @@ static int learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries *
         pool->tried_at = now;
         doubt = rest;
     }
-    return 0;
 }
 
 static int hear(Clerk *clerk, Interface *responder, int was_booked, PyObject *answer, double now) {
@@ -189,13 +184,9 @@ static int hear(Clerk *clerk, Interface *responder, int was_booked, PyObject *an
     return review_if_due(clerk, router);
 }
 
-static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
+static void settle(Clerk *clerk, Client *client, PyObject *answers, double now) {
     static const Outlook forgotten = {.doubt = 1};
-    Client *client;
-    PyObject *answers, *id, *responder, *vantage, *refused;
-    double now;
-    if (!PyArg_ParseTuple(args, "O!O!d", &ClientType, &client, &PyList_Type, &answers, &now))
-        return NULL;
+    PyObject *id, *responder, *vantage, *refused;
     make_room(&clerk->by_address);
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(answers); i++) {
         PyObject *answer = PyList_GET_ITEM(answers, i);
@@ -206,22 +197,21 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
             if (i + DEPTHS - depth < PyList_GET_SIZE(answers))
                 fetch_answer(clerk, client, PyList_GET_ITEM(answers, i + DEPTHS - depth), depth);
         if (!PyArg_UnpackTuple(answer, "answer", 4, 4, &id, &responder, &vantage, &refused))
-            return NULL;
+            return;
         if (responder != Py_None &&
             (read_address(responder, &address) || !(interface = interface_at(clerk, address))))
-            return NULL;
+            return;
         long long number = PyLong_AsLongLong(id);
         Claim *claim = client->sent ? client->sent[number & (MOST_SENT - 1)] : NULL;
         if (claim && claim->id != number) claim = NULL;
-        if (learn(clerk, claim ? &claim->outlook : &forgotten, interface, &entries, now))
-            return NULL;
+        learn(clerk, claim ? &claim->outlook : &forgotten, interface, &entries, now);
         for (int j = 0; claim && j < entries.count; j++)
             if (is_booked_at(claim, entries.at[j].account))
                 tally(entries.at[j].account, entries.at[j].chance, 0);
         if (interface) { /* a pool may have learned of the router only after this booking */
             int was_booked = claim && is_booked_at(claim, interface->router);
             was_booked = was_booked && entry_of(&entries, interface->router)->chance;
-            if (hear(clerk, interface, was_booked, answer, now)) return NULL;
+            if (hear(clerk, interface, was_booked, answer, now)) return;
         }
         if (claim) {
             Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
@@ -230,6 +220,16 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
         }
         Py_XDECREF(interface);
     }
+}
+
+static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
+    Client *client;
+    PyObject *answers;
+    double now;
+    if (!PyArg_ParseTuple(args, "O!O!d", &ClientType, &client, &PyList_Type, &answers, &now))
+        return NULL;
+    settle(clerk, client, answers, now);
+    count_strays(clerk, now);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
@@ -251,26 +251,6 @@ static PyObject *account_owed_s(Account *a, PyObject *args) {
     return PyArg_ParseTuple(args, "d", &now) ? PyFloat_FromDouble(owed_s(a, now)) : NULL;
 }
 
-static void forget_likely(Account *a) {
-    for (int i = 0; i < a->likely_count; i++) Py_DECREF(a->likely[i].interface);
-    a->likely_count = 0;
-}
-
-static PyObject *account_expect(Account *a, PyObject *args) {
-    PyObject *pairs;
-    if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &pairs)) return NULL;
-    if (!a->likely && !(a->likely = PyMem_New(Chance, MOST_LIKELY))) return PyErr_NoMemory();
-    forget_likely(a);
-    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(pairs) && i < MOST_LIKELY; i++) {
-        Chance *each = &a->likely[i];
-        if (!PyArg_ParseTuple(PyList_GET_ITEM(pairs, i), "Od", &each->interface, &each->chance))
-            return NULL;
-        Py_INCREF(each->interface);
-        a->likely_count++;
-    }
-    Py_RETURN_NONE;
-}
-
 /* Types */
 
 static void account_free(Account *a) {
@@ -279,8 +259,8 @@ static void account_free(Account *a) {
     PyMem_Free(a->queue);
     Py_XDECREF(a->family);
     Py_XDECREF(a->block);
-    forget_likely(a);
-    PyMem_Free(a->likely);
+    Py_XDECREF(a->face);
+    free_counts(a);
     Py_TYPE(a)->tp_free(a);
 }
 
@@ -319,7 +299,7 @@ static void client_free(Client *client) {
                                       .tp_members = (PyMemberDef[]){__VA_ARGS__, {NULL}}}
 
 static PyMethodDef account_methods[] = {
-    {"expect", (PyCFunction)account_expect, METH_VARARGS},
+    {"names_frail", (PyCFunction)account_names_frail, METH_NOARGS},
     {"owe", (PyCFunction)account_owe, METH_VARARGS},
     {"owed_s", (PyCFunction)account_owed_s, METH_VARARGS},
     {NULL},
@@ -334,7 +314,7 @@ static PyMethodDef clerk_methods[] = {
 
 TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, allowance_s),
      NUMBER(Account, token_s), NUMBER(Account, theta), NUMBER(Account, growth),
-     NUMBER(Account, opens_at),
+     NUMBER(Account, opens_at), NUMBER(Account, reserve), OBJECT(Account, face),
      NUMBER(Account, replies), NUMBER(Account, queued), NUMBER(Account, review_replies),
      NUMBER(Account, review_load), NUMBER(Account, booked), NUMBER(Account, heard),
      NUMBER(Account, trials), NUMBER(Account, passed), NUMBER(Account, recent),
@@ -347,11 +327,11 @@ TYPE(Client, client_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s),
      NUMBER(Client, queue_lead_s), FLAG(Client, gone));
 TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools),
      OBJECT(Clerk, bunches), OBJECT(Clerk, gates), OBJECT(Clerk, to_serve),
-     OBJECT(Clerk, to_review), OBJECT(Clerk, strays), OBJECT(Clerk, watched), OBJECT(Clerk, hops),
+     OBJECT(Clerk, to_review), OBJECT(Clerk, watched), OBJECT(Clerk, hops),
      OBJECT(Clerk, sample), NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen),
      NUMBER(Clerk, narrow_unseen), NUMBER(Clerk, unseen_price), NUMBER(Clerk, memory_s),
      NUMBER(Clerk, least_doubt), NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, scouting),
-     NUMBER(Clerk, sample_price), NUMBER(Clerk, until));
+     NUMBER(Clerk, sample_price), NUMBER(Clerk, reserve), NUMBER(Clerk, until));
 
 static PyMethodDef functions[] = {{"pack", pack, METH_VARARGS}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL, -1, functions};

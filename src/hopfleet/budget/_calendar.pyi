@@ -1,7 +1,6 @@
 from collections.abc import Callable
 from typing import Any
 
-from hopfleet.budget.pools import Pool
 from hopfleet.budget.routers import Router
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Answer, Claim
@@ -23,10 +22,12 @@ class Account:
         """Take the first free time, for something that has happened already."""
 
     def owed_s(self, now: float) -> float: ...
-    def expect(self, likely: list[tuple[Interface, float]]) -> None:
-        """Of a pool: the routers to add to its probes' footprints, and their counts."""
+    def names_frail(self) -> bool:
+        """Of a pool: whether it adds a frail router to its probes' footprints."""
 
     # Of a router.
+    face: Interface  # names it in pools
+    reserve: float  # its pace's
     replies: float
     queued: float  # the chances of claims that have no slot yet
     review_replies: float  # at which it is put in `Clerk.to_review`
@@ -63,7 +64,7 @@ class Clerk:
     """Set every attribute before the first call. The tables make what they are missing."""
 
     interfaces: dict[Address, Interface]  # none may ever leave it
-    pools: dict[bytes, Pool]  # by a hash of their keys
+    pools: dict[bytes, Account]  # by a hash of their keys
     bunches: list[Account]  # by a hash
     hops: list[Account]  # by hop limit; charged for routers that are unknown or on an allowance
     replies: float
@@ -79,10 +80,10 @@ class Clerk:
     scouting: float  # what the first probe of a hop limit costs at `hops`, in probes
     sample: Account  # charged like `hops`, for the probes of the sample
     sample_price: float  # of a probe of the sample, at a router on an allowance
+    reserve: float  # of the usual pace
     until: float  # no probe arrives later
     to_serve: list[Account]  # those with a queue
     to_review: list[Router]
-    strays: list[tuple[Pool, Interface, bool, bool]]  # is it the narrowest; is it a place's
     watched: list[Answer]
 
     def submit(self, client: Client, claims: bytes, now: float) -> None:

@@ -26,7 +26,7 @@ static inline void fetch_claim(const Claim *claim) {
 
 static inline void fetch_pool(const Account *pool, int depth) {
     if (depth == 0)
-        FETCH_FIELDS(pool, likely, token_s);
+        FETCH_FIELDS(pool, counts, token_s);
     else if (depth == 1 && pool->likely_count)
         fetch(pool->likely, pool->likely_count * sizeof(Chance));
     else if (depth == 2)

@@ -73,7 +73,7 @@ class Calendar:
         clerk.gates = self._gates
         clerk.unseen, clerk.memory_s = pools.UNSEEN, pools.MEMORY_S
         clerk.narrow_unseen, clerk.least_doubt = pools.NARROW_UNSEEN, pools.LEAST_DOUBT
-        clerk.to_serve, clerk.to_review, clerk.strays, clerk.watched = [], [], [], []
+        clerk.to_serve, clerk.to_review, clerk.watched = [], [], []
         self._pace_clerk(job)
 
     def revise(self, job: Job) -> None:
@@ -165,18 +165,9 @@ class Calendar:
         for a, b in booking.siblings:
             self.routers.suspect(a, b)
         clerk.settle(shard, booking.answers, now)
-        for pool, interface, is_narrowest, is_place in clerk.strays:
-            router = interface.router
-            # At a frail router any chance costs a whole slot, which only a narrow pool can afford.
-            if not router.frail:
-                least = 0.0 if is_narrowest else pools.LEAST_COUNT
-            else:
-                least = 0 if is_narrowest or is_place else math.inf
-            pool.learn(router.face, self._price(router, now), least)
         for _, address, vantage, refused in clerk.watched:
             assert address
             self._hear(self._router(address), vantage, refused)
-        clerk.strays.clear()
         clerk.watched.clear()
         rates = SAMPLE_RATES * (1 + (now - self._born) / SAMPLE_DOUBLING_S)
         clerk.sample.slot_s = self.routers.usual.slot_s / rates
@@ -188,18 +179,11 @@ class Calendar:
             self._aliasing.slot_s = slot_s / ALIAS_RATES
             clerk.sample_price = min(known / INTERFACES_PER_RATE, MOST_SAMPLE_PRICE)
 
-    def _price(self, router: Router, now: float) -> float:
-        """What a surprise at a router counts for. The more of its reserve is used, the more, since
-        any number of pools may be using it."""
-        reserve = router.pace.reserve
-        used = router.recent * math.exp((router.tried_at - now) / pools.MEMORY_S) / pools.MEMORY_S
-        return self.routers.usual.reserve / reserve * max(2 * used / reserve, 1.0) ** 2
-
     def _pace_clerk(self, job: Job) -> None:
         usual = self.routers.usual
         tightest = min([usual.budget.rate, *(each.budget.rate for each in job.inventory)])
         price = min(usual.budget.rate / tightest, pools.MOST_UNSEEN_PRICE)
-        self._clerk.unseen_price = price
+        self._clerk.unseen_price, self._clerk.reserve = price, usual.reserve
         # A frail router may lie anywhere, so the first probe of each hop limit goes alone.
         frail = [each.budget for each in job.inventory if each.budget.burst < ROOMY_BURST]
         self._clerk.scouting = max(

@@ -43,16 +43,15 @@ CRAWLING_RATE = 4.0
 
 class Router(Account):
     __slots__ = (
-        *("addresses", "face", "gates", "hosted", "hosted_by", "identity", "known_since"),
+        *("addresses", "gates", "hosted", "hosted_by", "identity", "known_since"),
         *("limits", "name", "pace", "passed_at", "remembered"),
     )
-    face: Interface  # names it in pools
 
     def __init__(self, identity: Address, usual: Pace, now: float) -> None:
         self.identity = identity
         self.addresses: list[Address] = []
         self.name: str | None = None  # in the inventory, which lists all its interfaces
-        self.pace = usual
+        self.pace, self.reserve = usual, usual.reserve
         self.known_since = now
         self.passed_at = math.inf
         self.remembered = 0.0  # the last round's replies, as far as they still count as evidence
@@ -203,6 +202,7 @@ class Routers(dict[Address, Interface]):
         learned = router.limits.learned.values() if router.limits else ()
         router.crawls = any(limit.rate <= CRAWLING_RATE for limit in learned)
         router.frail = bool(router.name) and full.budget.burst < ROOMY_BURST
+        router.reserve = router.pace.reserve
         self.set_pace(router, full)
         if router.name is None and router.replies + router.remembered < NEW_REPLIES:
             router.block = self._blocks[block := router.identity[:BLOCK_BYTES]]

@@ -1,0 +1,159 @@
+/* What a pool learns of the routers that answer its probes. See pools.py. */
+#include "_claims.h"
+
+#define LEAST_TRIALS 30.0 /* that a pool remembers, however long ago */
+#define LEAST_SHARE 0.04  /* rarer routers are left out of footprints */
+#define LEAST_COUNT 3     /* and so are those that a wide pool has met less often */
+enum { MOST_COUNTED = 64 };
+
+typedef struct {
+    Interface *face; /* names a router */
+    double count;
+    int order; /* settles ties, as addresses in memory would not repeat in a simulation */
+} Count;
+
+struct Counts {
+    int used, mask;
+    double stale_at; /* trials */
+    Count at[];      /* a hash table */
+};
+
+/* A reply that a pool did not foresee. */
+typedef struct {
+    Account *pool;
+    Interface *responder;
+    char is_narrowest, is_place;
+} Stray;
+
+static Count *count_of(Counts *counts, const Interface *face) {
+    for (uint64_t i = (uintptr_t)face * 0x9E3779B97F4A7C15u >> 32;; i++) {
+        Count *count = &counts->at[i & counts->mask];
+        if (!count->face || count->face == face) return count;
+    }
+}
+
+/* Move the first `kept` of the old table's places to a new one. */
+static void rehash(Account *pool, int kept, int room) {
+    Counts *old = pool->counts, *new = PyMem_Calloc(1, sizeof *new + room * sizeof(Count));
+    if (!(pool->counts = new)) Py_FatalError("out of memory");
+    new->mask = room - 1;
+    for (int i = 0; old && i <= old->mask; i++)
+        if (i >= kept)
+            Py_XDECREF(old->at[i].face);
+        else if (old->at[i].face)
+            *count_of(new, old->at[i].face) = old->at[i], new->used++;
+    new->stale_at = old ? old->stale_at : 0;
+    PyMem_Free(old);
+}
+
+static void forget_likely(Account *pool) {
+    while (pool->likely_count) Py_DECREF(pool->likely[(int)--pool->likely_count].interface);
+}
+
+static void free_counts(Account *pool) {
+    for (int i = 0; pool->counts && i <= pool->counts->mask; i++)
+        Py_XDECREF(pool->counts->at[i].face);
+    PyMem_Free(pool->counts);
+    forget_likely(pool);
+    PyMem_Free(pool->likely);
+}
+
+static int is_likely(const Account *pool, const Interface *face) {
+    for (int i = 0; i < pool->likely_count; i++)
+        if (pool->likely[i].interface == face) return 1;
+    return 0;
+}
+
+/* Of the routers that it names, and of any `newcomer`, go on naming the commonest. */
+static void choose(Account *pool, Interface *newcomer) {
+    Chance common[MOST_LIKELY + 1];
+    int found = 0;
+    for (int i = 0; i < pool->likely_count + !!newcomer; i++) {
+        Interface *face = i < pool->likely_count ? pool->likely[i].interface : newcomer;
+        double count = count_of(pool->counts, face)->count;
+        if (!count || count < LEAST_SHARE * pool->trials) continue;
+        int at = found++;
+        for (; at && common[at - 1].chance < count; at--) common[at] = common[at - 1];
+        common[at] = (Chance){face, count};
+    }
+    if (found > MOST_LIKELY) pool->left_out = larger(pool->left_out, common[--found].chance);
+    forget_likely(pool); /* `counts` holds on to those that stay */
+    if (found && !pool->likely && !(pool->likely = PyMem_New(Chance, MOST_LIKELY)))
+        Py_FatalError("out of memory");
+    for (; pool->likely_count < found; pool->likely_count++)
+        Py_INCREF((pool->likely[(int)pool->likely_count] = common[(int)pool->likely_count]).interface);
+    pool->counts->stale_at = 1.03 * pool->trials;
+}
+
+static int by_count(const void *first, const void *second) {
+    const Count *a = first, *b = second;
+    return a->count == b->count ? a->order - b->order : a->count < b->count ? 1 : -1;
+}
+
+static void fade(Account *pool, double part) {
+    Counts *counts = pool->counts;
+    qsort(counts->at, counts->mask + 1, sizeof(Count), by_count);
+    int kept = counts->used < MOST_COUNTED ? counts->used : MOST_COUNTED, room = 4;
+    for (int i = 0; i < kept; i++) counts->at[i].count *= part, counts->at[i].order = i;
+    while (room < 2 * kept + 2) room *= 2;
+    rehash(pool, kept, room);
+    pool->trials *= part, pool->passed *= part, pool->left_out *= part;
+    choose(pool, NULL);
+}
+
+/* What a surprise at a router counts for. The more of its reserve is used, the more, since any
+ * number of pools may be using it. */
+static double surprise_price(const Clerk *clerk, const Account *router, double now) {
+    double used = recent_trials(clerk, router, now) / clerk->memory_s;
+    double excess = larger(2 * used / router->reserve, 1);
+    return clerk->reserve / router->reserve * (excess * excess);
+}
+
+static void count_stray(const Clerk *clerk, Stray stray, double now) {
+    Account *pool = stray.pool, *router = stray.responder->router;
+    Interface *face = router->face;
+    /* How often it must have come before it is named. At a frail router any chance costs a whole
+     * slot, which only a narrow pool can afford. */
+    double least = stray.is_narrowest ? 0 : !router->frail ? LEAST_COUNT : stray.is_place ? 0 : INFINITY;
+    double remembered = larger(pool->recent, LEAST_TRIALS);
+    if (!pool->counts) rehash(pool, 0, 4);
+    if (pool->trials > 2 * remembered) fade(pool, remembered / pool->trials);
+    int room = pool->counts->mask + 1;
+    if (4 * pool->counts->used >= 3 * room) rehash(pool, room, 2 * room);
+    Count *count = count_of(pool->counts, face);
+    if (!count->face) *count = (Count){(Interface *)Py_NewRef(face), 0, pool->counts->used++};
+    if (++count->count < larger(LEAST_SHARE * pool->trials, least)) {
+        double price = surprise_price(clerk, router, now);
+        pool->left_out = larger(pool->left_out, 1 + (count->count - 1) * price);
+    } else if (!is_likely(pool, face))
+        choose(pool, face);
+    else if (pool->trials >= pool->counts->stale_at)
+        choose(pool, NULL);
+}
+
+/* These wait for the end of a Booking, so that its answers are all judged by what the pools knew
+ * before it. Each holds a reference to its pool. */
+static struct {
+    Stray *at;
+    int count, room;
+} strays;
+
+static void note_stray(Stray stray) {
+    if (strays.count == strays.room) strays.at = grown(strays.at, &strays.room, sizeof(Stray));
+    Py_INCREF((strays.at[strays.count++] = stray).pool);
+}
+
+static void count_strays(const Clerk *clerk, double now) {
+    for (int i = 0; i < strays.count; i++) {
+        if (i + 4 < strays.count) fetch(strays.at[i + 4].pool->counts, 2 * CACHE_LINE);
+        count_stray(clerk, strays.at[i], now);
+        Py_DECREF(strays.at[i].pool);
+    }
+    strays.count = 0;
+}
+
+static PyObject *account_names_frail(Account *pool, PyObject *unused) {
+    for (int i = 0; i < pool->likely_count; i++)
+        if (pool->likely[i].interface->router->frail) Py_RETURN_TRUE;
+    Py_RETURN_FALSE;
+}
