@@ -92,6 +92,26 @@ static const Outlook *outlook_of(const Question *q, const Step *step) {
     return outlook_at(q->stretches, step->node, step->arc, step->earlier);
 }
 
+/* Ask memory for these steps' outlooks all at once, one pointer deeper in each pass. */
+static void prefetch(const Question *q, const int *indices, int count, double least_weight) {
+    Stretches *stretches = q->stretches;
+    for (int depth = 0; depth < 3; depth++)
+        for (int i = 0; i < count; i++) {
+            const Step *step = &steps.at[indices[i]];
+            const Outlook *outlook;
+            if (step->weight < least_weight || !step->arc) continue;
+            if (!depth) {
+                __builtin_prefetch(home(&stretches->index, step->arc, step->earlier));
+                __builtin_prefetch(home(&stretches->index, step->arc, NULL));
+                __builtin_prefetch(step->node);
+                __builtin_prefetch(&OF(step->node, Node_version));
+            } else if ((outlook = found(stretches, step->arc, step->earlier)) ||
+                       (outlook = found(stretches, step->arc, NULL)))
+                __builtin_prefetch(depth == 1 ? (const void *)outlook : outlook->ways);
+        }
+    __asm__ volatile(""); /* or GCC drops calls to functions that only prefetch */
+}
+
 static int is_in_tree(const Question *q, Node *node) { return PyDict_Contains(q->next, node); }
 
 /* Tree.onward. The arcs stay until the next call. */

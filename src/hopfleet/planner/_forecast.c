@@ -23,6 +23,7 @@ static void spread_toward_tree(Question *q, int step, const Outlook *outlook, do
     static ARRAY(Way) ways;
     double added = 0;
     ways.count = 0;
+    for (int i = 0; i < outlook->width; i++) __builtin_prefetch(outlook->ways[i].far);
     for (int i = 0; i < outlook->width; i++) {
         Way way = outlook->ways[i];
         if (is_in_tree(q, way.far)) {
@@ -40,7 +41,9 @@ static void spread_toward_tree(Question *q, int step, const Outlook *outlook, do
 /* Take the candidates at one hop a step on, and return the doubt that this adds. */
 static double spread(Question *q, int hop, double trees) {
     double doubt = 0;
-    for (int i = 0; hop <= q->top && i < layers[hop].count; i++) {
+    if (hop > q->top) return 0;
+    prefetch(q, layers[hop].at, layers[hop].count, 4 * LEAST_WEIGHT);
+    for (int i = 0; i < layers[hop].count; i++) {
         int index = layers[hop].at[i];
         Step step = steps.at[index];
         if (step.weight < 4 * LEAST_WEIGHT || step.node == q->stretches->end) continue;
@@ -121,9 +124,9 @@ typedef struct {
 
 static Table distances; /* by node, to the reply; and by the arcs that enter it, 0 */
 
-static void find_approaches(Reply *reply, PyObject *interface) {
+static void find_approaches(const Question *q, Reply *reply, PyObject *interface) {
     static ARRAY(Node *) nodes;
-    PyObject *links = OF(interface, Interface_before), *near;
+    PyObject *links = OF(interface, Interface_before);
     nodes.count = 0;
     clear(&distances);
     *place(&distances, *PUSH(nodes) = reply->node, NULL) = 0;
@@ -136,11 +139,10 @@ static void find_approaches(Reply *reply, PyObject *interface) {
     int hops = 2, most = BEAM * BEAM / 2;
     for (int done = 0; hops < reply->hop && nodes.count < most; hops++)
         for (int end = nodes.count; done < end; done++) {
-            PyObject *before = needed(PyObject_GetIter(OF(nodes.at[done], Node_before)));
-            for (int *distance; (near = PyIter_Next(before)); Py_DECREF(near))
-                if (*(distance = place(&distances, near, NULL)) == NONE)
-                    *distance = hops, *PUSH(nodes) = near;
-            Py_DECREF(before);
+            PyObject *before = nodes_before(q->stretches, nodes.at[done]);
+            for (int i = 0, *distance; i < PyTuple_GET_SIZE(before); i++)
+                if (*(distance = place(&distances, PyTuple_GET_ITEM(before, i), NULL)) == NONE)
+                    *distance = hops, *PUSH(nodes) = PyTuple_GET_ITEM(before, i);
         }
     reply->known_hops = hops;
 }
@@ -198,6 +200,7 @@ static void extend(Question *q, const Reply *reply, int parent, const Way *way, 
 static int find_way(Question *q, const Reply *reply) {
     for (int hop = 0, beam[MOST_RANKED + 1]; hop < reply->hop; hop++) {
         int width = heaviest(q, hop, BEAM, beam), left = reply->hop - hop - 1;
+        prefetch(q, beam, width, 0);
         for (int i = 0; i < width; i++) {
             Step step = steps.at[beam[i]];
             Arcs known = onward(q, step.node);
@@ -264,7 +267,7 @@ static PyObject *bridge(PyObject *module, PyObject *args) {
         return NULL;
     reply.node = OF(interface, Interface_node), reply.hop -= q.first;
     if (reply.hop < 1 || reply.hop >= MOST_HOPS) Py_RETURN_NONE;
-    find_approaches(&reply, interface);
+    find_approaches(&q, &reply, interface);
     if (!find_way(&q, &reply)) return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
     double gains[MOST_HOPS], best = q.bearable;
     memset(gains, 0, (reply.hop + 1) * sizeof *gains);

@@ -44,12 +44,16 @@ static void clear(Table *table) {
     }
 }
 
-static inline Entry *seek(const Table *table, const void *a, const void *b) {
+static inline Entry *home(const Table *table, const void *a, const void *b) {
     uint64_t hash = ((uintptr_t)a + (uintptr_t)b * 0xC2B2AE3D27D4EB4Fu) * 0x9E3779B97F4A7C15u;
-    for (size_t i = hash >> 32;; i++) {
-        Entry *entry = &table->entries[i & table->mask];
-        if (entry->age != table->age || (entry->a == a && entry->b == b)) return entry;
-    }
+    return &table->entries[hash >> 32 & table->mask];
+}
+
+static inline Entry *seek(const Table *table, const void *a, const void *b) {
+    Entry *entry = home(table, a, b);
+    while (entry->age == table->age && (entry->a != a || entry->b != b))
+        entry = entry == table->entries + table->mask ? table->entries : entry + 1;
+    return entry;
 }
 
 static inline int get(const Table *table, const void *a, const void *b) {
