@@ -10,7 +10,7 @@ import resource
 import shutil
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
@@ -19,6 +19,7 @@ import numpy as np
 
 from bench.store import client, replica, spawn, timed
 from bench.synthetic import Synthetic
+from hopfleet.coordinator.chores import build_and_copy
 from hopfleet.maps.build import build
 from hopfleet.maps.compact import collect
 from hopfleet.net import free_addresses
@@ -67,11 +68,14 @@ def publish(root: Path, addresses: list[str]) -> None:
         with timed("all"):
             with timed("seal"):
                 batches, job = await store.seal(1), await store.load_job(1)
-            with timed("build"):
-                build(job, batches, root / "building", version, 0.0, 0.0)
-            size = sum(path.stat().st_size for path in (root / "building").rglob("*"))
-            with timed(f"copy {size / 1e6:,.0f} MB"):
-                await store.publish(1, version, root / "building", version)
+
+            def make(directory: Path, drafted: Callable[[], None]) -> None:
+                with timed("build"):
+                    build(job, batches, directory, version, 0.0, 0.0, drafted=drafted)
+                size = sum(path.stat().st_size for path in directory.rglob("*"))
+                print(f"the map has {size / 1e6:,.0f} MB")
+
+            await build_and_copy(store, version, version, root / "building", make)
 
     asyncio.run(run())
     peak_gb = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1e6

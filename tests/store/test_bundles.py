@@ -112,6 +112,26 @@ def test_a_chunk_that_would_leave_a_hole_is_refused(tmp_path):
     assert receiver.install(offer) == {"part": 2}
 
 
+@pytest.mark.parametrize("damaged", [False, True])
+async def test_a_map_takes_the_sound_files_of_its_draft(cluster, monkeypatch, damaged):
+    await (await cluster.start()).settle()
+    cluster.crash(2)
+    store, draft = cluster.client(beside=0), cluster.built("a")
+    (draft / "manifest").write_text("b")
+    await store.send_ahead(1, draft)
+    assert (await store.highest()).version == 0
+    if damaged:
+        flip_bit(next(cluster.directory(1).glob("bundles/draft.1.*/content/hops/part")), 0)
+    sent, read = [], shelf.Shelf.read
+    monkeypatch.setattr(shelf.Shelf, "read", lambda s, at: sent.append(at.path) or read(s, at))
+    await store.publish(1, 1, cluster.built("a"), epoch=1)
+    assert sent == ["hops/part"] * damaged + ["manifest"]
+    monkeypatch.setattr(files, "IDLE_S", 0)
+    await asyncio.sleep(20)
+    assert not list(cluster.root.glob("r*/bundles/draft.*"))
+    assert await map_text(cluster.client(beside=1), 1) == "a"
+
+
 async def test_a_builder_may_die_at_any_moment(cluster):
     await (await cluster.start()).settle()
     winners = set()

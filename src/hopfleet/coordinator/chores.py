@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
+import os
 import shutil
 import time
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 from pathlib import Path
 
@@ -15,6 +17,7 @@ from hopfleet.maps.build import build
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.maps.reader import Map
 from hopfleet.store import Lost, Store
+from hopfleet.store.transfer import together
 
 log = logging.getLogger(__name__)
 
@@ -44,15 +47,38 @@ async def publish(config: Config, replica: str, epoch: int, state: State) -> Man
     assert round
     began = time.monotonic()
     batches, job = await asyncio.gather(store.seal(round.number), saved_job(store, round.number))
-    directory = config.data / replica / "building"
-    shutil.rmtree(directory, ignore_errors=True)
-    directory.mkdir(parents=True)
     async with AsyncExitStack() as held:
         previous, times = await last_map(store, state.version, held), (round.started, time.time())
-        build(job, batches, directory, round.number, *times, round.cancelled, previous)
-    built = time.monotonic()
-    await store.publish(round.number, round.number, directory, epoch)
-    took_s = built - began, time.monotonic() - built
-    log.info("map %d was built in %.1f s and copied in %.1f s", round.number, *took_s)
+
+        def make(directory: Path, drafted: Callable[[], None]) -> None:
+            build(job, batches, directory, round.number, *times, round.cancelled, previous, drafted)
+            log.info("map %d was built in %.1f s", round.number, time.monotonic() - began)
+
+        await build_and_copy(store, round.number, epoch, config.data / replica / "building", make)
     async with store.open_map(round.number) as published:  # an earlier builder's may stand
         return read_manifest(published)
+
+
+async def build_and_copy(
+    store: Store,
+    number: int,
+    epoch: int,
+    scratch: Path,
+    make: Callable[[Path, Callable[[], None]], object],
+) -> None:
+    """Most of a map is finished long before its last steps, and is copied while they run."""
+    directory, draft = scratch / "map", scratch / "draft"
+    shutil.rmtree(scratch, ignore_errors=True)
+    directory.mkdir(parents=True)
+    loop, is_drafted = asyncio.get_running_loop(), asyncio.Event()
+
+    def drafted() -> None:
+        shutil.copytree(directory, draft, copy_function=os.link)
+        loop.call_soon_threadsafe(is_drafted.set)
+
+    async def send_draft() -> None:
+        await is_drafted.wait()
+        await store.send_ahead(number, draft)
+
+    await together([asyncio.to_thread(make, directory, drafted), send_draft()])
+    await store.publish(number, number, directory, epoch)

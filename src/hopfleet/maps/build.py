@@ -1,6 +1,6 @@
 """Turn a sealed round's findings into a map directory."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import Executor, ThreadPoolExecutor
 from pathlib import Path
 
@@ -43,11 +43,13 @@ def build(
     finished: float,
     cancelled: bool = False,
     previous: Path | None = None,
+    drafted: Callable[[], None] = lambda: None,
 ) -> Manifest:
     """Write the map into the empty or absent `out_dir`, the manifest last.
 
     Each shard's batches must come in the order in which they were saved. `previous` is the map
-    that a warm round started from.
+    that a warm round started from. Some thread calls `drafted` once most files are written. None
+    is being written during that call, and later ones replace them without altering them.
     """
     out_dir = out_dir.absolute()  # Arrow takes `a:b` for a URI
     out_dir.mkdir(parents=True, exist_ok=True)
@@ -58,20 +60,31 @@ def build(
         numbering = aside.submit(AddressBook, dict(found), job, pool)
         selection = select(found.pop("hops"), job, pool)
         book, labels = numbering.result(), labelling.result()
-        index, identity, tally = _index(job, found, selection, book, labels, out_dir, pool, aside)
+        bare, identity, tally = _index(job, found, selection, book, labels, out_dir, pool, aside)
         del selection
-        writing = aside.submit(_write_tables, out_dir, index, book, labels, job, cancelled)
-        inheritance = Inheritance(Map(previous), job, index, found, book) if previous else None
-        index = with_branches(index, identity, pool, inheritance)
-        fleet = ix.Fleet(job.vantages, job.inventory, job.settings, job.watched, job.origins)
-        stored = aside.submit(ix.write_index, out_dir, index, fleet, pool)
-        write_limits(out_dir, found["limits"])
+
+        def write_draft() -> dict[str, pa.Table]:
+            ix.write_fleet(out_dir, job)
+            ix.write_index(out_dir, bare, pool)
+            write_limits(out_dir, found["limits"])
+            tables = _write_tables(out_dir, bare, book, labels, job, cancelled)
+            drafted()
+            return tables
+
+        def write_rest() -> int:
+            drafting.result()
+            ix.write_index(out_dir, index, pool, written=bare)
+            return write_checksums(out_dir, pool)
+
+        drafting = aside.submit(write_draft)
+        inheritance = Inheritance(Map(previous), job, bare, found, book) if previous else None
+        index = with_branches(bare, identity, pool, inheritance)
+        writing = aside.submit(write_rest)
         missing = find_missing(index, job.vantages, tally.probes, tally.answers, cancelled)
         quality = estimate(
             index, len(job.vantages), found["full_traces"], tally, missing, book, pool
         )
-        tables, _ = writing.result(), stored.result()
-        checksum = write_checksums(out_dir, pool)
+        tables, checksum = drafting.result(), writing.result()
     manifest = Manifest(
         format=FORMAT,
         version=version,

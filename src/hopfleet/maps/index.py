@@ -11,10 +11,9 @@ from typing import Any, get_type_hints
 import msgspec
 import numpy as np
 import pyarrow as pa
-from msgspec.structs import replace
 
 from hopfleet.core.findings import Ending
-from hopfleet.core.job import Origins, Router, Settings, Vantage
+from hopfleet.core.job import Job, Origins, Router, Settings, Vantage
 from hopfleet.maps.arrays import NONE, Array, find, to_arrow, to_numpy
 from hopfleet.maps.checksums import CheckedColumn, MapFiles, MappedFile
 
@@ -359,18 +358,26 @@ class Index:
 _OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is not MISSING)
 
 
-def write_index(map_dir: Path, index: Index, fleet: Fleet, pool: Executor) -> None:
-    folder = map_dir / INDEX
-    folder.mkdir(exist_ok=True)
-    (folder / FLEET).write_bytes(msgspec.msgpack.encode(replace(fleet, tables=_OPTIONAL)))
+def write_fleet(map_dir: Path, job: Job) -> None:
+    fleet = Fleet(job.vantages, job.inventory, job.settings, job.watched, job.origins, _OPTIONAL)
+    (map_dir / INDEX).mkdir(exist_ok=True)
+    (map_dir / INDEX / FLEET).write_bytes(msgspec.msgpack.encode(fleet))
+
+
+def write_index(map_dir: Path, index: Index, pool: Executor, written: Index | None = None) -> None:
+    """Only the tables that are not those of the index that was `written` before."""
 
     def write(table: str) -> None:
         columns = vars(getattr(index, table))
         batch = pa.record_batch({name: to_arrow(values) for name, values in columns.items()})
-        with pa.ipc.new_file(str(folder / f"{table}.arrow"), batch.schema) as writer:
+        (path := map_dir / INDEX / f"{table}.arrow").unlink(missing_ok=True)  # it may have links
+        with pa.ipc.new_file(str(path), batch.schema) as writer:
             writer.write_batch(batch)
 
-    list(pool.map(write, vars(index)))
+    fresh = [
+        name for name, table in vars(index).items() if table is not getattr(written, name, None)
+    ]
+    list(pool.map(write, fresh))
 
 
 def read_index(files: MapFiles, lazy: bool) -> tuple[Index, Fleet]:

@@ -18,7 +18,7 @@ from hopfleet.store.batches import Batches
 from hopfleet.store.errors import PASSING, Corrupt, Lost, NotKept, raise_if_full
 from hopfleet.store.jobs import read_job, write_job
 from hopfleet.store.logs import Logs, Writer
-from hopfleet.store.marks import JOB, MAP, Bundle, Log, Marks
+from hopfleet.store.marks import DRAFT, JOB, MAP, Bundle, Log, Marks
 from hopfleet.store.protocol import CALL_S, MERGE, Offer, Progress
 from hopfleet.store.quorum import RETRY_S, Replicas, merged
 from hopfleet.store.shelf import DAMAGED, Shelf
@@ -100,6 +100,10 @@ class Store:
     async def seal(self, round: int) -> Batches:
         """End the round. Return every batch that was, or will yet be, acknowledged in it."""
         return await self._read(round, Marks(round=round, sealed=round))
+
+    async def send_ahead(self, version: int, draft: Path) -> None:
+        """Move some of a map's files to a majority, which `publish` then need not send them."""
+        await self._replicate(DRAFT, version, draft)
 
     async def publish(self, round: int, version: int, built: Path, epoch: int) -> None:
         """Move a built map into the store, as a round's result.

@@ -7,10 +7,11 @@ import msgspec
 from hopfleet.store.errors import Fenced, Sealed
 
 JOB = "job"
-MAP = "map"  # numbered by version; every other kind is numbered by round
+MAP = "map"  # numbered by version, like a draft; every other kind is numbered by round
+DRAFT = "draft"  # the files of a map that were finished first. No promise rests on one
 
 # Both become parts of file names.
-Kind: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^(job|map|shard\d{1,4})\Z")]
+Kind: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^(job|map|draft|shard\d{1,4})\Z")]
 Digest: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
 
 
@@ -53,7 +54,7 @@ class Segment(NamedTuple):
 
 
 class Bundle(NamedTuple):
-    """An immutable directory, a job or a map, named after its content."""
+    """An immutable directory, a job, a map or a draft, named after its content."""
 
     kind: Kind
     number: int
@@ -102,6 +103,8 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return merged
 
     def keeps(self, item: Log | Bundle) -> bool:
+        if item.kind == DRAFT:
+            return item.number > max(self.maps, default=0)
         if item.kind != MAP:
             return item.number >= self.first_round
         if isinstance(item, Bundle) and self.maps.get(item.number, item.digest) != item.digest:

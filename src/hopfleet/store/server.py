@@ -16,7 +16,7 @@ from hopfleet.net.wire import Reply, Request
 from hopfleet.store import protocol, transfer
 from hopfleet.store.disk import Disk
 from hopfleet.store.errors import PASSING, Corrupt, Fenced
-from hopfleet.store.marks import MAP, Bundle, Marks, Segment
+from hopfleet.store.marks import DRAFT, MAP, Bundle, Marks, Segment
 from hopfleet.store.protocol import CALL_S, Chunk, Held, Holdings, Offer, Progress, Receipt, Record
 from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved, merged
 
@@ -112,7 +112,7 @@ class StoreServer:
             marks=disk.marks,
             # Copied, since later records would belong with later marks.
             segments={name: Held(held.end, set(held.missing)) for name, held in disk.held.items()},
-            bundles=disk.shelf.bundles(),
+            bundles={each for each in disk.shelf.bundles() if each.kind != DRAFT},
             stopped_cleanly=disk.stopped_cleanly,
         )
 

@@ -13,7 +13,7 @@ import msgspec
 
 from hopfleet.store import files
 from hopfleet.store.errors import Corrupt
-from hopfleet.store.marks import Bundle, Marks
+from hopfleet.store.marks import DRAFT, MAP, Bundle, Marks
 from hopfleet.store.protocol import CHUNK_BYTES, Chunk, Index, Offer, Place
 
 DAMAGED = "damaged"
@@ -108,6 +108,7 @@ class Shelf:
         for folder in ".", *index.folders:
             (staged / _CONTENT / folder).mkdir(parents=True, exist_ok=True)
         with files.pinned(staged):
+            self._adopt_drafts(offer, staged)
             unfinished = {}
             for name, (size, _) in index.files.items():
                 with files.opened(staged / _CONTENT / name, os.O_CREAT) as descriptor:
@@ -135,6 +136,16 @@ class Shelf:
                     files.remove(path, self.scratch)
         for path in self.scratch.iterdir():
             files.remove_if_idle(path, self.scratch)
+
+    def _adopt_drafts(self, offer: Offer, staged: Path) -> None:
+        """Link the map's files that a sound draft has, unless they have begun to arrive."""
+        lacking = [name for name in offer.index.files if not (staged / _CONTENT / name).exists()]
+        for draft in self.bundles() if offer.bundle.kind == MAP and lacking else ():
+            if draft[:2] == (DRAFT, offer.bundle.number) and (index := self.sound_index(draft)):
+                for name in lacking:
+                    if index.files.get(name) == offer.index.files[name]:
+                        with suppress(FileExistsError, FileNotFoundError):
+                            os.link(self.content(draft) / name, staged / _CONTENT / name)
 
     def _shelve(self, offer: Offer, staged: Path) -> None:
         _each(files.sync, staged / _CONTENT, [*offer.index.files, *offer.index.folders, "."])

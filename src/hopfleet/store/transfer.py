@@ -90,7 +90,7 @@ async def _in_order(
                 task.exception()  # only the first failure is reported
 
 
-async def together(work: Iterable[Coroutine[Any, Any, None]]) -> None:
+async def together(work: Iterable[Coroutine[Any, Any, object]]) -> None:
     """Like a task group, but the first failure is raised as it is."""
     tasks = list(map(asyncio.create_task, work))
     try:
