@@ -7,7 +7,7 @@ import msgspec
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe
 from hopfleet.shard.desk import Desk
-from hopfleet.shard.notebook import Notebook, to_findings
+from hopfleet.shard.notebook import Notebook
 
 HOPS = range(1, 11)
 
@@ -59,16 +59,14 @@ class SweepShard:
             if r.outcome == Outcome.NOT_SENT:
                 self.work.extend([work] if work else [])
             elif r.outcome != Outcome.LATE:
-                sent = vantage, 0, Purpose.MAP, r.id, r.method, r.target, r.flow, r.hop_limit
-                answer = r.outcome, r.responder, r.rtt_ms, r.code
-                self.notebook.note("hops", *sent, *answer, 0, 0, ())
+                self.notebook.hops.add(vantage, 0, Purpose.MAP, r)
 
     def take_findings(self):
         if not len(self.notebook):
             return None
         self.desk.cut()
         self.saving = True
-        return to_findings(self.notebook.take())
+        return self.notebook.take()[0]
 
     def mark_saved(self):
         self.saving = False

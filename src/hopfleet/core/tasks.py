@@ -34,8 +34,7 @@ class Task(Future[T]):
     __slots__ = ("behind", "group", "work")
 
     def __init__(self, work: Work[T], group: "Group | None") -> None:
-        super().__init__()
-        self.work, self.group = work, group
+        self.done, self.waiter, self.work, self.group = False, None, work, group
         self.behind: Task[Any] | None = None  # which came to wait for the same future before it
 
 

@@ -65,7 +65,10 @@ class Interface:
     def is_shared(self) -> bool:
         """Whether several routers lead to it, as to a loopback."""
         before = self.before
-        return len(before) > 1 and len({link.near.node for link in before}) > 1
+        for link in before:  # noqa: SIM110
+            if link.near.node is not before[0].near.node:
+                return True
+        return False
 
     @property
     def names_link(self) -> bool:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from hopfleet.core.job import Job
-from hopfleet.core.probes import MAX_DOUBT_S, SLOT_WIDTH_S, Ask, Grant, Outcome, Probe, Result
+from hopfleet.core.probes import MAX_DOUBT_S, SLOT_WIDTH_S, Ask, Grant, Probe, Result
 from hopfleet.shard.notebook import shared
 
 MAX_LEAD_S = 1.5
@@ -144,7 +144,7 @@ class Desk:
                 self._uncut_since = now
             for result in fresh:
                 seat.open.pop(result.id, None)
-                if result.responder and result.outcome is Outcome.TIME_EXCEEDED:
+                if result.responder and result.responder != result.target:
                     result.responder = shared(result.responder)
         if ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
             self._send(seat, now)
@@ -207,10 +207,13 @@ class Desk:
             session.told, session.told_in = session.saved, session.serial
         grant = self._grant(session, now)
         grant.saved = session.saved
-        if seat.queued:
+        if probes := seat.queued:
             slack_s = seat.first_slot - seat.transit_s - now
-            spare_s = min(spare_s, slack_s) if slack_s > 0 else 0.0
-            grant.probes = self._hand_out(seat, now)
+            if slack_s < spare_s:
+                spare_s = slack_s if slack_s > 0 else 0.0
+            if seat.first_slot < now - SLOT_WIDTH_S:
+                probes = self._sift(seat, now - SLOT_WIDTH_S)
+            grant.probes, seat.queued, seat.first_slot = probes, [], math.inf
         grant.spare_s = spare_s
         if session.ask.first > session.received:
             grant.resend_from = session.received
@@ -229,13 +232,9 @@ class Desk:
             self.beat_s,
         )
 
-    def _hand_out(self, seat: _Seat, now: float) -> list[Probe]:
-        probes, first_slot = seat.queued, seat.first_slot
-        seat.queued, seat.first_slot = [], math.inf
-        if first_slot >= (oldest := now - SLOT_WIDTH_S):
-            return probes
-        self._drop(seat, [p.id for p in probes if p.slot < oldest], "leases_missed")
-        return [probe for probe in probes if probe.slot >= oldest]
+    def _sift(self, seat: _Seat, oldest: float) -> list[Probe]:
+        self._drop(seat, [p.id for p in seat.queued if p.slot < oldest], "leases_missed")
+        return [probe for probe in seat.queued if probe.slot >= oldest]
 
     def _drop(self, seat: _Seat, ids: Iterable[int], reason: str) -> None:
         dropped = [id for id in sorted(ids) if seat.open.pop(id, None) is not None]

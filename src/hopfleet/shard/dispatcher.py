@@ -2,7 +2,7 @@
 
 import heapq
 import itertools
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Hashable, Iterable, Sequence
 
 import msgspec
@@ -34,6 +34,13 @@ from hopfleet.shard.witness import SURE, Witness
 LIKELY_BEYOND = 0.25
 GRACE_S = 10.0  # that a probe waits for an absent agent
 
+_NO_HOP = {  # and their counters
+    Outcome.LATE: "late_errors",
+    Outcome.NOT_SENT: "missed_slots",
+    Outcome.UNSENDABLE: "unsendable",
+}
+_FLAGS: dict[Purpose | None, int] = {None: LIVE, Purpose.SAMPLE: SAMPLE}
+
 _encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
 
 
@@ -45,7 +52,7 @@ class Dispatcher:
         self.booker, self.gauges = Booker(index, desk.epoch), Gauges(len(job.vantages))
         self.heat, self.note = self.gauges.heat, notebook.note
         self.sent = 0
-        self.counters: Counter[str] = Counter()
+        self.counters: defaultdict[str, int] = defaultdict(int)  # of probes, by step
         self.revise(job)
         self._notebook, self._origins = notebook, job.targets.asn.data
         self._ids = itertools.count((desk.epoch % (1 << 20) << 8 | index) << 34)
@@ -75,14 +82,12 @@ class Dispatcher:
     ) -> Future[Result | None]:
         assert isinstance(like, tuple)
         origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
-        flags, beyond, guess, surest = LIVE if flow.purpose is None else 0, 0.0, None, 0.0
+        flags, beyond, guess, surest = _FLAGS.get(flow.purpose, 0), 0.0, None, 0.0
         for address, chance in footprint:
             if address is None:
                 beyond += chance
             elif chance > surest:
                 guess, surest = address, chance
-        if flow.purpose is Purpose.SAMPLE:
-            flags |= SAMPLE
         if beyond > LIKELY_BEYOND:
             flags |= BEYOND
         # Whatever the planner says, paths converge near their destination and near their vantage,
@@ -138,35 +143,46 @@ class Dispatcher:
             if slot > authority_until - LATEST_SEND_S or flow.target in blocklist:
                 self._unclaimed.append(request)
                 continue
-            sent = flow.method, flow.target, flow.number, request.hop_limit
             waited_s = request.wait_s if request.wait_s > wait_s else wait_s
-            probe = Probe(next(self._ids), *sent, slot, waited_s, flow.purpose is None)
+            probe = Probe(
+                next(self._ids),
+                flow.method,
+                flow.target,
+                flow.number,
+                request.hop_limit,
+                slot,
+                waited_s,
+                flow.purpose is None,
+            )
             self._leased[probe.id] = request
             self.desk.lease(flow.vantage, probe)
 
     def deliver(self, vantage: int, results: Iterable[Result]) -> None:
         for result in results:
-            outcome = result.outcome
-            if outcome is Outcome.LATE:
-                self.desk.counters["late_errors"] += 1
-                self._witness.take_late(result)
+            if result.outcome in _NO_HOP:
+                self._take_failure(result)
                 continue
-            request = self._leased.pop(result.id, None)
-            if outcome is Outcome.NOT_SENT:
-                self.desk.counters["missed_slots"] += 1
-                if request:
-                    self._unclaimed.append(request)
-            elif outcome is Outcome.UNSENDABLE:
-                self.desk.counters["unsendable"] += 1
-                if request:
-                    self.tasks.resolve(request, None)
-            elif request:
+            self.sent += 1
+            if request := self._leased.pop(result.id, None):
+                flow = request.flow
                 self._witness.take(request, result, self.now)
-                request.flow.results[result.hop_limit] = result
+                flow.results[result.hop_limit] = result
                 self.tasks.resolve(request, result)
-                self._record(vantage, request.flow.prefix, request.flow.purpose, result)
-            else:  # leased by an earlier owner, or given up on; the agent will be told it is saved
-                self._record(vantage, NO_PREFIX, None if result.live else Purpose.MAP, result)
+                if flow.purpose is not None:
+                    self._notebook.hops.add(vantage, flow.prefix, flow.purpose, result)
+            elif not result.live:
+                # Leased by an earlier owner, or given up on. The agent will be told it is saved.
+                self._notebook.hops.add(vantage, NO_PREFIX, Purpose.MAP, result)
+
+    def _take_failure(self, result: Result) -> None:
+        self.desk.counters[_NO_HOP[result.outcome]] += 1
+        if result.outcome is Outcome.LATE:
+            self._witness.take_late(result)
+        elif request := self._leased.pop(result.id, None):
+            if result.outcome is Outcome.NOT_SENT:
+                self._unclaimed.append(request)
+            else:
+                self.tasks.resolve(request, None)
 
     def _is_lost(self, vantage: int) -> bool:
         return self._absent_since.setdefault(vantage, self.now) + GRACE_S < self.now
@@ -184,19 +200,22 @@ class Dispatcher:
                 request.claim = claim = next(self._order)
                 self._claimed[claim] = request
                 hop = request.hop_limit
-                order = claim, vantage, hop, request.flags, bunch(flow), flow.rank
-                timing = desk.notice_s(vantage), delay_s(flow, hop, footprint)
-                claims.append((*order, *timing, request.pools, footprint))
+                claims.append(
+                    (
+                        claim,
+                        vantage,
+                        hop,
+                        request.flags,
+                        bunch(flow),
+                        flow.rank,
+                        desk.notice_s(vantage),
+                        delay_s(flow, hop, footprint),
+                        request.pools,
+                        footprint,
+                    )
+                )
             elif request.flags & ALIAS or self._is_lost(vantage):
                 self.tasks.resolve(request, None)
             else:
                 self._held[vantage].append(request)
         return claims
-
-    def _record(self, vantage: int, prefix: int, purpose: Purpose | None, r: Result) -> None:
-        self.sent += 1
-        if purpose is not None:
-            sent = (vantage, prefix, purpose, r.id, r.method, r.target, r.flow, r.hop_limit)
-            answer = (r.outcome, r.responder, r.rtt_ms, r.code)
-            remarks = (r.quoted_hop_limit, r.reply_hop_limit, r.mpls_labels)
-            self._notebook.rows["hops"].append(sent + answer + remarks)

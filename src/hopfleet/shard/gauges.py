@@ -1,6 +1,6 @@
 """What a shard knows of routers and vantages: heat, delays, and who has answered."""
 
-from collections import Counter
+from collections import defaultdict
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -22,15 +22,18 @@ NEAR_HOPS = 3  # only such probes count, for whole waves go past the ends of pat
 # Round trips alone take about this long, so a router that needs much less holds nothing up.
 SHORTEST_ROUND_S = 40.0
 
+_UNANSWERED, _TIME_EXCEEDED = Outcome.UNANSWERED, Outcome.TIME_EXCEEDED  # an enum is slow to ask
+
 
 class Gauges:
     def __init__(self, vantages: int) -> None:
         self.identities: dict[Address, Address] = {}
         self.loads_s: dict[Address, float] = {}  # by identity, of the whole fleet
         self.hottest_s = SHORTEST_ROUND_S
-        self.replies: Counter[Address] = Counter()
+        self.replies: defaultdict[Address, int] = defaultdict(int)
         self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
-        self._delays: dict[tuple[int, Address | None] | int, float] = {}  # by router, or by hop
+        # From each vantage: by router, or by hop.
+        self._delays: list[dict[Address | int, float]] = [{} for _ in range(vantages)]
         self._unheard = [0] * vantages  # probes since each one's last reply
         self.heard_at = [0.0] * vantages
         self._slowest_s = 0.0
@@ -62,11 +65,11 @@ class Gauges:
 
     def delay_s(self, flow: Flow, hop_limit: int, footprint: Chances) -> float:
         """Half a round trip: to a hot router of the footprint, or else as last seen at that hop."""
-        delays, identities = self._delays, self.identities
+        delays, identities = self._delays[flow.vantage], self.identities
         for address, _ in footprint[:2]:
-            if address and (known := delays.get((flow.vantage, identities.get(address, address)))):
+            if address and (known := delays.get(identities.get(address, address))):
                 return known
-        return delays.get(flow.vantage << 8 | hop_limit, LONGEST_DELAY_S / 3)
+        return delays.get(hop_limit, LONGEST_DELAY_S / 3)
 
     def deaf(self, now: float) -> list[int]:
         counts = enumerate(self._unheard)
@@ -74,26 +77,28 @@ class Gauges:
 
     def take(self, flow: Flow, result: Result, router: Address | None, now: float) -> None:
         vantage = flow.vantage
-        if result.outcome is Outcome.UNANSWERED:
+        if result.outcome is _UNANSWERED:
             self._unheard[vantage] += result.hop_limit <= NEAR_HOPS
             return
         self._unheard[vantage], self.heard_at[vantage] = 0, now
         if router is None:
             return
         self.count(router, vantage)
-        if result.outcome is Outcome.TIME_EXCEEDED:
+        if result.outcome is _TIME_EXCEEDED:
             self._timed += 1
             rtt_s = result.rtt_ms / 1000
             if rtt_s > self._slowest_s:
                 self._slowest_s = rtt_s
             delay_s = rtt_s / 2 if rtt_s < 2 * LONGEST_DELAY_S else LONGEST_DELAY_S
-            self._delays[vantage << 8 | result.hop_limit] = delay_s
-            if self.heat(router) > TIMED_HEAT:
-                self._delays[vantage, self.identities.get(router, router)] = delay_s
+            delays, identity = self._delays[vantage], self.identities.get(router, router)
+            delays[result.hop_limit] = delay_s
+            if self.loads_s.get(identity, 0.0) > TIMED_HEAT * self.hottest_s:
+                delays[identity] = delay_s
 
     def count(self, router: Address, vantage: int) -> None:
-        self.replies[router] += 1
-        self.seen_by.setdefault(router, vantage)
+        replies = self.replies[router] = self.replies[router] + 1
+        if replies == 1:
+            self.seen_by.setdefault(router, vantage)
 
     def take_late(self, result: Result) -> None:
         """Address Unreachable is late by nature. Other lateness says that the wait is too short."""
@@ -102,5 +107,5 @@ class Gauges:
 
     def fade(self) -> None:
         self._slowest_s *= 0.9
-        if len(self._delays) > MOST_DELAYS:
-            self._delays.clear()
+        if sum(map(len, self._delays)) > MOST_DELAYS:
+            self._delays = [{} for _ in self._delays]

@@ -8,6 +8,7 @@ import pyarrow as pa
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import SCHEMAS, Findings
 from hopfleet.planner.probing import Row
+from hopfleet.shard.hop_rows import HopRows
 
 MOST_SHARED = 1 << 20  # addresses; a round of 80,000 routers has half as many
 _shared: dict[Address, Address] = {}
@@ -22,17 +23,20 @@ def shared(address: Address) -> Address:
 
 class Notebook:
     def __init__(self) -> None:
-        self.rows: dict[str, list[Row]] = {name: [] for name in SCHEMAS}
+        self.hops = HopRows()
+        self._rows: defaultdict[str, list[Row]] = defaultdict(list)  # of the other tables
 
     def __len__(self) -> int:
-        return sum(map(len, self.rows.values()))
+        return len(self.hops) + sum(map(len, self._rows.values()))
 
     def note(self, table: str, *row: object) -> None:
-        self.rows[table].append(row)
+        self._rows[table].append(row)
 
-    def take(self) -> dict[str, list[Row]]:
-        rows, self.rows = self.rows, {name: [] for name in SCHEMAS}
-        return rows
+    def take(self) -> tuple[Findings, dict[str, list[Row]]]:
+        """A batch, and its rows but for the hops."""
+        hops, rows = self.hops, self._rows
+        self.hops, self._rows = HopRows(), defaultdict(list)
+        return ({"hops": hops.table()} if hops else {}) | to_findings(rows), rows
 
 
 def to_findings(rows: dict[str, list[Row]]) -> Findings:

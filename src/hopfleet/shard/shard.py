@@ -26,7 +26,7 @@ from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.liaison import Liaison
 from hopfleet.shard.live import trace_live
 from hopfleet.shard.news import TABLES
-from hopfleet.shard.notebook import Notebook, gather, to_findings, to_rows
+from hopfleet.shard.notebook import Notebook, gather, to_rows
 from hopfleet.shard.reports import Advice, Report
 
 TICK_S = 0.02
@@ -131,14 +131,14 @@ class Shard:
         if not self._notebook:
             self._desk.mark_saved()  # results that make no finding have nothing to wait for
             return None
-        self._saving = self._notebook.take()
-        return to_findings(self._saving)
+        findings, self._saving = self._notebook.take()
+        return findings
 
     def mark_saved(self) -> None:
         self._desk.mark_saved()
         self._liaison.announce(self._saving or {}, self._noted_at)
         if self._aliasing and self._saving:
-            self._aliasing.take_links(self._saving["links"])
+            self._aliasing.take_links(self._saving.get("links", []))
         self._saving = None
 
     def report(self, now: float) -> Report:
