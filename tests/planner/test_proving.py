@@ -173,3 +173,13 @@ def test_an_address_that_names_no_router_ends_no_link(source):
     bench = Bench(lambda _: f"a {source} b")
     assert not bench.see(1, 2)
     assert not bench.see(2, 3)
+
+
+def test_a_silence_beside_a_router_that_loses_replies_is_asked_about_for_longer():
+    asked = itertools.count()
+    paths = [lambda: "a * c" if next(asked) % 3 == 2 else "a b c"]
+    bench = Bench(lambda _: paths[0]())
+    bench.see(1, 2)
+    asked = itertools.count()
+    paths[0] = lambda: "a * c" if next(asked) < 20 else "a b c"
+    assert not bench.see(1, 3, number=1)

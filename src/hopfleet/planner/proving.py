@@ -74,6 +74,9 @@ class Proving:
         self._prober = prober
         self._wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
         self._nearest: dict[Address, tuple[int, Address]] = {}  # the least gap before each, and who
+        # A neighbour of each address that has lost several replies to one flow.
+        self._lossy_before: dict[Address, Address] = {}
+        self._lossy_after: dict[Address, Address] = {}
         self._running: dict[Pair, Task[bool]] = {}
         self._failed_from: dict[Pair, set[int]] = {}
         self._failures: Counter[Pair] = Counter()
@@ -175,6 +178,8 @@ class Proving:
         if gap or not self.links.imply(near, far, suspect):
             if not await self._stays_silent(pair, sighting, results):
                 return False
+            if not await self._outlasts_limit(pair, sighting, results):
+                return False
             if not await self._ends_repeat(pair, sighting, tainted):
                 return False
         if pair not in self.proven:
@@ -213,6 +218,26 @@ class Proving:
                 return False
         return True
 
+    async def _outlasts_limit(
+        self, pair: Pair, sighting: _Sighting, results: dict[int, Result]
+    ) -> bool:
+        """A router that loses replies has been seen next to an end, and may be the silent one.
+        These probes wait for its budget, and for its bucket."""
+        hops = sighting.silent_hops
+        lossy = [(hops[0], self._lossy_after.get(pair[0]))] if hops else []
+        lossy += [(hops[-1], self._lossy_before.get(pair[1]))] if hops else []
+        asks = {hop: router for hop, router in lossy if router and router not in self.wavering}
+        for _ in range(constants.MOST_TRIES if asks else 0):
+            for hop, router in asks.items():
+                result = await self._prober.probe(
+                    sighting.flow, hop, [(router, 0.8)], ("prove", "limit"), constants.REFILL_S
+                )
+                if result and result.responder:
+                    results[hop] = result
+                if not result or result.responder:
+                    return False
+        return True
+
     async def _ends_repeat(self, pair: Pair, sighting: _Sighting, tainted: bool) -> bool:
         """Asks one end at a time: a balancer that takes turns would answer alternating probes
         consistently."""
@@ -236,6 +261,9 @@ class Proving:
                     await self._repeat(flow, far if end is near else near, rules.REPEATS // 2)
                 self._doubt_all(flow, near, far)
                 break
+            if rules.is_patchy(end.unanswered) and not pair[2]:
+                beside = self._lossy_before if end is near else self._lossy_after
+                beside[(far if end is near else near).address] = end.address
             if vain_turns == constants.VAIN_TURNS:
                 break
         return False

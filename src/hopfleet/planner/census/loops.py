@@ -8,7 +8,7 @@ from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker
 from hopfleet.planner.census.trace import Trace, distance, is_from_host
-from hopfleet.planner.probing import Flow
+from hopfleet.planner.probing import Flow, Footprint
 
 
 class Loops:
@@ -52,37 +52,35 @@ class Loops:
         return far > constants.LONGEST_PATH or await self._router(trace, far, router) == router
 
     async def _is_way_back(self, trace: Trace, turn: range) -> bool | None:
-        """In `a b c b c`, whether `c` is on the router of `a`, by a probe toward `c` itself that
-        expires at `a`. A router takes delivery of such a probe to an address of its own."""
-        hop, context = turn[0] - 1, self._asker.context
-        a, c = trace.routers.get(hop), trace.routers.get(turn[-1])
+        """In `a b c b c`, whether `c` is on the router of `a`, by probes toward `c` itself. It is
+        not if they pass `a` or `b`, and it is if they arrive as the trace arrived at `a`."""
+        hop, own, context = turn[0] - 1, trace.flow, self._asker.context
+        a, b, c = (trace.routers.get(each) for each in (hop, turn[-2], turn[-1]))
         if not (a and c and trace.names_router(a) and trace.names_router(c)):
             return None
-        own = trace.flow
         flow = Flow(own.vantage, own.method, c, own.number, purpose=Purpose.ALIAS, rank=own.rank)
-        for further in range(constants.FEW_TRIES):  # another flow may take a longer branch
-            result = await context.prober.probe(flow, hop + further, [(a, 0.9)], ("census", "loop"))
-            if not (result and result.responder):
-                break
-            if result.outcome is not Outcome.TIME_EXCEEDED:
-                is_there = is_from_host(result) and not further
-                return (is_there and await self._is_same_way(trace, turn, flow, result)) or None
-            if result.responder == a:
-                return False
-        return None
 
-    async def _is_same_way(self, trace: Trace, turn: range, flow: Flow, arrival: Result) -> bool:
-        """Whether `flow` has come to `c` as the trace came to `a`, and not by a shorter route."""
-        context, b, hop = self._asker.context, trace.routers.get(turn[-2]), distance(arrival) - 1
-        if b and share_a_link(b, flow.target):
-            return hop == turn[0] - 2
-        if min(hop, turn[0] - 2) < 1 or not (
-            before := await self._router(trace, turn[0] - 2, None)
-        ):
+        async def ask(hop: int, footprint: Footprint) -> Result | None:
+            result = await context.prober.probe(flow, hop, footprint, ("census", "loop"))
+            return result if result and result.responder else None
+
+        for further in range(constants.FEW_TRIES):  # another flow may take a longer branch
+            result = await ask(hop + further, [(a, 0.9)])
+            if result is None or result.outcome is not Outcome.TIME_EXCEEDED:
+                break
+            if result.responder in (a, b):
+                return False
+        if result is None or not is_from_host(result) or min(hop, distance(result)) < 2:
+            return None
+        way_in = await ask(distance(result) - 1, [])
+        if way_in is None or way_in.outcome is not Outcome.TIME_EXCEEDED or not way_in.responder:
+            return None
+        if way_in.responder in (a, b):
             return False
-        result = await context.prober.probe(flow, hop, [(before, 0.6)], ("census", "loop"))
-        other = result and result.responder
-        return bool(other and context.router(other) == context.router(before))
+        if b and share_a_link(b, c):
+            return distance(result) == hop or None
+        before = await self._router(trace, hop - 1, None)
+        return bool(before and context.router(before) == context.router(way_in.responder)) or None
 
     async def _first_turn(self, trace: Trace, top: int, period: int) -> range:
         routers, entry = trace.routers, top - period
