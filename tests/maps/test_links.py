@@ -123,6 +123,14 @@ def test_a_silence_in_the_place_of_a_known_router_is_doubted(tmp_path, times, lo
     assert verdicts(sketch, tmp_path)[1, 3, 1] == why
 
 
+@pytest.mark.parametrize("nameless", ["fd00::1", "2001:db8:1::1"], ids=["local", "as the target"])
+def test_a_silence_in_the_place_of_a_router_without_identity_is_doubted(tmp_path, nameless):
+    sketch = traces(traces(Sketch(), *[[1, None, 3]] * 20), [1, nameless], flow=1)
+    assert verdicts(sketch, tmp_path / "before")[1, 3, 1] is None
+    traces(sketch, [5, nameless, 3], flow=2)
+    assert verdicts(sketch, tmp_path / "after")[1, 3, 1] == "rate_limited"
+
+
 def test_a_limit_learned_at_another_interface_puts_a_gap_in_doubt(tmp_path):
     sketch = traces(traces(Sketch(), *[[5, 2, 3]] * 4), *[[1, None, 3]] * 10, flow=1)
     sketch.add("identities", 2, 20)

@@ -177,7 +177,7 @@ def test_an_address_that_names_no_router_ends_no_link(source):
 
 def test_a_silence_beside_a_router_that_loses_replies_is_asked_about_for_longer():
     asked = itertools.count()
-    paths = [lambda: "a * c" if next(asked) % 3 == 2 else "a b c"]
+    paths = [lambda: "a * c" if next(asked) in (4, 5, 6) else "a b c"]
     bench = Bench(lambda _: paths[0]())
     bench.see(1, 2)
     asked = itertools.count()

@@ -15,7 +15,7 @@ from hopfleet.maps.hops import Tally, answers_of, flow_hashes
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.manifest import Estimate, Interval, Missing
 from hopfleet.maps.paths import infer
-from hopfleet.maps.sightings import NO_HOP, Answers, link_of, sight
+from hopfleet.maps.sightings import Answers, link_of, sight
 from hopfleet.maps.trials import Claims, Probes, claims_of
 from hopfleet.maps.walk import WIDTH, is_complete
 from hopfleet.topology import rules
@@ -61,7 +61,7 @@ def estimate(
     is_hop = rules.is_hop(*(to_numpy(sample[c]) for c in ("outcome", "code", "quoted_hop_limit")))
     # Some routers answer from the probe's target, which differs from flow to flow.
     own = find(book.address, index.prefixes.address[prefixes])[pair]
-    responder = np.where(is_hop & (answers.responder == NO_HOP), own, responder)
+    responder = np.where(is_hop & (answers.responder < NONE), own, responder)
     probes = Probes(pair * WIDTH + answers.hop - 1, flow, responder, is_hop & ~answers.expired)
     claims = claims_of(index, vantages, prefixes, paths, probes)
 

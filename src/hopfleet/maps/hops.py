@@ -26,7 +26,7 @@ from hopfleet.maps.arrays import (
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.labels import Labels, words
 from hopfleet.maps.selection import ROWS_PER_PART, Selection
-from hopfleet.maps.sightings import NO_HOP, Answers, Habits, Sightings, merge, sight
+from hopfleet.maps.sightings import AS_TARGET, NO_HOP, Answers, Habits, Sightings, merge, sight
 from hopfleet.maps.spelling import address_column
 from hopfleet.topology import rules
 
@@ -174,12 +174,15 @@ def answers_of(hops: pa.Table, responder: Array, flows: Array) -> Answers:
     )
     is_target = to_numpy(pc.equal(hops["responder"], hops["target"]).fill_null(False))
     is_router = rules.is_hop(outcome, code, quoted) & ~is_target
+    other = np.where(is_target & (outcome == Outcome.TIME_EXCEEDED), AS_TARGET, NO_HOP)
     return Answers(
         flow=(flows ^ vantage) * _GOLDEN,
         vantage=vantage,
         hop=hop,
         id=ids,
-        responder=np.where(is_router | (responder == NONE), responder, NO_HOP),
+        responder=np.where(
+            is_router | (responder == NONE), responder, other.astype(responder.dtype)
+        ),
         expired=rules.arrived_expired(outcome, quoted),
     )
 

@@ -66,6 +66,15 @@ def judge(
     # Lost replies keep a limited router's own links from being proven, so any sighting counts.
     sighted = named & (proven | ~expired)
     limited = _hide_routers(identity[near], far, gap, identity, sighted, sighted & is_limited)
+    # No proof asks a router without an identity again, so its limit would not show.
+    before, after = np.zeros((2, len(book)), bool)
+    before[identity[np.append(near[(gap == 0) & ~book.is_identity[far]], habits.before_target)]] = (
+        True
+    )
+    after[identity[np.append(far[(gap == 0) & ~book.is_identity[near]], habits.after_target)]] = (
+        True
+    )
+    limited |= named & (gap == 1) & before[identity[near]] & after[identity[far]]
     silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
     silent |= noted & ~shortcut
 

@@ -9,6 +9,7 @@ from hopfleet.maps.arrays import NONE, Array, distinct, run_starts, spans
 from hopfleet.topology import rules
 
 NO_HOP = -2  # in place of a responder: a reply came, but it names no router at that hop
+AS_TARGET = -3  # or it is a router's, from the probe's own target
 
 
 class Answers(NamedTuple):
@@ -18,7 +19,7 @@ class Answers(NamedTuple):
     vantage: Array
     hop: Array
     id: Array  # grows with time
-    responder: Array  # or NONE or NO_HOP
+    responder: Array  # or NONE, NO_HOP or AS_TARGET
     expired: Array  # by `rules.arrived_expired`
 
 
@@ -42,6 +43,8 @@ class Habits(NamedTuple):
     asked_again: Array
     lost: Array  # the same probe also went unanswered
     quoting: Array  # it quoted a hop limit above 0
+    before_target: Array  # the next hop answered as the probe's target
+    after_target: Array  # or the hop before did
 
 
 def link_key(near: Array, far: Array, gap: Array) -> Array:
@@ -98,7 +101,7 @@ class _Hops:
         self.last_id = ids[starts + probes - 1]
         self.unanswered = np.bincount(row[responder == NONE], minlength=len(starts))
 
-        key = row << 32 | responder - NO_HOP
+        key = row << 32 | responder - AS_TARGET
         runs = run_starts(key)
         lengths = np.diff(runs, append=len(key))
         runs, lengths = runs[responder[runs] != NONE], lengths[responder[runs] != NONE]
@@ -170,7 +173,15 @@ class _Hops:
             asked_again=self.responder.repeat(lost + (self.times - 1) * is_router),
             lost=self.responder.repeat(lost),
             quoting=distinct(self.responder[is_router & ~self.expired]),
+            before_target=self._beside_target(-1),
+            after_target=self._beside_target(1),
         )
+
+    def _beside_target(self, step: int) -> Array:
+        hops = self.reply_hop[self.responder == AS_TARGET]
+        beside = np.clip(hops + step, 0, len(self.place) - 1)
+        _, rows = self._replies(beside[self.place[beside] == self.place[hops] + step])
+        return distinct(self.responder[rows][self.responder[rows] >= 0])
 
     def _replies(self, hops: Array) -> tuple[Array, Array]:
         return spans(self.first_reply[hops], self.first_reply[hops] + self.responders[hops])
