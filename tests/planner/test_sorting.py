@@ -5,7 +5,7 @@ from random import Random
 import pytest
 
 from hopfleet.core.probes import Outcome
-from hopfleet.planner.sorting import Divider, find_witness
+from hopfleet.planner.sorting import Divider, Trial
 from hopfleet.planner.tracer import Tracer
 from tests.support.graphs import NamedGraph, address
 from tests.support.instant import InstantProber
@@ -33,7 +33,7 @@ class Origin:
         return tree
 
     def strangers(self, tree):
-        tests = (find_witness(self.tracer, tree, prefix, 0) for prefix in range(1, 10))
+        tests = (Trial(self.tracer, tree, prefix, 0).is_stranger() for prefix in range(1, 10))
         verdicts = self.prober.run(self.tracer.tasks.gather(tests))
         return [prefix for prefix, verdict in enumerate(verdicts, 1) if verdict]
 

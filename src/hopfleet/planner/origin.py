@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Container
 from dataclasses import dataclass
 from functools import partial
-from itertools import cycle, islice
+from itertools import compress, cycle, islice
 
 from hopfleet.core.addresses import is_identity
 from hopfleet.core.findings import Ending
@@ -13,7 +13,7 @@ from hopfleet.planner import constants
 from hopfleet.planner.census import Census, End
 from hopfleet.planner.graph import Interface, Node
 from hopfleet.planner.route import Route
-from hopfleet.planner.sorting import Divider, Test, find_witness
+from hopfleet.planner.sorting import Divider, Test, Trial
 from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.spines import Spines
 from hopfleet.planner.tracer import Stage, Tracer
@@ -22,6 +22,7 @@ from hopfleet.planner.warm.renewal import OldClass, Renewal
 
 # Which prefix a tree should be traced toward. Probes past the end of the first two cost no budget.
 _FITNESS = (Ending.REACHED, Ending.DARK, Ending.UNREACHABLE, Ending.PACKET_TOO_BIG, Ending.LOOP)
+FIRST_SUSPECTS = 2  # tried to the end before the others, since most prove strangers
 
 
 @dataclass(frozen=True)
@@ -170,8 +171,25 @@ class Origin:
 
     async def _split(self, route: Route, group: Group) -> None:
         """Look for members that are routed in another way, and make those a class of their own."""
-        if self._classes >= constants.MOST_ROUTES:
-            return
+        suspects = await self._suspects(route)
+        while suspects and self._classes < constants.MOST_ROUTES:
+            # One stranger is enough for a tree, and the division then accounts for most others.
+            tried, suspects = suspects[:FIRST_SUSPECTS], suspects[FIRST_SUSPECTS:]
+            if not (strangers := await self._strangers(route, tried)):
+                strangers, suspects = await self._strangers(route, suspects), []
+            if not strangers or self._classes >= constants.MOST_ROUTES:
+                return
+            self._classes += 1
+            new = await self._span(strangers[0].prefix)
+            await self._divide(route, new, route.members, strangers[0].witness)
+            if len(new.members) == 1:
+                return  # another tree would tell no more
+            group.start(self._split(new, group))
+            members = set(route.members)
+            suspects = [each for each in strangers + suspects if each.prefix in members]
+
+    async def _suspects(self, route: Route) -> list[Trial]:
+        """The fittest first."""
         tracer, leaders = self._tracer, {each.tree.prefix for each in self.routes}
         known = [p for p in route.members if p in self._ends and not self._loops(p)]
         known = [prefix for prefix in known if prefix not in leaders]
@@ -180,38 +198,37 @@ class Origin:
         tracer.random.shuffle(vantages)
         most = constants.SORTING_TESTS + len(route.members) // constants.SORTING_TESTS
         most //= constants.ROTATION if route.tree.is_kept else 1
-        pairs = zip(cycle(known), cycle(vantages))
-        tests = list(islice(pairs, min(2 * constants.TRIES * len(known), most)))
-        found = await tracer.tasks.gather(find_witness(tracer, route.tree, *t) for t in tests)
-        strangers = {test[0]: each for test, each in zip(tests, found, strict=True) if each}
-        if not strangers or self._classes >= constants.MOST_ROUTES:
-            return
-        self._classes += 1
-        new = await self._span(min(strangers, key=self._unfitness))
-        await self._divide(route, new, route.members, strangers[new.tree.prefix])
-        # Another look is for a third class, and not for what this division could not tell.
-        is_mixed = len(route.members) > most or not strangers.keys() <= set(new.members)
-        if len(new.members) > 1:
-            for each in [new, route][: 1 + is_mixed]:
-                group.start(self._split(each, group))
+        most = min(2 * constants.TRIES * len(known), most) * (self._classes < constants.MOST_ROUTES)
+        pairs = islice(zip(cycle(known), cycle(vantages)), most)
+        trials = [Trial(tracer, route.tree, *pair) for pair in pairs]
+        verdicts = await tracer.tasks.gather(trial.is_suspect() for trial in trials)
+        return sorted(compress(trials, verdicts), key=lambda trial: self._unfitness(trial.prefix))
+
+    async def _strangers(self, route: Route, suspects: list[Trial]) -> list[Trial]:
+        """Those that fit no class. One that fits another was divided wrongly, and goes there."""
+        tracer = self._tracer
+
+        async def is_homeless(trial: Trial) -> bool:
+            if not await trial.is_stranger():
+                return False
+            for other in [each for each in self.routes if each is not route and each.members]:
+                if await Trial(tracer, other.tree, trial.prefix, trial.vantage).fits():
+                    route.give([trial.prefix], other)
+                    return False
+            return True
+
+        verdicts = await tracer.tasks.gather(map(is_homeless, suspects))
+        return [trial for trial in compress(suspects, verdicts) if trial.prefix in route.members]
 
     async def _divide(
         self, route: Route, new: Route, prefixes: list[int], witness: Test | None = None
     ) -> None:
         """Move those of a class's `prefixes` that follow the new tree."""
-        tracer, leaders = self._tracer, {each.tree.prefix for each in self.routes}
-        divider, moved = Divider(tracer, route.tree, new.tree), {new.tree.prefix}
+        leaders = {each.tree.prefix for each in self.routes}
+        divider = Divider(self._tracer, route.tree, new.tree)
         await divider.calibrate(min(4 + len(prefixes) // 4, constants.SORTING_TESTS), witness)
-
-        async def divide(prefix: int) -> None:
-            if prefix not in leaders and await divider.moves(prefix):
-                moved.add(prefix)
-
-        if divider.tests:
-            width = min(len(prefixes), constants.DIVIDED_AT_ONCE)
-            await tracer.tasks.each(prefixes, divide, width)
-        new.members += [prefix for prefix in route.members if prefix in moved]
-        route.members = [prefix for prefix in route.members if prefix not in moved]
+        led = [prefix for prefix in prefixes if prefix not in leaders]
+        route.give([new.tree.prefix, *(await divider.divide(led) if divider.tests else ())], new)
 
     def _place(self, routes: dict[int, Route], group: Group, *, can_wait: bool) -> None:
         sites: defaultdict[tuple[Route, Node | None], list[int]] = defaultdict(list)

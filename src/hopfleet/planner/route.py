@@ -1,6 +1,6 @@
 """One routing class: a tree from every vantage, and a tail for each of its other last hops."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import TypeAlias
 
@@ -63,6 +63,12 @@ class Route:
     def site(self, goal: Interface | None) -> Site | None:
         aliases = goal.node.interfaces if goal else [goal]
         return next((self._sites[each] for each in aliases if each in self._sites), None)
+
+    def give(self, prefixes: Iterable[int], other: "Route") -> None:
+        """Those that are its members."""
+        given = set(prefixes)
+        other.members += [prefix for prefix in self.members if prefix in given]
+        self.members = [prefix for prefix in self.members if prefix not in given]
 
     def leads(self, prefix: int) -> bool:
         return prefix in self._leaders

@@ -1,5 +1,6 @@
 """Tell apart the prefixes of one origin that are announced in different ways."""
 
+from collections import Counter, defaultdict
 from collections.abc import Container
 from typing import NamedTuple
 
@@ -8,6 +9,11 @@ from hopfleet.planner.graph import Arc, Interface, Node
 from hopfleet.planner.probing import Footprint
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Place, Tree, network_of
+
+# A trial's flows toward the prefix and toward the tree. A rare branch takes 8 and 21 to rule out.
+_TURNS = (1, 0), (3, 0), (0, 3), (4, 9), (0, 9)
+_SUSPECT_AFTER = 3  # turns, which most branches of a balancer do not survive
+_VOTES = 3  # on a prefix at most, each from other vantages
 
 
 def _way(tracer: Tracer, tree: Tree, vantage: int) -> dict[Arc, int]:
@@ -46,53 +52,87 @@ class Test(NamedTuple):
         return self.nodes[0].price + self.nodes[1].price
 
 
-async def find_witness(tracer: Tracer, tree: Tree, prefix: int, vantage: int) -> Test | None:
-    """A place where flows toward a prefix meet routers that those toward the tree never do."""
-    tree.refresh()
-    if not (way := _way(tracer, tree, vantage)):
-        return None
-    return await _compare(tracer, tree, prefix, vantage, way, _telling(tracer, tree, list(way)))
+class Trial:
+    """Whether one vantage's flows toward a prefix meet routers that those toward the tree never do.
+    Most trials end at their first probe."""
 
+    def __init__(self, tracer: Tracer, tree: Tree, prefix: int, vantage: int) -> None:
+        self.prefix, self.vantage = prefix, vantage
+        self._tracer, self._tree = tracer, tree
+        tree.refresh()
+        self._way = _way(tracer, tree, vantage)
+        self._has_agreed = False
+        self._is_open = bool(self._way) and self._begin(_telling(tracer, tree, list(self._way)))
 
-async def _compare(
-    tracer: Tracer, tree: Tree, prefix: int, vantage: int, way: dict[Arc, int], arc: Arc
-) -> Test | None:
-    arcs, end = list(way), tracer.graph.end
-    if not arc.links:  # its routers have been merged meanwhile
-        return None
-    place, footprint = (vantage, way[arc]), [(arc.links[0].far.address, constants.PASSING)]
-    # Flows that take a longer or a shorter branch answer from nearby.
-    known = {each.far for each in arcs[max(arcs.index(arc) - 2, 0) :]}
+    async def is_suspect(self) -> bool:
+        return await self._advance(_SUSPECT_AFTER)
 
-    async def meet(toward: int, flows: int) -> list[Interface]:
-        asked = (_ask(tracer, tree, toward, place, footprint, "sort") for _ in range(flows))
-        replies = await tracer.tasks.gather(asked)
-        return [
-            each if each.node in known else _unless_past(tracer, tree, each) for each in replies
-        ]
+    async def is_stranger(self) -> bool:
+        return await self._advance(len(_TURNS))
 
-    own: list[Interface] = []
-    foreign: list[Interface] = []
-    tries = constants.TRIES
-    for theirs, ours in (1, 0), (tries, tries), (tries + 1, 3 * tries), (0, 3 * tries):
-        foreign += await meet(prefix, theirs)
-        if any(reply.node in known for reply in foreign):
-            return None
-        own += await meet(tree.prefix, ours)
+    async def fits(self) -> bool:
+        """Whether the prefix's flows were seen to go the tree's way."""
+        return self._is_open and not await self.is_suspect() and self._has_agreed
+
+    @property
+    def witness(self) -> Test:
+        """Of a stranger."""
+        ways = self._known, {each.node for each in self._foreign} - {k.node for k in self._own}
+        return Test(self._place, (self._arc.far, self._foreign[0].node), ways)
+
+    def _begin(self, arc: Arc) -> bool:
+        if not arc.links:  # its routers have been merged meanwhile
+            return False
+        arcs = list(self._way)
+        self._arc, self._place, self._turn = arc, (self.vantage, self._way[arc]), 0
+        self._expected = arc.links[0].far.address
+        # Flows that take a longer or a shorter branch answer from nearby.
+        self._known = {each.far for each in arcs[max(arcs.index(arc) - 2, 0) :]}
+        self._own: list[Interface] = []
+        self._foreign: list[Interface] = []
+        self._met: defaultdict[int, Counter[Interface]] = defaultdict(Counter)  # by prefix
+        return True
+
+    async def _advance(self, turns: int) -> bool:
+        tree = self._tree
+        while self._is_open and self._turn < turns:
+            theirs, ours = _TURNS[self._turn]
+            self._turn += 1
+            await self._tracer.tasks.gather(
+                [self._meet(self.prefix, self._foreign) for _ in range(theirs)]
+                + [self._meet(tree.prefix, self._own) for _ in range(ours)]
+            )
+            self._is_open = self._judge()
+        return self._is_open
+
+    async def _meet(self, prefix: int, replies: list[Interface]) -> None:
+        tracer, met = self._tracer, self._met[prefix]
+        end, trials = tracer.graph.end, met.total() + 1
+        footprint = {None if k is end else k.address: n / trials for k, n in met.items()}
+        footprint.setdefault(self._expected, constants.PASSING / trials)
+        reply = await _ask(tracer, self._tree, prefix, self._place, [*footprint.items()], "sort")
+        met[reply] += 1
+        is_known = reply.node in self._known
+        replies.append(reply if is_known else _unless_past(tracer, self._tree, reply))
+
+    def _judge(self) -> bool:
+        """Whether the prefix may still be a stranger."""
+        own, foreign, known, end = self._own, self._foreign, self._known, self._tracer.graph.end
         known.update(reply.node for reply in own if reply is not end)
         # A wide balancer has branches that the tree's own flows have not happened on.
         is_balanced = len({reply.node for reply in own}) > 1
         forks = {reply.before[0].near.node for reply in own if reply.before and is_balanced}
         if any(reply.node in known or _lies_on(reply, forks) for reply in foreign):
-            return None
+            self._has_agreed = True
+            return False
         if end in foreign and 3 * own.count(end) > len(own):
             # The tree's shorter branches have ended here too, but not a few hops sooner.
-            sooner = arcs.index(arc) - tries
+            arcs = list(self._way)
+            sooner = arcs.index(self._arc) - constants.TRIES
             if sooner < 0 or own.count(end) == len(own) or foreign.count(end) < len(foreign):
-                return None
-            return await _compare(tracer, tree, prefix, vantage, way, arcs[sooner])
-    ways = known, {reply.node for reply in foreign} - {reply.node for reply in own}
-    return Test(place, (arc.far, foreign[0].node), ways)
+                return False
+            return self._begin(arcs[sooner])
+        return True
 
 
 def _unless_past(tracer: Tracer, tree: Tree, reply: Interface) -> Interface:
@@ -118,6 +158,7 @@ class Divider:
     def __init__(self, tracer: Tracer, old: Tree, new: Tree) -> None:
         self._tracer, self._old, self._new = tracer, old, new
         self.tests: list[Test] = []
+        self._panels: list[list[Test]] = []  # of those, with no vantage in common
 
     async def calibrate(self, count: int, witness: Test | None = None) -> None:
         """Keep up to `count` tests that give the right answer for both trees. A spine can be
@@ -135,12 +176,37 @@ class Divider:
         self.tests = [test for test, verdict in zip(drawn, verdicts, strict=True) if verdict]
         if witness and not self.tests:
             self.tests = [witness]
+        places = list(dict.fromkeys(test.place[0] for test in self.tests))
+        self._panels = [
+            [test for test in self.tests if test.place[0] in places[first::_VOTES]]
+            for first in range(min(len(places), _VOTES))
+        ]
 
-    async def moves(self, prefix: int) -> bool:
-        """Whether the prefix follows the new tree."""
+    async def divide(self, prefixes: list[int]) -> list[int]:
+        """Those that follow the new tree. A test can hold for both trees' own prefixes and fail for
+        others. So some get a second opinion, and all do if one of those differs."""
+        tasks, width = self._tracer.tasks, min(len(prefixes), constants.DIVIDED_AT_ONCE)
+        votes: dict[int, list[bool]] = {prefix: [] for prefix in prefixes}
+        sample = set(self._tracer.random.sample(prefixes, min(width, constants.SORTING_TESTS)))
+
+        async def poll(prefix: int, least: int) -> None:
+            cast = votes[prefix]
+            cast += await tasks.gather(self.moves(prefix, n) for n in range(len(cast), least))
+            if len({*cast}) > 1 and len(cast) < _VOTES:
+                cast.append(await self.moves(prefix, len(cast)))
+
+        await tasks.each(prefixes, lambda prefix: poll(prefix, 1 + (prefix in sample)), width)
+        if any(len(votes[prefix]) == _VOTES for prefix in sample):
+            await tasks.each(prefixes, lambda prefix: poll(prefix, 2), width)
+        return [prefix for prefix in prefixes if votes[prefix][-1]]
+
+    async def moves(self, prefix: int, vote: int = 0) -> bool:
+        """Whether the prefix follows the new tree, by one test."""
+        tests = self._panels[(prefix + vote) % len(self._panels)]
         for _ in range(2 * constants.TRIES):
-            if (verdict := await self._run(self._cheap(self.tests, 2), prefix)) is not None:
+            if (verdict := await self._run(self._cheap(tests, 2), prefix)) is not None:
                 return verdict
+            tests = self.tests
         return False
 
     def _cheap(self, tests: list[Test], draws: int) -> Test:
