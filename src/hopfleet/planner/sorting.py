@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Container
+from itertools import compress
 from typing import NamedTuple
 
 from hopfleet.planner import constants
@@ -13,6 +14,8 @@ from hopfleet.planner.tree import Place, Tree, network_of
 # A trial's flows toward the prefix and toward the tree. A rare branch takes 8 and 21 to rule out.
 _TURNS = (1, 0), (3, 0), (0, 3), (4, 9), (0, 9)
 _SUSPECT_AFTER = 3  # turns, which most branches of a balancer do not survive
+# Flows toward each tree, in two turns. One in 16 balancers passes the first for a test.
+_CALIBRATION = 2, 4
 _VOTES = 3  # on a prefix at most, each from other vantages
 
 
@@ -167,13 +170,18 @@ class Divider:
         tests = self._candidates()
 
         async def holds(test: Test) -> bool:
-            asked = (self._run(test, prefix) for prefix in (old, old, new, new))
-            moves = await tracer.tasks.gather(asked)
-            return True not in moves[:2] and False not in moves[2:] and {True, False} <= {*moves}
+            for flows in _CALIBRATION:
+                asked = (self._run(test, prefix) for prefix in [old, new] * flows)
+                moves = await tracer.tasks.gather(asked)
+                if {*moves[::2]} - {None} != {False} or {*moves[1::2]} - {None} != {True}:
+                    return False
+            return True
 
-        drawn = [self._cheap(tests, 4) for _ in range(count if tests else 0)]
+        picks = [self._cheap(tests, 4) for _ in range(count if tests else 0)]
+        drawn = list({test.place: test for test in picks}.values())
         verdicts = await tracer.tasks.gather(map(holds, drawn))
-        self.tests = [test for test, verdict in zip(drawn, verdicts, strict=True) if verdict]
+        sound = {test.place for test in compress(drawn, verdicts)}
+        self.tests = [test for test in picks if test.place in sound]  # cheap ones several times
         if witness and not self.tests:
             self.tests = [witness]
         places = list(dict.fromkeys(test.place[0] for test in self.tests))
@@ -187,7 +195,8 @@ class Divider:
         others. So some get a second opinion, and all do if one of those differs."""
         tasks, width = self._tracer.tasks, min(len(prefixes), constants.DIVIDED_AT_ONCE)
         votes: dict[int, list[bool]] = {prefix: [] for prefix in prefixes}
-        sample = set(self._tracer.random.sample(prefixes, min(width, constants.SORTING_TESTS)))
+        count = min(len(prefixes) // _VOTES, constants.SORTING_TESTS)
+        sample = set(self._tracer.random.sample(prefixes, count))
 
         async def poll(prefix: int, least: int) -> None:
             cast = votes[prefix]
