@@ -17,8 +17,10 @@ from hopfleet.maps.arrays import (
     find,
     hashed,
     neighbours,
+    octets,
     packed,
     pairs_in_runs,
+    strings,
 )
 from hopfleet.maps.branching.arcs import rows_under
 
@@ -45,7 +47,7 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
 
     # All that precedes an ingress is one router, but many precede a loopback, a LAN or an egress.
     after, a, b = neighbours(distinct(ix.pair_key(far, kinds.router[near])[gap == 0]))
-    telling = ~np.isin(after, after[kinds.differ(a, b)])
+    telling = ~_is_shared(index, far[gap == 0], after[kinds.differ(a, b)])[after]
     telling &= ~_may_be_egress(index, identity, near[gap == 0], far[gap == 0])[after]
     after, a, b = after[telling], a[telling], b[telling]
     generous = parted(_with_last_hops(kinds, _joined(kinds.router, a, b), near, ends))
@@ -62,6 +64,23 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     router = _joined(router, a, b)
     has_faces = np.isin(router, router[a]) & ~varies(router, views)
     return np.where(has_faces, router, parted(router))
+
+
+LAN_SHARE = 1 / 3  # of a subnet; in a pool of links, only the few egresses follow several routers
+
+
+def _is_shared(index: ix.Index, far: Array, shared: Array) -> Array:
+    """For each address: whether it is among those that are known to follow several routers, or in
+    a /64 where most are that follow several addresses. That is a LAN, or a pool of loopbacks."""
+    address = index.addresses.address
+    subnet = np.unique(strings(octets(address)[:, :8]), return_inverse=True)[1]
+    is_shared = np.bincount(shared, minlength=len(address)) > 0
+    joins = np.bincount(far, minlength=len(address)) > 1
+    found: Array = (
+        is_shared
+        | (np.bincount(subnet, is_shared) > LAN_SHARE * np.bincount(subnet, joins))[subnet]
+    )
+    return found
 
 
 def _may_be_egress(index: ix.Index, identity: Array, near: Array, far: Array) -> Array:
