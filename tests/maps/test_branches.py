@@ -172,6 +172,13 @@ def test_an_inferred_spine_gives_way_to_a_measured_one(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 8 51 6"
 
 
+def test_a_spine_that_stops_short_goes_on_by_its_routers_step(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 50, 6, 7])
+    sketch.link([11, 51, 6])
+    sketch.join(0, 1, [11, 51])
+    assert path_of(sketch.build(tmp_path), 1, 0) == "11 51 6 7"
+
+
 def test_a_tail_has_the_branches_that_its_base_measured_before_the_graft(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 3, 4, 5, 50, 6], [1, 2, 13, 14, 15, 51, 6])
     sketch.probe(0, 0, [1, 2, 3, 4, 5, 50, 6], flow=9)

@@ -12,6 +12,7 @@ from hopfleet.maps.branching.crowding import find_company
 from hopfleet.maps.branching.diamonds import find_diamonds
 from hopfleet.maps.branching.faces import find_faces
 from hopfleet.maps.branching.inheritance import Inheritance
+from hopfleet.maps.branching.mending import mend
 from hopfleet.maps.branching.nodes import find_nodes
 from hopfleet.maps.branching.steps import find_steps, find_taken, last_hops
 
@@ -32,7 +33,7 @@ def with_branches(
     taken = find_taken(index, pool)
     taken = inheritance.taken(index, taken) if inheritance else taken
     steps, flows = find_steps(index, taken, ends)
-    index = replace(index, steps=steps, views=aged, taken=taken)
+    index = mend(replace(index, steps=steps, views=aged, taken=taken), flows)
     company = pool.submit(find_company, index, taken)
     forks, leads = find_diamonds(index, flows, pool)
     return replace(index, forks=forks, leads=leads, company=company.result())
