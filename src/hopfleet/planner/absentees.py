@@ -38,7 +38,8 @@ class Absentees:
 
     def note(self, route: Route) -> None:
         starts = self._tracer.graph.vantages
-        if absent := {n for n, start in enumerate(starts) if start not in route.tree.doors}:
+        absent = {n for n, start in enumerate(starts) if start not in route.tree.doors}
+        if absent := {n for n in absent if (route.tree.prefix, n) not in self._spanning.blind}:
             leads = [
                 _Lead(t.prefix, t.goal.address if t.goal else None, t.loops) for t in route.trees
             ]

@@ -9,7 +9,7 @@ from typing import NamedTuple, TypeAlias
 
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.probes import Result
-from hopfleet.core.tasks import Group, Task
+from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flow, Footprint, Prober, Row
@@ -203,20 +203,23 @@ class Proving:
         # A router in the gap may be found only later, and true silence costs no budget.
         more = rules.silences_needed(suspect=True) - 1
         unheard: Footprint = [(before, 0.5), (None, 0.5)] if gap < pair[2] else [(None, 0.9)]
-        for times in (1, more - 1):
-            asked = [
-                self._prober.probe(
-                    sighting.flow, hop, unheard, ("prove", "silence"), constants.LATE_REPLY_S
-                )
+
+        def ask(times: int, wait_s: float) -> list[Future[Result | None]]:
+            return [
+                self._prober.probe(sighting.flow, hop, unheard, ("prove", "silence"), wait_s)
                 for hop in sighting.silent_hops
                 for _ in range(times)
             ]
-            got = [await future for future in asked]
-            heard = {result.hop_limit: result for result in got if result and result.responder}
-            results.update(heard)
-            if heard or None in got:
-                return False
-        return True
+
+        # The second turn goes while the first still waits for a late reply.
+        asked = ask(1, constants.LATE_REPLY_S)
+        await self._prober.sleep(constants.REFILL_S)
+        if not any(each.done and each.value and each.value.responder for each in asked):
+            asked += ask(more - 1, 0.0)
+        got = [await future for future in asked]
+        heard = {result.hop_limit: result for result in got if result and result.responder}
+        results.update(heard)
+        return not heard and None not in got
 
     async def _outlasts_limit(
         self, pair: Pair, sighting: _Sighting, results: dict[int, Result]

@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Container, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from random import Random
 
 from hopfleet.core.addresses import Address
@@ -17,6 +17,7 @@ class _Record:
     deaf_at: float = -math.inf  # when a check last failed
     check: Task[bool] | None = None
     nearest: tuple[int, Address] | None = None  # the hop and router that answered the last check
+    answering: set[int] = field(default_factory=set)  # the hops that have answered any check
     flow: Flow | None = None  # for checks; one that draws no reply may end before any router
     strikes: int = 0
 
@@ -77,7 +78,9 @@ class Vantages:
         prober, flow = self._prober, replace(record.flow or flow, results={}, rank=0)
         first = record.nearest[0] if record.nearest else 1
         if record.nearest and prober.heat(record.nearest[1]) > constants.SPARED_HEAT:
-            first = first % constants.HOPS_AT_ONCE + 1  # all would wait in its queue
+            # All would wait in its queue.
+            others = sorted(hop for hop in record.answering if hop != first)
+            first = self._random.choice(others) if others else first + 1
         for hops in [first], range(1, 2 * constants.HOPS_AT_ONCE):
             nearest = record.nearest or (0, None)
             asked = [
@@ -87,6 +90,7 @@ class Vantages:
             for future in asked:
                 if (result := await future) and result.responder:
                     record.nearest = result.hop_limit, result.responder
+                    record.answering.add(result.hop_limit)
                     record.heard_at = prober.now
                     return True
         record.deaf_at, record.flow = prober.now, None

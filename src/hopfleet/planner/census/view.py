@@ -72,7 +72,7 @@ class View:
                 hop = min(hop, distance(trace.arrival) - 1)
                 is_placed = hop == distance(trace.arrival) - 1
             if hop < 1:
-                return
+                return self.widen()  # nothing will be learned here by going slowly
             is_near = is_placed or (self._lengths and hop >= min(self._lengths) - 1)
             count = 1 if is_near else constants.HOPS_AT_ONCE
             await ask(trace, range(hop, max(hop - count, 0), -1), ("down", is_placed), at)
