@@ -27,6 +27,7 @@ from hopfleet.planner.warm.renewal import Renewal
 
 # The findings that other shards, and a successor, follow.
 SHARED = ("links", "crossed", "claimed", "searched")
+SAMPLE_FROM = 0.5  # of the work; by then hot routers are known, and their pieces tied together
 
 
 class Survey:
@@ -63,23 +64,30 @@ class Survey:
         self._sample = Sample(prober, job, tracer.flows, random, prefixes, saved)
         self._targets = len(prefixes)
         self._sorted = self._done = 0  # blocks
+        self._is_mapped = False
         self._at_once = tracer.at_once
         self._sorting = Turnstile(tracer.tasks, self._at_once)
 
     async def run(self) -> None:
         tracer, renewal = self._tracer, self._crew.renewal
         replay = tracer.tasks.spawn(renewal.replay()) if renewal else None
-        sample, blocks = tracer.tasks.spawn(self._sample.run()), Group(tracer.tasks)
+        sample, blocks = tracer.tasks.spawn(self._check()), Group(tracer.tasks)
         origins = tracer.tasks.spawn(self.census.regroup(self._mixed, self._at_once))
         await self._start(self._blocks, blocks)
         self._blocks += await origins
         await self._start(await origins, blocks)
         await blocks.finish()
+        self._is_mapped = True
         await self._absentees.catch_up(set(self.census.trusted()), self._at_once)
         await sample
         if replay:
             await replay
         await tracer.proving.finish()
+
+    async def _check(self) -> None:
+        while self.progress().done < SAMPLE_FROM and not self._is_mapped:
+            await self._tracer.prober.sleep(constants.REPRICE_S)
+        await self._sample.run()
 
     async def _start(self, blocks: list[list[int]], group: Group) -> None:
         for rank, prefixes in enumerate(blocks):
