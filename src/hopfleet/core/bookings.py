@@ -39,7 +39,6 @@ class Booking(msgspec.Struct, array_like=True):
     claims: bytes = b""  # from `budget._calendar.pack`
     answers: list[Answer] = []
     misses: list[Miss] = []
-    steps: list[tuple[Address, Address]] = []  # adjacent hops of the sample, which notes no links
     wavering: list[Address] = []  # that answered a probe whose twin another answered
     siblings: list[
         tuple[Address, Address]

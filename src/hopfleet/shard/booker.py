@@ -23,7 +23,6 @@ class Booker:
     def __init__(self, shard: int, epoch: int) -> None:
         self.answers: list[Answer] = []
         self._misses: list[Miss] = []
-        self.steps: list[tuple[Address, Address]] = []
         self.wavering: list[Address] = []
         self.siblings: list[tuple[Address, Address]] = []
         self.lead_s = 0.0  # the recent peak of the time that Slots took to come
@@ -58,7 +57,6 @@ class Booker:
             self._open = Booking(*head, *leads, pack(claims), answers, self._misses)
             self._open.wavering, self._open.siblings = self.wavering, self.siblings
             self._misses, self.wavering, self.siblings = [], [], []
-            self._open.steps, self.steps = self.steps, []
             del self.answers[:MOST_ANSWERS]
         del self.answers[:-MOST_UNTOLD]
         return self._open
