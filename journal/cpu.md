@@ -1,0 +1,58 @@
+# CPU for each probe
+
+## Problem
+
+On `meridian` at 2d5d062 a probe cost 350 to 430 µs in the shards and 30 to 50 µs in the keeper. The keeper's one core capped the round at 20,000 to
+33,000 probes a second. Once it was full, 15% of its slots reached their shards too late. Each shard grew by 65 MB a minute.
+
+All figures below are from a 32-core virtual machine that other work kept full. Two runs of the same code on different cores differed by up to 20%,
+so each pair ran at the same time, and small gains were measured on one core.
+
+## Forecasts in C
+
+`look_ahead` and `bridge` took 31% of a shard on `medium` and 42% on `meridian`. A beam of 16 candidates crosses hubs of a hundred arcs, so pruning or
+caching would have changed the answers. The same algorithm in C changes none: a simulated round of 667,667 probes gave the same audit to the last digit.
+What is left is about 11% of a shard with 300 agents, mostly waiting for memory.
+
+C reads the graph's Python objects through their slots, which it finds by name. So `graph.py` stays plain Python and there is no second graph to keep in step.
+
+## The keeper
+
+Every call to a keeper was recorded in a simulated `meridian` round, and replayed. Each row adds to the one above.
+
+| first 645,000 slots | decoding and freeing | booking |
+|---|--:|--:|
+| before, in µs a slot | 2.4 | 29.1 |
+| claims packed into bytes; an index in C before the dictionaries; a full queue is not priced; prefetching as first written | 0.6 | 23.8 |
+| the prefetching that GCC had removed | 0.5 | 16.0 to 17.8 |
+| an account's fields in the order of their use | 0.5 | 16.8: no gain that showed |
+
+Counting the pools' surprises in C then took a `medium` trace from 18.1 µs to 14.3, with the same slots.
+
+A claim is priced 3 to 5 times, at 11 to 14 accounts each time, and nearly every one was a cache miss. **GCC drops calls to a function that only prefetches**,
+since it has no effect; half of the instructions were missing from the binary until an empty `asm` kept them.
+
+## Missed leases
+
+A slot from a queue waits in the keeper for its shard's next Booking. A full keeper took up to 4,000 claims from each of 15 shards in turn, which is 2 s, and shards allowed
+for 1 s at most. Bookings now hold 1,000 claims.
+
+A shard also added its longest lag to its longest gap, and one pause is in both. After a pause of 1 s it asked for slots 2 s ahead. Slots that were booked
+so early outlived a merge of their routers in 2 of 300 seeds of the calendar's test. It now measures the one time that matters, from the making of one
+answer to the arrival of the next: 0 of 300.
+
+## Memory
+
+Shards run without the collector, on the belief that a planner makes no cycles. It made two: a pair of closures that called each other, and a route that held a
+method of its origin. Between them they kept every tree to the end of the round. The simulator collects, and so hid it. A test now looks for trees after a round without the collector.
+
+## What gave little or nothing
+
+| tried | result |
+|---|---|
+| huge pages for Python's arenas and `malloc` | the keeper was 8 and 15% slower in two pairs, which is within the noise |
+| hop rows packed as they come; fewer calls and look-ups in the desk, dispatcher and gauges | 175 µs a probe to 170, on one core. The rest of a shard's profile is flat: no function has over 3% |
+| a queued claim may arrive as soon as its own delay allows, and not when the farthest could | 8 simulated `small` rounds took 107 s on average, against 108. @MID@ |
+| mypyc | not tried. It checks types at run time, so a wrong annotation on a rare path would end a shard |
+
+Agents were left alone. At `meridian`'s rates `bench.agent` gives 182 µs a probe and 43 MB, and most of it is for each wake-up, so it falls as the rate rises.
