@@ -23,7 +23,7 @@ enum {
     BOUNCES_PER_TURN = 4
 };
 enum { MOST_SENT = 1 << 18 };
-enum { LIVE = 1, ALIAS = 2, SAMPLE = 8 };
+enum { LIVE = 1, ALIAS = 2 };
 
 typedef struct {
     double start, end;
@@ -80,10 +80,10 @@ typedef struct {
 } Index;
 
 typedef struct {
-    PyObject_HEAD PyObject *interfaces, *pools, *bunches, *hops, *sample, *gates, *to_serve,
+    PyObject_HEAD PyObject *interfaces, *pools, *bunches, *hops, *gates, *to_serve,
         *to_review, *watched;
     double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, scouting,
-        sample_price, reserve, until, replies, answering;
+        reserve, until, replies, answering;
     long long serial;
     Index by_address, by_hash; /* of `interfaces` and `pools` */
 } Clerk;

@@ -328,10 +328,10 @@ TYPE(Client, client_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s),
 TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools),
      OBJECT(Clerk, bunches), OBJECT(Clerk, gates), OBJECT(Clerk, to_serve),
      OBJECT(Clerk, to_review), OBJECT(Clerk, watched), OBJECT(Clerk, hops),
-     OBJECT(Clerk, sample), NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen),
+     NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen),
      NUMBER(Clerk, narrow_unseen), NUMBER(Clerk, unseen_price), NUMBER(Clerk, memory_s),
      NUMBER(Clerk, least_doubt), NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, scouting),
-     NUMBER(Clerk, sample_price), NUMBER(Clerk, reserve), NUMBER(Clerk, until));
+     NUMBER(Clerk, reserve), NUMBER(Clerk, until));
 
 static PyMethodDef functions[] = {{"pack", pack, METH_VARARGS}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL, -1, functions};

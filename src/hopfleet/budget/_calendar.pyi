@@ -78,8 +78,6 @@ class Clerk:
     least_doubt: float
     most_unforeseen: float  # that one probe is charged at a pool
     scouting: float  # what the first probe of a hop limit costs at `hops`, in probes
-    sample: Account  # charged like `hops`, for the probes of the sample
-    sample_price: float  # of a probe of the sample, at a router on an allowance
     reserve: float  # of the usual pace
     until: float  # no probe arrives later
     to_serve: list[Account]  # those with a queue

@@ -197,17 +197,11 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         double tried = 1 + (hop->frail && o->pooled > 2 ? o->pools[o->pooled - 2] : hop)->heard;
         unproven = smaller(unproven, 1) + clerk->scouting * o->doubt / (tried * tried * tried);
         entry_of(entries, hop)->chance = unproven;
-        if (claim->flags & SAMPLE)
-            entry_of(entries, (Account *)clerk->sample)->chance = smaller(unproven, 1);
     }
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
         fetch_timeline(entry->account);
         entry->cost_s = cost_s(entry->account, entry->chance, entry->named);
-        /* The sample proves no link, so it must not outrun those that tie a router's pieces. */
-        Account *a = entry->account;
-        if (claim->flags & SAMPLE && a->allowance_s > a->slot_s)
-            entry->cost_s *= clerk->sample_price;
         if (claim->flags & LIVE) entry->tier = 0;
     }
     return 0;

@@ -30,9 +30,6 @@ SILENT_S = 3.0  # after which a shard's claims are void
 # Alias probes, which seek out the very interfaces that are not yet tied together, likewise.
 INTERFACES_PER_RATE = 200
 ALIAS_RATES = 1.6  # they are few at any one router, and cost it no token but for one
-MOST_SAMPLE_PRICE = 2.5  # it rises as the hop limits cease to protect
-# Routers' rates for all of the sample at first: none gets near an eighth of random full traces.
-SAMPLE_RATES, SAMPLE_DOUBLING_S = 8, 30.0
 ECHO_PART = 0.08  # of its rate, for each address that a router is known or thought to have
 MOST_REMEMBERED = 12  # of an interface's replies in the last round
 
@@ -69,7 +66,6 @@ class Calendar:
         clerk.interfaces, clerk.pools = self.routers, self._pools
         clerk.hops = [Account() for _ in range(256)]
         clerk.bunches = [Account() for _ in range(BUNCHES)]
-        clerk.sample = Account()
         clerk.gates = self._gates
         clerk.unseen, clerk.memory_s = pools.UNSEEN, pools.MEMORY_S
         clerk.narrow_unseen, clerk.least_doubt = pools.NARROW_UNSEEN, pools.LEAST_DOUBT
@@ -169,15 +165,12 @@ class Calendar:
             assert address
             self._hear(self._router(address), vantage, refused)
         clerk.watched.clear()
-        rates = SAMPLE_RATES * (1 + (now - self._born) / SAMPLE_DOUBLING_S)
-        clerk.sample.slot_s = self.routers.usual.slot_s / rates
         known = max(clerk.answering, self._remembered, INTERFACES_PER_RATE)
         if known > 1.02 * self._paced_for:
             self._paced_for, slot_s = known, self.routers.usual.slot_s * INTERFACES_PER_RATE / known
             for account in clerk.hops:
                 account.slot_s = slot_s
             self._aliasing.slot_s = slot_s / ALIAS_RATES
-            clerk.sample_price = min(known / INTERFACES_PER_RATE, MOST_SAMPLE_PRICE)
 
     def _pace_clerk(self, job: Job) -> None:
         usual = self.routers.usual

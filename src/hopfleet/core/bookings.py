@@ -10,7 +10,6 @@ from hopfleet.core.addresses import Address
 LIVE = 1  # it goes ahead of the round's work
 ALIAS = 2  # it is sent to the router itself; without pools, it draws no error
 BEYOND = 4  # it is expected to pass the last router, which may refuse it
-SAMPLE = 8  # it is one of a full trace that only checks the map
 
 LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it took this
 

@@ -12,7 +12,6 @@ from hopfleet.core.bookings import (
     ALIAS,
     BEYOND,
     LIVE,
-    SAMPLE,
     Booking,
     Chances,
     Claim,
@@ -39,7 +38,6 @@ _NO_HOP = {  # and their counters
     Outcome.NOT_SENT: "missed_slots",
     Outcome.UNSENDABLE: "unsendable",
 }
-_FLAGS: dict[Purpose | None, int] = {None: LIVE, Purpose.SAMPLE: SAMPLE}
 
 _encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
 
@@ -82,7 +80,7 @@ class Dispatcher:
     ) -> Future[Result | None]:
         assert isinstance(like, tuple)
         origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
-        flags, beyond, guess, surest = _FLAGS.get(flow.purpose, 0), 0.0, None, 0.0
+        flags, beyond, guess, surest = LIVE if flow.purpose is None else 0, 0.0, None, 0.0
         for address, chance in footprint:
             if address is None:
                 beyond += chance
