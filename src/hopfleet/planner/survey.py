@@ -28,6 +28,8 @@ from hopfleet.planner.warm.renewal import Renewal
 # The findings that other shards, and a successor, follow.
 SHARED = ("links", "crossed", "claimed", "searched")
 SAMPLE_FROM = 0.5  # of the work; by then hot routers are known, and their pieces tied together
+# A block's weight, against one of average size. Beyond, walks would be full traces through the hubs.
+LIGHTEST, HEAVIEST = 1 / 3, 1000
 
 
 class Survey:
@@ -97,7 +99,7 @@ class Survey:
     async def _map(self, prefixes: list[int], rank: int) -> None:
         # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.
         relative = len(prefixes) * len(self._blocks) / self._targets
-        doubt = constants.DOUBT / max(relative, 1 / constants.TRIES)
+        doubt = constants.DOUBT / min(max(relative, LIGHTEST), HEAVIEST)
         origin = Origin(self._crew, prefixes, Destination(rank + Stage.SPAN * self._at_once, doubt))
         await origin.sort()
         self._sorting.leave()

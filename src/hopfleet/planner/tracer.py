@@ -66,9 +66,11 @@ class Tracer:
         Raises Unsent, also if the vantage stays cut off.
         """
         prober, vantages = self.prober, self.vantages
+        # A block's tails all go astray in one way, and each has too few probes to learn from.
+        like = (step, self.shard, flow.rank) if step == "graft" else (step, flow.prefix)
         for retries in reversed(range(constants.TRIES)):
             since = prober.now
-            if (result := await prober.probe(flow, hop, footprint, (step, flow.prefix))) is None:
+            if (result := await prober.probe(flow, hop, footprint, like)) is None:
                 raise Unsent
             if result.responder:
                 vantages.heard(flow)
