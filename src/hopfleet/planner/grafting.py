@@ -32,6 +32,12 @@ class Border:
     def __init__(self, tree: Tree) -> None:
         self._tree, self._revisions = tree, -1
         self._doors: dict[Interface, list[Place]] = {}
+        self._inner: set[Interface] = set()
+        self.guess()
+
+    def guess(self) -> None:
+        """Call again when the tree has gained vantages."""
+        tree = self._tree
         tree.refresh()
         owns = tree.destination.owns
         spines = [spine for door in tree.doors if (spine := list(tree.spine(door.node)))]
@@ -41,7 +47,8 @@ class Border:
             own, tail = [], constants.USUAL_TAIL  # the addresses say nothing
             tree.destination.networks.clear()
         own += [arc for spine in spines for arc in spine[-tail:]]
-        self._inner = {arc.links[0].near for arc in own}
+        self._inner |= {arc.links[0].near for arc in own}
+        self._revisions = -1
         self.doors()
 
     def doors(self) -> dict[Interface, list[Place]]:

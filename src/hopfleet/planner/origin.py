@@ -141,15 +141,19 @@ class Origin:
         crew, destination, tree = self._crew, self._destination, self._tree(prefix)
         bad = crew.census.vantages.bad
         vantages, recall = [v for v in range(len(crew.tracer.unlike)) if v not in bad], None
+        spanned = None
         if crew.renewal and old:
             await crew.renewal.span(tree, vantages, old)
             recall = partial(crew.renewal.graft, old=old)
         else:
-            await crew.spanning.span(tree, vantages)
+            mostly: Future[None] = Future()
+            spanned = self._tracer.tasks.spawn(crew.spanning.span(tree, vantages, None, mostly))
+            await mostly
         destination.learn_networks()
-        route = Route(self._tracer, crew.spines, tree, len(self.prefixes), recall, self._respan)
+        size = len(self.prefixes)
+        route = Route(self._tracer, crew.spines, tree, size, recall, self._respan, spanned)
         self.routes.append(route)
-        return self.routes[-1]
+        return route
 
     async def _respan(self, tree: Tree) -> bool:
         """If the route has changed, or its paths would be spliced from the old and the new."""

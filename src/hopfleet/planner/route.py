@@ -29,7 +29,7 @@ class Site:
 
 
 class Route:
-    """Starts to search `tree`, which has been spanned. It serves about `prefixes` of them.
+    """Searches `tree` once its last walks, `spanned`, are done. It serves about `prefixes`.
 
     `recall` fills a tail with what still holds of the last map's, from the given doors. `respan`
     spans a tree afresh if its route has changed meanwhile, and says whether it did.
@@ -43,6 +43,7 @@ class Route:
         prefixes: int,
         recall: Recaller | None,
         respan: Callable[[Tree], Work[bool]] | None = None,
+        spanned: Task[None] | None = None,
     ) -> None:
         self._recall, self._respan = recall, respan
         self.tree = tree
@@ -51,7 +52,7 @@ class Route:
         self._border = Border(tree)
         self._trees: dict[int, int] = {}  # that each prefix has last joined
         self._shown: set[Interface] = set()
-        self.own = Site(tree, tracer.tasks.spawn(self._grow(prefixes)))
+        self.own = Site(tree, tracer.tasks.spawn(self._grow(prefixes, spanned)))
         self._sites = {tree.goal: self.own}
         self._leaders = {tree.prefix}
 
@@ -106,7 +107,10 @@ class Route:
         if self._trees.get(prefix, tree.prefix) == tree.prefix:
             self._tracer.prober.note("members", prefix, tree.prefix)
 
-    async def _grow(self, prefixes: int) -> None:
+    async def _grow(self, prefixes: int, spanned: Task[None] | None) -> None:
+        if spanned and not spanned.done:
+            await spanned
+            self._border.guess()
         await self._explore(self.tree, prefixes)
         if prefixes and self._respan and await self._respan(self.tree):
             self._border = Border(self.tree)

@@ -2,13 +2,15 @@
 
 from contextlib import suppress
 
-from hopfleet.core.tasks import Group, Turnstile
+from hopfleet.core.tasks import Future, Group, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.proving import router_of
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Tree
 from hopfleet.planner.walk import Walk
+
+STRAGGLERS = 0.1  # of a tree's walks, which sorting and grafting do not wait for
 
 
 class Spanning:
@@ -22,10 +24,14 @@ class Spanning:
         )
 
     async def span(
-        self, tree: Tree, vantages: list[int], begun: dict[int, Flow] | None = None
+        self,
+        tree: Tree,
+        vantages: list[int],
+        begun: dict[int, Flow] | None = None,
+        mostly: Future[None] | None = None,
     ) -> None:
         """Each vantage that gets through becomes one of the tree's doors. Those in `begun` go on
-        with a flow that has results already."""
+        with a flow that has results already. `mostly` is resolved when only stragglers are left."""
         tracer, walks = self._tracer, self._walks
         tracer.forecast.trees += not (tree.doors or tree.is_kept)
         waiting, group = tracer.random.sample(vantages, len(vantages)), Group(tracer.tasks)
@@ -46,6 +52,8 @@ class Spanning:
             walks.width = min(walks.width + 1, constants.MOST_WALKS)
             walks.leave()
             start(constants.WALK_GROWTH)
+            if mostly and len(tree.doors) >= (1 - STRAGGLERS) * len(vantages):
+                tracer.tasks.resolve(mostly, None)
 
         async def insist(vantage: int) -> None:
             with suppress(Unsent):
@@ -55,6 +63,8 @@ class Spanning:
         await group.finish()
         # By now the others have shown where paths may end.
         await tracer.tasks.gather(map(insist, failed))
+        if mostly:
+            tracer.tasks.resolve(mostly, None)
 
     async def _reach(self, tree: Tree, vantage: int, begun: Flow | None) -> bool:
         """False if it is worth one more try. Raises Unsent."""

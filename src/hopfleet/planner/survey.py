@@ -28,8 +28,8 @@ from hopfleet.planner.warm.renewal import Renewal
 # The findings that other shards, and a successor, follow.
 SHARED = ("links", "crossed", "claimed", "searched")
 SAMPLE_FROM = 0.5  # of the work; by then hot routers are known, and their pieces tied together
-# A block's weight, against one of average size. Beyond, walks would be full traces through the hubs.
-LIGHTEST, HEAVIEST = 1 / 3, 1000
+# Of a block, against one of average size. Beyond, walks would be full traces through the hubs.
+LIGHTEST, HEAVIEST = 1 / 3, 8
 
 
 class Survey:
@@ -84,6 +84,7 @@ class Survey:
         await sample
         if replay:
             await replay
+        await tracer.pairings.finish()
         await tracer.proving.finish()
 
     async def _check(self) -> None:

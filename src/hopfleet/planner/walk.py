@@ -1,5 +1,6 @@
 """Doubletree's walk: follow one flow until it joins its tree, probing only where in doubt."""
 
+from dataclasses import replace
 from typing import NamedTuple
 
 from hopfleet.core.tasks import Task
@@ -95,8 +96,20 @@ class Walk:
         far, tracer, proof = self._reading.replies[far_hop], self._tracer, None
         between = tuple([self._reading.nameless[h] for h in range(hop + 1, far_hop)])
         if hop and not any(between) and not _equivalent(near, far, between):
-            proof = tracer.tasks.spawn(tracer.proving.prove(self._flow, hop, far_hop))
+            # Walks of any rank may come to wait for it.
+            work = tracer.proving.prove(replace(self._flow, rank=0), hop, far_hop)
+            proof = tracer.tasks.spawn(work)
+            if known := _paired(near, far, between):
+                tracer.pairings.start(self._pair(near, far, between, proof))
+                near, proof = known.near, None
         return _Leg(near, far, between, Evidence.MEASURED, hop, proof)
+
+    async def _pair(
+        self, near: Interface, far: Interface, between: Between, proof: Task[bool]
+    ) -> None:
+        """One more link between two routers changes no tree, so no walk waits for it."""
+        if await proof:
+            self._graph.link(near, far, between)
 
     def _advise(self, head: Step, free: int, last: int) -> Advice:
         tree, nameless, forecast = self._tree, self._reading.nameless, self._tracer.forecast
@@ -170,7 +183,12 @@ def _equivalent(near: Interface, far: Interface, between: Between) -> Link | Non
     """A known link that says the same: a hub's ways in need not be paired with all ways out."""
     if link := near.after.get((far, between)):
         return link
+    return _paired(near, far, between) if len(near.after) >= constants.PAIRINGS else None
+
+
+def _paired(near: Interface, far: Interface, between: Between) -> Link | None:
+    """A link to `far` from any interface of the router."""
     arc = near.node.arcs.get((far.node, between))
-    if arc and far in arc.interfaces and len(near.after) >= constants.PAIRINGS:
+    if arc and far in arc.interfaces:
         return next(link for link in arc.links if link.far is far)
     return None
