@@ -1,8 +1,9 @@
 """Reach a tree from every vantage."""
 
+from collections.abc import Callable
 from contextlib import suppress
 
-from hopfleet.core.tasks import Future, Group, Turnstile
+from hopfleet.core.tasks import Future, Group, Turnstile, Work
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.proving import router_of
@@ -40,10 +41,6 @@ class Spanning:
 
         failed: list[int] = []
 
-        def start(count: int) -> None:
-            for _ in range(min(count, len(waiting))):
-                group.start(reach(waiting.pop()))
-
         async def reach(vantage: int) -> None:
             await walks.enter(tree.destination.rank)
             with suppress(Unsent):
@@ -51,7 +48,6 @@ class Spanning:
                     failed.append(vantage)
             walks.width = min(walks.width + 1, constants.MOST_WALKS)
             walks.leave()
-            start(constants.WALK_GROWTH)
             if mostly and len(tree.doors) >= (1 - STRAGGLERS) * len(vantages):
                 tracer.tasks.resolve(mostly, None)
 
@@ -59,7 +55,7 @@ class Spanning:
             with suppress(Unsent):
                 await self._walk(tree, tracer.flow(tree, vantage, stage=Stage.SPAN), insist=True)
 
-        start(1 + len(tree.doors))
+        _fan_out(group, waiting, reach, 1 + len(tree.doors))
         await group.finish()
         # By now the others have shown where paths may end.
         await tracer.tasks.gather(map(insist, failed))
@@ -95,3 +91,16 @@ class Spanning:
         tree.doors[start] = [(flow.vantage, 0)]
         tree.revisions += 1
         return True
+
+
+def _fan_out(
+    group: Group, waiting: list[int], reach: Callable[[int], Work[None]], count: int
+) -> None:
+    """As a closure that calls itself, this would be a cycle and keep the tree for good."""
+
+    async def lead(vantage: int) -> None:
+        await reach(vantage)
+        _fan_out(group, waiting, reach, constants.WALK_GROWTH)
+
+    for _ in range(min(count, len(waiting))):
+        group.start(lead(waiting.pop()))

@@ -109,6 +109,7 @@ class Survey:
         self._done += 1
         for route in origin.routes:
             self._absentees.note(route)
+        origin.routes.clear()  # they refer back to it, and a shard collects no cycles
 
     def follow(self, table: str, rows: Sequence[Row]) -> None:
         tracer, graph = self._tracer, self._tracer.graph
