@@ -12,7 +12,7 @@ from hopfleet.lab.emulator.tables import Fate, Fragments
 from hopfleet.lab.simulator import Conditions, random_conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.maps.limits import read_limits
-from hopfleet.shard.shard import Shard
+from hopfleet.shard.shard import STEPS_AT_ONCE, Shard
 from tests.support import traces
 from tests.support.scripted import Round
 
@@ -120,3 +120,17 @@ def test_from_eight_shards_on_the_last_only_resolves_aliases(tmp_path):
     shards = check(play(hub(2, 2, 40), tmp_path, 8)).run.shards
     steps = [{name for name in each.status(0).counters if "probes_" in name} for each in shards]
     assert steps == [{"probes_trace"}] * 7 + [{"probes_alias"}]
+
+
+def test_a_tick_ends_when_its_time_is_up():
+    shard, steps = Shard(hub(2, 1, 2).network().job(), 1, 0, 1, 0.0), []
+
+    async def step():
+        steps.append(1)
+
+    for _ in range(100):
+        shard.prober.tasks.spawn(step())
+    shard.tick(0.0, lambda: len(steps) < 10)
+    assert 10 <= len(steps) < 10 + STEPS_AT_ONCE and shard.busy
+    shard.tick(0.0)
+    assert len(steps) == 100 and not shard.busy

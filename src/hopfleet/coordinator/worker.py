@@ -6,6 +6,7 @@ import logging
 from collections import Counter
 from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack, closing
+from functools import partial
 from pathlib import Path
 from time import monotonic
 from typing import Any, NoReturn
@@ -229,7 +230,8 @@ class _ShardWorker(_Worker):
 
     async def _plan(self) -> NoReturn:
         while True:
-            self.planner.tick(began := monotonic())
+            began = monotonic()
+            self.planner.tick(began, partial(_is_before, began + TICK_S))
             self._ticked.set()
             self._dispatch()
             is_busy = self.planner.busy
@@ -300,3 +302,7 @@ class _ShardWorker(_Worker):
                 if not advice.current:
                     continue
             await asyncio.sleep(began + REPORT_S - monotonic())
+
+
+def _is_before(deadline: float) -> bool:
+    return monotonic() < deadline

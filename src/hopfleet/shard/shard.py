@@ -33,6 +33,7 @@ TICK_S = 0.02
 REPORT_S = 0.1
 
 STEPS_PER_TICK = 200  # of tasks, so that agents and the calendar are answered in between
+STEPS_AT_ONCE = 4  # between looks at the time; most take 50 µs, but some take 10 ms
 MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
 GATHER_S = 2.0  # without a further agent, after which the plan starts with those that came
 DESERTED_S = 300.0  # without any
@@ -98,10 +99,14 @@ class Shard:
                 agents, came_at = len(prober.alive), prober.now
         await self.plan.run()
 
-    def tick(self, now: float) -> None:
-        """Plan. Call every TICK_S, or at once if `busy`."""
+    def tick(self, now: float, has_time: Callable[[], bool] = lambda: True) -> None:
+        """Plan, while it `has_time`. Call every TICK_S, or at once if `busy`."""
         self.prober.tick(now)
-        self.prober.tasks.run(STEPS_PER_TICK)
+        tasks = self.prober.tasks
+        for _ in range(STEPS_PER_TICK // STEPS_AT_ONCE):
+            tasks.run(STEPS_AT_ONCE)
+            if not (tasks.ready and has_time()):
+                break
         if self._aliasing and now > self._heard_all_at + ALIAS_GRACE_S:
             self._aliasing.stopped = True
 
