@@ -168,3 +168,40 @@ some trees contradicted. Rebuilt with less weight for a tree that took both side
 | 1, taken | 97.3, 90.5 | 97.1, 93.8 |
 | 0.5 | 97.2, 89.0 | 97.1, 93.1 |
 | no diamonds | 97.1, 68.1 | 97.3, 72.3 |
+
+## Wrong paths by cause
+
+Three real `medium` rounds had 94.6 to 95.9% of their paths right. Each wrong path of 6,000 was set against the truth: first its spine, router by
+router, and then the first false edge of its graph, by where that edge came from. In points, on those three rounds:
+
+| cause | before |
+|---|--:|
+| an inferred step, where the same tree had measured another | 0.6 to 1.6 |
+| an inferred step that nothing contradicts, nearly all in blocks of under 64 prefixes | 1.0 to 1.8 |
+| two routers in one node | 0 to 2.0 |
+| a false diamond, or a false way on from a branch | 0.2 to 0.4 |
+| a true silence in doubt | 0.3 to 0.5 |
+| a wrong class | under 0.1 |
+
+I had expected diamonds and classes. But the errors come in lumps: one false node next to a vantage, or one lost step in a large tree, costs 1 to 2 points.
+Each row below is on top of the rows before, on saved rounds. The figures are means of six to ten: those three, and simulated `mid` ones of
+`plain`, `narrow`, `crowded`, `operators` and `field`. All were tuned on.
+
+| change | paths | branch recall | |
+|---|--:|--:|---|
+| drop a spine's arc where the tree's flows all took another, if that one gets to an end | +0.36 | -0.1 | taken |
+| a grafted path has its base's measured steps, up to the graft | -0.06 | +1.3 | taken |
+| follow the base wherever a branch goes | -0.28 | +0.4 | |
+| no routers are joined by an address whose identity has an egress | +0.24 | +0.3 | taken |
+| no doubt about the silences of a path that was so repaired | +0.4 | 0 | taken |
+| a branch's way on must lead to more of the spine than any rival | +0.2 | -0.5 | taken |
+| it must have no rival at all | +0.1 | -2.0 | |
+| find the graft by the tail's written steps, not by its measured ones | +0.26 | +0.1 | taken |
+| no routers are joined by an address in a /64 where a third follow several routers (a LAN) | +1.8 on one round | 0 | taken |
+| a spine that stops short goes on by its node's steps | +0.2 to +1.3 on three rounds | up to +0.9 | taken |
+| follow the base where the spine is refuted | 0 | 0 | |
+
+The three real rounds then had 97.0, 97.3 and 97.4%, with 92.2, 91.0 and 90.3% of their branches.
+
+Believing diamonds more readily buys recall with lumps. Counting only trees with 2 nats of surprise against one gave 1.6 points of recall and cost
+one round 1.1 of paths; with 3 nats another lost 3.4. Tripling the support of short diamonds gave 0.9 for 0.07. None was taken, since paths are a gate.

@@ -37,12 +37,13 @@ def _borrow(faces: Array) -> None:
     """Vantages whose replies go back the same way elsewhere are likely to share a face here."""
     saw = faces >= 0
     telling = faces[saw.sum(axis=1) >= faces.shape[1] / 2]
-    own = faces.copy()
-    for vantage in range(faces.shape[1]):
-        rows = telling[telling[:, vantage] >= 0]
-        agreement = (rows == rows[:, vantage, None]).sum(axis=0) / ((rows >= 0).sum(axis=0) + 1)
-        lacking = np.flatnonzero(~saw[:, vantage])
-        scores = saw[lacking] * agreement
-        lender = scores.argmax(axis=1)
-        is_alike = scores.max(axis=1) >= LEAST_AGREEMENT
-        faces[lacking[is_alike], vantage] = own[lacking, lender][is_alike]
+    heard = (telling >= 0).astype(float)
+    shown, face = np.unique(telling[telling >= 0], return_inverse=True)
+    viewers = np.zeros((len(shown), faces.shape[1]))
+    viewers[face, np.nonzero(heard)[1]] = 1
+    agreement = viewers.T @ viewers / (heard.T @ heard + 1)
+    for own, seen in zip(faces, saw, strict=True):
+        if len(lenders := np.flatnonzero(seen)):
+            scores = agreement[:, lenders]
+            lacking = np.flatnonzero(~seen & (scores.max(axis=1) >= LEAST_AGREEMENT))
+            own[lacking] = own[lenders[scores[lacking].argmax(axis=1)]]
