@@ -205,3 +205,5 @@ The three real rounds then had 97.0, 97.3 and 97.4%, with 92.2, 91.0 and 90.3% o
 
 Believing diamonds more readily buys recall with lumps. Counting only trees with 2 nats of surprise against one gave 1.6 points of recall and cost
 one round 1.1 of paths; with 3 nats another lost 3.4. Tripling the support of short diamonds gave 0.9 for 0.07. None was taken, since paths are a gate.
+
+Faces whose own link was left unproved, and last hops behind the same two routers, are now paired too: 0.2 to 0.55 of paths on three rounds of twelve.

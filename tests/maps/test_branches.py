@@ -270,6 +270,27 @@ def test_each_vantage_gets_its_own_face_until_one_sees_both(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path / "links"), 1, 1) == "11 2 30|31 4 5"
 
 
+def test_a_face_is_told_from_a_link_that_was_left_unproved(sketch, tmp_path):
+    one_router(sketch, 30, 31)
+    measure(sketch, 0, [10, 2, 30, 4])
+    sketch.probe(1, 0, [11, 2, 31, 4])
+    sketch.link([31, 4])
+    infer(sketch, 1, [11, 2, 30, 4, 5])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 31 4 5"
+
+
+def test_routers_before_one_address_on_a_lan_stay_apart(sketch, tmp_path):
+    """Routers that are known to differ precede another address of that /64."""
+    lan = [f"2001:db8:bbbb::{host}000" for host in (1, 2, 3)]
+    one_router(sketch, *lan[1:])
+    for flow, (near, far) in enumerate([(20, 0), (21, 0), (30, 1), (30, 2), (40, 1)]):
+        sketch.probe(0, 0, [1, 2, near, lan[far], 6], flow=flow)
+        sketch.link([1, 2, near, lan[far], 6])
+    one_budget(sketch, 30, 40)
+    infer(sketch, 1, [11, 2, 30, 7])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 30 7"
+
+
 def test_a_drain_counts_the_branches_that_a_pair_only_shares(sketch, tmp_path):
     measure(sketch, 0, [1, 2, 3, 50, 6], [1, 2, 4, 8, 51, 6])
     infer(sketch, 1, [11, 2, 3, 50, 6, 7])

@@ -8,16 +8,20 @@ they be parallel links after all, a path through the one that the vantage saw is
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, components, neighbours
-from hopfleet.maps.branching.arcs import rows_under
+from hopfleet.maps.arrays import NONE, Array, components, distinct, neighbours
+from hopfleet.maps.branching.arcs import arc_key, rows_under
 from hopfleet.maps.branching.nodes import varies
 
 LEAST_AGREEMENT = 0.8  # between two vantages' faces, for one to stand in for the other
 
 
-def find_faces(node: Array, bundles: ix.Bundles, seen: Array) -> tuple[ix.Faces, Array]:
+def find_faces(node: Array, links: ix.Links, seen: Array) -> tuple[ix.Faces, Array]:
     """Each vantage's faces, and which addresses are faces. `seen` are keys (address, vantage)."""
-    _, a, b = neighbours(bundles.key)
+    # A face's own link may be left unproved, since another's says as much of the routers.
+    met = links.take(np.isin(links.doubt, (0, ix.UNCONFIRMED)))
+    met = met.take(node[met.near] != node[met.far])
+    arc = arc_key(node[met.near], node[met.far], met.gap)
+    _, a, b = neighbours(distinct(ix.pair_key(distinct(arc).searchsorted(arc), met.far)))
     steady = ~varies(node, seen)[a]
     a, b = a[steady], b[steady]
     has_faces = np.zeros(len(node), bool)

@@ -28,7 +28,7 @@ def with_branches(
     views = aged.key
     node = find_nodes(index, identity, ends, views)
     arcs, bundles = find_arcs(index.links, node)
-    faces, has_faces = find_faces(node, bundles, views)
+    faces, has_faces = find_faces(node, index.links, views)
     index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)
     taken = find_taken(index, pool)
     taken = inheritance.taken(index, taken) if inheritance else taken

@@ -128,6 +128,7 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     is_one = identity[a] == identity[b]
     kept = is_one | (viewers[a] * viewers[b] >= LEAST_OVERLAP * viewers.max(initial=1))
     kept[~kept] = _in_common(way_out, a[~kept], b[~kept]) > 0
+    kept[~kept] = _in_common(way_in, a[~kept], b[~kept]) > 1
     kept[kept] = _in_common(views, a[kept], b[kept]) == 0
     a, b, is_one = a[kept], b[kept], is_one[kept]
     # One false pair must not cost a router the faces that are surer.
