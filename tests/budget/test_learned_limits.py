@@ -67,3 +67,34 @@ def test_a_doubling_that_fails_is_undone_and_not_soon_tried_again():
     assert lose_until_noticed(limits) == {Kind.TOTAL: 10}
     answer(limits, FAILED_PATIENCE - 1, [Kind.TOTAL])
     assert limits.learned[Kind.TOTAL].rate == 10
+
+
+def test_a_router_is_not_held_to_a_rung_that_it_has_outrun():
+    limits = Limits(100)
+    for reply in range(20):
+        limits.time(reply / 5, vantage=0)
+    assert [lose_until_noticed(limits) for _ in range(5)] == [{Kind.TOTAL: 10}] * 5
+
+
+def test_a_burst_outruns_no_rung():
+    limits = Limits(100)
+    for _ in range(6):
+        limits.time(0, vantage=0)
+    assert [lose_until_noticed(limits) for _ in range(3)][-1] == {Kind.TOTAL: 1, Kind.SOURCE: 1}
+
+
+def test_what_one_piece_of_a_router_has_outrun_is_no_limit_of_another():
+    slow, fast = Limits(100), Limits(100)
+    for _ in range(3):
+        lose_until_noticed(slow)
+    for reply in range(20):
+        fast.time(reply / 5, vantage=0)
+    slow.absorb(fast)
+    assert {kind: limit.rate for kind, limit in slow.learned.items()} == {Kind.TOTAL: 10}
+
+
+def test_an_excuse_ends_if_most_probes_then_draw_nothing():
+    limits = Limits(100)
+    assert [lose_until_noticed(limits) for _ in range(4)][-1] == {}
+    assert any(limits.miss(at := next(_times), False, USUAL_LOSS, at) for _ in range(20))
+    assert [lose_until_noticed(limits) for _ in range(5)] == [{Kind.TOTAL: 10}] * 5

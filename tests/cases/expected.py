@@ -1,7 +1,5 @@
 """The claims that today's fleet does not yet meet, for a case's shape or for one seed of it."""
 
-_ALL = "nothing_false right_answer within_budget"
-
 FAILING = {
     # The search stops with a few of a bundle's eight links unseen.
     "hub_with_a_shared_fragment_counter": {"in_bundles": "right_answer"},
@@ -14,8 +12,10 @@ FAILING = {
         "for_all": "within_budget",
         "for_each_source": "within_budget",
     },
-    # A hub stays overdrawn. It may pass for silent, and the round may not end in time.
-    "unlisted_core_is_tight": {"also_upstream": _ALL, "whole_path": "within_budget"},
+    "unlisted_core_is_tight": {
+        "also_upstream": "right_answer within_budget",
+        "whole_path": "within_budget",
+    },
     "unlisted_edges_are_tight": {"for_each_source": "within_budget", "for_all": "within_budget"},
     "unreachables_have_a_limit_of_their_own": {
         "mixed": "within_budget",

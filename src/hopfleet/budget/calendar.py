@@ -231,6 +231,7 @@ class Calendar:
         if limits is None:
             return
         limits.hear(refused)
+        limits.time(self.routers.now, vantage)
         if not limits.in_question:
             router.limits, router.limited = None, False
             return

@@ -2,7 +2,8 @@
 
 A *miss* is a probe that drew nothing although its twin did. A router with far more misses than
 others goes one rung down a ladder of common limits. A limit that makes probes wait is doubled now
-and then, and ever more seldom if that brings misses back.
+and then, and ever more seldom if that brings misses back. A rung that the router has outrun is
+never taken.
 """
 
 import math
@@ -28,6 +29,8 @@ LEAST_PATIENCE = 40  # several bursts
 REMEMBERED_PATIENCE = 200  # at least, for an earlier round's limit
 SEASONED = 150  # replies before the first miss
 REFUSING_MEMORY = 10  # replies
+REVOKING_MISSES = 12  # more than replies, which a link that loses 30% gives once in 26,000 tries
+LARGEST_BURST = 10  # of a bucket that gains 1 token a second
 
 
 class Limit(NamedTuple):
@@ -49,6 +52,9 @@ class Limits:
         self._lowered_at = -math.inf  # probes booked before say nothing of the present limits
         self._clean = 0  # replies since the last change
         self._doubled: tuple[Kind, Limit] | None = None  # the last, and what it was
+        self._drawn: dict[int | None, float] = {}  # until when such a bucket refills, by vantage
+        self._outrun: set[tuple[Kind, float]] = set()  # rungs that it has answered faster than
+        self._excess: float | None = None  # of misses over replies, since the ladder gave out
         self._excused = 0  # replies for which misses are put down to another cause
 
     @property
@@ -58,13 +64,31 @@ class Limits:
     def hear(self, refused: bool) -> None:
         self._clean += 1
         self._excused = max(self._excused - 1, 0)
+        self._excess = max(self._excess - 1, 0.0) if self._excess else self._excess
         self.refusing += (refused - self.refusing) / REFUSING_MEMORY
         self._nats = max(self._nats + math.log(1 - LIMITED_LOSS), 0.0)
 
+    def time(self, now: float, vantage: int) -> None:
+        """Of a reply. Probes that nobody foresaw cause misses too, which no lower rung cures."""
+        for kind, source in (Kind.TOTAL, None), (Kind.SOURCE, vantage):
+            full_at = self._drawn[source] = max(self._drawn.get(source, now), now) + 1
+            if full_at > now + LARGEST_BURST:
+                self._outrun.add((kind, 1.0))
+
+    def absorb(self, other: "Limits") -> None:
+        """Of another piece of the router. What that has outrun is no limit."""
+        self._outrun |= other._outrun
+        for kind, rate in self._outrun:
+            if kind in self.learned and self.learned[kind].rate <= rate:
+                del self.learned[kind]
+                self.learned.setdefault(LADDER[0][0], Limit(LADDER[0][1]))
+
     def miss(self, at: float, refused: bool | None, usual_loss: float, booked_until: float) -> bool:
         """Whether this changes the limits. `refused` is None for a probe without a twin."""
-        if at <= self._lowered_at or self._excused:
+        if at <= self._lowered_at:
             return False
+        if self._excused:
+            return refused is not None and self._revoke(booked_until)
         if refused is not None:
             self._refusals_only = refused and (self._refusals_only or not self._nats)
             usual_loss = min(max(usual_loss, LEAST_USUAL_LOSS), LIMITED_LOSS)
@@ -77,14 +101,29 @@ class Limits:
         if self._doubled:
             kind, (rate, patience) = self._doubled
             self.learned[kind] = Limit(rate, min(max(2 * patience, FAILED_PATIENCE), MOST_PATIENCE))
-        elif not self._step_down():
+        elif not self._step_down() and (Kind.TOTAL, 1.0) not in self._outrun:
             self.excuse()
+            self._excess = 0.0
         self._doubled, self._lowered_at, self._clean, self._nats = None, booked_until, 0, 0.0
         return True
 
     def excuse(self) -> None:
         """Its misses have another cause: a bad link, or a per-packet balancer."""
         self.learned, self._doubled, self._excused = {}, None, MOST_PATIENCE
+        self._excess = None
+
+    def _revoke(self, booked_until: float) -> bool:
+        """A bad link lets most replies through, and a drained bucket does not."""
+        if self._excess is None:
+            return False
+        self._excess += 1
+        if self._excess < REVOKING_MISSES:
+            return False
+        (kind, rate), *lower = LADDER
+        self.learned[kind] = Limit(rate)
+        self._outrun.update(lower)
+        self._excused, self._excess, self._lowered_at, self._clean = 0, None, booked_until, 0
+        return True
 
     def relax(self, binding: list[Kind]) -> bool:
         """Whether one of the limits that probes wait for has held long enough, and is doubled."""
@@ -105,7 +144,7 @@ class Limits:
 
     def _step_down(self) -> bool:
         for kind, rate in (*UNREACHABLES_LADDER * self._refusals_only, *self._ladder):
-            if rate < self._rate(kind):
+            if rate < self._rate(kind) and (kind, rate) not in self._outrun:
                 self.learned[kind] = Limit(rate)
                 return True
         return False

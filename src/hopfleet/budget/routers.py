@@ -264,6 +264,8 @@ class Routers(dict[Address, Interface]):
             new.remembered += old.remembered
             if new.limits is None and new.name is None:
                 new.limits, new.limited = old.limits, old.limited
+            elif new.limits and old.limits:
+                new.limits.absorb(old.limits)
             for piece in old, *old.hosted:
                 self._unhost(piece)
             del self.by_identity[old.identity], old.face
