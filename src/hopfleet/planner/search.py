@@ -262,6 +262,10 @@ class Search:
                 tally = tallies.get(last.node) if last and last.node not in passed else None
                 if tally and self._lacks(tally) <= 0 and not self._is_unlike(tally, vantage):
                     break
+        # A search that counted on this flow has ended, and the flow may have shown further links.
+        for tally in filter(None, map(tallies.get, passed)):
+            if tally.has_new_arc and not tally.pending and self._lacks(tally) > 0:
+                self._start(tally, is_served=False)
         if aimed.at.node in passed:
             aimed.hits += 1
         else:
