@@ -1,6 +1,8 @@
 """Paths from vantages that were away when a tree was written, by this shard or a predecessor."""
 
 from collections import defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -9,6 +11,7 @@ import pyarrow.compute as pc
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.planner import constants
+from hopfleet.planner.probing import Unsent
 from hopfleet.planner.route import Route
 from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.spines import Spines
@@ -48,6 +51,20 @@ class Absentees:
     async def catch_up(self, present: set[int], at_once: int) -> None:
         lacks = [_Lack(back, k.leads) for k in self._lacks if (back := k.vantages & present)]
         await self._tracer.tasks.each(lacks, self._fill, min(at_once, len(lacks)))
+
+    async def prove_ways_out(self, bad: Iterable[int]) -> None:
+        """No tree has the links that lead from a bad vantage to whatever blinds it."""
+        if self._lacks:
+            await self._tracer.tasks.gather(map(self._prove_way_out, sorted(bad)))
+
+    async def _prove_way_out(self, vantage: int) -> None:
+        tracer = self._tracer
+        flow = tracer.flows.draw(vantage, self._lacks[0].leads[0].prefix, 0, roam=False)
+        with suppress(Unsent):
+            for hop in range(1, constants.LONG_LOOK):
+                if not await tracer.ask(flow, hop, [], "span"):
+                    break
+                await tracer.proving.prove(flow, hop - 1, hop)
 
     async def _fill(self, lack: _Lack) -> None:
         """Trace the class again from those vantages alone. Its rows add to the written ones."""

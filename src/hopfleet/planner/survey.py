@@ -81,6 +81,7 @@ class Survey:
         await blocks.finish()
         self._is_mapped = True
         await self._absentees.catch_up(set(self.census.trusted()), self._at_once)
+        await self._absentees.prove_ways_out(self.census.vantages.bad)
         await sample
         if replay:
             await replay
