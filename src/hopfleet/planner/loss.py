@@ -13,3 +13,11 @@ class Loss:
     def share(self) -> float:
         """It is taken to be high until more is known."""
         return (self._lost + 0.1) / (self._repeats + 10)
+
+    @property
+    def at_most(self) -> float:
+        return (self._lost + 1) / (self._repeats + 100)
+
+    @property
+    def at_least(self) -> float:
+        return self._lost / (self._repeats + 100)

@@ -31,6 +31,7 @@ class Context:
     random: Random
     vantages: Vantages
     proofs_loss: Loss | None = None
+    is_cold: bool = True
     identities: dict[Address, Address] = field(default_factory=dict)
     lossy_after: set[Address] = field(default_factory=set)  # silence past these has misled
     usual_start: float = constants.FIRST_GUESS
@@ -46,7 +47,11 @@ class Context:
     @property
     def loss(self) -> float:
         """The share of replies that are lost. The census repeats too few probes to notice 1%."""
-        return max(self.own_loss.share, self.proofs_loss.share if self.proofs_loss else 0.0)
+        proofs = self.proofs_loss
+        if proofs is None:
+            return self.own_loss.share
+        # Proofs are many in a cold round, so only the first blocks pay for that caution.
+        return max(self.own_loss.share, proofs.at_most if self.is_cold else proofs.at_least)
 
 
 class _Odds:

@@ -35,7 +35,9 @@ class Census:
         proofs_loss: Loss | None = None,
     ) -> None:
         self.vantages = vantages or Vantages(prober, len(job.vantages), random)
-        self._context = Context(prober, job, flows, random, self.vantages, proofs_loss)
+        self._context = Context(
+            prober, job, flows, random, self.vantages, proofs_loss, previous is None
+        )
         self.lossy_after = self._context.lossy_after
         self._hint = _last_ends(Map(previous), job) if previous else lambda _: None
         self._blocks: dict[int, Block] = {}  # by first prefix
@@ -44,6 +46,9 @@ class Census:
             columns = (saved["ends"][name].to_pylist() for name in ("prefix", *End._fields))
             for prefix, ending, *rest in zip(*columns, strict=True):
                 self._saved[prefix] = End(Ending(ending), *rest)
+        self._suspects = _suspects(self._saved, saved)
+        rows = saved["searched"].column(0).to_pylist() if self._suspects else ()
+        self._reviewed = {key for keys in rows for key in keys}
 
     @property
     def ended(self) -> int:
@@ -59,8 +64,13 @@ class Census:
     async def run(self, prefixes: list[int], rank: int, on_end: Callable[[int, End], None]) -> None:
         """Find one block's ends. `on_end` hears of each at once, and again if it is revised."""
         saved = {prefix: self._saved.pop(prefix) for prefix in prefixes if prefix in self._saved}
+        key, suspects = hash((prefixes[0], len(prefixes))), self._suspects.intersection(saved)
+        self._suspects -= suspects
+        if key not in self._reviewed:  # ends are saved at once, and revised when the block is done
+            saved = {prefix: end for prefix, end in saved.items() if prefix not in suspects}
         block = self._blocks[prefixes[0]] = Block(self._context, prefixes, rank, self._hint, on_end)
         await block.run(saved)
+        self._context.prober.note("searched", [key])
 
     async def regroup(self, blocks: list[list[int]], at_once: int) -> list[list[int]]:
         """Find the ends of blocks that mix origins, and return a block for each origin."""
@@ -80,6 +90,16 @@ class Census:
         """Whether a block's route has changed since its census began. Each block is asked once."""
         block = self._blocks.pop(prefixes[0], None)
         return block is not None and await block.has_rerouted()
+
+
+def _suspects(ends: dict[int, End], saved: Findings) -> set[int]:
+    """The prefixes that seemed to end at a router from which a link leads to another last hop."""
+    if not (ends and "links" in saved):
+        return set()
+    last_hops = {end.last_hop for end in ends.values()}
+    links = zip(saved["links"]["near"].to_pylist(), saved["links"]["far"].to_pylist(), strict=True)
+    passed = {near for near, far in links if far in last_hops}
+    return {p for p, end in ends.items() if end.ending <= Ending.REACHED and end.last_hop in passed}
 
 
 def _last_ends(last: Map, job: Job) -> Callable[[int], End | None]:
