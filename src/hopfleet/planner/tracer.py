@@ -14,7 +14,7 @@ from hopfleet.planner import constants
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.counts import Counts
 from hopfleet.planner.forecast import Forecast
-from hopfleet.planner.graph import Graph, Interface, Link, Node
+from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
 from hopfleet.planner.proving import Proving, router_of
 from hopfleet.planner.stretches import Stretches
@@ -147,12 +147,22 @@ class Tracer:
         if evidence is Evidence.MEASURED:
             tree.answered.add(link.far)
             link.cross()
+            # A pair from behind a per-packet balancer may be no link, and must not lead others.
+            if self._is_doubted(tree.next[arc.near][0]) and not self._is_doubted(arc):
+                tree.prefer(arc)
             for other in tree.next[arc.near]:
                 if other is not arc and other not in arc.twins and tree.is_measured(other):
                     arc.twins.add(other)
                     other.twins.add(arc)
                     arc.near.version += 1
         return is_new
+
+    def _is_doubted(self, arc: Arc) -> bool:
+        doubted = self.proving.doubted
+        return bool(doubted) and all(
+            (link.near.address, link.far.address, len(link.between)) in doubted
+            for link in arc.links
+        )
 
     def draw_place(self, tree: Tree, node: Node, asked: int = 0) -> Place | None:
         """Prefers a vantage that may see another face than all those with a bit in `asked`."""

@@ -102,14 +102,17 @@ class Tree:
             arcs.append(arc)
             self.fresh.append(arc)
             self._before.setdefault(arc.far, []).append(arc)
-        first = arcs[0]
-        if evidence > self._steps[first][1] and not any(
-            each.far is arc.near for each in self.spine(arc.far)
-        ):
+        if evidence > self._steps[arcs[0]][1]:
+            self.prefer(arc)
+        return not known
+
+    def prefer(self, arc: Arc) -> None:
+        """Make one of its steps the spine's, unless that would close a cycle."""
+        if not any(each.far is arc.near for each in self.spine(arc.far)):
+            arcs = self.next[arc.near]
             arcs.remove(arc)
             arcs.insert(0, arc)
             self.revisions += 1
-        return not known
 
     def has(self, arc: Arc) -> bool:
         return arc in self._steps
