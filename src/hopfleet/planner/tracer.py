@@ -16,7 +16,7 @@ from hopfleet.planner.counts import Counts
 from hopfleet.planner.forecast import Forecast
 from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
-from hopfleet.planner.proving import Proving, router_of
+from hopfleet.planner.proving import Pair, Proving, router_of
 from hopfleet.planner.stretches import Stretches
 from hopfleet.planner.tree import Destination, Evidence, Place, Tree
 
@@ -27,6 +27,10 @@ class Stage(IntEnum):
     SEARCH = 0
     GRAFT = 1
     SPAN = 2  # and sorting
+
+
+def _pair(link: Link) -> Pair:
+    return link.near.address, link.far.address, len(link.between)
 
 
 class Tracer:
@@ -148,7 +152,8 @@ class Tracer:
             tree.answered.add(link.far)
             link.cross()
             # A pair from behind a per-packet balancer may be no link, and must not lead others.
-            if self._is_doubted(tree.next[arc.near][0]) and not self._is_doubted(arc):
+            proving = self.proving
+            if proving.doubted and _pair(link) in proving.proven and self._is_doubted(tree, arc):
                 tree.prefer(arc)
             for other in tree.next[arc.near]:
                 if other is not arc and other not in arc.twins and tree.is_measured(other):
@@ -157,12 +162,9 @@ class Tracer:
                     arc.near.version += 1
         return is_new
 
-    def _is_doubted(self, arc: Arc) -> bool:
-        doubted = self.proving.doubted
-        return bool(doubted) and all(
-            (link.near.address, link.far.address, len(link.between)) in doubted
-            for link in arc.links
-        )
+    def _is_doubted(self, tree: Tree, beside: Arc) -> bool:
+        """Of the spine's step from the same router."""
+        return self.proving.doubted.issuperset(map(_pair, tree.next[beside.near][0].links))
 
     def draw_place(self, tree: Tree, node: Node, asked: int = 0) -> Place | None:
         """Prefers a vantage that may see another face than all those with a bit in `asked`."""

@@ -242,7 +242,7 @@ class View:
         if self._doubted_at > -math.inf and self._record_at_top(trace).ends <= constants.FEW_TRIES:
             look = constants.SHORT_LOOK  # one lost reply may have hidden the only longer path
         further = {1, look, *(further for further, _ in onward)}
-        if look > 0 and not trace.asked_at:
+        if look > 0 and top + constants.SHORT_LOOK + 1 not in trace.misses:
             further.add(constants.SHORT_LOOK + 1)
         return [top + n for n in sorted(further) if 0 < n <= self._horizon(trace) - top]
 
