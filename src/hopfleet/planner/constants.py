@@ -44,7 +44,7 @@ SAMPLE_TURNS, FEWEST_SAMPLED_AT_ONCE = 2, 64  # a pair takes 10 to 20 s, and mus
 SAMPLE_LOOK = 4  # silent hops that end a sampled path
 SAMPLE_WAVE = 8  # flows at once, which no bucket minds
 MOST_SAMPLED_FLOWS = 64  # at one hop; enough for 11 branches
-SAMPLED_HEAT = 0.25  # a router above this is left out where it is foreseen, and else asked once
+SAMPLED_HEAT = 0.5  # a router above this is left out where it is foreseen, and else asked once
 
 # Heat
 

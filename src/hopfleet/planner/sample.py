@@ -131,7 +131,12 @@ class Sample:
             while len(flows) < wanted:
                 flows.append(self._draw(first.vantage, first.prefix))
             try:
-                results += await self._ask(flows[len(results) : wanted], hop, _shares(seen), before)
+                wave = flows[len(results) : wanted]
+                results += await self._ask(wave, hop, _shares(seen), before)
+                # Silence among answers may be a limit, which only a repeat shows to the budget.
+                lost = [f for f in wave if hop in f.results and not f.results[hop].responder]
+                if lost and any(map(_is_hop, results)) and len(flows) <= 2 * constants.SAMPLE_WAVE:
+                    await self._ask(lost[: constants.FEW_TRIES], hop, _shares(seen), before)
             except Unsent:
                 return  # the builder counts the flows that were sent
 
