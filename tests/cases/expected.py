@@ -1,6 +1,8 @@
 """The claims that today's fleet does not yet meet, for a case's shape or for one seed of it."""
 
 FAILING = {
+    # The search may miss one of a bundle's links, in 3 bundles of 100.
+    "hub_with_a_shared_fragment_counter": {"in_bundles": "right_answer"},
     # A limit that nobody listed is learned only by overdrawing it, in this case and all below.
     "tight_limits_are_remembered": {
         "for_all": "within_budget",

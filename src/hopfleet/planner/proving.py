@@ -70,6 +70,7 @@ class Proving:
         self.doubted: set[Pair] = set()  # seen by a flow that takes several paths, and not proven
         self.links: Links[Address] = Links()  # the proven pairs without a gap
         self.wavering: set[Address] = set()  # the ends of pairs that were ever doubted
+        self.unsteady: set[int] = set()  # vantages that have seen an end waver
         self.loss = Loss()  # of the repeats that proved links
         self._prober = prober
         self._wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
@@ -302,6 +303,7 @@ class Proving:
 
     def _doubt_all(self, flow: Flow, near: _End, far: _End) -> None:
         nears, fars = [near.address, *near.others], [far.address, *far.others]
+        self.unsteady.add(flow.vantage)
         for answers in nears, fars:
             self._wavering_from.update((flow.vantage, each) for each in answers if len(answers) > 1)
         for ends in product(nears, fars):

@@ -151,10 +151,6 @@ class Tracer:
         if evidence is Evidence.MEASURED:
             tree.answered.add(link.far)
             link.cross()
-            # A pair from behind a per-packet balancer may be no link, and must not lead others.
-            proving = self.proving
-            if proving.doubted and _pair(link) in proving.proven and self._is_doubted(tree, arc):
-                tree.prefer(arc)
             for other in tree.next[arc.near]:
                 if other is not arc and other not in arc.twins and tree.is_measured(other):
                     arc.twins.add(other)
@@ -162,9 +158,15 @@ class Tracer:
                     arc.near.version += 1
         return is_new
 
-    def _is_doubted(self, tree: Tree, beside: Arc) -> bool:
-        """Of the spine's step from the same router."""
-        return self.proving.doubted.issuperset(map(_pair, tree.next[beside.near][0].links))
+    def promote(self, tree: Tree, link: Link) -> None:
+        """A proven step goes before one from behind a per-packet balancer, which may be no link."""
+        proving, arc = self.proving, link.arc
+        is_proven = proving.doubted and _pair(link) in proving.proven and tree.has(arc)
+        if is_proven and self.is_doubted(tree.next[arc.near][0]):
+            tree.prefer(arc)
+
+    def is_doubted(self, arc: Arc) -> bool:
+        return self.proving.doubted.issuperset(map(_pair, arc.links))
 
     def draw_place(self, tree: Tree, node: Node, asked: int = 0) -> Place | None:
         """Prefers a vantage that may see another face than all those with a bit in `asked`."""

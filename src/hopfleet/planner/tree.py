@@ -73,6 +73,7 @@ class Tree:
         self.early_ends: Counter[Interface] = Counter()  # flows that went no further
         self.answered: set[Interface] = set()
         self.revisions = 0  # of its spines
+        self.mendings = 0  # walks that have gone on along its doubted steps
         self.is_kept = False  # from the last map, which has its branches
         self.adopted: set[Interface] = set()  # whose steps come from there
         self._graph = graph

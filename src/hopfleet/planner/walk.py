@@ -27,6 +27,7 @@ class Walk:
         self._tracer, self._graph = tracer, tracer.graph
         self._tree, self._flow, self._step = tree, flow, step
         self._reading = Reading(tracer, tree, flow, step)
+        self._is_mending = False
 
     async def run(self, start: Interface, hop: int, *, insist: bool = False) -> list[Link] | None:
         """Add the flow's way from `start` to the tree, and return the links that it measured.
@@ -79,7 +80,9 @@ class Walk:
                 at = leg.far
                 head = Step(at.node, last, leg.near.node.arcs.get((at.node, leg.between)), head)
             elif not last and at.node in tree.next:
-                return legs
+                if free > hop + 1 or not self._mends(at):
+                    return legs
+                await self._ask(Advice([], free), hop, free, last)
             elif (advice := self._advise(head, free, last)).hop:
                 await self._ask(advice, hop, free, last)
             elif not last:
@@ -91,6 +94,22 @@ class Walk:
                 legs += _inferred_legs(advice.path[:-1], Evidence.BRIDGED)
                 legs.append(_Leg(link.near, at, link.between, evidence))
         return None
+
+    def _mends(self, at: Interface) -> bool:
+        """Whether to go on along the tree, since its way on was seen from behind a per-packet
+        balancer. A few of the vantages that have met none try."""
+        tracer, tree = self._tracer, self._tree
+        if self._step != "span" or not tracer.proving.doubted:
+            return False
+        if not self._is_mending and (
+            tree.mendings >= constants.TRIES or self._flow.vantage in tracer.proving.unsteady
+        ):
+            return False
+        if not any(map(tracer.is_doubted, tree.spine(at.node))):
+            return False
+        tree.mendings += not self._is_mending
+        self._is_mending = True
+        return True
 
     def _measured_leg(self, near: Interface, hop: int, far_hop: int) -> _Leg:
         far, tracer, proof = self._reading.replies[far_hop], self._tracer, None
@@ -169,6 +188,8 @@ class Walk:
             if leg.hop is not None:
                 tree.sight(link.near, (self._flow.vantage, leg.hop))
             arc, earlier = link.arc, arc
+        for link in reversed(links):  # so that doubted steps further on close no cycle
+            tracer.promote(tree, link)
         for link in links:
             tree.mend(link.far)
         return [link for link, leg in zip(links, legs, strict=True) if leg.hop is not None]
