@@ -75,7 +75,7 @@ class Proving:
         self._prober = prober
         self._wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
         self._nearest: dict[Address, tuple[int, Address]] = {}  # the least gap before each, and who
-        # A neighbour of each address that has lost several replies to one flow.
+        # A neighbour of each address that has lost replies to a flow that it also answered.
         self._lossy_before: dict[Address, Address] = {}
         self._lossy_after: dict[Address, Address] = {}
         self._running: dict[Pair, Task[bool]] = {}
@@ -220,6 +220,8 @@ class Proving:
         got = [await future for future in asked]
         heard = {result.hop_limit: result for result in got if result and result.responder}
         results.update(heard)
+        if router := router_of(heard.get(sighting.silent_hops[0])):
+            self._lossy_after[pair[0]] = router
         return not heard and None not in got
 
     async def _outlasts_limit(
