@@ -44,7 +44,7 @@ class Renewal:
     async def replay(self) -> None:
         await self._replay.run()
         self._tracer.tasks.resolve(self._replayed, None)
-        await self._replay.proofs.finish()
+        await self._replay.finish()
 
     async def classes(self, prefixes: list[int]) -> list[OldClass]:
         """Of a block, the largest first."""

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import MAX_HOP_LIMIT
-from hopfleet.core.tasks import Group
+from hopfleet.core.tasks import Future, Group, Work
 from hopfleet.maps.arrays import NONE
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Node, key_of
@@ -15,8 +15,10 @@ from hopfleet.planner.search import stopping_point
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.warm.recall import Passage, Recall, Spot
 
-_REPLAYED, _STIRRED = 1 << 34, 1 << 35  # in the keys of searches
+_REPLAYED, _STIRRED, _MOSTLY = 1 << 34, 1 << 35, 1 << 36  # in the keys of searches
 _IN_ONE_STEP = 5_000  # interfaces, after which the shard gets to answer its agents
+LATE_FLOWS, LATE_SEEKS = 0.02, 0.25  # shares that nothing waits for: they queue at a few routers
+CREDIT = 16  # times the flows that an arc needs, for all that earlier rounds have sent over it
 
 
 class Replay:
@@ -24,14 +26,14 @@ class Replay:
 
     def __init__(self, tracer: Tracer, recall: Recall, shard: int, shards: int) -> None:
         self._tracer, self._recall, self._shard, self._shards = tracer, recall, shard, shards
-        self.proofs = Group(tracer.tasks)  # which no tree waits for
+        self._rest = Group(tracer.tasks)  # late flows and proofs, which no tree waits for
         self._met: set[tuple[int, Address]] = set()  # links, by their near router
         self._stirred: set[Address] = set()  # routers that have changed their next hops
 
     async def run(self) -> None:
-        """Returns once the graph has the whole fleet's links."""
-        tracer, marks = self._tracer, [hash((_REPLAYED, n)) for n in range(self._shards)]
-        if marks[self._shard] not in tracer.searched:
+        """Returns once the graph has nearly all of the fleet's links."""
+        tracer, marks = self._tracer, [hash((_MOSTLY, n)) for n in range(self._shards)]
+        if hash((_REPLAYED, self._shard)) not in tracer.searched:
             await self._replay(self._recall.passages(self._shard, self._shards))
             stirred = (hash((_STIRRED, key_of(address))) for address in self._stirred)
             tracer.finish_searches([*stirred, marks[self._shard]])
@@ -49,6 +51,24 @@ class Replay:
             if not count % _IN_ONE_STEP:
                 await tracer.prober.sleep(0)
 
+    async def finish(self) -> None:
+        await self._rest.finish()
+        self._tracer.finish_searches([hash((_REPLAYED, self._shard))])
+
+    async def _most(self, works: list[Work[None]], late: float) -> None:
+        """Returns when all but that share are done."""
+        tasks, left, enough = self._tracer.tasks, len(works), Future[None]()
+
+        async def do(work: Work[None]) -> None:
+            nonlocal left
+            await work
+            if (left := left - 1) == int(late * len(works)):
+                tasks.resolve(enough, None)
+
+        if works:
+            self._rest.start(tasks.each(works, do, min(len(works), constants.MOST_WALKS)))
+            await enough
+
     async def _replay(self, passages: list[Passage]) -> None:
         tracer = self._tracer
         tracer.random.shuffle(passages)
@@ -56,10 +76,10 @@ class Replay:
         for each in passages:
             if each.vantage in tracer.prober.alive and each.prefix != NONE:
                 flows[each.vantage, each.target, each.flow].append(each)
-        await tracer.tasks.each(flows.values(), self._resend, constants.MOST_WALKS)
+        await self._most([self._resend(each) for each in flows.values()], LATE_FLOWS)
         lost = [each for each in passages if not self._is_met(each.pair)]
         spots = zip(lost, self._recall.spots(lost, tracer.random), strict=True)
-        await tracer.tasks.each(spots, lambda each: self._seek(*each), constants.MOST_WALKS)
+        await self._most([self._seek(*each) for each in spots], LATE_SEEKS)
 
     def _is_met(self, pair: Pair) -> bool:
         proving = self._tracer.proving
@@ -147,7 +167,7 @@ class Replay:
             if (pair := (near, far, end - hop - 1)) in self._recall.proven:
                 tracer.proving.renew(pair, flow, hop)
             self._met.add((self._recall.node(near), far))
-            self.proofs.start(self._prove(pair, flow, hop))
+            self._rest.start(self._prove(pair, flow, hop))
 
     async def _prove(self, pair: Pair, flow: Flow, hop: int) -> None:
         (near, far, gap), graph = pair, self._tracer.graph
@@ -161,4 +181,4 @@ class Replay:
         for arc in node.arcs.values() if tracer.searched.isdisjoint(keys) else ():
             is_due = (hash((node.key, arc.far.key)) + recall.round) % constants.ROTATION == 0
             if not is_due and all(recall.node(each.address) != NONE for each in arc.interfaces):
-                arc.links[0].cross(max(stopping_point(len(arc.interfaces)) - arc.flows, 0))
+                arc.links[0].cross(max(CREDIT * stopping_point(len(arc.interfaces)) - arc.flows, 0))
