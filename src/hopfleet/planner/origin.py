@@ -22,6 +22,7 @@ from hopfleet.planner.warm.renewal import OldClass, Renewal
 
 # Which prefix a tree should be traced toward. Probes past the end of the first two cost no budget.
 _FITNESS = (Ending.REACHED, Ending.DARK, Ending.UNREACHABLE, Ending.PACKET_TOO_BIG, Ending.LOOP)
+FIRST_TRIALS = 16  # nearly always find a class that has a quarter of the prefixes
 FIRST_SUSPECTS = 2  # tried to the end before the others, since most prove strangers
 
 
@@ -175,25 +176,33 @@ class Origin:
 
     async def _split(self, route: Route, group: Group) -> None:
         """Look for members that are routed in another way, and make those a class of their own."""
-        suspects = await self._suspects(route)
+        pairs = self._pairs(route)
+        # A large class shows in the first few, and once it has left, the rest take a probe each.
+        for batch in pairs[:FIRST_TRIALS], pairs[FIRST_TRIALS:]:
+            if not await self._pursue(route, await self._suspects(route, batch), group):
+                return
+
+    async def _pursue(self, route: Route, suspects: list[Trial], group: Group) -> bool:
+        """Whether it is worth looking further."""
         while suspects and self._classes < constants.MOST_ROUTES:
             # One stranger is enough for a tree, and the division then accounts for most others.
             tried, suspects = suspects[:FIRST_SUSPECTS], suspects[FIRST_SUSPECTS:]
             if not (strangers := await self._strangers(route, tried)):
                 strangers, suspects = await self._strangers(route, suspects), []
             if not strangers or self._classes >= constants.MOST_ROUTES:
-                return
+                break
             self._classes += 1
             new = await self._span(strangers[0].prefix)
             await self._divide(route, new, route.members, strangers[0].witness)
             if len(new.members) == 1:
-                return  # another tree would tell no more
+                return False  # another tree would tell no more
             group.start(self._split(new, group))
             members = set(route.members)
             suspects = [each for each in strangers + suspects if each.prefix in members]
+        return self._classes < constants.MOST_ROUTES
 
-    async def _suspects(self, route: Route) -> list[Trial]:
-        """The fittest first."""
+    def _pairs(self, route: Route) -> list[tuple[int, int]]:
+        """Of prefix and vantage, to be tried."""
         tracer, leaders = self._tracer, {each.tree.prefix for each in self.routes}
         known = [p for p in route.members if p in self._ends and not self._loops(p)]
         known = [prefix for prefix in known if prefix not in leaders]
@@ -203,8 +212,12 @@ class Origin:
         most = constants.SORTING_TESTS + len(route.members) // constants.SORTING_TESTS
         most //= constants.ROTATION if route.tree.is_kept else 1
         most = min(2 * constants.TRIES * len(known), most) * (self._classes < constants.MOST_ROUTES)
-        pairs = islice(zip(cycle(known), cycle(vantages)), most)
-        trials = [Trial(tracer, route.tree, *pair) for pair in pairs]
+        return list(islice(zip(cycle(known), cycle(vantages)), most))
+
+    async def _suspects(self, route: Route, pairs: list[tuple[int, int]]) -> list[Trial]:
+        """The fittest first."""
+        tracer, members = self._tracer, set(route.members)
+        trials = [Trial(tracer, route.tree, *pair) for pair in pairs if pair[0] in members]
         verdicts = await tracer.tasks.gather(trial.is_suspect() for trial in trials)
         return sorted(compress(trials, verdicts), key=lambda trial: self._unfitness(trial.prefix))
 

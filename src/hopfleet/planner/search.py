@@ -89,8 +89,10 @@ class Search:
         tracer = self._tracer
         if is_served:
             await tracer.prober.sleep(constants.IDENTITY_S)
-        for _ in range(constants.MOST_WAVES):
-            if not (flows := tally.wave(self._lacks(tally))):
+        for wave in range(constants.MOST_WAVES):
+            # Each wave that finds a link across a silence waits for its proof, so these grow.
+            is_slow = any(arc.between for arc in self._tree.next.get(tally.at.node, ()))
+            if not (flows := tally.wave(self._lacks(tally) * (1 + wave * is_slow))):
                 break
             asked, places = tally.vantages, []
             for _ in range(flows):
