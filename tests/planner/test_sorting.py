@@ -75,3 +75,36 @@ def test_one_probe_divides_a_prefix_and_mostly_spares_hot_routers(hot):
 
 def test_two_trees_that_do_not_differ_in_truth_leave_no_test():
     assert divider(Origin(lambda _: USUAL)).tests == []
+
+
+def test_a_suspect_has_cost_a_quarter_of_a_strangers_probes():
+    origin = Origin(by_prefix)
+    trial = Trial(origin.tracer, origin.tree(0, USUAL), 2, 0)
+    assert origin.prober.run(trial.is_suspect())
+    assert len(origin.prober.sent) == 7
+    assert origin.prober.run(trial.is_stranger())
+    assert len(origin.prober.sent) == 29
+
+
+def test_a_stranger_fits_only_its_own_class():
+    origin = Origin(by_prefix)
+    trials = [Trial(origin.tracer, origin.tree(*k), 5, 0) for k in [(0, USUAL), (2, ENGINEERED)]]
+    assert [origin.prober.run(trial.fits()) for trial in trials] == [False, True]
+
+
+def test_a_balancer_does_not_pass_for_a_difference_between_trees():
+    origin = Origin(lambda flow: ENGINEERED if flow.number % 2 else USUAL)
+    assert not any(divider(origin).tests for _ in range(20))
+
+
+def test_a_second_opinion_corrects_a_division():
+    asked = set()
+
+    def way(flow):
+        is_misled = flow.prefix % 10 == 3 and flow.prefix not in asked
+        asked.add(flow.prefix)
+        return ENGINEERED if is_misled else by_prefix(flow)
+
+    origin = Origin(way)
+    moved = origin.prober.run(divider(origin).divide(list(range(len(JOB.targets)))))
+    assert moved == list(range(2, len(JOB.targets), 3))

@@ -18,7 +18,7 @@ from hopfleet.planner.warm.recall import Passage, Recall, Spot
 _REPLAYED, _STIRRED, _MOSTLY = 1 << 34, 1 << 35, 1 << 36  # in the keys of searches
 _IN_ONE_STEP = 5_000  # interfaces, after which the shard gets to answer its agents
 LATE_FLOWS, LATE_SEEKS = 0.02, 0.25  # shares that nothing waits for: they queue at a few routers
-CREDIT = 16  # times the flows that an arc needs, for all that earlier rounds have sent over it
+CREDIT = 8  # times the flows that an arc needs, for all that earlier rounds have sent over it
 
 
 class Replay:

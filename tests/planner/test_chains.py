@@ -1,0 +1,76 @@
+"""No step of a block waits for what it need not, in virtual time."""
+
+from random import Random
+
+from hopfleet.core.probes import Outcome
+from hopfleet.core.tasks import Future
+from hopfleet.planner import constants
+from hopfleet.planner.reading import Reading
+from hopfleet.planner.spanning import Spanning
+from hopfleet.planner.tracer import Stage, Tracer
+from hopfleet.planner.tree import Destination, Tree
+from tests.support.instant import InstantProber, address
+from tests.support.lab import tiny
+
+VANTAGES = 20
+JOB = tiny(agents=VANTAGES).job()
+
+
+def bench(way, goal):
+    """`way(flow)` names the routers that a flow passes. Other flows keep the vantages hearing."""
+
+    def answer(flow, hop, _):
+        tracer.vantages.heard(flow)
+        if (name := [*way(flow).split()[hop - 1 :], "*"][0]) == "*":
+            return None
+        return {"outcome": Outcome.TIME_EXCEEDED, "responder": address(name), "quoted_hop_limit": 1}
+
+    prober = InstantProber(answer, VANTAGES)
+    tracer = Tracer(prober, JOB, Random(0))
+    goal = tracer.graph.interface(address(goal))
+    return prober, tracer, Tree(tracer.graph, Destination(0, constants.DOUBT), 0, goal)
+
+
+def test_a_search_yields_to_spanning_but_not_to_that_of_every_block():
+    _, tracer, _ = bench(lambda _: "a", "a")
+
+    def rank(block, stage):
+        return tracer.rank(Destination(block + Stage.SPAN * tracer.at_once, 0), stage)
+
+    assert rank(5, Stage.SPAN) < rank(0, Stage.GRAFT) < rank(0, Stage.SEARCH)
+    assert rank(0, Stage.SEARCH) < rank(3 * tracer.at_once, Stage.SPAN)
+
+
+def test_sorting_need_not_wait_for_a_trees_last_walks():
+    prober, tracer, tree = bench(lambda flow: f"v{flow.vantage} a b c", "c")
+    mostly, spanning = Future(), Spanning(tracer)
+
+    async def doors_when_mostly_spanned():
+        tracer.tasks.spawn(spanning.span(tree, list(range(VANTAGES)), None, mostly))
+        await mostly
+        return len(tree.doors)
+
+    probe, prober.probe = prober.probe, lambda f, *k: Future() if f.vantage == 7 else probe(f, *k)
+    prober.alive = [vantage for vantage in range(VANTAGES) if vantage != 7]  # so it goes last
+    assert VANTAGES - 2 <= prober.run(doors_when_mostly_spanned()) < VANTAGES
+
+
+def test_a_vantage_that_meets_no_router_is_not_tried_again_and_again():
+    prober, tracer, tree = bench(lambda flow: "a b c d" if flow.vantage else "", "d")
+    spanning = Spanning(tracer)
+    prober.run(spanning.span(tree, [0, 1, 2]))
+    assert (len(tree.doors), spanning.blind) == (2, {(0, 0)})
+    assert len({flow for flow, _ in prober.sent if not flow.vantage}) == constants.TRIES
+
+
+def test_flows_that_end_at_one_router_insist_on_its_silence_once():
+    prober, tracer, tree = bench(lambda _: "a b c", "d")
+    tree.destination.lossy_after = {address("c")}
+
+    async def ends_at_c(vantage):
+        flow = tracer.flow(tree, vantage)
+        at = await tracer.ask(flow, 3, [], "span")
+        return await Reading(tracer, tree, flow, "span").is_true_end(at, 3, 0)
+
+    assert all(prober.run(tracer.tasks.gather(map(ends_at_c, range(5)))))
+    assert sum(result.hop_limit == 4 for _, result in prober.sent) == constants.MOST_TRIES + 5
