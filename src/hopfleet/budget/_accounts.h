@@ -16,6 +16,7 @@
 enum {
     MOST_NAMED = 16,
     MOST_POOLS = 5,
+    WIDE_POOLS = 3,
     MOST_LIKELY = 6,
     MOST_ENTRIES = 384,
     MOST_WINDOWS = 5,

@@ -161,7 +161,7 @@ static void learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries 
         pool->heard++;
         pool->trials += doubt;
         pool->passed += answered && !answered->chance;
-        pool->recent = recent_trials(clerk, pool, now) + (i ? doubt : sqrt(doubt)),
+        pool->recent = recent_trials(clerk, pool, now) + (is_narrow(o, i) ? sqrt(o->doubt) : doubt),
         pool->tried_at = now;
         doubt = rest;
     }

@@ -30,7 +30,8 @@ SILENT_S = 3.0  # after which a shard's claims are void
 # Alias probes, which seek out the very interfaces that are not yet tied together, likewise.
 INTERFACES_PER_RATE = 200
 ALIAS_RATES = 1.6  # they are few at any one router, and cost it no token but for one
-ECHO_PART = 0.08  # of its rate, for each address that a router is known or thought to have
+# Of its rate: for each address that an unlisted router is known or thought to have, and in all.
+ECHO_PART, MOST_ECHO_PART = 0.06, 0.5
 MOST_REMEMBERED = 12  # of an interface's replies in the last round
 
 # Probes of one bunch may all reach one router, whatever their footprints say. They get this part
@@ -195,8 +196,8 @@ class Calendar:
         if not in_pools:
             router = router.whole
             echoes = router.gates.get(None) or router.gates.setdefault(None, Account())
-            part = 1.0 if router.name else ECHO_PART * (len(router.addresses) + len(router.hosted))
-            echoes.slot_s = router.pace.slot_s / min(part, 1.0)
+            part = min(ECHO_PART * (len(router.addresses) + len(router.hosted)), MOST_ECHO_PART)
+            echoes.slot_s = router.pace.slot_s / (1.0 if router.name else part)
             return [*gates, echoes]
         if (limits := router.limits) is None:
             return gates

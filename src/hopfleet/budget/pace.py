@@ -13,10 +13,10 @@ TIMING_SPREAD_S = 0.19
 # A probe that arrives at random finds the bucket empty once in e to this many.
 NATS = 18.0
 NATS_TARGETS, FEWEST_TARGETS = 2_000_000, 100  # in the round that this is for, and in any
+BOOKED_PART = 0.85  # of a bucket; the rest is for surprises
 MOST_THETA = 3.6  # beyond it, no useful rate of random arrivals is safe
 
 RESERVE_PART = 0.8  # of the safe rate of random arrivals
-RESERVE_ROOM = 0.85  # of a bucket, since they come on top of booked probes
 
 
 class Pace(NamedTuple):
@@ -50,14 +50,11 @@ def pace(budget: Budget, share: float, nats: float = NATS) -> Pace:
     """
     slot_s = 1 / min(slot_rate(budget), share * budget.rate)
     # The sliding second is a bucket too, of what the share leaves.
-    left = max(budget.rate - 1 / slot_s, 1)
-
-    def token_s(theta: float) -> float:
-        return 1 / budget.rate if theta <= MOST_THETA else slot_s
-
-    theta, tighter = (nats / min(part * budget.burst, left) for part in (1, RESERVE_ROOM))
-    random_s = math.expm1(bounded := min(tighter, MOST_THETA)) / bounded * token_s(tighter)
-    return Pace(budget, slot_s, token_s(theta), theta, RESERVE_PART / max(random_s, 2 * slot_s))
+    room = min(BOOKED_PART * budget.burst, max(budget.rate - 1 / slot_s, 1))
+    theta = nats / room
+    token_s = 1 / budget.rate if theta <= MOST_THETA else slot_s
+    random_s = math.expm1(bounded := min(theta, MOST_THETA)) / bounded * token_s
+    return Pace(budget, slot_s, token_s, theta, RESERVE_PART / max(random_s, 2 * slot_s))
 
 
 def usual_pace(budget: Budget, share: float, targets: int) -> Pace:
