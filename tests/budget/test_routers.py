@@ -22,4 +22,13 @@ def test_a_long_queue_earns_no_trust():
     routers.credit({HUB: 200})
     (hub := routers[HUB].router).queued = 10_000
     routers.review(hub)
-    assert 25 < 1 / hub.allowance_s < 100 / 3
+    assert 25 < 1 / hub.allowance_s < 30
+
+
+def test_a_router_in_mid_path_earns_its_rate_more_slowly_than_a_last_hop():
+    routers = Routers(Job(range(1_000), (), ()), 0.0)
+    routers.credit({bytes([0x30, 0]) + n.to_bytes(14): 1 for n in range(1_000)})
+    routers.passed(HUB)
+    routers.credit({HUB: 100, PIECE: 100})
+    rates = [1 / routers[each].router.allowance_s for each in (HUB, PIECE)]
+    assert rates == pytest.approx([6 + 100 / 16, 6 + 100 / 8])

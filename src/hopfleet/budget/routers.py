@@ -15,16 +15,16 @@ from hopfleet.core.job import Budget, Job
 # rate grows with its replies, which are also what ties pieces together. Being linear, the rates of
 # all the pieces add up to about that of the whole. In parts of the full rate:
 FIRST_PART, PART_PER_REPLY = 0.12, 0.0025
+MID_PATH = 0.5  # times that for each, as only chance ties such pieces; prefixes tie a last hop's
 GUARDED_INTERFACES = 400  # with fewer, the hop limits guard too, and it earns up to twice that
 # Some routers stay in two or three pieces for good. So an identity gets only this part, and the
 # rest as its replies near the busiest one's, of which it can be no small piece.
-LEAST_TRUST, TRUSTED_SHARE = 0.4, 0.33
-# Nor before this many for each interface known, within bounds: larger networks have larger hubs.
-TRUSTED_PER_INTERFACE, TRUSTED_FROM = 0.25, (500, 1_200)
+LEAST_TRUST, TRUSTED_SHARE, LEAST_TRUSTED = 0.4, 0.33, 800
 # A hub's new interfaces answer on top of its own slots. While some keep joining it, it makes way.
 JOINING_S = 20.0
 
-PLACING_S, PLACING_REPLIES = 8.0, 40  # after which an interface has found its router, if ever
+# After which an interface has found its router, if ever: a last hop's, and one in mid-path.
+PLACING_S, PLACING_REPLIES, PLACING_PASSED_REPLIES = 15.0, 40, 300
 
 FEW_INTERFACES = 100  # so small a network gives too little evidence, and caution costs it little
 
@@ -64,6 +64,10 @@ class Router(Account):
     @property
     def whole(self) -> "Router":
         return self.hosted_by or self
+
+    @property
+    def is_passed(self) -> bool:
+        return self.passed_at < math.inf
 
     @property
     def rate(self) -> float:
@@ -166,7 +170,8 @@ class Routers(dict[Address, Interface]):
     def _is_placed(self, router: Router) -> bool:
         if len(self) < FEW_INTERFACES:
             return False
-        return router.passed_at < self.now - PLACING_S or router.replies > PLACING_REPLIES
+        most = PLACING_PASSED_REPLIES if router.is_passed else PLACING_REPLIES
+        return router.passed_at < self.now - PLACING_S or router.replies > most
 
     def credit(self, replies: Mapping[Address, int]) -> None:
         """Count replies that came before this calendar's time."""
@@ -192,11 +197,10 @@ class Routers(dict[Address, Interface]):
             self._heat(router, full.slot_s)
         if router.replies > self._most_replies or router is self._busiest:
             self._most_replies, self._busiest = router.replies, router
-        earned = FIRST_PART + PART_PER_REPLY * (router.replies + router.remembered)
+        evidence = router.replies * (MID_PATH if router.is_passed else 1) + router.remembered
+        earned = FIRST_PART + PART_PER_REPLY * evidence
         earned *= min(max(GUARDED_INTERFACES / max(len(self), 1), 1), 2)
-        least, most = TRUSTED_FROM
-        sized = min(TRUSTED_PER_INTERFACE * len(self), most)
-        trusted_from = max(TRUSTED_SHARE * self._most_replies, sized, least)
+        trusted_from = max(TRUSTED_SHARE * self._most_replies, LEAST_TRUSTED)
         trusted = LEAST_TRUST + (1 - LEAST_TRUST) * router.replies / trusted_from
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
         learned = router.limits.learned.values() if router.limits else ()

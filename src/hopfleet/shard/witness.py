@@ -2,6 +2,7 @@
 
 from collections import deque
 
+from hopfleet.budget.routers import BLOCK_BYTES
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS
 from hopfleet.core.probes import Outcome, Result
@@ -13,7 +14,9 @@ from hopfleet.shard.requests import Request, bunch, spender
 # show that a probe cost nothing.
 LATE_S = 3.3
 MEMORY_S = 20.0
-NEW_REPLIES = 10  # to one shard, up to which an interface may not have been tied to its router
+# To one shard, up to which an interface may not have been tied to its router. Two that are numbered
+# from one block are likelier to be one router's, and are suspected for longer.
+NEW_REPLIES, YOUNG_REPLIES = 10, 100
 SURE = 0.85  # the silence of such a probe is a sign of a limit, if probes like it were answered
 
 
@@ -96,7 +99,8 @@ class Witness:
         """Interfaces that lead to one address are likely one router's. The proofs that would tie
         them ask all of them at once, so the calendar must hear of it first."""
         first, gauges = self._before.setdefault(far, near), self._gauges
-        if gauges.replies[near] <= NEW_REPLIES and not gauges.are_one(near, first):
+        young = YOUNG_REPLIES if near[:BLOCK_BYTES] == first[:BLOCK_BYTES] else NEW_REPLIES
+        if gauges.replies[near] <= young and not gauges.are_one(near, first):
             self._booker.siblings.append((near, first))
 
     def _forget(self, result: Result) -> Request | None:
