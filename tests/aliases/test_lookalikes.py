@@ -80,6 +80,15 @@ def test_a_host_is_dropped_once_each_leads_to_an_address_of_its_own():
     assert (sketch.booked(left), sketch.booked(right)) == ([left], [right])
 
 
+def test_pieces_share_a_host_if_most_of_their_ways_lead_past_one_silent_router():
+    sketch, pieces = Sketch(), [end("a", link, 1) for link in range(6)]
+    for link, piece in enumerate(pieces):
+        sketch.path(end("b", 0, 1), piece, end("e", link, 1))
+        for way_out in range(3):
+            sketch.identities.add_step(piece, end("d", way_out, 1), gap=1)
+    assert len({sketch.booked(piece)[-1] for piece in pieces}) == 1
+
+
 def test_routers_that_alias_probes_tell_apart_are_no_hosts():
     sketch, left, right = two_ways_into_silence()
     sketch.identities.add_signals(left, Signals.COUNTER, None)

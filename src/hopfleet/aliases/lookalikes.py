@@ -53,7 +53,8 @@ class HostSearch:
         self._egress[router_of[far]] += EGRESS_VOTE if far in graph.egress else -1
         if len(routers) >= MANY_WAYS_IN and not graph.subnet[far].may_be_lan:
             self._ways_in[router_of[far]].append(routers)
-        if routers:
+        # A silent router has a stand-in for each way out, so only those that are shared tell.
+        if len(routers) > graph.is_stand_in(far):
             for end in (router_of[far], ~far)[: 1 + graph.egress.isdisjoint(before)]:
                 neighbours[end] |= routers
                 for router in routers:

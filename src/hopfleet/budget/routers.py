@@ -23,8 +23,8 @@ LEAST_TRUST, TRUSTED_SHARE, LEAST_TRUSTED = 0.4, 0.33, 800
 # A hub's new interfaces answer on top of its own slots. While some keep joining it, it makes way.
 JOINING_S = 20.0
 
-# After which an interface has found its router, if ever: a last hop's, and one in mid-path.
-PLACING_S, PLACING_REPLIES, PLACING_PASSED_REPLIES = 15.0, 40, 300
+# After which an interface has found its router, if ever. One that leads nowhere yet has not.
+PLACING_S, PLACING_REPLIES = 15.0, 300
 
 FEW_INTERFACES = 100  # so small a network gives too little evidence, and caution costs it little
 
@@ -168,10 +168,9 @@ class Routers(dict[Address, Interface]):
                 self._rehost(piece)
 
     def _is_placed(self, router: Router) -> bool:
-        if len(self) < FEW_INTERFACES:
+        if len(self) < FEW_INTERFACES or not router.is_passed:
             return False
-        most = PLACING_PASSED_REPLIES if router.is_passed else PLACING_REPLIES
-        return router.passed_at < self.now - PLACING_S or router.replies > most
+        return router.passed_at < self.now - PLACING_S or router.replies > PLACING_REPLIES
 
     def credit(self, replies: Mapping[Address, int]) -> None:
         """Count replies that came before this calendar's time."""
