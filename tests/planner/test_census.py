@@ -147,6 +147,13 @@ def test_one_flow_with_paths_of_two_lengths(seed):
 
 
 @pytest.mark.parametrize("seed", SEEDS)
+def test_a_vantage_whose_flows_have_two_lengths_leaves_its_block_to_another(seed):
+    drawing = Drawing(seed=seed).sites("core mid# agg# edge#", 9, targets=40, fates=[Fate.DARK])
+    count = count_right(drawing.link("up0 x y core").set("up0", hashed=Hashed.PACKET), seed)
+    assert sum(end.vantage == 0 for end in count.ends.values()) <= 40
+
+
+@pytest.mark.parametrize("seed", SEEDS)
 @pytest.mark.parametrize("chains", [("a#", "p# q# r# s#"), ("p# q# r#", "a#")])
 def test_routes_change(chains, seed):
     old, new = (f"core {chain} edge#" for chain in chains)

@@ -13,7 +13,7 @@ from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Views
 from hopfleet.planner.census.trace import End, Trace, distance
-from hopfleet.planner.census.view import View
+from hopfleet.planner.census.view import Shunned, View
 from hopfleet.planner.probing import Unsent
 
 _TWINS_AT = {constants.RECHECK_GROWTH**power for power in (1, 2, 3)}  # prefixes behind an address
@@ -58,7 +58,7 @@ class Block:
 
     async def has_rerouted(self) -> bool:
         """Whether the block's earliest answers no longer hold. Then all so far are outdated."""
-        for asker in self._views.askers()[:1]:
+        for asker in self._views.askers():
             with suppress(Unsent, Unheard):
                 if change := await asker.find_change():
                     asker.first = None
@@ -120,6 +120,8 @@ class Block:
             hint = last if last and last.vantage == view.vantage else None
             try:
                 trace = await views.trace(view, prefix, hint, self._between_neighbours)
+            except Shunned:
+                continue
             except Unsent:
                 if view.asker.new_trace(prefix).flow.target in Blocklist(
                     self._context.job.blocklist

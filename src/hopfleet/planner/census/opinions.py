@@ -16,10 +16,13 @@ class Views:
         self._context, self._prober, self._vantages = context, context.prober, context.vantages
         self._prefixes, self._rank = prefixes, rank
         self._views: dict[int, View] = {}  # the best first
+        self._has_yielded = False
         self._compared: dict[tuple[int, int], Trace] = {}  # by vantage and prefix
 
     def askers(self) -> list[Asker]:
-        return [view.asker for view in self._views.values() if view.asker.first]
+        """Of the best view, and of one that gave way to it."""
+        views = [view for view in self._views.values() if view.asker.first]
+        return [view.asker for view in views if view is views[0] or view.is_shunned]
 
     def discard(self, trace: Trace) -> None:
         self._compared.pop((trace.flow.vantage, trace.flow.prefix), None)
@@ -34,6 +37,11 @@ class Views:
     async def best(self, tried: Sequence[int], last: End | None = None) -> View | None:
         """Of those not yet tried, keeping to the vantage of the last map's end."""
         prober, bad = self._prober, self._vantages.bad
+        shunned = [view.vantage for view in self._views.values() if view.is_shunned]
+        if shunned and (tried or self._vantages.pick(shunned) is not None):
+            tried = [*tried, *shunned]
+        elif shunned:
+            self._views[shunned[0]].is_shunned = False
         deadline = prober.now + constants.OUTAGE_S
         while not prober.alive and prober.now < deadline:
             await prober.sleep(constants.FRESH_S)
@@ -44,8 +52,13 @@ class Views:
             return None
         if vantage not in self._views:
             asker = Asker(self._context, vantage, self._prefixes[0], self._rank)
-            self._views[vantage] = View(asker, len(self._prefixes))
+            self._views[vantage] = View(asker, len(self._prefixes), self._may_yield)
         return self._views[vantage]
+
+    def _may_yield(self) -> bool:
+        """Once for each block, since the balancer may lie on every vantage's way."""
+        may, self._has_yielded = not self._has_yielded and len(self._vantages.trusted()) > 1, True
+        return may
 
     async def trace(
         self,

@@ -71,8 +71,14 @@ class Trace:
 
     @property
     def has_two_lengths(self) -> bool:
-        """Whether a router has answered from as far as the destination, or further."""
-        return self.arrival is not None and distance(self.arrival) <= self.top
+        """Whether a router has answered from as far as the destination, or at two hops."""
+        if self.arrival is not None and distance(self.arrival) <= self.top:
+            return True
+        if len(self.routers) < 2 or not self.is_open():
+            return False
+        placed = (r for r in self.flow.results.values() if r.quoted_hop_limit == 1)
+        met = [a for r in placed if (a := self.routers.get(r.hop_limit)) and self.names_router(a)]
+        return len(set(met)) < len(met)
 
     def is_open(self) -> bool:
         """Whether only silence or the destination says that the top router is the last."""

@@ -6,7 +6,7 @@ answers. Silence past that router must then hold up, for as many probes as its r
 
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import pairwise
 
 from hopfleet.core.addresses import Address
@@ -17,11 +17,16 @@ from hopfleet.planner.census.asker import Asker, Unheard
 from hopfleet.planner.census.loops import Loops, last_of_loop
 from hopfleet.planner.census.records import Record
 from hopfleet.planner.census.trace import End, Trace, distance
-from hopfleet.planner.probing import Footprint
+from hopfleet.planner.probing import Footprint, Unsent
+
+
+class Shunned(Unsent):
+    """The view's flows take several paths each, and another vantage's may not."""
 
 
 class View:
-    def __init__(self, asker: Asker, size: int) -> None:
+    def __init__(self, asker: Asker, size: int, may_yield: Callable[[], bool]) -> None:
+        self.is_shunned, self._may_yield = False, may_yield
         self.asker, self.vantage = asker, asker.vantage
         self.start = 0  # the hop limit of a first probe; 0 until some path's length is known
         self.window = Turnstile(asker.context.prober.tasks, 1)  # of traces that need `start`
@@ -177,6 +182,10 @@ class View:
 
     async def _insist(self, trace: Trace, top: int, least: int, look: int) -> None:
         while trace.top == top and trace.is_open() and (hops := self._wanted(trace, least, look)):
+            self._is_fickle |= trace.has_two_lengths
+            self.is_shunned = self.is_shunned or (self._is_fickle and self._may_yield())
+            if self.is_shunned:  # it would take dozens of silences to make an end
+                raise Shunned
             tries = trace.misses.get(hops[0], 0)
             if tries > 1:
                 await self.asker.pause()
@@ -216,8 +225,8 @@ class View:
     def is_in_doubt(self, trace: Trace, *, widely: bool) -> bool:
         """Whether what has been learned since calls for another probe past this end. A tight
         router may lie behind any other at its hop, so `widely` doubts them all."""
-        if not self._silent_hops(trace):
-            return False
+        if self.is_shunned or not self._silent_hops(trace):
+            return self.is_shunned
         since = self._rested_at.get(self.end_of(trace).hop, -math.inf)
         if widely and trace.asked_at < max(since, self._doubted_at):
             return True
@@ -248,6 +257,8 @@ class View:
 
     async def ask_again(self, trace: Trace) -> bool:
         """Whether the end still holds. If not, the trace goes on, or is void if it loops."""
+        if self.is_shunned:
+            raise Shunned
         top, record, hops = trace.top, self._record_at_top(trace), self._silent_hops(trace)
         trace.asked_at = self._prober.now
         if not hops:
