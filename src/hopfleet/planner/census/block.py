@@ -16,6 +16,7 @@ from hopfleet.planner.census.trace import End, Trace, distance
 from hopfleet.planner.census.view import Shunned, View
 from hopfleet.planner.probing import Unsent
 
+SIFTED_AT_ONCE = 300  # ends, some 5 ms of work; a shard that stalls misses its slots
 _TWINS_AT = {constants.RECHECK_GROWTH**power for power in (1, 2, 3)}  # prefixes behind an address
 
 
@@ -88,15 +89,21 @@ class Block:
         if self._context.loss > constants.SLIGHT_LOSS:
             for view in {view for view, _ in self._open.values()}:
                 view.doubt_all()
-        while doubtful := self._doubtful(widely=False) or self._doubtful(widely=True):
+        while doubtful := await self._doubtful(widely=False) or await self._doubtful(widely=True):
             self._context.random.shuffle(doubtful)
             await self._prober.sleep(constants.REFILL_S)
             await self._prober.tasks.each(doubtful, self._revisit, constants.LARGE_BLOCK)
         for view, trace in list(self._open.values()):
             self._note(view, trace)  # the others' ends may have changed the reading of a loop
 
-    def _doubtful(self, *, widely: bool) -> list[int]:
-        return [p for p, (view, t) in self._open.items() if view.is_in_doubt(t, widely=widely)]
+    async def _doubtful(self, *, widely: bool) -> list[int]:
+        async def sift(first: int) -> list[int]:
+            part = ends[first : first + SIFTED_AT_ONCE]
+            return [p for p, (view, trace) in part if view.is_in_doubt(trace, widely=widely)]
+
+        ends = list(self._open.items())
+        parts = await self._prober.tasks.gather(map(sift, range(0, len(ends), SIFTED_AT_ONCE)))
+        return [prefix for part in parts for prefix in part]
 
     async def _revisit(self, prefix: int) -> None:
         view, trace = self._open[prefix]
