@@ -83,3 +83,10 @@ falls with the number of pairs, and a hint is tested against the counter's first
 
 Single wrong addresses remained, in 2 of 50 real rounds enough to miss 99.9%. Counters near zero move only by our probes, so two can keep in step, which the bound does not allow for.
 It is now 40 times tighter for those. In 64 simulated rounds a bound that tight for all counters gave no false pair against 38, for 1 to 2% more probes. Four of 20 real rounds still had a few.
+
+## One counter, two roots
+
+A hub's bundles come to light together, so several addresses each founded a root, and only a hint could join two roots. With five bundles
+of eight links, 6 of 8 seeds left the hub in two or three groups. The same pair of roots was also tested up to eight times at once.
+Now a root is compared with those that stand nearest each time that it has doubled, and a pair is tested once at a time. Then 12 of 12 seeds
+had one group, with 1,530 alias probes in place of 1,930, in 23 s in place of 30 (virtual time).

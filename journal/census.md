@@ -49,7 +49,17 @@ when other work drains the bucket throughout: the sample's bursts do so at an ed
 
 No sign tells for certain whether the last router of a turn is new or the way back. Aliases, reply hop limits, a shared subnet and
 other prefixes' ends leave about 5 wrong in 100,000 on generated networks and 13 on real operators' graphs, nearly all of the
-census's errors without loss. Probing toward the interface itself, as the earlier planner did, was not rebuilt.
+census's errors without loss. So each loop that is walked now gets about two probes toward its last address. If they pass the
+router before the turn or the one in it, that address is a new router's. If they arrive as the trace did, it is the way back.
+
+| the census alone, 40 `small` seeds, 120,000 prefixes | wrong on `plain` | on `operators` | probes a prefix, `plain` |
+|---|--:|--:|--:|
+| signs only | 4 | 28 | 4.45 |
+| with the probes, and the smaller changes of the next section but one | 3 | 21 | 4.52 |
+
+That is less than I hoped for. Where a prefix is engineered, the route to the link's address differs from the prefix's, and says nothing
+or misleads. It does cure the clusters that fail the gate on a small network: a last hop with only looping prefixes, behind a router that answers
+from its egress or loopback (seed 21: 3 wrong, then none). Believing an arrival at the right distance without asking the hop before was fooled by uneven diamonds.
 
 ## Route changes
 
@@ -57,6 +67,19 @@ A map that merged replies from before and after a change had 43 to 53% of its pa
 block's first answer again before its trees are written costs one probe a block. If it differs, the trees are spanned anew and the
 builder lets no older reply place a router. 19 of 20 such rounds are now wholly right. A change that leaves that answer alone,
 or comes after the check, is not seen: with three core links failing in a `small` round, 80% of paths are right, against 94%.
+
+## Noticing loss, and other causes of false ends
+
+- The census repeated one probe for each last hop, and called the network lossless after 25 answers. At 1% loss that happens three times in four,
+  and then no sweep was made. The proofs' repeats now count too. Five `field` seeds went from 15 false last hops to 2, both in loops.
+- A sweep can find nothing because other work keeps a bucket of Unreachables drained. A lost refusal shows that there is such a bucket, so dark ends one
+  hop short of it take six silences.
+- A host's answer from before a route change, and a router's from after it, made a false end. The host is asked again for a router's first end.
+- Uneven per-packet branches repeat a router as a loop does. A known loop is now taken on trust only by a trace without a silence or a host's answer.
+- Behind a rare long per-packet branch an end takes some 90 silences. The block now goes to another vantage, once. With one steady vantage of two, the seven
+  slowest of 20 seeds went from 370 to 590 s to between 60 and 430, five of them under 150. Widening the gate of first looks did not help.
+- Ends are saved at once and revised when the block is done, so a successor kept 12% wrong ones in a drawn round. It now traces again those from whose
+  router a link leads to another last hop, unless the block was done.
 
 ## Not done
 

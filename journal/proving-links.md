@@ -117,3 +117,37 @@ to 1, 16 and 1, and added 4 to 7 points of path accuracy.
 Leaving such a round unpublished would have parted round numbers from map versions everywhere, and
 broken the promise that every target is listed. It is published under its number, and only the
 pointer to the latest map stays behind.
+
+## False silences that were probes past the end
+
+Three real `medium` rounds (seeds 7001 to 7003) had 1, 2 and 2 false silent hops, and all failed the gate. My guess was lost replies.
+None was: in 300,000 random pairs no silence was false. All five were in wrongly inferred paths that were too long, at a hop where the
+pair's own flow had already ended. That unanswered probe counted as having *met* the silence, and so kept it from being doubted.
+
+| rule, on the same three maps | false silent hops | right of 60,000 paths |
+|---|--:|--:|
+| any unanswered probe meets a silence | 5 | 57,110 |
+| not one after its flow's last answer | 1 | 57,098 |
+| and a silence past the pair's own sighting of the last router is `unknown` (tried on the map that was left) | 0 | the same on that map |
+
+The index keeps a twelfth of the misses.
+
+One of those maps had a false link behind a per-packet balancer. Two border routers shared three addresses of one neighbour, so one
+sighting was enough, even for a suspect. Now it is not, if every vantage that saw the pair also saw one of its ends waver.
+
+## Tight routers in gaps
+
+- A router of 10 a second that answers from `fd00::1` is never an end of a proof, so its losses never showed. On a `field` network
+  of 1,500 routers it gave 1,481 false silent hops. A gap of one is now doubted if such a router was seen next to both ends: none were left.
+- A doubted gap still makes paths `unknown`. So the planner asks 16 more times beside a router that has lost replies. With the
+  changes to the ladder below, a core of 10 a second with burst 1 was mapped in full on 30 of 30 seeds.
+
+The ladder of limits took any further misses for a lower limit. But at a hub they come from probes that nobody foresaw, and from its
+other interfaces. So it went down to 1 a second, then excused the router, and the fleet flooded it.
+
+| tight `up`, `core` and `agg`, 10 seeds, virtual time | false or not ended in 600 s | incomplete | seconds |
+|---|--:|--:|---|
+| before | 4 | 1 | 259 to 600 |
+| no rung that its replies have outrun | 2 | 4 | 142 to 600 |
+| and an excuse ends when misses outnumber replies by 12 | 1 | 2 | 129 to 600 |
+| and pieces share what they have outrun, and gaps are asked about for longer | 0 | 0 | 118 to 216 |
