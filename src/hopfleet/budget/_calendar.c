@@ -89,11 +89,12 @@ static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
     make_room(&clerk->by_address), make_room(&clerk->by_hash);
     for (const Wish *wish; at < end; at += size_of(wish)) {
         const char *ahead = (const char *)(wish = (const Wish *)at);
-        for (int depth = DEPTHS - 1; depth >= -1 && (ahead += size_of((Wish *)ahead)) < end; depth--)
-            fetch_wish(clerk, (Wish *)ahead, depth);
+        for (int depth = DEPTHS; depth >= 0 && (ahead += size_of((Wish *)ahead)) < end; depth--)
+            fetch_wish(clerk, (Wish *)ahead, depth - 1);
         Claim claim = {client, clerk->serial++, wish->id, wish->bunch, .rank = wish->rank,
                        .not_before = now + client->lead_s + wish->hold_s, .delay_s = wish->delay_s,
-                       .vantage = wish->vantage, .flags = wish->flags, .hop_limit = wish->hop_limit};
+                       .vantage = wish->vantage, .flags = wish->flags,
+                       .hop_limit = wish->hop_limit};
         if (read_outlook(clerk, wish, &claim.outlook) || count_queued(clerk, &claim.outlook, 1))
             return NULL;
         size_t size = (char *)&claim.outlook.footprint[claim.outlook.named] - (char *)&claim;

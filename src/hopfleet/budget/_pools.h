@@ -80,8 +80,8 @@ static void choose(Account *pool, Interface *newcomer) {
     forget_likely(pool); /* `counts` holds on to those that stay */
     if (found && !pool->likely && !(pool->likely = PyMem_New(Chance, MOST_LIKELY)))
         Py_FatalError("out of memory");
-    for (; pool->likely_count < found; pool->likely_count++)
-        Py_INCREF((pool->likely[(int)pool->likely_count] = common[(int)pool->likely_count]).interface);
+    for (int i = 0; i < found; i++) Py_INCREF((pool->likely[i] = common[i]).interface);
+    pool->likely_count = found;
     pool->counts->stale_at = 1.03 * pool->trials;
 }
 
@@ -114,7 +114,8 @@ static void count_stray(const Clerk *clerk, Stray stray, double now) {
     Interface *face = router->face;
     /* How often it must have come before it is named. At a frail router any chance costs a whole
      * slot, which only a narrow pool can afford. */
-    double least = stray.is_narrowest ? 0 : !router->frail ? LEAST_COUNT : stray.is_place ? 0 : INFINITY;
+    double least = stray.is_narrowest ? 0 : LEAST_COUNT;
+    if (least && router->frail) least = stray.is_place ? 0 : INFINITY;
     double remembered = larger(pool->recent, LEAST_TRIALS);
     if (!pool->counts) rehash(pool, 0, 4);
     if (pool->trials > 2 * remembered) fade(pool, remembered / pool->trials);

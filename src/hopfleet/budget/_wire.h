@@ -22,7 +22,9 @@ static size_t size_of(const Wish *wish) {
 }
 
 static const uint64_t *pools_of(const Wish *wish) { return (const uint64_t *)(wish + 1); }
-static const Guess *guesses_of(const Wish *wish) { return (const Guess *)(pools_of(wish) + wish->pooled); }
+static const Guess *guesses_of(const Wish *wish) {
+    return (const Guess *)(pools_of(wish) + wish->pooled);
+}
 
 static int read_address(PyObject *address, Key *key) {
     if (PyBytes_Check(address) && PyBytes_GET_SIZE(address) == sizeof *key)
@@ -52,7 +54,8 @@ static int write_wish(PyObject *claim, Wish *wish) {
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(footprint) && wish->named < MOST_NAMED; i++) {
         PyObject *pair = PyTuple_GET_ITEM(footprint, i);
         Guess *guess = (Guess *)guesses_of(wish) + wish->named;
-        if (!(address = PyTuple_GetItem(pair, 0)) || !(chance = PyTuple_GetItem(pair, 1))) return -1;
+        if (!(address = PyTuple_GetItem(pair, 0)) || !(chance = PyTuple_GetItem(pair, 1)))
+            return -1;
         if (address == Py_None || !((guess->chance = PyFloat_AsDouble(chance)) > 0)) continue;
         if (read_address(address, &guess->address)) return -1;
         wish->named++;
@@ -102,7 +105,8 @@ static void make_room(Index *index) {
     if (2 * index->count < index->mask) return;
     Index old = *index;
     index->mask = 2 * old.mask + 1 + 1022 * !old.mask;
-    if (!(index->lines = PyMem_Calloc(index->mask + 1, sizeof(Line)))) Py_FatalError("out of memory");
+    if (!(index->lines = PyMem_Calloc(index->mask + 1, sizeof(Line))))
+        Py_FatalError("out of memory");
     for (size_t i = 0; old.lines && i <= old.mask; i++)
         if (old.lines[i].value) *line_of(index, old.lines[i].key) = old.lines[i];
     PyMem_Free(old.lines);

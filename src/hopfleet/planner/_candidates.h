@@ -60,7 +60,8 @@ static int read_question(PyObject *args, Question *q) {
 
 static int step_on(int parent, const Way *way, double weight) {
     Step from = steps.at[parent];
-    *PUSH(steps) = (Step){way->far, way->arc, from.arc, weight, from.hop + way->length, parent, NONE};
+    int hop = from.hop + way->length;
+    *PUSH(steps) = (Step){way->far, way->arc, from.arc, weight, hop, parent, NONE};
     return steps.count - 1;
 }
 
@@ -120,7 +121,8 @@ static Arcs onward(const Question *q, Node *node) {
     PyObject *arcs = PyDict_GetItemWithError(q->next, node);
     if (arcs) return (Arcs){PySequence_Fast_ITEMS(arcs), PyList_GET_SIZE(arcs)};
     of_base.count = 0;
-    if (q->onward != Py_None && !PyErr_Occurred() && (arcs = PyObject_CallOneArg(q->onward, node))) {
+    int may_ask = q->onward != Py_None && !PyErr_Occurred();
+    if (may_ask && (arcs = PyObject_CallOneArg(q->onward, node))) {
         for (int i = 0; PyList_Check(arcs) && i < PyList_GET_SIZE(arcs); i++)
             *PUSH(of_base) = PyList_GET_ITEM(arcs, i);
         Py_DECREF(arcs);
@@ -148,7 +150,8 @@ static Way way_of(Arc *arc, double chance) {
 /* The answers, as Advice has them but with arcs for steps. */
 static PyObject *accept_path(void) {
     PyObject *arcs = needed(PyList_New(path.count));
-    for (int i = 0; i < path.count; i++) PyList_SET_ITEM(arcs, i, Py_NewRef(steps.at[path.at[i]].arc));
+    for (int i = 0; i < path.count; i++)
+        PyList_SET_ITEM(arcs, i, Py_NewRef(steps.at[path.at[i]].arc));
     return Py_BuildValue("Ni()", arcs, 0);
 }
 

@@ -168,7 +168,8 @@ static int merge(int first, int second) {
 static int fits(const Question *q, int hop, const Way *way) {
     for (int n = 1; n < way->length; n++) {
         PyObject *shown = PyTuple_GET_ITEM(OF(way->arc, Arc_between), n - 1);
-        if (q->asked[hop + n] && PyObject_RichCompareBool(q->asked[hop + n], shown, Py_NE)) return 0;
+        if (q->asked[hop + n] && PyObject_RichCompareBool(q->asked[hop + n], shown, Py_NE))
+            return 0;
     }
     return 1;
 }
