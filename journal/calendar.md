@@ -81,3 +81,5 @@ One run each, on different seeds, so this is a lead and no benchmark. A tenth of
 
 A hop limit's guard counted probes by their footprints' chances. The sample gives one half to a router that it has met once, so twelve untied interfaces of one last hop
 were asked 102 times a second. The guard now uses each router's measured replies for each booked one: peaks of 75 to 81 on six seeds.
+
+[CPU for each probe](cpu.md) tells how the loop was made faster after that.

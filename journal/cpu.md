@@ -12,7 +12,7 @@ so each pair ran at the same time, and small gains were measured on one core.
 
 `look_ahead` and `bridge` took 31% of a shard on `medium` and 42% on `meridian`. A beam of 16 candidates crosses hubs of a hundred arcs, so pruning or
 caching would have changed the answers. The same algorithm in C changes none: a simulated round of 667,667 probes gave the same audit to the last digit.
-What is left is about 11% of a shard with 300 agents, mostly waiting for memory.
+With 200 agents, a shard's CPU fell from 206 µs a probe to 144, on one core. What is left is about 9 to 11% of a shard, mostly waiting for memory.
 
 C reads the graph's Python objects through their slots, which it finds by name. So `graph.py` stays plain Python and there is no second graph to keep in step.
 
@@ -28,6 +28,7 @@ Every call to a keeper was recorded in a simulated `meridian` round, and replaye
 | an account's fields in the order of their use | 0.5 | 16.8: no gain that showed |
 
 Counting the pools' surprises in C then took a `medium` trace from 18.1 µs to 14.3, with the same slots.
+Over 2.7M slots of the `meridian` trace a slot now costs 17 µs to book, and 24 with identities, news and decoding. Half of the booking is for claims in queues.
 
 A claim is priced 3 to 5 times, at 11 to 14 accounts each time, and nearly every one was a cache miss. **GCC drops calls to a function that only prefetches**,
 since it has no effect; half of the instructions were missing from the binary until an empty `asm` kept them.
@@ -41,6 +42,9 @@ A shard also added its longest lag to its longest gap, and one pause is in both.
 so early outlived a merge of their routers in 2 of 300 seeds of the calendar's test. It now measures the one time that matters, from the making of one
 answer to the arrival of the next: 0 of 300.
 
+A tick was 200 steps, and with 600 agents some steps take 5 to 15 ms and come in runs: one tick took 0.6 s. A tick now also ends after 20 ms.
+A real round of 25,000 prefixes that was confined to 4 busy cores then missed 96 of its first 473,000 leases. It was not run before these changes.
+
 ## Memory
 
 Shards run without the collector, on the belief that a planner makes no cycles. It made two: a pair of closures that called each other, and a route that held a
@@ -52,7 +56,7 @@ method of its origin. Between them they kept every tree to the end of the round.
 |---|---|
 | huge pages for Python's arenas and `malloc` | the keeper was 8 and 15% slower in two pairs, which is within the noise |
 | hop rows packed as they come; fewer calls and look-ups in the desk, dispatcher and gauges | 175 µs a probe to 170, on one core. The rest of a shard's profile is flat: no function has over 3% |
-| a queued claim may arrive as soon as its own delay allows, and not when the farthest could | 8 simulated `small` rounds took 107 s on average, against 108. @MID@ |
+| a queued claim may arrive as soon as its own delay allows, and not when the farthest could | 8 simulated `small` rounds took 107 s on average, against 108. Three of 25,000 prefixes took 172 s against 175, and peaked 8 to 10 replies higher each time. Not kept |
 | mypyc | not tried. It checks types at run time, so a wrong annotation on a rare path would end a shard |
 
 Agents were left alone. At `meridian`'s rates `bench.agent` gives 182 µs a probe and 43 MB, and most of it is for each wake-up, so it falls as the rate rises.
