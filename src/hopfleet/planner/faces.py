@@ -64,17 +64,20 @@ async def _cross(tracer: Tracer, tree: Tree, link: Link) -> None:
     if not (key := tracer.claim(link.near.node.own_key, link.far.node.key, _CROSSED)):
         return
     places, met = tree.places(link.near.node), {link.far}
-    for _ in range(constants.AIMED_TRIES):
-        strangers = _strangers(tracer, met | link.arc.interfaces)
-        if not (places := [place for place in places if strangers >> place[0] & 1]):
-            tracer.searched.discard(key)  # another tree may bring other vantages
-            return
-        vantage, hop = tracer.random.choice(places)
+
+    async def send(vantage: int, hop: int) -> None:
         with suppress(Unsent):
             tree.refresh()
             flow = tracer.flow(tree, vantage)
             crossed = await step_from(tracer, tree, flow, link.near.node, hop, "face")
-            met |= {each.far for each in crossed if each.near.node is link.near.node}
+            met.update(each.far for each in crossed if each.near.node is link.near.node)
+
+    for flows in constants.AIMED_WAVES:
+        strangers = _strangers(tracer, met | link.arc.interfaces)
+        if not (places := [place for place in places if strangers >> place[0] & 1]):
+            tracer.searched.discard(key)  # another tree may bring other vantages
+            return
+        await tracer.tasks.gather(send(*k) for k in tracer.random.choices(places, k=flows))
 
 
 def _is_suspect(tracer: Tracer, arc: Arc) -> bool:
@@ -132,7 +135,7 @@ class _Faces:
         def has_met() -> bool:
             return any(each.seen_by >> place[0] & 1 for each in self._far.node.interfaces)
 
-        await self._ask(link, [place], constants.TRIES, has_met)
+        await self._ask(link, [place], (1,) * constants.TRIES, has_met)
 
     async def _pair(self) -> None:
         """Each way in is a link to each face that its vantages see."""
@@ -151,7 +154,7 @@ class _Faces:
                 is_paired = partial(leads_to, link, face)
                 is_lacking = seeing and not is_paired()
                 if is_lacking and self._claim(key_of(link.near.address), key_of(face.address)):
-                    works.append(self._ask(link, seeing, constants.AIMED_TRIES, is_paired))
+                    works.append(self._ask(link, seeing, constants.AIMED_WAVES, is_paired))
         await self._tracer.tasks.gather(works)
 
     async def _pair_each(self, ways: list[Interface], face: Interface, places: list[Place]) -> None:
@@ -172,16 +175,19 @@ class _Faces:
             await tracer.tasks.gather(send(*place) for place in wave)
 
     async def _ask(
-        self, link: Link, places: list[Place], tries: int, is_done: Callable[[], bool]
+        self, link: Link, places: list[Place], waves: Iterable[int], is_done: Callable[[], bool]
     ) -> None:
         tracer, tree = self._tracer, self._tree
-        for _ in range(tries):
-            vantage, hop = tracer.random.choice(places)
+
+        async def send(vantage: int, hop: int) -> None:
             with suppress(Unsent):
                 tree.refresh()
                 await step_from(
                     tracer, tree, tracer.flow(tree, vantage), link.near.node, hop, "face"
                 )
+
+        for flows in waves:
+            await tracer.tasks.gather(send(*k) for k in tracer.random.choices(places, k=flows))
             if is_done():
                 return
 
