@@ -56,7 +56,7 @@ class Border:
         tree = self._tree
         tree.refresh()
         if self._revisions != tree.revisions:
-            self._revisions, tree.outside = tree.revisions, set()
+            self._revisions = tree.revisions
             inside, stack = set(), [interface.node for interface in self._inner]
             while stack:
                 if (node := stack.pop()) not in inside:
@@ -64,13 +64,19 @@ class Border:
                     stack += [arc.far for arc in tree.next.get(node, ())]
             tree.inside = inside
             doors: dict[Interface, list[Place]] = {}
+            ahead: dict[Node, tuple[Interface | None, int]] = {}  # the door, and the hops to it
             for start, [(vantage, hop)] in tree.doors.items():
+                way, door, hops = [], None, 0
                 for arc in tree.spine(start.node):
-                    if arc.near in inside:
-                        doors.setdefault(arc.near.interfaces[0], []).append((vantage, hop))
+                    if arc.near in inside or arc.near in ahead:  # most spines soon join another
+                        door, hops = ahead.get(arc.near) or (arc.near.interfaces[0], 0)
                         break
-                    tree.outside.add(arc.near)
-                    hop += arc.length
+                    way.append(arc)
+                for arc in reversed(way):
+                    ahead[arc.near] = door, (hops := hops + arc.length)
+                if door:
+                    doors.setdefault(door, []).append((vantage, hop + hops))
+            tree.outside = set(ahead)
             if doors != self._doors:
                 self._doors = doors
         return self._doors
