@@ -16,3 +16,24 @@ Ten seeds, 8 agents, 600 prefixes, simulated. The changes were made on seed 1, a
 | after | 98.1% | 96.3% | 33,420 |
 
 Still missed: a stranger whose path is one hop shorter, and so meets a later router of the tree's own way.
+
+## Why large blocks had six trees for two classes
+
+A log of each division beside the true classes showed that about 4% of a large block's prefixes went the wrong way. The next look found those, spanned a tree for them,
+and divided again, no better. On `mid` 1 that chain kept one shard busy for 168 s where the others took 116.
+
+The wrong verdicts came from a few tests at balancers. One in 16 of those gives the right answer for two flows toward each tree, and they lie at cool routers, so they were preferred.
+Voting alone did not help where most tests of a block were such. Now:
+
+- A test that passes gets four more flows toward each tree.
+- Up to 48 prefixes get a second opinion from other vantages, and all do if one differs.
+- A stranger that fits another class of its block goes there, and gets no tree.
+- Only two suspects are tried to the end at first. All of a class's had been, at 29 probes each.
+
+| `small` 11 to 22, simulated | trees for 774 classes | classes missed | prefixes in a wrong class | sorting and dividing, a round |
+|---|--:|--:|--:|--:|
+| before | 806 | 12 | 302 | 11,600 probes |
+| after | 766 | 12 | 248 | 9,000 |
+| and 16 trials before the others | | | | 7,900 |
+
+All that are left in a wrong class belong to classes that were missed.

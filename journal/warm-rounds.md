@@ -58,6 +58,19 @@ The rest of the time is the sorting and search of the few blocks that run cold.
 
 Once new parts are searched, inheriting branches gains little on `s` 2: 70.7% of traceroutes held without, 73.3% with.
 
+## Searching where nothing has changed
+
+A cold round's first trees pay for most searches of stretches, and the later ones share them. In a warm round the few trees that are walked anew were again the first, so
+an eighth of the blocks cost half of the search. An unchanged arc is now credited with several times the flows that it needs, which makes its router familiar.
+
+| credit; second rounds of `small` 1 and 2 | probes | of those, search | links, % | paths, % |
+|--:|--:|--:|--:|--:|
+| 1 | 52k, 54k | 28k, 31k | 99.91, 99.82 | 98.8, 99.3 |
+| **8** | 45k, 46k | 21k, 23k | 99.82, 99.82 | 98.6, 99.2 |
+| 64 | 36k, 36k | 12k, 14k | 99.55, 99.35 | 99.0, 97.0 |
+
+The first rounds sent 110k and 104k, all without the sample. A credit of 16 took branches on `mid` 3 from 93 to 90%, and failed a test of paths on a tiny network.
+
 ## What failed
 
 - **Knowing every link from the start exposes false aliases.** A cold round has written most trees before two routers have

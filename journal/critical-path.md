@@ -1,0 +1,58 @@
+# The planner's critical path
+
+## The problem
+
+Real rounds of `medium` took 535 to 612 s where their hottest router needed 100 to 250. The last few percent of the probes took minutes.
+
+To see why, we gave every probe and sleep in the simulator a pointer to the one that woke its task, and followed those back from the round's end.
+Rounds ran with the usual budgets, and *lifted*: routers at 5,000 a second, with the scale of heat kept. All figures are virtual time, one run each unless
+a number of seeds is given. `mid` is `medium` cut to 25,000 prefixes, 2,500 routers and 40 agents, on 4 shards. The calendar changed between some runs,
+so compare only the figures of one row.
+
+## What the chains were
+
+| chain | seen | now |
+|---|---|---|
+| a view that meets no router traced its prefixes one at a time, each down 22 hops by timeouts | 160 s on `small` 3 | its window widens |
+| every flow that ended before a silent last hop asked 6 or 16 more times, 1.5 s apart, and three flows did so in turn | 45 s | one flow asks for all, 1 s apart |
+| a vantage that meets no router tried four flows in turn, and again after the shard's last block | 25 s | one flow, then two, and no more |
+| a silence's proof took two turns of 2 s | 4.5 s, six times on one chain | the turns overlap: 2.5 s |
+| a graft waited for all five waves at its first door | up to 50 s | for one flow; and three waves |
+| a large block found one class after another, most of them copies | 6 trees for 2 classes | see [sorting](sorting-tests.md) |
+| a walk waited for a proof that a block of lower rank had begun | 29 and 44 s in one queue | proofs go first |
+| the first blocks' searches queued ahead of the other blocks' spanning | | probes are ranked by the steps that still follow |
+| sorting waited for a tree's slowest walk | | for nine tenths of them |
+| a warm round's trees waited for the last replay of any shard | 37 s, where 97% had come in 10 | for 98% of the flows and three quarters of the seeks |
+| without `asn`, no tree began before the shard's slowest census | 60 to 75 s | origins are handed over when a tenth of the blocks are left |
+
+## What it gave
+
+These were measured in groups, and not one by one.
+
+| change | network | before | after |
+|---|---|---|---|
+| the first five rows and the ranks | `small`, lifted, 7 rounds of 4 profiles | 39 to 213 s, median 55 | 37 to 79 s, median 47 |
+| those and the new sorting | `small` 11 to 22, without the sample | 124 s, at worst 156; links 99.60%, paths 98.6% | 97 s, at worst 127; 99.58%, 98.2% |
+| proofs first, nine tenths, a first batch of trials, growing waves across a silence | the same | 97 s | 96 s; 99.55%, 98.7% |
+| origins in two batches | `mid` 6 without `asn` | 285 s, 898k probes | 222 s, 909k |
+
+The third row gained nothing that twelve seeds of `small` can show. There the chain is now mostly queueing at routers that are still earning their rate.
+
+## How much doubt a large block bears
+
+The doubt that is worth a probe fell in proportion to a block's size, so the largest of `meridian` were traced almost in full. With every block of `small` given
+one weight (60 agents, lifted, 8 seeds):
+
+| weight | spanning probes | paths |
+|--:|--:|--:|
+| 5 | 16,400 | 98.5% |
+| 50 | 21,800 | 98.7% |
+
+The weight now stops at 8.
+
+## Not done
+
+- Spanning takes about 2.3 probes for each vantage and tree with 300 vantages, and was 17M of `meridian`'s 51M. Halving that needs trees that are predicted from
+  another origin's of the same provider.
+- Without `asn`, `mid` spends 150k probes on spanning where it spends 60k with it.
+- Tails still wait for their block's whole division, and a search's waves each for their slowest flow.
