@@ -1,6 +1,8 @@
 """Sorted-array idioms that the builder and the readers share."""
 
-from typing import Any, TypeAlias
+from collections.abc import Callable, Iterable, Sequence
+from concurrent.futures import Executor, ThreadPoolExecutor
+from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
 import pyarrow as pa
@@ -11,14 +13,49 @@ from hopfleet.core import addresses
 Array: TypeAlias = NDArray[Any]
 
 NONE = -1  # in any column of ids or row numbers
-_FEW = 1_000
+_FEW, _MANY = 1_000, 1 << 21
+_PIECE = 1 << 18  # rows that one thread sorts, within its cache
+_DRAWN = 64  # keys for each such piece, to cut them into even ranges
+
+T = TypeVar("T")
+
+
+def _in_threads(work: Callable[..., T], *arguments: Iterable[Any]) -> list[T]:
+    with ThreadPoolExecutor(pa.cpu_count()) as pool:
+        return list(pool.map(work, *arguments))
+
+
+def in_order(keys: Array) -> Array:
+    """argsort. Many keys are dealt into ranges, which threads sort."""
+    if len(keys) <= _MANY:
+        return keys.argsort()
+    cuts = np.sort(keys[:: _PIECE // _DRAWN])[_DRAWN::_DRAWN]
+
+    def deal(start: int) -> list[Array]:
+        piece = keys[start : start + _PIECE]
+        order = piece.argsort()
+        return np.split(order + start, piece[order].searchsorted(cuts))
+
+    def sort(*dealt: Array) -> Array:
+        rows: Array = np.concatenate(dealt)
+        return rows.take(keys[rows].argsort())
+
+    return np.concatenate(_in_threads(sort, *_in_threads(deal, range(0, len(keys), _PIECE))))
 
 
 def search(keys: Array, wanted: Array, sorter: Array | None = None) -> Array:
     """searchsorted. Many values are looked up in order, which spares most cache misses."""
     if len(wanted) < _FEW:
         return keys.searchsorted(wanted, sorter=sorter)
-    order, places = wanted.argsort(), np.empty(len(wanted), np.intp)
+    places = np.empty(len(wanted), np.intp)
+    if len(wanted) > _MANY:
+
+        def fill(start: int) -> None:
+            places[start : start + _PIECE] = search(keys, wanted[start : start + _PIECE], sorter)
+
+        _in_threads(fill, range(0, len(wanted), _PIECE))
+        return places
+    order = wanted.argsort()
     places[order] = keys.searchsorted(wanted[order], sorter=sorter)
     return places
 
@@ -51,9 +88,17 @@ def distinct(values: Array) -> Array:
     return ordered[run_starts(ordered)]
 
 
+def joined(parts: Sequence[Array], pool: Executor) -> Array:
+    """np.concatenate in threads. Most of its time goes on the first touch of fresh memory."""
+    ends = np.cumsum([len(part) for part in parts])
+    whole = np.empty(ends[-1], np.result_type(*{part.dtype for part in parts}))
+    list(pool.map(np.copyto, np.split(whole, ends[:-1]), parts))
+    return whole
+
+
 def first_rows(keys: Array) -> Array:
     """The first row of each key, in order of key."""
-    order = keys.argsort()
+    order = in_order(keys)
     return np.minimum.reduceat(order, run_starts(keys[order]))
 
 

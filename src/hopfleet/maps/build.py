@@ -32,6 +32,8 @@ from hopfleet.maps.spelling import prefix_column
 # Arrow and numpy release the GIL. A thread holds about 200 MB while it writes a part of the hops.
 MAX_THREADS = 16
 STEPS_ASIDE = 4  # that run beside the main thread's, and may wait for the pool
+# Large tables that are read only through `AddressBook.columns`, in steps that use a single core.
+NUMBERED_AHEAD = "heads", "joins", "onward", "approaches", "crossings", "links", "identities"
 
 
 def build(
@@ -127,12 +129,14 @@ def _index(
     """The index without its branches, and each address's identity in the budget."""
     written = write_hops(out_dir, selection, book, labels, found["outdated"], pool)
     siblings = aside.submit(compact.siblings, found["siblings"], book)
-    identity = aside.submit(compact.identities, found["identities"], book)
+    numbered = aside.map(book.columns, [found[name] for name in NUMBERED_AHEAD])
     aliases = compact.aliases(found["aliases"], book)
     router, inventory = compact.routers(job.inventory, aliases, book)
     prefixes = compact.prefixes(job, found, book)
     stand_ins = spines.stand_ins(found["stand_ins"], book)
-    tally = add_up(selection, written, book)
+    found = found | dict(zip(NUMBERED_AHEAD, map(pa.table, numbered), strict=True))
+    identity = compact.identities(found["identities"], book)
+    tally = add_up(selection, written, book, pool)
     vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
     links = judge(tally.sightings, tally.habits, found, book, router)
     merges = pool.submit(find_merges, links, tally.replies)
@@ -163,7 +167,7 @@ def _index(
         aliases=aliases,
         stand_ins=stand_ins,
     )
-    return index, identity.result(), tally
+    return index, identity, tally
 
 
 def _write_tables(

@@ -42,7 +42,11 @@ def write_checksums(map_dir: Path, pool: Executor) -> int:
 
 def _sums(path: Path) -> _Sums:
     with path.open("rb") as file:
-        blocks = [zlib.crc32(block) for block in iter(partial(file.read, BLOCK), b"")]
+        blocks = [
+            zlib.crc32(memoryview(piece)[at : at + BLOCK])
+            for piece in iter(partial(file.read, 64 * BLOCK), b"")
+            for at in range(0, len(piece), BLOCK)
+        ]
         return _Sums(file.tell(), np.array(blocks, "<u4").tobytes())
 
 

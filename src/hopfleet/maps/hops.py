@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome
+from hopfleet.maps import arrays
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import (
     NONE,
@@ -84,7 +85,9 @@ def write_hops(
     ]
 
 
-def add_up(selection: Selection, written: list[Future[_Part]], book: AddressBook) -> Tally:
+def add_up(
+    selection: Selection, written: list[Future[_Part]], book: AddressBook, pool: Executor
+) -> Tally:
     seen = np.zeros(len(book), bool)
     errors = np.bincount(book.ids(selection.late), minlength=len(book))
     replies, expired, misses, sightings, habits = [], [], [], [], []
@@ -97,8 +100,8 @@ def add_up(selection: Selection, written: list[Future[_Part]], book: AddressBook
         replies.append(vars(part.replies).values())
         expired.append(part.expired)
         misses.append(part.misses)
-    all_habits = Habits(*map(np.concatenate, zip(*habits, strict=True)))
-    joined = ix.Replies(*map(np.concatenate, zip(*replies, strict=True)))
+    all_habits = Habits(*(arrays.joined(each, pool) for each in zip(*habits, strict=True)))
+    joined = ix.Replies(*(arrays.joined(each, pool) for each in zip(*replies, strict=True)))
     missed = np.concatenate(misses)
     # Whoever answers in place of a router that forwards expired packets is not at that hop.
     early = np.flatnonzero(np.concatenate(expired))

@@ -14,13 +14,14 @@ import pyarrow as pa
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Job, Origins, Router, Settings, Vantage
-from hopfleet.maps.arrays import NONE, Array, find, to_arrow, to_numpy
+from hopfleet.maps.arrays import NONE, Array, distinct, find, to_arrow, to_numpy
 from hopfleet.maps.checksums import CheckedColumn, MapFiles, MappedFile
 
 INDEX = "index"
 FLEET = "fleet.msgpack"
 
 NO_ENDING = 255
+_REPLIES_PER_TASK = 1 << 21
 _METADATA_BYTES = 4096  # at most, at either end of a table's file; a column takes about 100
 
 # Why a link is kept out of links.parquet, by its value in `Links.doubt`.
@@ -187,6 +188,16 @@ class Replies:
 
     def outcome(self, rows: Array) -> Array:
         return self.key[rows] & 0xFF
+
+    def views(self, pool: Executor) -> Array:
+        """The sorted keys (address, vantage that it answered)."""
+
+        def among(start: int) -> Array:
+            rows = slice(start, start + _REPLIES_PER_TASK)
+            return distinct(pair_key(self.address[rows], vantage_of(self.key[rows])))
+
+        starts = range(0, len(self.key) or 1, _REPLIES_PER_TASK)
+        return distinct(np.concatenate(list(pool.map(among, starts))))
 
 
 @dataclass(frozen=True)

@@ -23,7 +23,7 @@ FORMAT = 5
 # A round has a great many small batches, and Arrow's cost is mostly per table. So neighbours are
 # read as one, up to this size.
 JOINED_BYTES = 16 << 20
-MAX_THREADS, RUN_RECORDS = 8, 128  # each decodes that many at a time
+MAX_THREADS = 8
 
 _ZSTD = pa.Codec("zstd")
 _READ_OPTIONS = pa.ipc.IpcReadOptions(use_threads=False)
@@ -40,6 +40,8 @@ class _Batch(msgspec.Struct, array_like=True, gc=False):
     format: int
     tables: msgspec.Raw
 
+
+_Streams = defaultdict[str, list[_Frame]]  # by table
 
 _decode_batch = msgspec.msgpack.Decoder(_Batch).decode
 _decode_tables = msgspec.msgpack.Decoder(dict[str, tuple[_Frame, _Frame]]).decode  # schema, rows
@@ -60,9 +62,9 @@ def _frame(data: bytes) -> _Frame:
 _schema_frame = cache(_frame)
 
 
-def decode(payloads: Iterable[bytes], wanted: Collection[str] | None) -> Iterator[Findings]:
+def gather(payloads: Iterable[bytes], wanted: Collection[str] | None) -> Iterator[_Streams]:
     """One writer's batches, whose tables have the same schemas throughout."""
-    streams: defaultdict[str, list[_Frame]] = defaultdict(list)
+    streams: _Streams = defaultdict(list)
     size = 0
     for payload in payloads:
         batch = _decode_batch(payload)
@@ -73,10 +75,14 @@ def decode(payloads: Iterable[bytes], wanted: Collection[str] | None) -> Iterato
                 streams[name] += [rows] if streams[name] else [schema, rows]
                 size += rows.size
         if size >= JOINED_BYTES:
-            yield {name: _join(frames) for name, frames in streams.items()}
+            yield streams
             streams, size = defaultdict(list), 0
     if streams:
-        yield {name: _join(frames) for name, frames in streams.items()}
+        yield streams
+
+
+def decode(streams: _Streams) -> Findings:
+    return {name: _join(frames) for name, frames in streams.items()}
 
 
 def _join(frames: list[_Frame]) -> pa.Table:
@@ -99,21 +105,21 @@ class Batches:
     _tables: Collection[str] | None = None
 
     def __iter__(self) -> Iterator[Findings]:
-        ahead: deque[Future[list[Findings]]] = deque()
+        """Whatever needs the GIL for each batch is done here, or the threads would queue for it."""
+        ahead: deque[Future[Findings]] = deque()
         threads = min(MAX_THREADS, pa.cpu_count())
         with ThreadPoolExecutor(threads) as pool:
-            for payloads in self._runs():
-                ahead.append(pool.submit(list, decode(payloads, self._tables)))
+            for streams in self._runs():
+                ahead.append(pool.submit(decode, streams))
                 if len(ahead) > threads:  # so that a slow reader holds only a few
-                    yield from ahead.popleft().result()
+                    yield ahead.popleft().result()
             while ahead:
-                yield from ahead.popleft().result()
+                yield ahead.popleft().result()
 
-    def _runs(self) -> Iterator[list[bytes]]:
+    def _runs(self) -> Iterator[_Streams]:
         for path, group in groupby(self._records, attrgetter("path")):
             places = [(record.sequence, record.offset) for record in group]
-            for at in range(0, len(places), RUN_RECORDS):
-                yield list(segments.read(path, places[at : at + RUN_RECORDS]))
+            yield from gather(segments.read(path, places), self._tables)
 
     def only(self, tables: Collection[str]) -> "Batches":
         """The same batches, without the cost of decoding any other table."""

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import Array, distinct
+from hopfleet.maps.arrays import Array
 from hopfleet.maps.branching.arcs import find_arcs
 from hopfleet.maps.branching.crowding import find_company
 from hopfleet.maps.branching.diamonds import find_diamonds
@@ -22,7 +22,7 @@ def with_branches(
 ) -> ix.Index:
     """`identity` is equal for the addresses that the budget took for one router."""
     ends = last_hops(index)
-    views = distinct(ix.pair_key(index.replies.address, ix.vantage_of(index.replies.key)))
+    views = index.replies.views(pool)
     aged = ix.Views(views, np.zeros(len(views), np.uint8))
     aged = inheritance.views(aged) if inheritance else aged
     views = aged.key
