@@ -83,3 +83,44 @@ A hop limit's guard counted probes by their footprints' chances. The sample give
 were asked 102 times a second. The guard now uses each router's measured replies for each booked one: peaks of 75 to 81 on six seeds.
 
 [CPU for each probe](cpu.md) tells how the loop was made faster after that.
+
+## Why hot routers answered at half their share
+
+Simulated, with counters on every timeline. `mid` is `medium` cut to 25,000 prefixes, 2,500 routers and 40 agents. One run each, on seeds that were tuned on.
+
+A hot router's time was 80 to 95% booked, yet it answered 20 to 28 times a second. It was booked 500 times a second at a mean chance of 5%: pools name it
+for thousands of probes that seldom reach it. The mark-up to p^0.75 made such a chance two to four times as dear. Those claims also joined its queue, and one
+router with 15 replies had 5,000 waiting behind claims that were really held up elsewhere.
+
+| change | result |
+|---|---|
+| No mark-up at all, and a discount where replies fall short | 35 to 48 a second, but waves of sorting tests at a stated 0.6 peaked at 88 and 96 |
+| Mark up only the planner's chances; a booking under 2 ms passes the queue; a claim waits where it needs most time (taken) | 40 to 50 a second, peaks of 69 to 87. `mid` `narrow` 290 s to 194 |
+| The whole burst for random arrivals, in place of 85% | with 600 agents, buckets were drawn down by 9 to 10.5 tokens; undone |
+| A booking may end 30 ms late, to use gaps | timelines of young routers were 80% used, in place of 50%. It breaks the tested bound |
+| The same only at young routers | no faster over six `small` rounds (118 s against 119), and one overran; dropped |
+| The sample starts at half of the work, and goes last | two `small` rounds 122 and 141 s to 113 and 124. It then needs no timeline or price of its own |
+
+## Hubs in pieces, once more
+
+Faster rounds overran more: 2 of 6 `small` `crowded` rounds, and real operators' hubs by up to 127 a second. We printed each true router's pieces in every second above 66 replies.
+It was always a hub whose four to twenty pieces each stayed within their allowance, and 60 to 75% of the probes were the repeats of proofs. A piece earns its rate by
+replies, but is tied only by proved links, which come later.
+
+| rule | highest draw on a bucket of 10, or peak second |
+|---|---|
+| Two new interfaces that lead to one address share a timeline, from their first sighting | four `mid` networks: 11.5, 9.2, 9.8, 19.1 to 11.7, 6.9, 7.5, 8.2 |
+| Trust by replies and not by queue, and a hub pays afterwards for each piece that joins it | the same: 4.3, 5.3, 5.0, 7.5. Either alone left one above 8 |
+| Newcomers stay on their /48's timeline for 25 replies | 2 of 6 `small` `crowded` rounds still overran; dropped |
+| The same for 200 replies, once a link leads on | eight such rounds: peaks to 74, mean 165 s; dropped as the slowest |
+| Suspicion lasts 15 s and 300 replies (taken) | peaks to 94, mean 142 s |
+| Half the gain for each reply, once a link leads on (taken) | peaks to 73, mean 156 s |
+| An interface that leads nowhere yet is never placed (taken) | four parallel links behind a per-packet balancer had no proved link for good: peak 127 to 79 |
+
+Pieces before a silent router had no host, since stand-ins were no neighbours. Shared ones now are. The pool of a likeliest router now starts as slowly as the planner's own, for
+a wave of 64 flows from as many vantages can land at one unforeseen router. A hub in two pieces got 101 Echo Requests a second, so an unlisted identity now gets half as many.
+
+Not built: a fingerprint of reply hop limits from a few fixed vantages. It would tell most identities apart within a second, but not those that answer no alias probe.
+
+A router behind branches of unequal length, with silent routers on both sides, went down to 1 a second on `meridian` and stayed there. No twin had ever drawn another
+responder. A router that answers two adjacent hops of one flow is now excused too.
