@@ -17,9 +17,9 @@ from hopfleet.core.job import Budget, Job
 FIRST_PART, PART_PER_REPLY = 0.12, 0.0025
 MID_PATH = 0.5  # times that for each, as only chance ties such pieces; prefixes tie a last hop's
 GUARDED_INTERFACES = 400  # with fewer, the hop limits guard too, and it earns up to twice that
-# Some routers stay in two or three pieces for good. So an identity gets only this part, and the
-# rest as its replies near the busiest one's, of which it can be no small piece.
-LEAST_TRUST, TRUSTED_SHARE, LEAST_TRUSTED = 0.4, 0.33, 800
+# A router without an alias signal may stay in a few pieces for long. So such an identity gets only
+# this part, and the rest as its replies near the busiest one's, of which it can be no small piece.
+LEAST_TRUST, TRUSTED_SHARE, LEAST_TRUSTED = 0.3, 0.5, 1_500
 # A hub's new interfaces answer on top of its own slots. While some keep joining it, it makes way.
 JOINING_S = 20.0
 
@@ -93,6 +93,7 @@ class Routers(dict[Address, Interface]):
         self._hosts: dict[Address, Address | None] = {}
         self.moved: dict[Address, Address] = {}  # for the shards: interfaces' new identities
         self.heated: dict[Address, float] = {}  # and identities' new loads, in seconds
+        self.signalling: set[Address] = set()  # whose routers' pieces alias probes soon tie
         self._listed: dict[Address, Address] = {}
         self.revise(job)
 
@@ -199,8 +200,11 @@ class Routers(dict[Address, Interface]):
         evidence = router.replies * (MID_PATH if router.is_passed else 1) + router.remembered
         earned = FIRST_PART + PART_PER_REPLY * evidence
         earned *= min(max(GUARDED_INTERFACES / max(len(self), 1), 1), 2)
+        replies = router.replies + router.remembered
         trusted_from = max(TRUSTED_SHARE * self._most_replies, LEAST_TRUSTED)
-        trusted = LEAST_TRUST + (1 - LEAST_TRUST) * router.replies / trusted_from
+        trusted = LEAST_TRUST + (1 - LEAST_TRUST) * replies / trusted_from
+        if router.face.address in self.signalling:
+            trusted = 1
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
         learned = router.limits.learned.values() if router.limits else ()
         router.crawls = any(limit.rate <= CRAWLING_RATE for limit in learned)

@@ -13,7 +13,7 @@ from hopfleet.aliases.identities import Identities
 from hopfleet.budget.calendar import Calendar
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
-from hopfleet.core.findings import Findings, LimitRow
+from hopfleet.core.findings import Findings, LimitRow, Signals
 from hopfleet.core.job import Job
 from hopfleet.core.reports import RouterLoad
 from hopfleet.maps.arrays import packed
@@ -157,6 +157,9 @@ class Keeper:
 
     def _take_evidence(self, table: str, rows: Sequence[Row]) -> None:
         _weigh(self._identities, table, rows)
+        for address, signals, _ in rows if table == "aliases" else ():
+            if signals & (Signals.COUNTER | Signals.COMMON_SOURCE):
+                self.calendar.routers.signalling.add(address)
         for near, far, _, per_packet in rows if table == "links" else ():
             if per_packet:
                 self.calendar.excuse(near)
