@@ -76,8 +76,8 @@ or comes after the check, is not seen: with three core links failing in a `small
   hop short of it take six silences.
 - A host's answer from before a route change, and a router's from after it, made a false end. The host is asked again for a router's first end.
 - Uneven per-packet branches repeat a router as a loop does. A known loop is now taken on trust only by a trace without a silence or a host's answer.
-- Behind a rare long per-packet branch an end takes some 90 silences. The block now goes to another vantage, once. With one steady vantage of two, the seven
-  slowest of 20 seeds went from 370 to 590 s to between 60 and 430, five of them under 150. Widening the gate of first looks did not help.
+- Behind a rare long per-packet branch an end takes some 90 silences. The block now goes to another vantage, once. With one steady vantage of two, the eight
+  slowest of 20 seeds went from 370 to 590 s to between 60 and 430, six of them under 150. Widening the gate of first looks did not help.
 - Ends are saved at once and revised when the block is done, so a successor kept 12% wrong ones in a drawn round. It now traces again those from whose
   router a link leads to another last hop, unless the block was done.
 
