@@ -98,3 +98,20 @@ def test_an_excuse_ends_if_most_probes_then_draw_nothing():
     assert [lose_until_noticed(limits) for _ in range(4)][-1] == {}
     assert any(limits.miss(at := next(_times), False, USUAL_LOSS, at) for _ in range(20))
     assert [lose_until_noticed(limits) for _ in range(5)] == [{Kind.TOTAL: 10}] * 5
+
+
+def test_misses_that_go_on_at_the_lowest_rung_left_are_put_down_to_another_cause():
+    limits = Limits(100)
+    for reply in range(20):
+        limits.time(reply / 5, vantage=reply)
+    assert [lose_until_noticed(limits) for _ in range(3)][1:] == [
+        {Kind.TOTAL: 10, Kind.SOURCE: 1},
+        {},
+    ]
+
+
+def test_a_busy_router_with_few_misses_is_not_kept_at_the_first_rung():
+    limits = Limits(100, replies=1_000)
+    for reply in range(20):
+        limits.time(reply / 5, vantage=0)
+    assert [lose_until_noticed(limits) for _ in range(3)][-1] == {}

@@ -30,6 +30,7 @@ REMEMBERED_PATIENCE = 200  # at least, for an earlier round's limit
 SEASONED = 150  # replies before the first miss
 REFUSING_MEMORY = 10  # replies
 REVOKING_MISSES = 12  # more than replies, which a link that loses 30% gives once in 26,000 tries
+DRAINED_MISSES = 0.1  # for each reply, at least, at a router that is kept at the first rung
 LARGEST_BURST = 10  # of a bucket that gains 1 token a second
 
 
@@ -47,6 +48,7 @@ class Limits:
         self._configured = configured
         # One that has long answered well was more likely overrun, or has other callers.
         self._ladder = ((Kind.TOTAL, configured / 2), *LADDER) if replies > SEASONED else LADDER
+        self._misses, self._replies = 0, replies
         self._nats = 0.0
         self._refusals_only = True  # of the misses since the test last stood at zero
         self._lowered_at = -math.inf  # probes booked before say nothing of the present limits
@@ -63,6 +65,7 @@ class Limits:
 
     def hear(self, refused: bool) -> None:
         self._clean += 1
+        self._replies += 1
         self._excused = max(self._excused - 1, 0)
         self._excess = max(self._excess - 1, 0.0) if self._excess else self._excess
         self.refusing += (refused - self.refusing) / REFUSING_MEMORY
@@ -90,6 +93,7 @@ class Limits:
         if self._excused:
             return refused is not None and self._revoke(booked_until)
         if refused is not None:
+            self._misses += 1
             self._refusals_only = refused and (self._refusals_only or not self._nats)
             usual_loss = min(max(usual_loss, LEAST_USUAL_LOSS), LIMITED_LOSS)
             self._nats += math.log(LIMITED_LOSS / usual_loss)
@@ -101,7 +105,7 @@ class Limits:
         if self._doubled:
             kind, (rate, patience) = self._doubled
             self.learned[kind] = Limit(rate, min(max(2 * patience, FAILED_PATIENCE), MOST_PATIENCE))
-        elif not self._step_down() and (Kind.TOTAL, 1.0) not in self._outrun:
+        elif not self._step_down() and not self._is_drained():
             self.excuse()
             self._excess = 0.0
         self._doubled, self._lowered_at, self._clean, self._nats = None, booked_until, 0, 0.0
@@ -138,6 +142,12 @@ class Limits:
                     del self.learned[kind]
                 return True
         return False
+
+    def _is_drained(self) -> bool:
+        """Whether misses at the first rung are a limit's. A busy router beside a per-packet
+        balancer's silent branch has them too, but in few of its flows."""
+        are_many = self._misses > DRAINED_MISSES * self._replies
+        return are_many and self._outrun.issuperset(LADDER[1:])
 
     def _rate(self, kind: Kind) -> float:
         return self.learned[kind].rate if kind in self.learned else self._configured
