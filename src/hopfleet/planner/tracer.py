@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
-from hopfleet.core.tasks import Group, Task
+from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.counts import Counts
@@ -43,6 +43,7 @@ class Tracer:
         self.vantages = Vantages(prober, len(job.vantages), random)
         self.proving = Proving(prober)
         self.pairings = Group(prober.tasks)  # proofs that no walk waits for
+        self.tying: dict[Interface, Future[None]] = {}  # new ones, whose link some walk is finding
         self.graph = Graph(len(job.vantages), job.inventory)
         self.counts = Counts(prober, self.graph, shard)
         self.stretches = Stretches(self.graph.end.node)

@@ -3,7 +3,7 @@
 from dataclasses import replace
 from typing import NamedTuple
 
-from hopfleet.core.tasks import Task
+from hopfleet.core.tasks import Future, Task
 from hopfleet.planner import constants
 from hopfleet.planner.forecast import Advice, Step
 from hopfleet.planner.graph import Between, Interface, Link
@@ -27,6 +27,7 @@ class Walk:
         self._tracer, self._graph = tracer, tracer.graph
         self._tree, self._flow, self._step = tree, flow, step
         self._reading = Reading(tracer, tree, flow, step)
+        self._waited_for: set[Interface] = set()
         self._is_mending = False
 
     async def run(self, start: Interface, hop: int, *, insist: bool = False) -> list[Link] | None:
@@ -83,6 +84,8 @@ class Walk:
                 if free > hop + 1 or not self._mends(at):
                     return legs
                 await self._ask(Advice([], free), hop, free, last)
+            elif last and self._is_untied(last):
+                await self._tie(last)
             elif (advice := self._advise(head, free, last)).hop:
                 await self._ask(advice, hop, free, last)
             elif not last:
@@ -110,6 +113,36 @@ class Walk:
         tree.mendings += not self._is_mending
         self._is_mending = True
         return True
+
+    def _is_untied(self, hop: int) -> bool:
+        reply = self._reading.replies[hop]
+        is_new = not (reply.before or reply in self._waited_for or self._tree.loops)
+        return is_new and hop - 1 not in self._flow.results
+
+    async def _tie(self, hop: int) -> None:
+        """Find the link into a new interface. It often comes from a hub, in whose queue every walk
+        that meets it would ask the same. So one does, ahead of the queue, and the others wait."""
+        tracer, far = self._tracer, self._reading.replies[hop]
+        self._waited_for.add(far)
+        if tying := tracer.tying.get(far):
+            return await tying
+        tracer.tying[far] = tying = Future()
+        flow, near = replace(self._flow, rank=0), None
+        try:
+            near = await tracer.ask(flow, hop - 1, (), self._step)
+            self._flow.results = flow.results
+            self._reading.update()
+        finally:
+            tracer.pairings.start(self._link_in(flow, near, far, hop, tying))
+
+    async def _link_in(
+        self, flow: Flow, near: Interface | None, far: Interface, hop: int, tying: Future[None]
+    ) -> None:
+        tracer = self._tracer
+        if near and await tracer.proving.prove(flow, hop - 1, hop):
+            self._graph.link(near, far, ())
+        del tracer.tying[far]
+        tracer.tasks.resolve(tying, None)
 
     def _measured_leg(self, near: Interface, hop: int, far_hop: int) -> _Leg:
         far, tracer, proof = self._reading.replies[far_hop], self._tracer, None
