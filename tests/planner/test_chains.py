@@ -74,3 +74,10 @@ def test_flows_that_end_at_one_router_insist_on_its_silence_once():
 
     assert all(prober.run(tracer.tasks.gather(map(ends_at_c, range(5)))))
     assert sum(result.hop_limit == 4 for _, result in prober.sent) == constants.MOST_TRIES + 5
+
+
+def test_a_loop_that_the_census_did_not_see_is_not_walked_to_the_hop_limit():
+    prober, tracer, tree = bench(lambda _: "a b " + "c d " * 30, "face")
+    prober.run(Spanning(tracer).span(tree, list(range(VANTAGES))))
+    assert len(tree.doors) == VANTAGES
+    assert sum(result.hop_limit > 10 for _, result in prober.sent) < 20

@@ -1,5 +1,6 @@
 """What one flow's results say so far: who is at each hop, and whether its path has ended."""
 
+from collections import Counter
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address, share_a_link
@@ -39,6 +40,12 @@ class Reading:
             else:
                 self.beyond = min(self.beyond, hop)
         self.replies, self.nameless = replies, nameless
+
+    def loop(self) -> list[Interface]:
+        """Those that have come round again more often than branches of unequal length explain."""
+        if len(self.replies) - len({*self.replies.values()}) < constants.TRIES:
+            return []
+        return [each for each, n in Counter(self.replies.values()).items() if n > constants.TRIES]
 
     def ends_at(self, at: Interface, hop: int, free: int, last: int) -> bool:
         """Whether the path seems to end at a router. `free` is the next hop that was not asked,

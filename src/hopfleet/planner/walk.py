@@ -10,7 +10,7 @@ from hopfleet.planner.graph import Between, Interface, Link
 from hopfleet.planner.probing import Flow
 from hopfleet.planner.reading import Reading
 from hopfleet.planner.tracer import Tracer
-from hopfleet.planner.tree import Evidence, Tree
+from hopfleet.planner.tree import Evidence, Tree, network_of
 
 
 class _Leg(NamedTuple):
@@ -65,8 +65,11 @@ class Walk:
         tree = self._tree
         head = Step(at.node, hop, None, None)
         legs: list[_Leg] = []
+        loops = tree.loops
         for _ in range(3 * constants.LONGEST_PATH):
             tree.refresh()
+            if not loops and (tree.loops or self._finds_loop()):
+                return None
             hop = head.hop
             if head.node is not at.node:
                 head = Step(at.node, hop, None, None)
@@ -113,6 +116,12 @@ class Walk:
         tree.mendings += not self._is_mending
         self._is_mending = True
         return True
+
+    def _finds_loop(self) -> bool:
+        """One that the census's vantage did not see. In the last network it is every flow's end."""
+        loop, goal = self._reading.loop(), self._tree.goal
+        self._tree.loops = goal is not None and network_of(goal) in map(network_of, loop)
+        return bool(loop)
 
     def _is_untied(self, hop: int) -> bool:
         reply = self._reading.replies[hop]
