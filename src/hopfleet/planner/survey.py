@@ -65,7 +65,7 @@ class Survey:
         prefixes = [prefix for block in blocks for prefix in block]
         self._sample = Sample(prober, job, tracer.flows, random, prefixes, saved)
         self._targets = len(prefixes)
-        self._sorted = self._done = 0  # blocks
+        self._count = self._sorted = self._done = 0  # blocks
         self._is_mapped = False
         self._at_once = tracer.at_once
         self._sorting = Turnstile(tracer.tasks, self._at_once)
@@ -74,10 +74,13 @@ class Survey:
         tracer, renewal = self._tracer, self._crew.renewal
         replay = tracer.tasks.spawn(renewal.replay()) if renewal else None
         sample, blocks = tracer.tasks.spawn(self._check()), Group(tracer.tasks)
-        origins = tracer.tasks.spawn(self.census.regroup(self._mixed, self._at_once))
-        await self._start(self._blocks, blocks)
-        self._blocks += await origins
-        await self._start(await origins, blocks)
+
+        def start(origins: list[list[int]]) -> None:
+            self._count += len(origins)
+            blocks.start(self._start(origins, blocks))
+
+        start(self._blocks)
+        await self.census.regroup(self._mixed, self._at_once, start)
         await blocks.finish()
         self._is_mapped = True
         await self._absentees.catch_up(set(self.census.trusted()), self._at_once)
@@ -100,7 +103,7 @@ class Survey:
 
     async def _map(self, prefixes: list[int], rank: int) -> None:
         # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.
-        relative = len(prefixes) * len(self._blocks) / self._targets
+        relative = len(prefixes) * self._count / self._targets
         doubt = constants.DOUBT / min(max(relative, LIGHTEST), HEAVIEST)
         origin = Origin(self._crew, prefixes, Destination(rank + Stage.SPAN * self._at_once, doubt))
         await origin.sort()
@@ -135,7 +138,7 @@ class Survey:
 
     def progress(self) -> Progress:
         """The census, the spanning and the search each take about a third of the probes."""
-        ended, blocks = self.census.ended, max(len(self._blocks), 1)
+        ended, blocks = self.census.ended, max(self._count, 1)
         done = ended / max(self._targets, 1) + (self._sorted + self._done) / blocks
         return Progress(self._targets, ended, done / 3)
 

@@ -19,6 +19,8 @@ from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flows, Prober
 
+LATE_BLOCKS = 0.1  # that no tree waits for; an origin with prefixes in them gets a second tree
+
 
 class Census:
     """`saved` has this shard's findings so far, and `previous` is the last map."""
@@ -72,19 +74,28 @@ class Census:
         await block.run(saved)
         self._context.prober.note("searched", [key])
 
-    async def regroup(self, blocks: list[list[int]], at_once: int) -> list[list[int]]:
-        """Find the ends of blocks that mix origins, and return a block for each origin."""
+    async def regroup(
+        self, blocks: list[list[int]], at_once: int, on_origins: Callable[[list[list[int]]], None]
+    ) -> None:
+        """Find the ends of blocks that mix origins, and hand over a block for each origin: once
+        when only the slowest are left, and again for those."""
         ends: dict[int, End] = {}
+        left = len(blocks)
 
         async def count(rank: int) -> None:
-            await self.run(blocks[rank], rank, ends.__setitem__)
+            nonlocal left
+            own: dict[int, End] = {}
+            await self.run(blocks[rank], rank, own.__setitem__)
             del self._blocks[blocks[rank][0]]
+            ends.update(own)
+            if (left := left - 1) in (int(LATE_BLOCKS * len(blocks)), 0):
+                origins = by_last_hop({p: end.last_hop for p, end in ends.items() if end.last_hop})
+                # `run` traces each one's first prefix again, so that a route change will show.
+                self._saved |= {prefix: ends[prefix] for each in origins for prefix in each[1:]}
+                ends.clear()
+                on_origins(origins)
 
         await self._context.prober.tasks.each(range(len(blocks)), count, at_once)
-        origins = by_last_hop({p: end.last_hop for p, end in ends.items() if end.last_hop})
-        # `run` traces each one's first prefix again, so that a route change will show.
-        self._saved |= {prefix: ends[prefix] for origin in origins for prefix in origin[1:]}
-        return origins
 
     async def has_rerouted(self, prefixes: list[int]) -> bool:
         """Whether a block's route has changed since its census began. Each block is asked once."""
