@@ -79,7 +79,10 @@ class View:
             if hop < 1:
                 return self.widen()  # nothing will be learned here by going slowly
             is_near = is_placed or (self._lengths and hop >= min(self._lengths) - 1)
-            count = 1 if is_near else constants.HOPS_AT_ONCE
+            # Others wait for a view's first traces, and one short path is no guide for them.
+            is_astray = len(trace.misses) > constants.HOPS_AT_ONCE and not is_placed
+            is_astray &= trace.flow.rank < constants.LAST_RANK
+            count = 1 if is_near and not is_astray else constants.HOPS_AT_ONCE
             await ask(trace, range(hop, max(hop - count, 0), -1), ("down", is_placed), at)
         await self._climb(trace)
         self._learn_length(self.end_of(trace).hop)
