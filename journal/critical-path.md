@@ -38,6 +38,20 @@ These were measured in groups, and not one by one.
 
 The third row gained nothing that twelve seeds of `small` can show. There the chain is now mostly queueing at routers that are still earning their rate.
 
+With everything here, and the same day's changes to the search and the census, `medium` 7001 lifted went from 80 to 63 s. Lifted rounds outrun their prices, so their hot loads mean little.
+
+## One question for each new link
+
+On `medium` 7002 one hub gave 8,833 replies and the next router 3,954. Of those, 1,942 went to walks that had met a new interface and asked for the hop before it, and 2,064 to proofs.
+The interface stayed new until that reply and its proof were through the hub's queue, so every walk that met it meanwhile joined the queue too. Now one walk in a shard asks, ahead of the queue, and the others wait.
+
+| 7 shards, with the sample | round | probes | hot load | of that, spanning and proofs | links | paths |
+|---|--:|--:|--:|--:|--:|--:|
+| before | 271 s | 2.19M | 8,878 | 4,243 and 2,064 | 99.49% | 98.3% |
+| after | 159 s | 2.05M | 4,036 | 961 and 827 | 99.31% | 97.6% |
+
+The calendar and the search also changed between the two, and the second run had false silent hops. On `mid` 4, whose hubs queue little, the round went from 154 to 148 s.
+
 ## How much doubt a large block bears
 
 The doubt that is worth a probe fell in proportion to a block's size, so the largest of `meridian` were traced almost in full. With every block of `small` given
