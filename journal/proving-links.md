@@ -153,5 +153,5 @@ other interfaces. So it went down to 1 a second, then excused the router, and th
 | and pieces share what they have outrun, and gaps are asked about for longer | 0 | 0 | 118 to 216 |
 
 A router beside a per-packet balancer's silent branch has misses too. Never excusing one that had outrun 1 a second held it at 1 for each source, and a
-`plain` round took 437 s. Always excusing it once left 12 of 20 tight rounds incomplete. So a router is kept at 10 a second only if it has outrun both lower
-rungs and has a miss for every ten replies. Then 20 of 20 were complete, and that `plain` round took 160 s on a later commit.
+`plain` round took 437 s. Always excusing it once left 12 of 20 tight rounds incomplete. So a router whose misses go on at the lowest rung left returns to
+10 a second, and stays there only while it has a miss for every twenty replies. With three tight routers in a row, 2 of 10 rounds then keep a few unknown hops.

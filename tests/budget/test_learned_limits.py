@@ -100,13 +100,13 @@ def test_an_excuse_ends_if_most_probes_then_draw_nothing():
     assert [lose_until_noticed(limits) for _ in range(5)] == [{Kind.TOTAL: 10}] * 5
 
 
-def test_misses_that_go_on_at_the_lowest_rung_left_are_put_down_to_another_cause():
+def test_a_rung_that_does_not_stop_the_misses_is_left_for_the_first():
     limits = Limits(100)
     for reply in range(20):
         limits.time(reply / 5, vantage=reply)
     assert [lose_until_noticed(limits) for _ in range(3)][1:] == [
         {Kind.TOTAL: 10, Kind.SOURCE: 1},
-        {},
+        {Kind.TOTAL: 10},
     ]
 
 

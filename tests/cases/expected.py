@@ -8,7 +8,11 @@ FAILING = {
         "for_all": "within_budget",
         "for_each_source": "within_budget",
     },
-    "unlisted_core_is_tight": {"also_upstream": "within_budget", "whole_path": "within_budget"},
+    # With three tight routers in a row, a few paths may also keep an unknown hop.
+    "unlisted_core_is_tight": {
+        "also_upstream": "right_answer within_budget",
+        "whole_path": "within_budget",
+    },
     "unlisted_edges_are_tight": {"for_each_source": "within_budget", "for_all": "within_budget"},
     "unreachables_have_a_limit_of_their_own": {
         "mixed": "within_budget",

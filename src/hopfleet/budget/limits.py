@@ -30,7 +30,7 @@ REMEMBERED_PATIENCE = 200  # at least, for an earlier round's limit
 SEASONED = 150  # replies before the first miss
 REFUSING_MEMORY = 10  # replies
 REVOKING_MISSES = 12  # more than replies, which a link that loses 30% gives once in 26,000 tries
-DRAINED_MISSES = 0.1  # for each reply, at least, at a router that is kept at the first rung
+DRAINED_MISSES = 0.05  # for each reply, at least, at a router that is kept at the first rung
 LARGEST_BURST = 10  # of a bucket that gains 1 token a second
 
 
@@ -88,12 +88,12 @@ class Limits:
 
     def miss(self, at: float, refused: bool | None, usual_loss: float, booked_until: float) -> bool:
         """Whether this changes the limits. `refused` is None for a probe without a twin."""
+        self._misses += refused is not None
         if at <= self._lowered_at:
             return False
         if self._excused:
             return refused is not None and self._revoke(booked_until)
         if refused is not None:
-            self._misses += 1
             self._refusals_only = refused and (self._refusals_only or not self._nats)
             usual_loss = min(max(usual_loss, LEAST_USUAL_LOSS), LIMITED_LOSS)
             self._nats += math.log(LIMITED_LOSS / usual_loss)
@@ -105,7 +105,7 @@ class Limits:
         if self._doubled:
             kind, (rate, patience) = self._doubled
             self.learned[kind] = Limit(rate, min(max(2 * patience, FAILED_PATIENCE), MOST_PATIENCE))
-        elif not self._step_down() and not self._is_drained():
+        elif not self._step_down() and not self._stays_at_first_rung():
             self.excuse()
             self._excess = 0.0
         self._doubled, self._lowered_at, self._clean, self._nats = None, booked_until, 0, 0.0
@@ -143,11 +143,14 @@ class Limits:
                 return True
         return False
 
-    def _is_drained(self) -> bool:
-        """Whether misses at the first rung are a limit's. A busy router beside a per-packet
-        balancer's silent branch has them too, but in few of its flows."""
-        are_many = self._misses > DRAINED_MISSES * self._replies
-        return are_many and self._outrun.issuperset(LADDER[1:])
+    def _stays_at_first_rung(self) -> bool:
+        """No lower one has stopped the misses, but they are too many to let it be flooded. A busy
+        router beside a per-packet balancer's silent branch has some too, in few of its flows."""
+        if self._misses <= DRAINED_MISSES * self._replies or LADDER[-1] not in self._outrun:
+            return False
+        self._outrun.update(LADDER[1:])
+        self.learned.pop(Kind.SOURCE, None)
+        return True
 
     def _rate(self, kind: Kind) -> float:
         return self.learned[kind].rate if kind in self.learned else self._configured
