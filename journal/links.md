@@ -85,3 +85,45 @@ On `small`, one missed bundle is 1% of the links, and about one round in 12 miss
 Only the first stands out, and the best of seven is flattered by chance. It applies while under 2,000 interfaces are known.
 
 Putting all searches for pairs behind those for branches cost `mid` 0.08 points on 24 seeds, since they are then cut short. Only those among faces go last.
+
+## What the search costs at hot routers
+
+Each probe of simulated rounds was filed under its step and the router that answered. On `mid` with 4 shards the search sent 37% of the probes and drew 60% of the
+ten hottest routers' replies. Faces sent 1% and drew 2%. The MDA needs about 300 replies for a router of 45 interfaces, and such routers gave 1,900.
+
+Every shard had searched the same bundles: claims are named by identities, which change while aliases are found, and each shard counted only its own flows.
+Now they share the counts, by link. `mid` seed 6 with 8,000 prefixes, one run each:
+
+| | search replies at the ten hottest | hot load | links |
+|---|--:|--:|--:|
+| 4 shards, before | 14,000 | 3,975 | 99.39% |
+| 1 shard, before | 7,000 | 2,426 | 99.44% |
+| 4 shards, shared counts; taken | 9,700 | 3,060 | 99.49% |
+| 12 shards, shared counts | 9,100 | 3,035 | 99.44% |
+| 4 shards, and claims by link | 8,100 | 2,883 | 99.40% |
+| 12 shards, the same | 8,800 | 3,037 | 99.44% |
+
+The repeats had also shown diamonds: branch recall fell by about 3 points on that network.
+
+Then on `medium` seed 7001, one run each:
+
+| | search replies at the ten hottest | hot load | links | seconds |
+|---|--:|--:|--:|--:|
+| shared counts | 34,300 | 11,039 | 99.47% | 304 |
+| and arcs to one identity as one bundle, a lower cap at a router, fewer flows across a silence | 31,500 | 10,162 | 99.32% | 291 |
+| and fewer flows by the price | 19,900 | 8,688 | 99.39% | 239 |
+| and 3.5 flows for a stretch in place of 2.5, with a miss of 5% | 19,200 | 8,410 | 99.30% | 259 |
+
+The price, the silence and the 3.5 flows were taken. Bundles by identity and the lower cap were not: with them `mid` seed 6 had 99.0 to 99.2% of its links in three runs, and without them
+99.3 to 99.45% in three. What was taken cut the hot load from 2,828 to 2,195 there, and from 2,540 to 2,110 on `narrow` seed 9. It was not run by itself on `medium`.
+
+Six flows for a stretch gave 0.1 to 0.25 points of links and 0 to 4 of branches on three `mid` rounds, for 12% more probes and up to 11% more hot load.
+That is the lever if links run short.
+
+What failed:
+
+- **Asking a router's own hop first** where its next hops are dear. Flows that go astray find links too: `operators` seed 3 fell from 99.26 to 98.84%, for a tenth of the hot load.
+- **Three times the patience with rare routers** gave `operators` 0.3 to 0.4 points, for 20 to 28% more hot load.
+- **Aiming from places whose flows had arrived**, **more flows in large trees**, and **pairing all egresses of one identity** changed nothing that could be told from chance.
+
+`operators` at `medium` with 30,000 prefixes had 98.8% of its links. On `mid`, its largest misses are bundles of 16 that 3% of one vantage's flows take.

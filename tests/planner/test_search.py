@@ -5,8 +5,10 @@ from math import comb
 import pytest
 
 from hopfleet.planner import constants
-from hopfleet.planner.search import Aim, stopping_point
+from hopfleet.planner.graph import Graph
+from hopfleet.planner.search import Aim, flows_due, stopping_point
 from hopfleet.topology.rules import flows_needed
+from tests.support.instant import address
 
 
 def miss_chance(links, flows):
@@ -33,3 +35,12 @@ def test_waves_widen_as_flows_go_astray_and_end_if_none_arrives():
     assert waves[0] == 3 < waves[1] and max(waves) <= constants.WIDEST_WAVE
     assert aim.is_hopeless
     assert Aim(sent=10, hits=10).wave(3) == 3
+
+
+def test_a_hot_routers_links_get_fewer_flows_and_least_if_they_cross_a_silence():
+    graph = Graph(1, ())
+    near, far = (graph.interface(address(name)) for name in "ab")
+    direct, gap = ([graph.link(near, far, between).arc] for between in ((), (None,)))
+    assert flows_due(direct) == flows_due(gap) == stopping_point(1)
+    far.node.price = 1 + constants.HEAT_PRICE
+    assert flows_due(gap) < 1 < stopping_point(1) / 2 < flows_due(direct) < stopping_point(1)

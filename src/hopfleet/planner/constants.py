@@ -80,7 +80,7 @@ SHARED_BY = 4  # vantages, from which on a step is written for the tree and not 
 # Searches
 
 MISS = 0.03  # the chance of missing one of a bundle's links
-STRETCH, STRETCH_FLOWS = 4, 2.5  # routers, and the flows for each known next hop of the first
+STRETCH, STRETCH_FLOWS = 4, 3.5  # routers, and the flows for each known next hop of the first
 FAMILIAR = 4  # times the flows that an arc needs, at which a new stretch is worth half
 SMALL_GRAPH = 3_000  # interfaces; below, one missed bundle is 1% of the links, and probes are few
 PASSING = 0.6  # of flows that are aimed at a router in mid-path

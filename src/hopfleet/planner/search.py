@@ -15,11 +15,23 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 from hopfleet.topology.rules import flows_needed
 
+# Other flows keep crossing a hot router's links, so its price, to these powers, cuts the flows that
+# are sent for them: those for an arc down to LEAST_EFFORT, and those for a stretch without limit.
+ARC_THRIFT, STRETCH_THRIFT, LEAST_EFFORT = 0.25, 1.5, 0.55
+
 
 @cache
 def stopping_point(known: int) -> int:
     """The flows after which one more of equally likely links would have shown."""
     return flows_needed(max(known, 1), constants.MISS)
+
+
+def flows_due(bundle: list[Arc]) -> float:
+    """The flows that it deserves. Past a silent router there are only branches to find."""
+    price = bundle[0].far.price
+    effort = 1 / price if bundle[0].between else max(math.pow(price, -ARC_THRIFT), LEAST_EFFORT)
+    links = sum([len(arc.interfaces) for arc in bundle])
+    return effort * stopping_point(links)
 
 
 @dataclass(slots=True, eq=False)
@@ -90,8 +102,9 @@ class Search:
         if is_served:
             await tracer.prober.sleep(constants.IDENTITY_S)
         for wave in range(constants.MOST_WAVES):
-            # Each wave that finds a link across a silence waits for its proof, so these grow.
-            is_slow = any(arc.between for arc in self._tree.next.get(tally.at.node, ()))
+            # Each wave that finds a link across a silence waits for its proof, so cheap ones grow.
+            arcs = self._tree.next.get(tally.at.node, ())
+            is_slow = any(arc.between and arc.far.price < constants.DEAR for arc in arcs)
             if not (flows := tally.wave(self._lacks(tally) * (1 + wave * is_slow))):
                 break
             asked, places = tally.vantages, []
@@ -218,7 +231,7 @@ class Search:
         flows = constants.STRETCH_FLOWS * (width + 1) * math.log(2 + neighbours)
         if len(self._tracer.graph.interfaces) < constants.SMALL_GRAPH:
             flows *= 2
-        return flows / price / familiarity
+        return flows / math.pow(price, STRETCH_THRIFT) / familiarity
 
     def _lacks(self, tally: _Tally) -> float:
         self._tree.refresh()
@@ -231,7 +244,7 @@ class Search:
             for bundle in self._bundles(arcs):
                 links = sum([len(arc.interfaces) for arc in bundle])
                 flows = sum([arc.flows for arc in bundle])
-                lacking = max(lacking, (stopping_point(links) - flows) * width / links)
+                lacking = max(lacking, (flows_due(bundle) - flows) * width / links)
                 if flows < 2 * links:
                     tally.promise = max(tally.promise, 2 * links)
         if unpaired := sum([(far, ()) not in tally.at.node.arcs for far in tally.lacks]):
