@@ -40,6 +40,8 @@ MOST_FORESEEN = 8  # routers in a footprint; the budget keeps a reserve for rare
 # The sample
 
 SAMPLE_SCALE, LARGEST_SAMPLE = 2, 1_500  # pairs: so many times the root of the targets, at most
+# For each, in place of that root if it is less: all of a vantage's pairs load its first routers.
+SAMPLE_VANTAGE, SAMPLE_TARGET = 5, 0.005
 SAMPLE_TURNS, FEWEST_SAMPLED_AT_ONCE = 2, 64  # a pair takes 10 to 20 s, and must not be the tail
 SAMPLE_LOOK = 4  # silent hops that end a sampled path
 SAMPLE_WAVE = 8  # flows at once, which no bucket minds

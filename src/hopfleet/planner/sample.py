@@ -31,8 +31,10 @@ _SAVED_FIELDS = Result.__struct_fields__[: Result.__struct_fields__.index("fragm
 def sample_of(job: Job) -> list[tuple[int, int]]:
     """The round's (vantage, prefix) pairs, which every shard and every successor draws alike."""
     targets, random = len(job.targets), Random(f"{job.settings.seed} {job.settings.started}")
-    size = min(math.ceil(constants.SAMPLE_SCALE * math.sqrt(targets)), constants.LARGEST_SAMPLE)
-    prefixes = random.sample(range(targets), min(size, targets))
+    bearable = constants.SAMPLE_VANTAGE * len(job.vantages) + constants.SAMPLE_TARGET * targets
+    size = math.ceil(constants.SAMPLE_SCALE * min(math.sqrt(targets), bearable))
+    size = min(size, constants.LARGEST_SAMPLE, targets)
+    prefixes = random.sample(range(targets), size)
     return [(random.randrange(len(job.vantages)), prefix) for prefix in prefixes]
 
 
@@ -71,6 +73,7 @@ class Sample:
             flow.number = zlib.crc32(flow.target) & MAX_FLOW
         else:
             flow = self._draw(vantage, prefix)
+            flow.rank = 0  # its hops are asked one after another, and those of the others at once
         branching = Group(self._prober.tasks)
         with suppress(Unsent):
             await self._trace(flow, is_watched, branching)
