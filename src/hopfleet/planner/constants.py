@@ -36,6 +36,7 @@ OWN_HOPS = 2  # as a rule, lie on a vantage's way to everything
 FRESH_S = 0.5  # a reply this recent came in while a probe that has just timed out was under way
 OUTAGE_S = 40.0  # is waited out; routing converges sooner
 MOST_FORESEEN = 8  # routers in a footprint; the budget keeps a reserve for rarer ones
+LATE_BLOCKS = 0.1  # that no tree waits for; an origin with prefixes in them gets a second tree
 
 # The sample
 
@@ -47,16 +48,20 @@ SAMPLE_LOOK = 4  # silent hops that end a sampled path
 SAMPLE_WAVE = 8  # flows at once, which no bucket minds
 MOST_SAMPLED_FLOWS = 64  # at one hop; enough for 11 branches
 SAMPLED_HEAT = 0.5  # a router above this is left out where it is foreseen, and else asked once
+SAMPLE_FROM = 0.5  # of the work; by then hot routers are known, and their pieces tied together
 
 # Heat
 
 HEAT_PRICE = 30  # a reply from the hottest router costs as much as this many from idle ones
 DEAR = 3  # the price from which a router is not asked only to learn whether a flow passed it
 REPRICE_S = 0.5  # prices follow the whole round's load, so they move slowly
+REPRICED_PER_S = 2_000  # routers that nobody has asked lately; a large round's prices move slowly
 
 # Walks
 
 DOUBT = 0.008  # about a path that is worth a probe at an idle router, in a block of average size
+# Of a block, against one of average size. Beyond, walks would be full traces through the hubs.
+LIGHTEST, HEAVIEST = 1 / 3, 8
 DOUBTS = 10  # times that, above which a path is probed at any price
 NOVELTY = 0.6  # the weight of the unseen, for each arc seen after a stretch
 HUB_ARCS = 12  # beyond so many, the way into a router says all that can be learned in a round
@@ -78,11 +83,15 @@ FIRST_WALKS, MOST_WALKS = 64, 4_000  # at once in a shard; more would only wait 
 WALK_GROWTH = 3  # walks that each finished one starts in its tree
 PAIRS_AT_ONCE = 100_000  # of vantage and block, so that timeouts are hidden and trees fit in memory
 SHARED_BY = 4  # vantages, from which on a step is written for the tree and not for each
+STRAGGLERS = 0.1  # of a tree's walks, which sorting and grafting do not wait for
 
 # Searches
 
 MISS = 0.03  # the chance of missing one of a bundle's links
 STRETCH, STRETCH_FLOWS = 4, 3.5  # routers, and the flows for each known next hop of the first
+# Other flows keep crossing a hot router's links, so its price, to these powers, cuts the flows that
+# are sent for them: those for an arc down to LEAST_EFFORT, and those for a stretch without limit.
+ARC_THRIFT, STRETCH_THRIFT, LEAST_EFFORT = 0.25, 1.5, 0.55
 FAMILIAR = 4  # times the flows that an arc needs, at which a new stretch is worth half
 SMALL_GRAPH = 3_000  # interfaces; below, one missed bundle is 1% of the links, and probes are few
 PASSING = 0.6  # of flows that are aimed at a router in mid-path
@@ -100,6 +109,14 @@ NETWORK_BYTES = 6  # an operator numbers its routers from a /48
 USUAL_TAIL = 4  # hops in the last network, where addresses do not tell
 OWN_TREES = 2  # pass a router that serves only its own network
 SORTING_TESTS = 48  # find a class that has a quarter of the prefixes and differs for half the fleet
+FIRST_TRIALS = 16  # nearly always find a class that has a quarter of the prefixes
+FIRST_SUSPECTS = 2  # tried to the end before the others, since most prove strangers
+# A trial's flows toward the prefix and toward the tree. A rare branch takes 8 and 21 to rule out.
+TRIAL_TURNS = (1, 0), (3, 0), (0, 3), (4, 9), (0, 9)
+SUSPECT_AFTER = 3  # turns, which most branches of a balancer do not survive
+# Flows toward each tree, in two turns. One in 16 balancers passes the first for a test.
+CALIBRATION = 2, 4
+VOTES = 3  # on a prefix at most, each from other vantages
 DIVIDED_AT_ONCE = 512  # prefixes; the tests are spread over enough routers for that
 MOST_ROUTES = 8  # in a block; few origins have more providers
 
@@ -109,3 +126,5 @@ ROTATION = 8  # rounds, in which each block is traced anew once and each arc sea
 CHECKS = 16  # vantages for a class, and one more for each of its prefixes
 REROUTED = 0.3  # of a class's checks, above which those that pass do so by chance
 SEEKING_WAVES = 2, 4, 10  # new flows for a link whose old flow has gone elsewhere
+LATE_FLOWS, LATE_SEEKS = 0.02, 0.25  # shares that nothing waits for: they queue at a few routers
+CREDIT = 8  # times the flows that an arc needs, for all that earlier rounds have sent over it

@@ -22,8 +22,6 @@ from hopfleet.planner.warm.renewal import OldClass, Renewal
 
 # Which prefix a tree should be traced toward. Probes past the end of the first two cost no budget.
 _FITNESS = (Ending.REACHED, Ending.DARK, Ending.UNREACHABLE, Ending.PACKET_TOO_BIG, Ending.LOOP)
-FIRST_TRIALS = 16  # nearly always find a class that has a quarter of the prefixes
-FIRST_SUSPECTS = 2  # tried to the end before the others, since most prove strangers
 
 
 @dataclass(frozen=True)
@@ -178,7 +176,7 @@ class Origin:
         """Look for members that are routed in another way, and make those a class of their own."""
         pairs = self._pairs(route)
         # A large class shows in the first few, and once it has left, the rest take a probe each.
-        for batch in pairs[:FIRST_TRIALS], pairs[FIRST_TRIALS:]:
+        for batch in pairs[: constants.FIRST_TRIALS], pairs[constants.FIRST_TRIALS :]:
             if not await self._pursue(route, await self._suspects(route, batch), group):
                 return
 
@@ -186,7 +184,10 @@ class Origin:
         """Whether it is worth looking further."""
         while suspects and self._classes < constants.MOST_ROUTES:
             # One stranger is enough for a tree, and the division then accounts for most others.
-            tried, suspects = suspects[:FIRST_SUSPECTS], suspects[FIRST_SUSPECTS:]
+            tried, suspects = (
+                suspects[: constants.FIRST_SUSPECTS],
+                suspects[constants.FIRST_SUSPECTS :],
+            )
             if not (strangers := await self._strangers(route, tried)):
                 strangers, suspects = await self._strangers(route, suspects), []
             if not strangers or self._classes >= constants.MOST_ROUTES:

@@ -15,10 +15,6 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 from hopfleet.topology.rules import flows_needed
 
-# Other flows keep crossing a hot router's links, so its price, to these powers, cuts the flows that
-# are sent for them: those for an arc down to LEAST_EFFORT, and those for a stretch without limit.
-ARC_THRIFT, STRETCH_THRIFT, LEAST_EFFORT = 0.25, 1.5, 0.55
-
 
 @cache
 def stopping_point(known: int) -> int:
@@ -29,7 +25,11 @@ def stopping_point(known: int) -> int:
 def flows_due(bundle: list[Arc]) -> float:
     """The flows that it deserves. Past a silent router there are only branches to find."""
     price = bundle[0].far.price
-    effort = 1 / price if bundle[0].between else max(math.pow(price, -ARC_THRIFT), LEAST_EFFORT)
+    effort = (
+        1 / price
+        if bundle[0].between
+        else max(math.pow(price, -constants.ARC_THRIFT), constants.LEAST_EFFORT)
+    )
     links = sum([len(arc.interfaces) for arc in bundle])
     return effort * stopping_point(links)
 
@@ -231,7 +231,7 @@ class Search:
         flows = constants.STRETCH_FLOWS * (width + 1) * math.log(2 + neighbours)
         if len(self._tracer.graph.interfaces) < constants.SMALL_GRAPH:
             flows *= 2
-        return flows / math.pow(price, STRETCH_THRIFT) / familiarity
+        return flows / math.pow(price, constants.STRETCH_THRIFT) / familiarity
 
     def _lacks(self, tally: _Tally) -> float:
         self._tree.refresh()

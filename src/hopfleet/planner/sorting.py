@@ -11,13 +11,6 @@ from hopfleet.planner.probing import Footprint
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Place, Tree, network_of
 
-# A trial's flows toward the prefix and toward the tree. A rare branch takes 8 and 21 to rule out.
-_TURNS = (1, 0), (3, 0), (0, 3), (4, 9), (0, 9)
-_SUSPECT_AFTER = 3  # turns, which most branches of a balancer do not survive
-# Flows toward each tree, in two turns. One in 16 balancers passes the first for a test.
-_CALIBRATION = 2, 4
-_VOTES = 3  # on a prefix at most, each from other vantages
-
 
 def _way(tracer: Tracer, tree: Tree, vantage: int) -> dict[Arc, int]:
     """The vantage's spine up to its door, with the hop that each arc leads to."""
@@ -68,10 +61,10 @@ class Trial:
         self._is_open = bool(self._way) and self._begin(_telling(tracer, tree, list(self._way)))
 
     async def is_suspect(self) -> bool:
-        return await self._advance(_SUSPECT_AFTER)
+        return await self._advance(constants.SUSPECT_AFTER)
 
     async def is_stranger(self) -> bool:
-        return await self._advance(len(_TURNS))
+        return await self._advance(len(constants.TRIAL_TURNS))
 
     async def fits(self) -> bool:
         """Whether the prefix's flows were seen to go the tree's way."""
@@ -99,7 +92,7 @@ class Trial:
     async def _advance(self, turns: int) -> bool:
         tree = self._tree
         while self._is_open and self._turn < turns:
-            theirs, ours = _TURNS[self._turn]
+            theirs, ours = constants.TRIAL_TURNS[self._turn]
             self._turn += 1
             await self._tracer.tasks.gather(
                 [self._meet(self.prefix, self._foreign) for _ in range(theirs)]
@@ -170,7 +163,7 @@ class Divider:
         tests = self._candidates()
 
         async def holds(test: Test) -> bool:
-            for flows in _CALIBRATION:
+            for flows in constants.CALIBRATION:
                 asked = (self._run(test, prefix) for prefix in [old, new] * flows)
                 moves = await tracer.tasks.gather(asked)
                 if {*moves[::2]} - {None} != {False} or {*moves[1::2]} - {None} != {True}:
@@ -186,8 +179,8 @@ class Divider:
             self.tests = [witness]
         places = list(dict.fromkeys(test.place[0] for test in self.tests))
         self._panels = [
-            [test for test in self.tests if test.place[0] in places[first::_VOTES]]
-            for first in range(min(len(places), _VOTES))
+            [test for test in self.tests if test.place[0] in places[first :: constants.VOTES]]
+            for first in range(min(len(places), constants.VOTES))
         ]
 
     async def divide(self, prefixes: list[int]) -> list[int]:
@@ -195,17 +188,17 @@ class Divider:
         others. So some get a second opinion, and all do if one of those differs."""
         tasks, width = self._tracer.tasks, min(len(prefixes), constants.DIVIDED_AT_ONCE)
         votes: dict[int, list[bool]] = {prefix: [] for prefix in prefixes}
-        count = min(len(prefixes) // _VOTES, constants.SORTING_TESTS)
+        count = min(len(prefixes) // constants.VOTES, constants.SORTING_TESTS)
         sample = set(self._tracer.random.sample(prefixes, count))
 
         async def poll(prefix: int, least: int) -> None:
             cast = votes[prefix]
             cast += await tasks.gather(self.moves(prefix, n) for n in range(len(cast), least))
-            if len({*cast}) > 1 and len(cast) < _VOTES:
+            if len({*cast}) > 1 and len(cast) < constants.VOTES:
                 cast.append(await self.moves(prefix, len(cast)))
 
         await tasks.each(prefixes, lambda prefix: poll(prefix, 1 + (prefix in sample)), width)
-        if any(len(votes[prefix]) == _VOTES for prefix in sample):
+        if any(len(votes[prefix]) == constants.VOTES for prefix in sample):
             await tasks.each(prefixes, lambda prefix: poll(prefix, 2), width)
         return [prefix for prefix in prefixes if votes[prefix][-1]]
 

@@ -11,8 +11,6 @@ from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Tree
 from hopfleet.planner.walk import Walk
 
-STRAGGLERS = 0.1  # of a tree's walks, which sorting and grafting do not wait for
-
 
 class Spanning:
     """Each walk spares later ones, so few go at first: in each tree, and in the whole shard."""
@@ -48,7 +46,7 @@ class Spanning:
                     failed.append(vantage)
             walks.width = min(walks.width + 1, constants.MOST_WALKS)
             walks.leave()
-            if mostly and len(tree.doors) >= (1 - STRAGGLERS) * len(vantages):
+            if mostly and len(tree.doors) >= (1 - constants.STRAGGLERS) * len(vantages):
                 tracer.tasks.resolve(mostly, None)
 
         async def insist(vantage: int) -> None:

@@ -27,9 +27,6 @@ from hopfleet.planner.warm.renewal import Renewal
 
 # The findings that other shards, and a successor, follow.
 SHARED = ("links", "crossed", "claimed", "searched")
-SAMPLE_FROM = 0.5  # of the work; by then hot routers are known, and their pieces tied together
-# Of a block, against one of average size. Beyond, walks would be full traces through the hubs.
-LIGHTEST, HEAVIEST = 1 / 3, 8
 
 
 class Survey:
@@ -92,7 +89,7 @@ class Survey:
         await tracer.proving.finish()
 
     async def _check(self) -> None:
-        while self.progress().done < SAMPLE_FROM and not self._is_mapped:
+        while self.progress().done < constants.SAMPLE_FROM and not self._is_mapped:
             await self._tracer.prober.sleep(constants.REPRICE_S)
         await self._sample.run()
 
@@ -104,7 +101,7 @@ class Survey:
     async def _map(self, prefixes: list[int], rank: int) -> None:
         # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.
         relative = len(prefixes) * self._count / self._targets
-        doubt = constants.DOUBT / min(max(relative, LIGHTEST), HEAVIEST)
+        doubt = constants.DOUBT / min(max(relative, constants.LIGHTEST), constants.HEAVIEST)
         origin = Origin(self._crew, prefixes, Destination(rank + Stage.SPAN * self._at_once, doubt))
         await origin.sort()
         self._sorting.leave()

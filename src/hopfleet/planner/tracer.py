@@ -20,8 +20,6 @@ from hopfleet.planner.proving import Pair, Proving, router_of
 from hopfleet.planner.stretches import Stretches
 from hopfleet.planner.tree import Destination, Evidence, Place, Tree
 
-REPRICED_PER_S = 2_000  # routers that nobody has asked lately; a large round's prices move slowly
-
 
 class Stage(IntEnum):
     """How many steps of its block still follow a probe's. The longest chain goes first."""
@@ -134,7 +132,7 @@ class Tracer:
         interface.seen_by |= 1 << flow.vantage
         self._price(interface.node)
         waited_s = self.prober.now - self._priced_at
-        if waited_s > constants.REPRICE_S and waited_s * REPRICED_PER_S > len(self._dear):
+        if waited_s > constants.REPRICE_S and waited_s * constants.REPRICED_PER_S > len(self._dear):
             self._priced_at, dear, self._dear = self.prober.now, self._dear, set()
             for node in dear:
                 self._price(node)

@@ -11,6 +11,7 @@ from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
 from hopfleet.maps.arrays import NONE, inverse, packed
 from hopfleet.maps.reader import Map
+from hopfleet.planner import constants
 from hopfleet.planner.blocks import by_last_hop
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
@@ -18,8 +19,6 @@ from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flows, Prober
-
-LATE_BLOCKS = 0.1  # that no tree waits for; an origin with prefixes in them gets a second tree
 
 
 class Census:
@@ -88,7 +87,7 @@ class Census:
             await self.run(blocks[rank], rank, own.__setitem__)
             del self._blocks[blocks[rank][0]]
             ends.update(own)
-            if (left := left - 1) in (int(LATE_BLOCKS * len(blocks)), 0):
+            if (left := left - 1) in (int(constants.LATE_BLOCKS * len(blocks)), 0):
                 origins = by_last_hop({p: end.last_hop for p, end in ends.items() if end.last_hop})
                 # `run` traces each one's first prefix again, so that a route change will show.
                 self._saved |= {prefix: ends[prefix] for each in origins for prefix in each[1:]}

@@ -17,8 +17,6 @@ from hopfleet.planner.warm.recall import Passage, Recall, Spot
 
 _REPLAYED, _STIRRED, _MOSTLY = 1 << 34, 1 << 35, 1 << 36  # in the keys of searches
 _IN_ONE_STEP = 5_000  # interfaces, after which the shard gets to answer its agents
-LATE_FLOWS, LATE_SEEKS = 0.02, 0.25  # shares that nothing waits for: they queue at a few routers
-CREDIT = 8  # times the flows that an arc needs, for all that earlier rounds have sent over it
 
 
 class Replay:
@@ -76,10 +74,10 @@ class Replay:
         for each in passages:
             if each.vantage in tracer.prober.alive and each.prefix != NONE:
                 flows[each.vantage, each.target, each.flow].append(each)
-        await self._most([self._resend(each) for each in flows.values()], LATE_FLOWS)
+        await self._most([self._resend(each) for each in flows.values()], constants.LATE_FLOWS)
         lost = [each for each in passages if not self._is_met(each.pair)]
         spots = zip(lost, self._recall.spots(lost, tracer.random), strict=True)
-        await self._most([self._seek(*each) for each in spots], LATE_SEEKS)
+        await self._most([self._seek(*each) for each in spots], constants.LATE_SEEKS)
 
     def _is_met(self, pair: Pair) -> bool:
         proving = self._tracer.proving
@@ -181,4 +179,6 @@ class Replay:
         for arc in node.arcs.values() if tracer.searched.isdisjoint(keys) else ():
             is_due = (hash((node.key, arc.far.key)) + recall.round) % constants.ROTATION == 0
             if not is_due and all(recall.node(each.address) != NONE for each in arc.interfaces):
-                arc.links[0].cross(max(CREDIT * stopping_point(len(arc.interfaces)) - arc.flows, 0))
+                arc.links[0].cross(
+                    max(constants.CREDIT * stopping_point(len(arc.interfaces)) - arc.flows, 0)
+                )
