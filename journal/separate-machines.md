@@ -184,7 +184,7 @@ out. It probably counts the replies of an identity that has just been merged as 
 
 ## `meridian`
 
-**No round finished.** Each run was stopped to fix what it had shown, and the last for want of time. The causes are in
+**No round of the first planner finished here;** [later ones did](#meridian-with-the-calendar). Each run was stopped to fix what it had shown, and the last for want of time. The causes are in
 [their own record](scale.md). The seed was 61. Replicas on etcd had 4 or 8 cores and stood up to 60 ms apart. Four 8-core
 machines each ran 150 agents and three emulator hosts, one of them up to 200 ms from the replicas. In each run
 below a replica with two shards lost power and 30 agents were killed, all for 60 s. In the first two it was the leader.
@@ -220,9 +220,89 @@ host, reached 14,000 probes a second. Those cores were saturated, and one host f
 overruns and marked themselves void: past 2 s of lag a bucket no longer has the history to judge a late
 request. The run was abandoned. It proves nothing about budgets either way.
 
+## `meridian`, with the calendar
+
+Five 8-core replicas on etcd stood at three sites, 30 to 60 ms apart, and ran 16 shards. Twenty 2-core machines, 30 to 60 ms from them, each ran 30 agents. The routers were spread over 8 further
+machines, or 12 in the run with faults, with no delay to the agents. Each column is one cold round on another network.
+
+|  | first | second |
+|---|--:|--:|
+| code; seed | 2d5d062; 8101 | e7f39ba; 8104 |
+| until the seal; then until the map | 3,138 s; 122 s | 2,254 s; 78 s |
+| probes | 51.4M | 42.5M |
+| requests at the hottest router | 60,468 | 62,203 |
+| overruns; highest peak | **1**; 85% | 0; 91% |
+| wrong last hops, of 2 million | 164 | 28 |
+| link recall | 99.41% | 99.32% |
+| path accuracy | 95.67% | 95.40% |
+| false links; false silent hops | 0; 0 | 0; 0 |
+| 99th percentile of a shard's wait for slots | not counted | under 500 ms |
+| and of a result's wait to be saved | under 1 s | under 1 s |
+| the emulator's greatest lag | 336 ms | 426 ms |
+| gates | **overruns failed** | passed |
+
+### What bounded the first
+
+| minutes | probes a second | keeper's core | a shard's, mean | bound |
+|---|--:|--:|--:|---|
+| 1 to 5 | 22,000 to 32,000 | 98% | 52% | the keeper. Its answers came so late that up to a fifth of the slots were missed and booked again |
+| 5 to 30 | 17,000 to 25,000 | 97% | 55 to 84% | the keeper. Unlisted hubs gave 14 to 25 replies a second of 50, with up to 12,000 probes waiting at one |
+| 30 to 44 | 17,000, falling to 10,000 | 81 to 94% | 66 to 90% | the busiest shards, and the queue at that hub |
+| 44 to 48 | falling to 400 | | | fewer and fewer origins |
+| 48 to 52 | under 100, mostly under 10 | 13% | 13% | grafts and their checks, with nothing waiting for a budget |
+
+The keeper spent a third of its time on new claims, a sixth to a third on queues, and up to a fifth making and freeing the claims' tuples. Forecasts were about half of a shard's planning. Shards ended at 2.7 to 3.4 GB.
+
+The results do not name the planner's step, so the hottest routers' replies were classed by their rows. At hubs that answer from their ingress, 3 to 7% were repeats, and 31 to 51% were to a vantage that sent three flows or more toward the prefix.
+Another 40 to 55% were toward prefixes that 100 vantages or more had probed. Three small routers at hop 5 of one vantage gave 43,000 replies each, to probes toward the members of hundreds of origins.
+
+The overrun was at an unlisted router with 18 interfaces that answers from its egress and gives no alias signal. It dropped 2 of 8,139 requests within 40 ms, at 575 s, and its peak was 57 a second.
+Another router was held to one reply a second for at least 12 minutes, although it had dropped nothing.
+
+### What bounded the second
+
+| minutes | probes a second | keeper's core | a shard's, mean | bound |
+|---|--:|--:|--:|---|
+| 1 to 8 | 37,000 to 48,000 | 90 to 97% | 43 to 88% | the keeper, at 21 µs a probe. Hardly a slot was missed |
+| 8 to 16 | 33,000 to 39,000 | 92 to 97% | 89 to 94% | the keeper and the shards |
+| 16 to 24 | falling to 4,000 | | | a listed hub with 380 interfaces, which gave 28 to 41 replies a second |
+| 25 to 32 | 100 | 15% | 13% | dividing one origin's prefixes between two trees, with tests that all fell on three small routers |
+| 32 to 38 | not recorded by step, but for 8 s that were mostly grafts | | | |
+
+**A third of that round sent under 1% of its probes.** The three small routers of the first round were probably the same thing. A division keeps a few tests however many prefixes it has to sort.
+
+### The faults
+
+They struck a third round, at 8b0a37e on seed 8105. Each lasted 60 s. The rate is that of datagrams at one of the emulator's machines, against the 30 s before.
+
+| at | fault | probing stopped for | afterwards |
+|--:|---|--:|---|
+| 163 s | the leader, with three shards, lost power, and nothing answered in its place | 0 s; the worst second had 66% | a new leader after 4.5 s, and its shards' successors after 5 to 6 s |
+| 323 s | 30 agents were killed | 0 s | no dip |
+| 483 s | the replica with the keeper and four shards was cut off from replicas and agents, but not from readers | 8 s | 90% of the rate after 25 s |
+
+## 600 machines
+
+600 one-core machines each ran one agent and one emulator host, 30 to 60 ms from five 4-core replicas on etcd. The code was 4445619, with 6 shards. The network was `medium`, seed 8103, with
+`agents=600 prefixes=20000 routers=3000 origins=200 transits=40 exchanges=4`. There were no faults. Idle tunnels between the machines close, so each sent every other a datagram every 15 s.
+
+| | |
+|---|--:|
+| until the seal; then until the map | 190 s; 9 s |
+| probes | 1,396,616 |
+| receipts, all in the map | 1,328,354 |
+| requests at the hottest router | 4,686 |
+| overruns; highest peak | **1**; 108% of a rate |
+| last hops, link recall, path accuracy | 19,999 of 20,000, 99.36%, 96.4% |
+| false links, false silent hops | 0, **1** |
+| 99th percentile of a shard's wait for slots; of a result's wait to be saved | under 100 ms; under 300 ms |
+| the emulator's greatest lag | 176 ms |
+
+**Two gates failed, and the promise that budgets hold was broken.** An unlisted transit router with 19 interfaces got 108 requests in one second at 140 s, and dropped 6. It had been answering since 2 s, got only 2,292 requests in all,
+and is one router in the map. So it was a burst of probes that were not foreseen there; whose is not known. The false silent hop was in an inferred path. The other three promises were kept, on 20,000 targets and 3,529 readings.
+
 ## Not run
 
-- A whole `meridian` round.
-- 600 machines.
+- A warm `meridian` round, and one network with and without faults.
 - Agents that stay dead, a rolling upgrade, and a replica that moves to another host name.
 - The systemd units.
