@@ -4,12 +4,55 @@ The checkers in `lab/faults` were written with the system, and may share its bli
 and checkers were written apart from it, as black boxes around `hopfleet map`. They use only the
 emulator, its counters and its truth. 43ca9d0, 9a5cee1, fc8f64b and 686c17c each got a new one. None is in the repository.
 
-**At 7131dfb, with the one calendar, the new planner and the relays, promise 2 was broken on one network of seven.** The other batches tested the earlier design.
+**At 8b0a37e all five promises held in 18 rounds on one machine (498 faults), and 11 of 15 `small` maps missed a gate.** That batch did not rerun seed 21007, which failed at 7131dfb.
+
+**At 7131dfb, with the one calendar, the new planner and the relays, promise 2 was broken on one network of seven.** The batches before it tested the earlier design.
 
 **At fa9a796 all five promises and every gate held, in 21 rounds on one machine (716 faults).**
 At 686c17c they held in 74 rounds on one machine (1,532 faults) and 12 [on separate machines](separate-machines.md#the-batch-at-686c17c) (154 faults).
 Only one of those networks was `small`. The promises also held at 88fb2f6 (179 rounds, 5,931 faults) and at fc8f64b (163 rounds, 5,256 faults), where 14 and 22 `small` maps missed a gate.
 At df61c2d, promise 2 had been broken in 1 of 76 rounds, which [hosts](hosts.md) answer. At 9a5cee1, all five had held in 102 rounds.
+
+## The batch at 8b0a37e
+
+**All five promises held in 18 rounds under 498 faults. 11 of the 15 `small` maps missed a gate; the three maps of 25,000 prefixes passed them all.** A model that had written none of the code wrote a new
+recorder and checker around `hopfleet map --control etcd --replicas 5 --api --receipts`. The routers' counters and the gates come from `hopfleet audit`, and all else from the checker's own reading of the files.
+Ten fleets ran at once in real time on loopback, and saturated their 16 cores, so times are rough. Each network ran cold, and then warm after `network evolve`.
+
+From the first receipt to the end, a fault came 4 to 24 s after the last, and one more in 16 rounds when the builder appeared. They were 219 kills, 210 pauses of 0.5 to 9 s and 69 wipes, always within a fixed two of the replicas.
+139 struck one or two whole replicas, 77 one or two etcd members, 73 coordinators, 68 agents, 68 the keeper, 67 shards, 4 the whole command and 2 the builder.
+
+| promise | result |
+|---|---|
+| 1 | Each of 3,618,209 receipts is a row of its map, as many times. |
+| 2 | No overrun or drop at any router in 3,943,876 probes. The highest peak was 69%, and no run was void. |
+| 3 | Each of 112,000 targets is listed once and traced, and its last hop answered its vantage in `hops.parquet`. |
+| 4 | Three readers got 30,334 manifests, none older than an earlier one or unlike the delivered map's. So too 1,071 files, all read in warm rounds. Every link is in its own round's hops, and no row of the round before is. |
+| 5 | At 25/5 and 50/10, four rounds ended with every target traced and a peak of at most 62%. |
+
+The checker noticed all 260 doctored records. No map had a false link, silent hop or last hop. Pairs are cold, warm; a missed gate is bold. The last column is another cold round, without faults.
+
+| seed | network | seconds | link recall, % | paths, % | without faults: recall, paths |
+|---|---|--:|--:|--:|--:|
+| 31011 | 25,000 prefixes | 228, 210 | 99.07, 99.50 | 98.0, 96.6 | |
+| 31012 | the same, no inventory | 606 | 99.35 | 96.9 | |
+| 31013 | `plain` | 395, 106 | **98.51**, **98.77** | **92.3**, **94.0** | **98.95**, **92.5** |
+| 31014 | `crowded` | 694 | **98.85** | 98.5 | |
+| 31015 | `narrow` | 377, 113 | **98.77**, **98.84** | 98.9, 96.0 | **98.60**, 98.0 |
+| 31016 | `operators` | 406, 95 | **98.27**, **98.18** | 97.5, 97.6 | 99.18, 98.6 |
+| 31017 | 25/5, 500 prefixes, 4 agents | 590, 173 | 99.74, 99.60 | 98.0, 99.0 | |
+| 31018 | 50/10, 1,500 prefixes | 381, 140 | 99.68, 99.35 | **94.2**, 95.4 | |
+| 31019 | `narrow` | 461, 112 | **98.91**, 99.13 | 99.3, 98.7 | |
+| 31020 | `plain`, no inventory | 494, 95 | **98.27**, **98.76** | 98.2, 98.8 | **98.60**, 99.5 |
+
+Faults are not the only cause of the misses: of four seeds chosen for having missed, three miss without faults too. Most missed links are parallel to a found one, the way back in a loop, or to an egress address.
+The cold round of 31012 spent its last 270 s on 3% of its probes.
+
+The warm rounds of 31012 and 31014 were stopped for lack of time, at 98% and 99.7%, and are not counted or judged. In a trial at 48065cf, promises and gates held in four rounds (31002 and 31004, 84 faults).
+A fifth (31003, 20/5, 1,000 prefixes) was stopped unjudged after 881 s and 63 faults, at 60%.
+
+Not covered: partitions, separate machines, the embedded store, old or full disks, clock faults, packet loss, faults of the one API process, `field`, `rough`, `medium`, `meridian`, and a finished round below a rate of 25.
+`hopfleet map` stops right after it publishes, so readers saw each new version only 3 to 11 times.
 
 ## The batch at 7131dfb
 
