@@ -223,23 +223,23 @@ request. The run was abandoned. It proves nothing about budgets either way.
 ## `meridian`, with the calendar
 
 Five 8-core replicas on etcd stood at three sites, 30 to 60 ms apart, and ran 16 shards. Twenty 2-core machines, 30 to 60 ms from them, each ran 30 agents. The routers were spread over 8 further
-machines, or 12 in the run with faults, with no delay to the agents. Each column is one cold round on another network.
+machines, or 12 in the run with faults, with no delay to the agents. Each column is one cold round. The last two ran at the same time on the same network, on different machines.
 
-|  | first | second |
-|---|--:|--:|
-| code; seed | 2d5d062; 8101 | e7f39ba; 8104 |
-| until the seal; then until the map | 3,138 s; 122 s | 2,254 s; 78 s |
-| probes | 51.4M | 42.5M |
-| requests at the hottest router | 60,468 | 62,203 |
-| overruns; highest peak | **1**; 85% | 0; 91% |
-| wrong last hops, of 2 million | 164 | 28 |
-| link recall | 99.41% | 99.32% |
-| path accuracy | 95.67% | 95.40% |
-| false links; false silent hops | 0; 0 | 0; 0 |
-| 99th percentile of a shard's wait for slots | not counted | under 500 ms |
-| and of a result's wait to be saved | under 1 s | under 1 s |
-| the emulator's greatest lag | 336 ms | 426 ms |
-| gates | **overruns failed** | passed |
+|  | first | second | third, with faults | its twin, without |
+|---|--:|--:|--:|--:|
+| code; seed | 2d5d062; 8101 | e7f39ba; 8104 | 8b0a37e; 8105 | 8b0a37e; 8105 |
+| until the seal; then until the map | 3,138 s; 122 s | 2,254 s; 78 s | 1,836 s; 96 s | 1,809 s; 77 s |
+| probes | 51.4M | 42.5M | 47.9M | 45.7M |
+| requests at the hottest router | 60,468 | 62,203 | 48,747 | 43,571 |
+| overruns; highest peak | **1**; 85% | 0; 91% | **1**; 104% | 0; 92% |
+| wrong last hops, of 2 million | 164 | 28 | 18 | 17 |
+| link recall | 99.41% | 99.32% | 99.44% | 99.46% |
+| path accuracy | 95.67% | 95.40% | 96.10% | 96.02% |
+| false links; false silent hops | 0; 0 | 0; 0 | 0; **4** | 0; **4** |
+| 99th percentile of a shard's wait for slots | not counted | under 500 ms | under 500 ms | under 500 ms |
+| and of a result's wait to be saved | under 1 s | under 1 s | under 1 s | under 1 s |
+| the emulator's greatest lag | 336 ms | 426 ms | 243 ms | 165 ms |
+| gates | **overruns failed** | passed | **overruns and silent hops failed** | **silent hops failed** |
 
 ### What bounded the first
 
@@ -273,13 +273,28 @@ Another router was held to one reply a second for at least 12 minutes, although 
 
 ### The faults
 
-They struck a third round, at 8b0a37e on seed 8105. Each lasted 60 s. The rate is that of datagrams at one of the emulator's machines, against the 30 s before.
+They struck the third round. Each lasted 60 s, and the agents came back. The rate is that of datagrams at one of the emulator's machines, against the 30 s before.
 
 | at | fault | probing stopped for | afterwards |
 |--:|---|--:|---|
 | 163 s | the leader, with three shards, lost power, and nothing answered in its place | 0 s; the worst second had 66% | a new leader after 4.5 s, and its shards' successors after 5 to 6 s |
 | 323 s | 30 agents were killed | 0 s | no dip |
 | 483 s | the replica with the keeper and four shards was cut off from replicas and agents, but not from readers | 8 s | 90% of the rate after 25 s |
+
+The round took 1.5% longer than its twin and sent 4.8% more probes. That is one pair, and machines differ in speed. Its percentiles lack what the replaced shards had counted.
+
+**The promise that budgets hold was broken**, by one overrun 16 minutes after the last fault. An unlisted hub with 26 interfaces, which answers from its ingress and gives no alias signal, dropped 10 of 32,784 requests between 1,520 and 1,577 s.
+The other three promises were kept, on 27,428 readings and 44,605,943 receipts. Receipts were compared by hash, and are those of 19 of the 20 agents' machines: the last was lost around the seal, by no planned fault.
+The twin kept every promise, on 26,119 readings and 44,682,223 receipts. The false silent hops were in inferred paths.
+
+### A warm round, which did not publish
+
+It ran at 8b0a37e from the second round's map, on the evolved network. **It has no audit.**
+
+- With 8 shards or more, the spare shard replayed all the links of the last map. It spent 17 minutes in `Recall.spots`, which converted a whole column at every call, and sent no alias probes. The other 15 shards were nearly done after 16.5 minutes.
+- The replicas were restarted with a fix, and the round was sealed 4 minutes later, after about 1,290 s and 18.5M probes.
+- The 8 GB disks then filled, and the leaders stepped down in turn. Each replica's API keeps its own copy of the map, 2.1 GB here.
+- The emulator counted **3 overruns**: a listed hub with 380 interfaces peaked at 101% at 293 s, an unlisted one with 84 dropped 1 request at 370 s, and a listed one with 96 dropped 3 at 571 s.
 
 ## 600 machines
 
@@ -303,6 +318,6 @@ and is one router in the map. So it was a burst of probes that were not foreseen
 
 ## Not run
 
-- A warm `meridian` round, and one network with and without faults.
+- A whole, audited warm `meridian` round.
 - Agents that stay dead, a rolling upgrade, and a replica that moves to another host name.
 - The systemd units.
