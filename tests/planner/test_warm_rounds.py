@@ -13,6 +13,8 @@ from hopfleet.maps.arrays import texts
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
+from hopfleet.planner.warm.recall import Recall
+from hopfleet.shard.shard import SPARE_SHARD_FROM
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -33,6 +35,17 @@ def test_an_unchanged_network_is_mapped_as_well_for_fewer_probes(tmp_path, shard
     assert warm.score.load.probes < 0.7 * cold.score.load.probes
     assert warm.score.links.recall.share > cold.score.links.recall.share - 0.01
     assert warm.score.paths.accuracy.share > cold.score.paths.accuracy.share - 0.02
+
+
+def test_the_spare_shard_takes_no_links_for_its_own(tmp_path, monkeypatch):
+    shares, passages = [], Recall.passages
+    monkeypatch.setattr(
+        Recall, "passages", lambda self, *share: shares.append(share) or passages(self, *share)
+    )
+    network = tiny(1, **GRAFTING)
+    _, warm = two_rounds(tmp_path, network, network, shards=SPARE_SHARD_FROM)
+    warm.check_promises()
+    assert sorted(shares) == [(n, SPARE_SHARD_FROM - 1) for n in range(SPARE_SHARD_FROM - 1)]
 
 
 @pytest.mark.parametrize("seed", [2, 3])

@@ -52,7 +52,8 @@ class Survey:
                 tracer.graph.join_leaves(tracer.graph.interface(a), tracer.graph.interface(b))
         placed = _placed(saved)
         spanning, renewal = Spanning(tracer), None
-        if previous and len((last := Map(previous)).index.taken.key):  # older maps lack them
+        # The spare shard has no targets, and so no share of the links. Older maps lack `taken`.
+        if previous and len(job.targets) and len((last := Map(previous)).index.taken.key):
             renewal = Renewal(tracer, spanning, Recall(last, job), index, job.settings.shards)
         self._crew = Crew(tracer, self.census, spanning, Spines(tracer), placed, renewal)
         self._absentees = Absentees(tracer, spanning, self._crew.spines, saved)

@@ -99,7 +99,9 @@ class Recall:
         responders = replies.address[rows]
 
         def answers(address: Address, shift: int) -> Iterator[Spot]:
-            start, stop = responders.searchsorted([self._ids[address], self._ids[address] + 1])
+            # With any other type, numpy would convert all the responders for each search.
+            ends = np.array([self._ids[address], self._ids[address] + 1], responders.dtype)
+            start, stop = responders.searchsorted(ends)
             drawn = random.sample(range(start, stop), min(stop - start, constants.AIMED_TRIES))
             for key in replies.key[rows[drawn]].tolist():
                 vantage, prefix = self._vantage[ix.vantage_of(key)], self._prefix[ix.high(key)]
