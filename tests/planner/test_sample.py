@@ -42,8 +42,8 @@ def test_every_branch_is_listed_but_a_hot_router_answers_once():
 
 
 def test_a_hot_router_is_left_out_once_it_is_foreseen():
-    job = Sketch(10_000, vantages=1).job
-    prober = run(job, lambda _: "a hot b", range(10_000), heat=lambda at: at == address("hot"))
+    job = Sketch(19_000, vantages=1).job  # a sample of 200
+    prober = run(job, lambda _: "a hot b", range(19_000), heat=lambda at: at == address("hot"))
     assert len(answers(prober, 2)) <= len(sample_of(job)) / 2
     assert len({f.prefix for f, r in prober.sent if r.hop_limit == 3}) == len(sample_of(job))
 
