@@ -86,6 +86,7 @@ def test_a_replica_shows_its_full_disk_and_outlasts_it(site):
     psutil.Process(api).kill()  # so that the supervisor has something to write
     status = fleet.until(lambda status: status.replicas[0].state != "up")
     assert status.replicas[0].state == "disk full"
+    assert status.problem == "the disk is full on a; rounds wait until there is room"
     assert status.replicas[0].disk_free_bytes < 1 << 20
     ballast.unlink()
     fleet.until(lambda status: status.replicas[0].state == "up")

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from hopfleet.core.job import Budget, Job, Prefix, Router, Settings, Targets, Vantage
-from hopfleet.store import Fenced, Highest, Lost, NotKept, files, protocol, shelf, transfer
+from hopfleet.store import Fenced, Highest, Lost, NotKept, Store, files, protocol, shelf, transfer
 from hopfleet.store.marks import Bundle
 from tests.support.store import flip_bit, map_text, stalls
 
@@ -247,3 +247,18 @@ def test_a_path_cannot_leave_its_bundle(path):
     place = protocol.Place(Bundle("map", 1, "0" * 32), path, 0)
     with pytest.raises(msgspec.ValidationError):
         protocol.READ_CHUNK.decode_request(msgspec.msgpack.encode(place))
+
+
+async def test_a_cache_copies_a_map_only_while_the_replica_beside_it_lacks_it(cluster, monkeypatch):
+    await cluster.start()
+    await cluster.client(beside=0).publish(1, 1, cluster.built("one"), epoch=1)
+    cache, own = cluster.root / "cache", cluster.directory(0)
+    store = Store(cluster.switch.network("r0"), cluster.addresses, cache, beside=own)
+    assert (await map_text(store, 1), cache.exists()) == ("one", False)
+    cluster.crash(0)
+    backup = cluster.back_up(0)
+    cluster.wipe(0)
+    assert (await map_text(store, 1), own.exists()) == ("one", False)
+    cluster.restore(0, backup)
+    monkeypatch.setattr(files, "IDLE_S", 0)
+    assert (await map_text(store, 1), list(cache.glob("bundles/*"))) == ("one", [])

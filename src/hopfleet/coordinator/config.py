@@ -27,6 +27,7 @@ _CONTROL_PORTS = 1, 2, 3
 _FIRST_WORKER_PORT = 4
 
 _DEFAULTS = Settings()
+API_SUFFIX = ".api"  # after its replica's name
 _STORE = "store"  # in a replica's directory
 
 
@@ -112,7 +113,10 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
         return EtcdStore(endpoints, etcd_file(self.credentials))
 
     def store(self, name: str) -> Store:
-        return Store(self.network(), self.addresses, self.store_dir(name))
+        """For a replica's processes, or for one with a cache of its own such as `NAME.api`."""
+        replica = name.removesuffix(API_SUFFIX)
+        beside = None if replica == name else self.store_dir(replica)
+        return Store(self.network(), self.addresses, self.store_dir(name), beside)
 
     def store_dir(self, name: str) -> Path:
         return self.data / name / _STORE

@@ -126,6 +126,7 @@ class Leader:
         assert round
         await self._record(replace(self._state, round=round, schedule=schedule, problem=None))
         log.info("round %d has started, with %d shards", round.number, round.shards)
+        await self._store.prune(round.number, self._state.oldest)  # the last round's batches
 
     async def _revised(self, state: State) -> tuple[State, str | None]:
         _, schedule, source = await self._chore("loader", loading.revise, state)

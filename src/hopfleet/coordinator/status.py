@@ -7,12 +7,14 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from hopfleet.coordinator import calls
+from hopfleet.coordinator.config import Replica
 from hopfleet.coordinator.state import LEADER, STANDBY, Phase, State
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import View
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus
 from hopfleet.net import Unavailable
+from hopfleet.store.server import ROOM_BYTES
 
 MAX_HOTTEST = 50
 STATUS_TIMEOUT_S = 2.0
@@ -50,7 +52,7 @@ async def gather_status(view: View) -> FleetStatus:
         round=round_status(state, shards, view.tallies, now, every_s),
         next_round=state.next_start(every_s) or None,
         paused=state.paused,
-        problem=state.problem or state.outage,
+        problem=state.problem or lack_of_room(config.replicas, healths) or state.outage,
         share=workers[0].share if workers else config.job.share,
         agents=[
             AgentStatus(name, name in alive, name in deaf)
@@ -69,6 +71,20 @@ async def gather_status(view: View) -> FleetStatus:
             for replica, health in zip(config.replicas, healths, strict=True)
         ],
     )
+
+
+def lack_of_room(replicas: Sequence[Replica], healths: Sequence[calls.Health]) -> str | None:
+    """Why no map can be published, if disks are what leaves the fleet without a majority."""
+    full, sound = [], 0
+    for replica, health in zip(replicas, healths, strict=True):
+        free = health.disk_free_bytes
+        if health.state == "disk full" or (free is not None and free < ROOM_BYTES):
+            full.append(replica.name)
+        else:
+            sound += health.state == "up"
+    if not full or 2 * sound > len(replicas):
+        return None
+    return f"the disk is full on {', '.join(full)}; rounds wait until there is room"
 
 
 async def gather_identities(view: View) -> list[RouterLoad]:

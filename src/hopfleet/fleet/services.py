@@ -8,7 +8,7 @@ from pathlib import Path
 from hopfleet.agent.process import run_agent
 from hopfleet.control import embedded
 from hopfleet.coordinator.backend import FleetBackend
-from hopfleet.coordinator.config import Config, Replica
+from hopfleet.coordinator.config import API_SUFFIX, Config, Replica
 from hopfleet.coordinator.processes import ForkServer, until_terminated
 from hopfleet.coordinator.replica import Note, run_replica
 from hopfleet.core.job import Vantage
@@ -31,7 +31,7 @@ def replica_services(
     elif replica == config.replicas[0]:
         services.append(_embedded(config, replica))
     if replica.api:
-        api = f"{name}.api"
+        api = name + API_SUFFIX
         serve = partial(_serve_api, config, api, replica.api)
         services.append(Service("api", api, serve, config.data / api, replica.api))
     return services

@@ -53,12 +53,20 @@ class Store:
     """Every call waits for a majority for as long as it takes. Cancel it to give up.
 
     `directory` is the local replica's, whose files are then read in place, or else a cache.
+    A cache needs no copy of what the replica in `beside` holds, and writes nothing there.
     """
 
-    def __init__(self, network: Network, addresses: Sequence[str], directory: Path) -> None:
+    def __init__(
+        self,
+        network: Network,
+        addresses: Sequence[str],
+        directory: Path,
+        beside: Path | None = None,
+    ) -> None:
         self._replicas = Replicas(network, addresses)
         self._logs = Logs(self._replicas, directory)
         self._shelf = Shelf(directory)
+        self._beside = Shelf(beside) if beside else None
         self._marks = Marks()  # as last heard
         self._downloads: WeakValueDictionary[Bundle, asyncio.Lock] = WeakValueDictionary()
 
@@ -183,6 +191,9 @@ class Store:
     async def _open(self, bundle: Bundle) -> AsyncIterator[Path]:
         while True:
             with ExitStack() as pin:
+                if content := await self._borrow(bundle, pin):
+                    yield content
+                    return
                 try:
                     pin.enter_context(files.pinned(self._shelf.folder(bundle)))
                     await to_thread(self._shelf.verify, bundle)
@@ -193,6 +204,17 @@ class Store:
                     return
             async with self._downloads.setdefault(bundle, asyncio.Lock()):
                 await self._download(bundle)
+
+    async def _borrow(self, bundle: Bundle, pin: ExitStack) -> Path | None:
+        """The local replica's copy, if it is sound. One that was cached meanwhile then goes."""
+        if shelf := self._beside:
+            with suppress(OSError):
+                pin.enter_context(files.pinned(shelf.folder(bundle)))
+                if await to_thread(shelf.sound_index, bundle):
+                    if (cached := self._shelf.folder(bundle)).exists():
+                        await to_thread(files.remove_if_idle, cached, self._shelf.scratch)
+                    return shelf.content(bundle)
+        return None
 
     async def _download(self, bundle: Bundle) -> None:
         """Try each holder once, unless another reader has fetched it meanwhile."""
