@@ -15,7 +15,7 @@ from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from typing import Generic, NoReturn, TypeVar
 
 import msgspec
 import psutil
@@ -29,8 +29,10 @@ BEAT_S = 0.5
 FROZEN_BEATS = 8  # that a child has missed while it did no work
 
 T = TypeVar("T")
+R = TypeVar("R")
 
 _BEAT = b"."  # no pickle begins with it
+_SIZE_BYTES = 4
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _prctl = ctypes.CDLL(None).prctl
@@ -129,7 +131,13 @@ class ForkServer:
         self._failures: Counter[str] = Counter()
 
     def listing(self) -> list[Process]:
-        return list(self._children.values())
+        helpers = [
+            Process("helper", f"{each.name}.helper-{n}", pid)
+            for each in self._children.values()
+            if each.pid != self._pid
+            for n, pid in enumerate(_children_of(each.pid))
+        ]
+        return [*self._children.values(), *helpers]
 
     async def watch(self) -> NoReturn:
         await asyncio.get_running_loop().sock_recv(self._orders, 1)
@@ -178,6 +186,46 @@ class ForkServer:
             if self._children.pop(pid, None) and not ended:
                 kill(pid)
         return answer
+
+
+class Helper(Generic[T, R]):
+    """Runs a function on another core, in a copy of this process that keeps its state.
+
+    The function must take no lock that another thread may hold at the time of the copy.
+    """
+
+    def __init__(self, name: str, function: Callable[[T], R]) -> None:
+        self._name = name
+        self._line, theirs = socket.socketpair()
+        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        with theirs:
+            self.pid = fork(name, partial(_help, theirs, function), keep=(theirs.fileno(),))
+
+    async def call(self, argument: T) -> R:
+        """One at a time. Raise Died if the helper dies or freezes."""
+        self._streams = self._streams or await asyncio.open_connection(sock=self._line)
+        reader, writer = self._streams
+        writer.write(pickle.dumps(argument))
+        read = partial(_unless_frozen, self._name, self.pid)
+        try:
+            size = int.from_bytes(await read(partial(reader.readexactly, _SIZE_BYTES)))
+            answer: R = pickle.loads(await read(partial(reader.readexactly, size)))
+        except (EOFError, ConnectionError):
+            raise Died(f"{self._name} died") from None
+        return answer
+
+
+def _help(line: socket.socket, function: Callable[[T], R]) -> None:
+    with line.makefile("rb") as orders, suppress(EOFError, ConnectionError):
+        while True:
+            answer = pickle.dumps(function(pickle.load(orders)))
+            line.sendall(len(answer).to_bytes(_SIZE_BYTES) + answer)
+
+
+def _children_of(pid: int) -> list[int]:
+    with suppress(OSError):
+        return [int(each) for each in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+    return []
 
 
 async def _unless_frozen(name: str, pid: int, read: Callable[[], Awaitable[bytes]]) -> bytes:

@@ -16,6 +16,7 @@ from hopfleet.coordinator import calls
 from hopfleet.coordinator.chores import last_map, saved_job
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mandate import Mandate
+from hopfleet.coordinator.processes import Died, Helper
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
 from hopfleet.core.bookings import Slots
 from hopfleet.core.errors import HopfleetError, InputError
@@ -76,7 +77,7 @@ class _Worker:
         self.store = config.store(replica)
         self.held = AsyncExitStack()
 
-    async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, NoReturn]]:
+    async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
         """Recover the planner, answer calls, and return the loops that drive it."""
         raise NotImplementedError
 
@@ -133,7 +134,7 @@ class _Worker:
 class _KeeperWorker(_Worker):
     planner: Keeper
 
-    async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, NoReturn]]:
+    async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
         duty, epoch = self.duty, self.mandate.tenure.epoch
         if duty.standby:
             self.planner = Keeper(self.job, epoch, monotonic(), (), previous)
@@ -159,16 +160,23 @@ class _KeeperWorker(_Worker):
         self.check_round(round)
         return self.planner.identities(monotonic())
 
-    async def _resolve(self) -> NoReturn:
-        while True:
-            self.planner.tick(began := monotonic())
-            await asyncio.sleep(monotonic() - began if self.planner.busy else RESOLVE_S)
+    async def _resolve(self) -> None:
+        """Every probe waits for this process, so another one weighs the evidence."""
+        keeper = self.planner
+        identifier = Helper(f"{self.replica}.identifier", keeper.identifier.weigh)
+        try:
+            while True:
+                evidence = keeper.evidence(began := monotonic())
+                keeper.adopt(await identifier.call(evidence), monotonic())
+                await asyncio.sleep(0 if keeper.busy else began + RESOLVE_S - monotonic())
+        except Died as error:
+            log.info("stopping: %s", error)
 
 
 class _ShardWorker(_Worker):
     planner: Shard
 
-    async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, NoReturn]]:
+    async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
         duty, index, epoch = self.duty, self.place - 1, self.mandate.tenure.epoch
         self._log = None if duty.standby else await self.store.take_over(duty.round, index, epoch)
         saved = self._log.saved if self._log else ()

@@ -1,15 +1,14 @@
-"""The keeper: one for a round. It holds the calendar, resolves identities and relays news.
+"""The keeper: one for a round. It holds the calendar, and relays identities and news.
 
 All that it knows can be rebuilt from saved findings and from the shards.
 """
 
 from collections import deque
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 import pyarrow as pa
 
-from hopfleet.aliases.identities import Identities
 from hopfleet.budget.calendar import Calendar
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
@@ -19,8 +18,8 @@ from hopfleet.core.reports import RouterLoad
 from hopfleet.maps.arrays import packed
 from hopfleet.maps.limits import read_limits
 from hopfleet.maps.reader import Map
-from hopfleet.planner.probing import Row
 from hopfleet.planner.survey import SHARED
+from hopfleet.shard.identifier import Evidence, Identifier, Verdict
 from hopfleet.shard.load import Meter
 from hopfleet.shard.news import EVIDENCE, MOST_ROWS, TABLES, Feed, read_rows, write_news
 from hopfleet.shard.notebook import gather, to_rows
@@ -28,9 +27,9 @@ from hopfleet.shard.reports import Advice, Cursors, News, Report
 
 FOLLOWED = (*TABLES, "identities", "limits")  # the findings that it needs
 
-# Every probe waits for the keeper, so it does its other work in small steps: some 6 ms each.
+# Identities get about a quarter of a core: steps of some 6 ms, or longer ones after a delay.
 RESOLVE_S = 0.025
-EFFORT = 0.1
+EFFORT, MOST_EFFORT = 0.1, 2.0
 MOST_NEWS_BYTES = 256 << 10  # in one Advice
 MOST_SIGHTINGS = 5_000
 
@@ -49,7 +48,8 @@ class Keeper:
         self._job, self._epoch = job, epoch
         self.calendar = Calendar(job, epoch, now)
         self._meter = Meter(self.calendar, now)
-        self._identities = Identities(job.inventory)
+        self._evidence: list[News] = []
+        self._handed_at = now
         self._moved: Feed[Address, Address] = Feed()
         self._heat: Feed[Address, float] = Feed()
         self._limits: list[LimitRow] = []
@@ -59,13 +59,11 @@ class Keeper:
         self._credited: set[int] = set()
         self._traced: set[int] = set()
         last = None if previous is None else Map(previous)
-        if last:
-            self._recall(last)
-        # Saved identities serve until the saved evidence has been weighed. They get no vote, for
-        # an early guess would then never be undone.
         tables = gather(saved)
-        self._published = self._identities.settle() | dict(to_rows(tables["identities"]))
-        self.calendar.routers.identify(self._published)
+        self._unweighed = deque((name, part) for name in EVIDENCE for part in _parts(tables[name]))
+        self.busy = bool(self._unweighed)  # catching up
+        self.identifier = Identifier(job, last, dict(to_rows(tables["identities"])), not self.busy)
+        self.calendar.routers.identify(self.identifier.first)
         if last:
             counts = last.index.addresses
             replies = zip(packed(counts.address), counts.replies.tolist(), strict=True)
@@ -74,8 +72,6 @@ class Keeper:
             [*(read_limits(last.directory) if last else ()), *to_rows(tables["limits"])]
         )
         self._history = [(name, part) for name in SHARED for part in _parts(tables[name])]
-        self._unweighed = deque((name, part) for name in EVIDENCE for part in _parts(tables[name]))
-        self.busy = bool(self._unweighed)  # catching up
 
     def book(self, booking: Booking, now: float, authority_until: float) -> Slots:
         return self.calendar.book(booking, now, authority_until)
@@ -110,20 +106,25 @@ class Keeper:
         )
 
     def tick(self, now: float) -> None:
-        """Resolve identities. Call every RESOLVE_S, or sooner if `busy`."""
-        identities, routers = self._identities, self.calendar.routers
-        routers.now = now
+        """Resolve identities in this process. Call every RESOLVE_S, or sooner if `busy`."""
+        self.adopt(self.identifier.weigh(self.evidence(now)), now)
+
+    def evidence(self, now: float) -> Evidence:
+        """For the `identifier`. Hand its answer to `adopt` before asking again."""
+        is_whole = not self._unweighed
         if self._unweighed:
             name, part = self._unweighed.popleft()
-            self._take_evidence(name, to_rows(part))
-        elif self.busy:
-            identities.resolve(EFFORT)
-            if identities.settled:
-                identities.succeed(self._published)
-                self.busy = False
-        else:
-            routers.identify(identities.resolve(EFFORT))
-            routers.host(identities.find_hosts(EFFORT))
+            for item in write_news({name: to_rows(part)}):
+                self._take_evidence(item)
+        steps, self._handed_at = max(round((now - self._handed_at) / RESOLVE_S), 1), now
+        news, self._evidence = self._evidence, []
+        return Evidence(news, is_whole, min(steps * EFFORT, MOST_EFFORT))
+
+    def adopt(self, verdict: Verdict, now: float) -> None:
+        routers = self.calendar.routers
+        routers.now, self.busy = now, not verdict.is_current
+        routers.identify(verdict.identities)
+        routers.host(verdict.hosts)
 
     def identities(self, now: float) -> list[RouterLoad]:
         return [self._meter.load(each, now) for each in self.calendar.routers.by_identity.values()]
@@ -132,19 +133,12 @@ class Keeper:
         self._job = job
         self.calendar.revise(job)
 
-    def _recall(self, last: Map) -> None:
-        """Start from the last round's identities, as ties that this round's evidence can undo."""
-        identities = Identities(self._job.inventory)
-        for name in EVIDENCE:
-            _weigh(identities, name, to_rows(last.findings(name)))
-        self._identities.remember(identities.settle())
-
     def _take(self, report: Report) -> None:
         for item in report.news:
             if item.table in SHARED and self._job.settings.shards > 1:
                 self._news.append((report.shard, item))
             if item.table in EVIDENCE:
-                self._take_evidence(item.table, read_rows(item.rows))
+                self._take_evidence(item)
         self._sightings += [
             each for each in report.sightings.items() if each[0] not in self._sighted
         ]
@@ -155,8 +149,9 @@ class Keeper:
         if report.traced:
             self._traced.add(report.shard)
 
-    def _take_evidence(self, table: str, rows: Sequence[Row]) -> None:
-        _weigh(self._identities, table, rows)
+    def _take_evidence(self, item: News) -> None:
+        self._evidence.append(item)
+        table, rows = item.table, read_rows(item.rows)
         for address, signals, _ in rows if table == "aliases" else ():
             if signals & (Signals.COUNTER | Signals.COMMON_SOURCE):
                 self.calendar.routers.signalling.add(address)
@@ -184,14 +179,3 @@ class Keeper:
 
 def _parts(table: pa.Table) -> Iterator[pa.Table]:
     return (table.slice(first, MOST_ROWS) for first in range(0, len(table), MOST_ROWS))
-
-
-def _weigh(identities: Identities, table: str, rows: Sequence[Row]) -> None:
-    if table == "links":
-        for near, far, gap, per_packet in rows:
-            if not per_packet:
-                identities.add_step(near, far, gap)
-    else:
-        add = identities.add_siblings if table == "siblings" else identities.add_signals
-        for row in rows:
-            add(*row)
