@@ -18,6 +18,7 @@ enum {
     MOST_POOLS = 5,
     WIDE_POOLS = 3,
     MOST_LIKELY = 6,
+    FEW = 2, /* spans, or likely routers, which lie in the account and so cost no further fetch */
     MOST_ENTRIES = 384,
     MOST_WINDOWS = 5,
     FREE_PASSES = 2, /* from queue to queue, after which a claim defers to no other queue */
@@ -49,7 +50,9 @@ typedef struct {
     PyObject_HEAD Counts *counts;                      /* of a pool */
     Chance *likely;                                    /* of a pool, in counts */
     double trials, passed, recent, tried_at, left_out; /* of a pool */
-    Span *spans;                                       /* taken time: disjoint and in order */
+    Chance few_likely[FEW];
+    Span *spans; /* taken time: disjoint and in order */
+    Span few_spans[FEW];
     Waiter *queue;                                     /* a heap */
     int taken, waiting, span_room, queue_room;
     char likely_count, limited, crawls, frail, listed_to_serve;
@@ -134,18 +137,16 @@ static void *grown(void *items, int *room, size_t size) {
 static double grain(double at) { return (long long)(at / GRAIN_S) * GRAIN_S; }
 
 static int first_span_after(const Account *a, double at) {
-    int low = 0, high = a->taken;
-    while (low < high) {
-        int middle = (low + high) / 2;
-        if (a->spans[middle].end >= at) high = middle;
-        else low = middle + 1;
-    }
-    return low;
+    if (!a->taken || a->free_at < at) return a->taken;
+    const Span *first = a->spans;
+    for (int left = a->taken; left > 1; left -= left / 2) /* without a branch to guess */
+        first += left / 2 * (first[left / 2 - 1].end < at);
+    return first - a->spans;
 }
 
-/* When `cost_s` of free time from `at` on would be used up. */
-static double finish(const Account *a, double at, double cost_s) {
-    for (int i = first_span_after(a, at); i < a->taken && a->spans[i].start < at + cost_s; i++) {
+/* When `cost_s` of free time from `at` on would be used up. `first` is the first span after it. */
+static double finish(const Account *a, int first, double at, double cost_s) {
+    for (int i = first; i < a->taken && a->spans[i].start < at + cost_s; i++) {
         cost_s -= larger(a->spans[i].start - at, 0);
         at = a->spans[i].end;
     }
@@ -154,26 +155,41 @@ static double finish(const Account *a, double at, double cost_s) {
 
 static double earliest(const Account *a, double at, double cost_s) {
     at = larger(at, a->opens_at);
-    if (!a->taken || a->free_at < grain(at)) return at;
-    for (double late_s;
-         (late_s = finish(a, grain(at), cost_s) - (at + cost_s + GRAIN_S)) > ROUNDING_S;)
-        at += late_s;
-    return at;
+    double from = grain(at);
+    if (!a->taken || a->free_at < from) return at;
+    for (int first = first_span_after(a, from);;) {
+        double late_s = finish(a, first, from, cost_s) - (at + cost_s + GRAIN_S);
+        if (!(late_s > ROUNDING_S)) return at;
+        from = grain(at += late_s);
+        while (first < a->taken && a->spans[first].end < from) first++;
+    }
+}
+
+static void clear_spans(Account *a) {
+    if (a->span_room > FEW) PyMem_Free(a->spans);
+    a->spans = a->few_spans, a->span_room = FEW, a->taken = 0;
 }
 
 /* Take the first `cost_s` of free time from `at` on, and return where it ends. */
 static double take(Account *a, double at, double cost_s, double now) {
-    Span span = {at, finish(a, at, cost_s)};
+    double past = smaller(now - GRAIN_S, at);
+    if (!a->taken || a->free_at < past) clear_spans(a);
+    int old = 0, first = first_span_after(a, at), last = first;
+    while (old < first && a->spans[old].end < past) old++;
+    Span span = {at, finish(a, first, at, cost_s)};
     double end = span.end;
-    int old = first_span_after(a, smaller(now - GRAIN_S, at)), first = first_span_after(a, at),
-        last = first;
     for (; last < a->taken && a->spans[last].start <= end; last++) {
         span.start = smaller(span.start, a->spans[last].start);
         span.end = larger(span.end, a->spans[last].end);
     }
-    if (a->taken == a->span_room) a->spans = grown(a->spans, &a->span_room, sizeof(Span));
-    memmove(a->spans, a->spans + old, (first - old) * sizeof(Span));
-    memmove(a->spans + first - old + 1, a->spans + last, (a->taken - last) * sizeof(Span));
+    if (a->taken == a->span_room && !old && last == first) {
+        int is_few = a->span_room == FEW;
+        a->spans = grown(is_few ? NULL : a->spans, &a->span_room, sizeof(Span));
+        if (is_few) memcpy(a->spans, a->few_spans, sizeof a->few_spans);
+    }
+    if (old) memmove(a->spans, a->spans + old, (first - old) * sizeof(Span));
+    if (last < a->taken)
+        memmove(a->spans + first - old + 1, a->spans + last, (a->taken - last) * sizeof(Span));
     a->spans[first - old] = span;
     a->taken += first - old + 1 - last;
     a->free_at = a->spans[a->taken - 1].end;

@@ -256,7 +256,7 @@ static PyObject *account_owed_s(Account *a, PyObject *args) {
 
 static void account_free(Account *a) {
     while (a->waiting) discard(dequeue(a));
-    PyMem_Free(a->spans);
+    clear_spans(a);
     PyMem_Free(a->queue);
     Py_XDECREF(a->family);
     Py_XDECREF(a->block);

@@ -203,7 +203,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     }
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
-        fetch_timeline(entry->account);
+        fetch_timeline(entry->account, now);
         entry->cost_s = cost_s(entry->account, entry->chance, entry->named);
         if (claim->flags & LIVE) entry->tier = 0;
     }

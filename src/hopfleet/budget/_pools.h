@@ -48,6 +48,8 @@ static void rehash(Account *pool, int kept, int room) {
 
 static void forget_likely(Account *pool) {
     while (pool->likely_count) Py_DECREF(pool->likely[(int)--pool->likely_count].interface);
+    if (pool->likely != pool->few_likely) PyMem_Free(pool->likely);
+    pool->likely = pool->few_likely;
 }
 
 static void free_counts(Account *pool) {
@@ -55,7 +57,6 @@ static void free_counts(Account *pool) {
         Py_XDECREF(pool->counts->at[i].face);
     PyMem_Free(pool->counts);
     forget_likely(pool);
-    PyMem_Free(pool->likely);
 }
 
 static int is_likely(const Account *pool, const Interface *face) {
@@ -78,7 +79,7 @@ static void choose(Account *pool, Interface *newcomer) {
     }
     if (found > MOST_LIKELY) pool->left_out = larger(pool->left_out, common[--found].chance);
     forget_likely(pool); /* `counts` holds on to those that stay */
-    if (found && !pool->likely && !(pool->likely = PyMem_New(Chance, MOST_LIKELY)))
+    if (found > FEW && !(pool->likely = PyMem_New(Chance, found)))
         Py_FatalError("out of memory");
     for (int i = 0; i < found; i++) Py_INCREF((pool->likely[i] = common[i]).interface);
     pool->likely_count = found;

@@ -15,8 +15,9 @@ static inline void fetch(const void *start, size_t size) {
 #define FETCH_FIELDS(a, first, beyond)                                                             \
     fetch(&(a)->first, offsetof(Account, beyond) - offsetof(Account, first))
 
-static inline void fetch_timeline(const Account *a) {
-    if (a->taken) fetch(a->spans, (a->taken < 16 ? a->taken : 16) * sizeof(Span));
+static inline void fetch_timeline(const Account *a, double now) {
+    if (a->span_room > FEW && a->free_at >= now)
+        fetch(a->spans, (a->taken < 16 ? a->taken : 16) * sizeof(Span));
     if (a->waiting) fetch(a->queue, 1);
 }
 
@@ -27,7 +28,7 @@ static inline void fetch_claim(const Claim *claim) {
 static inline void fetch_pool(const Account *pool, int depth) {
     if (depth == 0)
         FETCH_FIELDS(pool, counts, token_s);
-    else if (depth == 1 && pool->likely_count)
+    else if (depth == 1 && pool->likely_count > FEW)
         fetch(pool->likely, pool->likely_count * sizeof(Chance));
     else if (depth == 2)
         for (int i = 0; i < pool->likely_count; i++)
@@ -84,6 +85,6 @@ static void fetch_answer(const Clerk *clerk, const Client *client, PyObject *ans
 static void fetch_queues(PyObject *accounts, Py_ssize_t place, double now) {
     Account **a = (Account **)PySequence_Fast_ITEMS(accounts) + place;
     if (place >= 12) FETCH_FIELDS(a[-12], spans, free_at);
-    if (place >= 6 && a[-6]->turn_at <= now) fetch_timeline(a[-6]);
+    if (place >= 6 && a[-6]->turn_at <= now) fetch_timeline(a[-6], now);
     if (place >= 3 && a[-3]->turn_at <= now && a[-3]->waiting) fetch_claim(a[-3]->queue[0].claim);
 }
