@@ -18,6 +18,7 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mandate import Mandate
 from hopfleet.coordinator.processes import Died, Helper
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
+from hopfleet.core._heap import use_huge_pages
 from hopfleet.core.bookings import Slots
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Job
@@ -55,6 +56,7 @@ async def run_worker(config: Config, replica: str, duty: Duty, vacancy: Vacancy)
     """Hold one role until the round is over or another takes it."""
     if not duty.standby:
         gc.disable()  # see _Worker._collect
+        use_huge_pages()
     kind: type[_Worker] = _KeeperWorker if vacancy.role == KEEPER else _ShardWorker
     worker = kind(config, replica, duty, vacancy)
     try:
