@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from hopfleet.budget import pools
-from hopfleet.budget._calendar import pack
+from hopfleet.budget._calendar import pack, pack_answers
 from hopfleet.budget.calendar import Calendar
 from hopfleet.core.bookings import ALIAS, LIVE, Booking, Slots
 from hopfleet.core.job import Budget, Job, Router, Settings
@@ -161,8 +161,9 @@ class Counter:
         self.calendar, self.now, self.serial = Calendar(job, 1, -10.0), 0.0, 0
         self.slots = {}
 
-    def book(self, claims=(), **told):
-        booking = Booking(0, 1, 1, self.serial, 0.0, 0.0, pack(list(claims)), **told)
+    def book(self, claims=(), answers=(), **told):
+        packed = pack(list(claims)), pack_answers(list(answers))
+        booking = Booking(0, 1, 1, self.serial, 0.0, 0.0, *packed, **told)
         self.serial += 1
         booked = self.calendar.book(booking, self.now, math.inf).slots
         self.slots |= booked

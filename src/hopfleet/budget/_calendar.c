@@ -14,12 +14,10 @@ static int commit(Claim *claim, const Entries *entries, double arrival, double n
             return -1;
         }
     }
-    PyObject *slot = Py_BuildValue("Ld", claim->id, arrival - claim->delay_s);
-    int failed = !slot || PyList_Append(claim->client->slots, slot);
-    Py_XDECREF(slot);
+    int failed = add_slot(claim->client, (Slot){claim->id, arrival - claim->delay_s});
     keep_sent(claim->client, claim->id, claim);
     stop_waiting(claim);
-    return -failed;
+    return failed;
 }
 
 typedef enum { FAILED = -1, BOOKED, MOVED, BOUNCED, STAYS } Fate;
@@ -168,7 +166,8 @@ static void learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries 
     }
 }
 
-static int hear(Clerk *clerk, Interface *responder, int was_booked, PyObject *answer, double now) {
+static int hear(Clerk *clerk, Interface *responder, int was_booked, const Answer *answer,
+                double now) {
     Account *router = responder->router;
     if (was_booked) {
         tally(router, 0, 1);
@@ -181,30 +180,29 @@ static int hear(Clerk *clerk, Interface *responder, int was_booked, PyObject *an
     clerk->answering += !responder->replies++;
     router->replies++;
     clerk->replies++;
-    if (router->limited && PyList_Append(clerk->watched, answer)) return -1;
+    if (router->limited) {
+        PyObject *row = Py_BuildValue("OiN", responder->address, answer->vantage,
+                                      PyBool_FromLong(answer->is_refused));
+        int failed = !row || PyList_Append(clerk->watched, row);
+        Py_XDECREF(row);
+        if (failed) return -1;
+    }
     return review_if_due(clerk, router);
 }
 
-static void settle(Clerk *clerk, Client *client, PyObject *answers, double now) {
+static void settle(Clerk *clerk, Client *client, const Answer *answer, const Answer *end,
+                   double now) {
     static const Outlook forgotten = {.doubt = 1};
-    PyObject *id, *responder, *vantage, *refused;
     make_room(&clerk->by_address);
-    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(answers); i++) {
-        PyObject *answer = PyList_GET_ITEM(answers, i);
+    for (; answer < end; answer++) {
         Interface *interface = NULL;
         Entries entries;
-        Key address;
-        for (int depth = -1; depth < DEPTHS; depth++)
-            if (i + DEPTHS - depth < PyList_GET_SIZE(answers))
-                fetch_answer(clerk, client, PyList_GET_ITEM(answers, i + DEPTHS - depth), depth);
-        if (!PyArg_UnpackTuple(answer, "answer", 4, 4, &id, &responder, &vantage, &refused))
-            return;
-        if (responder != Py_None &&
-            (read_address(responder, &address) || !(interface = interface_at(clerk, address))))
-            return;
-        long long number = PyLong_AsLongLong(id);
-        Claim *claim = client->sent ? client->sent[number & (MOST_SENT - 1)] : NULL;
-        if (claim && claim->id != number) claim = NULL;
+        for (int depth = -2; depth < DEPTHS; depth++)
+            if (DEPTHS - depth < end - answer)
+                fetch_answer(clerk, client, answer + DEPTHS - depth, depth);
+        if (answer->is_answered && !(interface = interface_at(clerk, answer->responder))) return;
+        Claim *claim = client->sent ? client->sent[answer->id & (MOST_SENT - 1)] : NULL;
+        if (claim && claim->id != answer->id) claim = NULL;
         learn(clerk, claim ? &claim->outlook : &forgotten, interface, &entries, now);
         for (int j = 0; claim && j < entries.count; j++)
             if (is_booked_at(claim, entries.at[j].account))
@@ -217,7 +215,7 @@ static void settle(Clerk *clerk, Client *client, PyObject *answers, double now) 
         if (claim) {
             Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
             hop->heard++, hop->frail |= interface && interface->router->frail;
-            keep_sent(client, number, NULL);
+            keep_sent(client, answer->id, NULL);
         }
         Py_XDECREF(interface);
     }
@@ -225,11 +223,13 @@ static void settle(Clerk *clerk, Client *client, PyObject *answers, double now) 
 
 static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
     Client *client;
-    PyObject *answers;
+    PyObject *packed;
     double now;
-    if (!PyArg_ParseTuple(args, "O!O!d", &ClientType, &client, &PyList_Type, &answers, &now))
-        return NULL;
-    settle(clerk, client, answers, now);
+    if (!PyArg_ParseTuple(args, "O!Sd", &ClientType, &client, &packed, &now)) return NULL;
+    if (PyBytes_GET_SIZE(packed) % sizeof(Answer))
+        return PyErr_Format(PyExc_ValueError, "malformed answers");
+    const Answer *answers = (const Answer *)PyBytes_AS_STRING(packed);
+    settle(clerk, client, answers, answers + PyBytes_GET_SIZE(packed) / sizeof(Answer), now);
     count_strays(clerk, now);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
@@ -334,7 +334,8 @@ TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, 
      NUMBER(Clerk, least_doubt), NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, scouting),
      NUMBER(Clerk, reserve), NUMBER(Clerk, until));
 
-static PyMethodDef functions[] = {{"pack", pack, METH_VARARGS}, {NULL}};
+static PyMethodDef functions[] = {
+    {"pack", pack, METH_VARARGS}, {"pack_answers", pack_answers, METH_VARARGS}, {NULL}};
 static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL, -1, functions};
 
 PyMODINIT_FUNC PyInit__calendar(void) {

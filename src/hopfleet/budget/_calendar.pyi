@@ -6,6 +6,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Answer, Claim
 
 def pack(claims: list[Claim], /) -> bytes: ...
+def pack_answers(answers: list[Answer], /) -> bytes: ...
 
 class Account:
     """A timeline of which each booking takes a piece, and the claims that wait for one."""
@@ -55,7 +56,7 @@ class Interface:
     queued: float
 
 class Client:
-    slots: list[tuple[int, float]]  # claims' ids, and when to send
+    slots: bytearray  # for `Slots.packed`
     lead_s: float  # from a booking to its earliest sending
     queue_lead_s: float  # to its earliest arrival, if it had to wait
     gone: bool  # its claims are void
@@ -82,7 +83,7 @@ class Clerk:
     until: float  # no probe arrives later
     to_serve: list[Account]  # those with a queue
     to_review: list[Router]
-    watched: list[Answer]
+    watched: list[tuple[Address, int, bool]]  # answers, without their ids
 
     def submit(self, client: Client, claims: bytes, now: float) -> None:
         """Book each claim at all its accounts, or queue it at one that holds it up."""
@@ -90,7 +91,7 @@ class Clerk:
     def serve(self, now: float) -> None:
         """Book what the queues allow."""
 
-    def settle(self, client: Client, answers: list[Answer], now: float) -> None:
+    def settle(self, client: Client, answers: bytes, now: float) -> None:
         """Count probes that were sent, and charge surprises."""
 
     def forget_pools(self) -> None:

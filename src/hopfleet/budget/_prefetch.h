@@ -68,13 +68,12 @@ static void fetch_wish(const Clerk *clerk, const Wish *wish, int depth) {
     for (int i = 0; i < wish->named; i++) fetch_address(clerk, guesses_of(wish)[i].address, depth);
 }
 
-static void fetch_answer(const Clerk *clerk, const Client *client, PyObject *answer, int depth) {
-    if (!PyTuple_Check(answer) || PyTuple_GET_SIZE(answer) < 2) return;
-    PyObject *id = PyTuple_GET_ITEM(answer, 0), *responder = PyTuple_GET_ITEM(answer, 1);
-    if (PyBytes_Check(responder) && PyBytes_GET_SIZE(responder) == sizeof(Key))
-        fetch_address(clerk, *(Key *)PyBytes_AS_STRING(responder), depth);
-    if (!client->sent || !PyLong_Check(id)) return;
-    Claim *claim = client->sent[PyLong_AsUnsignedLongLongMask(id) & (MOST_SENT - 1)];
+static void fetch_answer(const Clerk *clerk, const Client *client, const Answer *answer, int depth) {
+    if (answer->is_answered && depth >= -1) fetch_address(clerk, answer->responder, depth);
+    if (!client->sent) return;
+    Claim **place = &client->sent[answer->id & (MOST_SENT - 1)];
+    if (depth < -1) return fetch(place, 1);
+    Claim *claim = *place;
     if (claim && depth < 0)
         fetch_claim(claim);
     else if (claim)

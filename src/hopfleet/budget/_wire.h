@@ -1,5 +1,5 @@
-/* Claims as they travel, and how their keys are looked up. As tuples and dictionaries, these took a
- * third of the keeper's time. */
+/* Claims, slots and answers as they travel, and how their keys are looked up. As tuples and
+ * dictionaries, these took a third of the keeper's time. */
 #include "_accounts.h"
 
 /* In the byte order of the machine. `pooled` hashes follow it, and then `named` guesses. */
@@ -16,6 +16,16 @@ typedef struct {
     Key address;
     double chance;
 } Guess;
+typedef struct {
+    long long id;
+    double at;
+} Slot;
+typedef struct {
+    long long id;
+    Key responder;
+    int vantage;
+    short is_answered, is_refused;
+} Answer;
 
 static size_t size_of(const Wish *wish) {
     return sizeof *wish + wish->pooled * sizeof(uint64_t) + wish->named * sizeof(Guess);
@@ -74,6 +84,29 @@ static PyObject *pack(PyObject *module, PyObject *args) {
     if (!PyErr_Occurred()) packed = PyBytes_FromStringAndSize(start, end - start);
     PyMem_Free(start);
     return packed;
+}
+
+static PyObject *pack_answers(PyObject *module, PyObject *args) {
+    PyObject *answers, *packed, *responder;
+    if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &answers) ||
+        !(packed = PyBytes_FromStringAndSize(NULL, PyList_GET_SIZE(answers) * sizeof(Answer))))
+        return NULL;
+    for (Py_ssize_t i = 0; packed && i < PyList_GET_SIZE(answers); i++) {
+        Answer *answer = memset((Answer *)PyBytes_AS_STRING(packed) + i, 0, sizeof *answer);
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(answers, i), "LOih", &answer->id, &responder,
+                              &answer->vantage, &answer->is_refused) ||
+            ((answer->is_answered = responder != Py_None) &&
+             read_address(responder, &answer->responder)))
+            Py_CLEAR(packed);
+    }
+    return packed;
+}
+
+static int add_slot(Client *client, Slot slot) {
+    Py_ssize_t size = PyByteArray_Check(client->slots) ? PyByteArray_GET_SIZE(client->slots) : -1;
+    if (size < 0) return PyErr_SetString(PyExc_TypeError, "slots must be a bytearray"), -1;
+    if (PyByteArray_Resize(client->slots, size + sizeof slot)) return -1;
+    return memcpy(PyByteArray_AS_STRING(client->slots) + size, &slot, sizeof slot), 0;
 }
 
 static int is_well_packed(const char *at, const char *end) {

@@ -47,7 +47,7 @@ class _Shard(Client):
     last: Slots
 
     def __init__(self, epoch: int) -> None:
-        self.epoch, self.serial, self.heard_at, self.slots = epoch, -1, 0.0, []
+        self.epoch, self.serial, self.heard_at, self.slots = epoch, -1, 0.0, bytearray()
 
 
 class Calendar:
@@ -137,7 +137,8 @@ class Calendar:
         for router in clerk.to_review:
             self.routers.review(router)
         clerk.to_review.clear()
-        shard.last, shard.slots = Slots(self._epoch, now, True, shard.slots), []
+        shard.last = Slots(self._epoch, now, True, bytes(shard.slots))
+        shard.slots.clear()
         return shard.last
 
     @property
@@ -162,8 +163,7 @@ class Calendar:
         for a, b in booking.siblings:
             self.routers.suspect(a, b)
         clerk.settle(shard, booking.answers, now)
-        for _, address, vantage, refused in clerk.watched:
-            assert address
+        for address, vantage, refused in clerk.watched:
             self._hear(self._router(address), vantage, refused)
         clerk.watched.clear()
         known = max(clerk.answering, self._remembered, INTERFACES_PER_RATE)

@@ -1,5 +1,6 @@
-"""The exchange in which a shard gets slots from the calendar. Its rows are tuples, for speed."""
+"""The exchange in which a shard gets slots from the calendar. Its bulk is packed, for speed."""
 
+import struct
 from typing import TypeAlias
 
 import msgspec
@@ -36,7 +37,7 @@ class Booking(msgspec.Struct, array_like=True):
     lead_s: float  # from the making of Slots until the shard can pass them on
     queue_lead_s: float  # from any booking until its agent can send
     claims: bytes = b""  # from `budget._calendar.pack`
-    answers: list[Answer] = []
+    answers: bytes = b""  # from `pack_answers` there
     misses: list[Miss] = []
     wavering: list[Address] = []  # that answered a probe whose twin another answered
     siblings: list[
@@ -50,4 +51,9 @@ class Slots(msgspec.Struct, array_like=True):
     calendar: int
     clock: float
     known: bool  # otherwise the shard's claims are void, and it starts again from serial 0
-    slots: list[tuple[int, float]] = []  # claims' ids, and when to send
+    packed: bytes = b""
+
+    @property
+    def slots(self) -> list[tuple[int, float]]:
+        """Claims' ids, and when to send."""
+        return list(struct.iter_unpack("qd", self.packed))

@@ -3,7 +3,7 @@
 import math
 
 from hopfleet.agent.clock import ShardClock
-from hopfleet.budget._calendar import pack
+from hopfleet.budget._calendar import pack, pack_answers
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Answer, Booking, Claim, Miss, Slots
 
@@ -53,7 +53,7 @@ class Booker:
             self._asked_at = now
             leads = self.lead_s, self._queue_lead_s + notice_s
             head = self._shard, self._epoch, self._calendar, self._serial
-            answers = self.answers[:MOST_ANSWERS]
+            answers = pack_answers(self.answers[:MOST_ANSWERS])
             self._open = Booking(*head, *leads, pack(claims), answers, self._misses)
             self._open.wavering, self._open.siblings = self.wavering, self.siblings
             self._misses, self.wavering, self.siblings = [], [], []
