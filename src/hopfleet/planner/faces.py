@@ -41,7 +41,7 @@ async def _ask_strangers(tracer: Tracer, tree: Tree) -> None:
             if arc.between or arc.far.is_egress or not (near.before and arc.far.before):
                 continue
             is_wide = near.is_tentative or len(arc.interfaces) > 1
-            if is_wide or any(each.is_shared for each in arc.far.interfaces):
+            if is_wide or arc.far.is_shared:
                 strangers = _strangers(tracer, arc.interfaces)
                 if strangers and strangers & tree.passing(near, passing):
                     links.append(arc.links[0])

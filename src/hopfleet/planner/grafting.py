@@ -1,10 +1,11 @@
 """One tree serves all last hops of a routing class, up to the doors of their own network."""
 
+from collections.abc import Iterator
 from contextlib import suppress
 from typing import NamedTuple
 
 from hopfleet.planner import constants
-from hopfleet.planner.graph import Interface, Link, Node
+from hopfleet.planner.graph import Arc, Interface, Link, Node
 from hopfleet.planner.probing import Unsent
 from hopfleet.planner.stepping import step_from
 from hopfleet.planner.tracer import Stage, Tracer
@@ -40,13 +41,13 @@ class Border:
         tree = self._tree
         tree.refresh()
         owns = tree.destination.owns
-        spines = [spine for door in tree.doors if (spine := list(tree.spine(door.node)))]
+        firsts = [arcs[0] for door in tree.doors if (arcs := tree.next.get(door.node))]
         own = [arcs[0] for arcs in tree.next.values() if any(map(owns, arcs[0].interfaces))]
         tail = 2  # arcs: into the last hop, and from there to the end
-        if 2 * sum(owns(spine[0].links[0].far) for spine in spines) > len(spines):
+        if 2 * sum(owns(first.links[0].far) for first in firsts) > len(firsts):
             own, tail = [], constants.USUAL_TAIL  # the addresses say nothing
             tree.destination.networks.clear()
-        own += [arc for spine in spines for arc in spine[-tail:]]
+        own += _last_arcs(tree, tail)
         self._inner |= {arc.links[0].near for arc in own}
         self._revisions = -1
         self.doors()
@@ -89,6 +90,21 @@ class Border:
         if strays and arc.near.trees <= constants.OWN_TREES:
             self._inner.add(link.near)
             self._revisions = -1
+
+
+def _last_arcs(tree: Tree, count: int) -> Iterator[Arc]:
+    """Of each door's spine. Most soon join another that has that many still to go."""
+    far_out: set[Node] = set()
+    for door in tree.doors:
+        way = []
+        for arc in tree.spine(door.node):
+            if arc.near in far_out:
+                break
+            way.append(arc)
+        else:
+            yield from way[-count:]
+            del way[-count:]
+        far_out.update([arc.near for arc in way])
 
 
 async def graft(tracer: Tracer, tail: Tree, border: Border) -> None:

@@ -22,6 +22,7 @@ class Node:
     """A router, as far as its aliases are known."""
 
     __slots__ = (
+        "_is_shared",
         "arcs",
         "before",
         "interfaces",
@@ -43,6 +44,14 @@ class Node:
         self.version = 0  # of `arcs` and their twins
         self.price = 1.0  # of a reply
         self.trees = 0  # routing classes that pass it
+        self._is_shared: bool | None = None  # until a link to it changes; a hub has thousands
+
+    @property
+    def is_shared(self) -> bool:
+        """Whether any of its interfaces is."""
+        if self._is_shared is None:
+            self._is_shared = any(each.is_shared for each in self.interfaces)
+        return self._is_shared
 
     @property
     def own_key(self) -> int:
@@ -52,23 +61,23 @@ class Node:
 
 
 class Interface:
-    __slots__ = ("address", "after", "before", "identity", "node", "seen_by")
+    __slots__ = ("_is_shared", "address", "after", "before", "identity", "node", "seen_by")
 
     def __init__(self, address: Address, identity: Address, node: Node) -> None:
         self.address, self.identity, self.node = address, identity, node
         self.seen_by = 0  # a bit for each vantage
         self.before: list[Link] = []
         self.after: dict[tuple[Interface, Between], Link] = {}
+        self._is_shared: bool | None = None  # until a link to it changes
         node.interfaces.append(self)
 
     @property
     def is_shared(self) -> bool:
         """Whether several routers lead to it, as to a loopback."""
-        before = self.before
-        for link in before:  # noqa: SIM110
-            if link.near.node is not before[0].near.node:
-                return True
-        return False
+        if self._is_shared is None:
+            before = self.before
+            self._is_shared = any(link.near.node is not before[0].near.node for link in before)
+        return self._is_shared
 
     @property
     def names_link(self) -> bool:
@@ -215,6 +224,7 @@ class Graph:
         """Move interfaces of one node to another, with their links."""
         old = interfaces[0].node
         self.moves.append(old)
+        old._is_shared = None
         node.price = max(node.price, old.price)
         for interface in interfaces:
             old.interfaces.remove(interface)
@@ -242,6 +252,7 @@ class Graph:
             if link.far is not self.end:
                 far.before.add(near)
         link.arc = arc
+        far._is_shared = link.far._is_shared = None
         arc.links.append(link)
         arc.interfaces.add(link.far)
         arc.flows += link.flows

@@ -63,6 +63,7 @@ class _Seat:
     queued: list[Probe] = field(default_factory=list)
     first_slot: float = math.inf  # of those
     open: dict[int, float] = field(default_factory=dict)  # leases out, and when each is overdue
+    overdue_at: float = math.inf  # none is before this
 
 
 class Desk:
@@ -106,7 +107,9 @@ class Desk:
             self._due[seat] = self._hold_s
             self._leases += 1
             seat.queued.append(probe)
-            seat.open[probe.id] = probe.slot + probe.wait_s + OVERDUE_S - self._stalled_s
+            seat.open[probe.id] = at = probe.slot + probe.wait_s + OVERDUE_S - self._stalled_s
+            if at < seat.overdue_at:
+                seat.overdue_at = at
             if probe.slot < seat.first_slot:
                 seat.first_slot = probe.slot
         else:
@@ -258,9 +261,11 @@ class Desk:
                 self._drop(seat, seat.open, "leases_orphaned")
             elif seat.alive:
                 living.append(seat)
-                if seat.open and min(seat.open.values()) < judged_at:
+                if seat.overdue_at < judged_at:
                     overdue = [id for id, at in seat.open.items() if at < judged_at]
-                    self._drop(seat, overdue, "leases_overdue")
+                    if overdue:
+                        self._drop(seat, overdue, "leases_overdue")
+                    seat.overdue_at = min(seat.open.values(), default=math.inf)
         if len(living) < len(self.alive):
             self.alive = [seat.vantage for seat in living]
         self._keep_in_touch(living, now)
