@@ -16,6 +16,7 @@ from hopfleet.core.job import Router
 Between: TypeAlias = tuple[Address | None, ...]
 
 THE_TARGET: Address = b"target"  # among those: whichever address was probed
+_NO_ARCS: frozenset["Arc"] = frozenset()  # most have none, and an empty set takes 216 bytes
 
 
 class Node:
@@ -113,7 +114,7 @@ class Arc:
         self.length = len(between) + 1
         self.links: list[Link] = []
         self.interfaces: set[Interface] = set()  # of the far router
-        self.twins: set[Arc] = set()  # over which some tree is balanced along with this one
+        self.twins = _NO_ARCS  # over which some tree is balanced along with this one
         self.flows = 0
 
 

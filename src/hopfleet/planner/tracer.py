@@ -155,8 +155,8 @@ class Tracer:
             link.cross()
             for other in tree.next[arc.near]:
                 if other is not arc and other not in arc.twins and tree.is_measured(other):
-                    arc.twins.add(other)
-                    other.twins.add(arc)
+                    arc.twins |= {other}
+                    other.twins |= {arc}
                     arc.near.version += 1
         return is_new
 

@@ -43,7 +43,7 @@ RATE_WINDOW_S = 2.0
 
 PREFIXES_PER_SHARD = 22_000
 VANTAGES_TO_DOUBLE = 150  # the probes for each prefix
-CORES_PER_SHARD = 2.0  # agents need the rest
+CORES_PER_SHARD = 1.6  # shards take some three fifths of a large round's CPU
 SPARE_SHARD_FROM = 8  # shards, of which the last then only resolves aliases
 
 MakePlan: TypeAlias = Callable[[Prober, Job, int, Random, Findings, Path | None], Plan]
