@@ -130,3 +130,17 @@ def test_arcs_match_links_and_trees_follow_whatever_changes(seed):
             assert len(set(arcs)) == len(arcs) > 0
             assert all(node.arcs.get((arc.far, arc.between)) is arc for arc in arcs)
     assert graph.moves
+
+
+def test_whether_a_router_is_shared_follows_links_and_identities():
+    graph = graph_of("a h1 x", "h1 y")
+    assert not graph["x"].is_shared and not graph["x"].node.is_shared
+    graph.chain("b h2 x")
+    assert graph["x"].is_shared and graph["x"].node.is_shared
+    graph.chain("h2 y")
+    graph.alias("h1 h2")
+    assert not graph["x"].is_shared and not graph["x"].node.is_shared
+    graph.chain("c h2")
+    assert graph["h1"].node.is_shared
+    graph.alias("h2")
+    assert graph["x"].is_shared and not graph["h1"].node.is_shared
