@@ -36,6 +36,7 @@ JOB = Job(
         Router("crawler", (CRAWLER,), Budget(1, 1)),
     ),
 )
+ONLY_HUB = Job(range(2_000_000), (), JOB.inventory[:1])
 
 
 def claim(number, footprint, flags=0, rank=0, like=b"like", delay_s=0.0):
@@ -169,11 +170,15 @@ class Counter:
         self.slots |= booked
         return booked
 
-    def run(self, seconds, answer=lambda number: None):
-        booked = []
+    def run(self, seconds, answer=lambda number: None, lag_s=0.0):
+        """Answers come at the next tick, or `lag_s` after their slots."""
+        untold = dict(self.slots) if lag_s else {}
         for _ in range(round(seconds / TICK_S)):
             self.now += TICK_S
-            booked = self.book(answers=[(n, answer(n), 0, False) for n, _ in booked])
+            due = [n for n, at in untold.items() if not lag_s or at < self.now - lag_s]
+            for number in due:
+                del untold[number]
+            untold |= self.book(answers=[(n, answer(n), 0, False) for n in due])
 
 
 def test_a_probe_whose_routers_are_idle_goes_at_once_beside_a_long_queue():
@@ -318,3 +323,12 @@ def test_one_late_answer_is_allowed_for_once():
     booking = booker.ask([], 0.0, now + late_s, eager=True)
     assert booking.lead_s == pytest.approx(late_s, abs=0.01)
     assert booking.queue_lead_s == pytest.approx(late_s + TICK_S, abs=0.01)
+
+
+def test_sure_probes_whose_route_has_changed_fit_beside_a_busy_routers_own():
+    counter, others = Counter(ONLY_HUB), [address(n) for n in range(100, 20_000)]
+    counter.calendar.credit(dict.fromkeys(others[:5], 5_000) | dict.fromkeys(others[5:], 1))
+    counter.book(claim(n, [(HUB[0], 1.0)]) for n in range(1_000))
+    counter.book(claim(n, [(others[n % 5], 0.9)], like=b"stale") for n in range(1_000, 1_600))
+    counter.run(8, lambda _: HUB[0], lag_s=1.0)  # as in a busy fleet
+    assert most_excess(list(counter.slots.values()), 100) < 4

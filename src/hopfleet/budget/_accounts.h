@@ -87,7 +87,7 @@ typedef struct {
     PyObject_HEAD PyObject *interfaces, *pools, *bunches, *hops, *gates, *to_serve,
         *to_review, *watched;
     double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, scouting,
-        reserve, until, replies, answering;
+        least_narrow_doubt, reserve, until, replies, answering;
     long long serial;
     Index by_address, by_hash; /* of `interfaces` and `pools` */
 } Clerk;

@@ -160,7 +160,8 @@ static void learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries 
         pool->heard++;
         pool->trials += doubt;
         pool->passed += answered && !answered->chance;
-        pool->recent = recent_trials(clerk, pool, now) + (is_narrow(o, i) ? sqrt(o->doubt) : doubt),
+        pool->recent = recent_trials(clerk, pool, now);
+        pool->recent += is_narrow(o, i) ? narrow_doubt(clerk, o) : doubt;
         pool->tried_at = now;
         doubt = rest;
     }
@@ -332,7 +333,7 @@ TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, 
      NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen),
      NUMBER(Clerk, narrow_unseen), NUMBER(Clerk, unseen_price), NUMBER(Clerk, memory_s),
      NUMBER(Clerk, least_doubt), NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, scouting),
-     NUMBER(Clerk, reserve), NUMBER(Clerk, until));
+     NUMBER(Clerk, least_narrow_doubt), NUMBER(Clerk, reserve), NUMBER(Clerk, until));
 
 static PyMethodDef functions[] = {
     {"pack", pack, METH_VARARGS}, {"pack_answers", pack_answers, METH_VARARGS}, {NULL}};

@@ -77,6 +77,7 @@ class Clerk:
     unseen_price: float
     memory_s: float
     least_doubt: float
+    least_narrow_doubt: float
     most_unforeseen: float  # that one probe is charged at a pool
     scouting: float  # what the first probe of a hop limit costs at `hops`, in probes
     reserve: float  # of the usual pace

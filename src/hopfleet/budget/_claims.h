@@ -124,6 +124,11 @@ static void foresee_by_planner(Entries *entries, const Outlook *o) {
 /* The planner's own pool, and that of its likeliest router if there is one. */
 static int is_narrow(const Outlook *o, int pool) { return !pool || pool < o->pooled - WIDE_POOLS; }
 
+/* What a probe counts for there. Like probes may all be wrong at once, however sure each is. */
+static double narrow_doubt(const Clerk *clerk, const Outlook *o) {
+    return larger(sqrt(o->doubt), clerk->least_narrow_doubt);
+}
+
 static double recent_trials(const Clerk *clerk, const Account *pool, double now) {
     return pool->recent ? pool->recent * exp((pool->tried_at - now) / clerk->memory_s) : 0;
 }
@@ -184,9 +189,8 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         Account *pool = o->pools[i];
         double recent = recent_trials(clerk, pool, now);
         double chance = doubts[i] * clerk->unseen_price * clerk->unseen / (recent + clerk->unseen);
-        /* Like probes may all be wrong at once, so a little doubt weighs more in narrow pools. */
         if (is_narrow(o, i))
-            chance = larger(chance, sqrt(o->doubt) * clerk->narrow_unseen /
+            chance = larger(chance, narrow_doubt(clerk, o) * clerk->narrow_unseen /
                                         (recent + clerk->narrow_unseen));
         if (pool->left_out) chance += doubts[i] * pool->left_out / pool->trials;
         entry_of(entries, pool)->chance = smaller(chance, clerk->most_unforeseen);

@@ -34,8 +34,8 @@ ALIAS_RATES = 1.6  # they are few at any one router, and cost it no token but fo
 ECHO_PART, MOST_ECHO_PART = 0.06, 0.5
 MOST_REMEMBERED = 12  # of an interface's replies in the last round
 
-# Probes of one bunch may all reach one router, whatever their footprints say. They get this part
-# of a router's rate, which fits beside that router's own slots.
+# Probes of one bunch, or of a new narrow pool, may all reach one router, whatever their footprints
+# say. They get this part of a router's rate, which fits beside that router's own slots.
 BUNCH_PART, BUNCHES = 0.6, 1 << 15
 
 LOSS_MEMORY = 2_000  # replies
@@ -185,6 +185,7 @@ class Calendar:
         )
         self._clerk.most_unforeseen = price * usual.reserve * usual.slot_s / pools.EVEN_PART
         slot_s = usual.slot_s / BUNCH_PART
+        self._clerk.least_narrow_doubt = usual.reserve * slot_s
         for bunch in self._clerk.bunches:
             bunch.slot_s = slot_s
 
