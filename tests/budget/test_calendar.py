@@ -332,3 +332,16 @@ def test_sure_probes_whose_route_has_changed_fit_beside_a_busy_routers_own():
     counter.book(claim(n, [(others[n % 5], 0.9)], like=b"stale") for n in range(1_000, 1_600))
     counter.run(8, lambda _: HUB[0], lag_s=1.0)  # as in a busy fleet
     assert most_excess(list(counter.slots.values()), 100) < 4
+
+
+def test_an_idle_accounts_queue_soon_sheds_the_claims_that_are_held_up_elsewhere():
+    counter, chain = Counter(), [address(n) for n in range(100, 105)]
+    routers = [counter.calendar.routers[each].router for each in chain]
+    routers[0].owe(1.0, counter.now)
+    footprints = [tuple((each, 0.001) for each in chain[: 4 + (n < 1_000)]) for n in range(1_001)]
+    counter.book((n, 0, 0, 0, 0, 0, 0.0, 0.0, (), each) for n, each in enumerate(footprints))
+    for router in routers[1:]:  # each holds them up in turn
+        counter.run(0.5)
+        router.owe(1.0 + 60 * (router is routers[-1]), counter.now)
+    counter.run(1.2)
+    assert list(counter.slots) == [1_000]

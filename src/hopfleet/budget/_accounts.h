@@ -22,7 +22,8 @@ enum {
     MOST_ENTRIES = 384,
     MOST_WINDOWS = 5,
     FREE_PASSES = 2, /* from queue to queue, after which a claim defers to no other queue */
-    BOUNCES_PER_TURN = 4
+    BOUNCES_PER_TURN = 4,
+    MOST_BOUNCES = 64
 };
 enum { MOST_SENT = 1 << 18 };
 enum { LIVE = 1, ALIAS = 2 };

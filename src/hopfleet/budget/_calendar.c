@@ -37,6 +37,13 @@ static int is_full(Account *a, double horizon, double cost_s, double now) {
     return wait_s > 0;
 }
 
+/* Claims that leave a busy account's queue for another are likely to come back, at some cost. Those
+ * that leave an idle one will not, and they keep all behind them waiting. */
+static int has_bounced_enough(const Account *a, int bounces, double horizon, double now) {
+    if (bounces % BOUNCES_PER_TURN) return 0;
+    return bounces == MOST_BOUNCES || owed_s(a, now) > (horizon + WINDOW_S - now) / 2;
+}
+
 /* Book a claim, or queue it at the account that holds it up. `turn` is the one that it waited at.
  */
 static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
@@ -117,15 +124,15 @@ static PyObject *clerk_serve(Clerk *clerk, PyObject *arg) {
                 discard(dequeue(a));
                 continue;
             }
-            if (is_full(a, horizon_of(claim, now), a->queue[0].cost_s, now)) break;
+            double horizon = horizon_of(claim, now);
+            if (is_full(a, horizon, a->queue[0].cost_s, now)) break;
             fetch_outlook(&claim->outlook, 0);
             dequeue(a);
             if (a->waiting) fetch_claim(a->queue[0].claim);
             for (int depth = 1; depth < DEPTHS; depth++) fetch_outlook(&claim->outlook, depth);
             Fate fate = attempt(clerk, claim, a, now);
             if (fate == FAILED) return NULL;
-            /* If so many are held up elsewhere yet again, so are those behind them. */
-            if (fate == STAYS || (bounces += fate == BOUNCED) == BOUNCES_PER_TURN)
+            if (fate == STAYS || (fate == BOUNCED && has_bounced_enough(a, ++bounces, horizon, now)))
                 a->turn_at = larger(a->turn_at, now + GRAIN_S);
         }
         if (a->waiting) continue;
