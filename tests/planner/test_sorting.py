@@ -18,14 +18,14 @@ USUAL, ENGINEERED = "a b p1 p2 p3 p4 door edge", "a b q1 q2 q3 q4 door edge"
 class Origin:
     """`way(flow)` names the routers that a flow passes."""
 
-    def __init__(self, way):
+    def __init__(self, way, vantages=1):
         def answer(flow, hop, now):
             responder = address(way(flow).split()[hop - 1])
             return {"outcome": Outcome.TIME_EXCEEDED, "responder": responder, "quoted_hop_limit": 1}
 
         self.prober = InstantProber(answer)
         self.tracer = Tracer(self.prober, JOB, Random(0))
-        self.graph = self.tracer.graph = NamedGraph()
+        self.graph = self.tracer.graph = NamedGraph(vantages=vantages)
 
     def tree(self, prefix, way):
         tree = self.graph.tree(f"v {way} $")
@@ -108,3 +108,15 @@ def test_a_second_opinion_corrects_a_division():
     origin = Origin(way)
     moved = origin.prober.run(divider(origin).divide(list(range(len(JOB.targets)))))
     assert moved == list(range(2, len(JOB.targets), 3))
+
+
+@pytest.mark.parametrize(("others", "price", "probes"), [(0, 31, 60), (599, 1, 60), (599, 31, 0)])
+def test_a_difference_that_few_vantages_see_is_not_worth_hot_routers(others, price, probes):
+    origin = Origin(by_prefix, vantages=1 + others)
+    tests, sent = divider(origin), origin.prober.sent
+    origin.prober.heat = lambda _: float(price > 1)
+    for name in f"{USUAL} {ENGINEERED}".split():
+        origin.graph[name].node.price = price
+    sent.clear()
+    moved = origin.prober.run(origin.tracer.tasks.gather(map(tests.moves, range(60))))
+    assert (len(sent), sum(moved)) == (probes, probes // 3)

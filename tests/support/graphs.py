@@ -20,9 +20,9 @@ def name_of(node):
 class NamedGraph(Graph):
     """In a chain such as "v a * b $", "v" is the vantage, "*" a silent hop and "$" the end."""
 
-    def __init__(self, *listed):
+    def __init__(self, *listed, vantages=1):
         routers = [Router(each, tuple(map(address, each.split())), Budget()) for each in listed]
-        super().__init__(1, routers)
+        super().__init__(vantages, routers)
 
     def __getitem__(self, name):
         return {"v": self.vantages[0], "$": self.end}.get(name) or self.interface(address(name))

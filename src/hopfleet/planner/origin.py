@@ -1,5 +1,6 @@
 """One block of targets, from its census to the trees of its routing classes."""
 
+import math
 from collections import defaultdict
 from collections.abc import Container
 from dataclasses import dataclass
@@ -210,7 +211,8 @@ class Origin:
         vantages = [vantage for [(vantage, _)] in route.tree.doors.values()]
         tracer.random.shuffle(known)
         tracer.random.shuffle(vantages)
-        most = constants.SORTING_TESTS + len(route.members) // constants.SORTING_TESTS
+        size = len(route.members)
+        most = constants.SORTING_TESTS + min(size // constants.SORTING_TESTS, math.isqrt(size))
         most //= constants.ROTATION if route.tree.is_kept else 1
         most = min(2 * constants.TRIES * len(known), most) * (self._classes < constants.MOST_ROUTES)
         return list(islice(zip(cycle(known), cycle(vantages)), most))

@@ -45,7 +45,7 @@ class Test(NamedTuple):
 
     @property
     def price(self) -> float:
-        return self.nodes[0].price + self.nodes[1].price
+        return (self.nodes[0].price + self.nodes[1].price) / 2
 
 
 class Trial:
@@ -155,6 +155,7 @@ class Divider:
         self._tracer, self._old, self._new = tracer, old, new
         self.tests: list[Test] = []
         self._panels: list[list[Test]] = []  # of those, with no vantage in common
+        self._worth = 0.0  # the price that a verdict deserves
 
     async def calibrate(self, count: int, witness: Test | None = None) -> None:
         """Keep up to `count` tests that give the right answer for both trees. A spine can be
@@ -177,6 +178,9 @@ class Divider:
         self.tests = [test for test in picks if test.place in sound]  # cheap ones several times
         if witness and not self.tests:
             self.tests = [witness]
+        # A prefix in the wrong class has wrong paths only from the vantages that see a difference.
+        differing = len({test.place[0] for test in tests}) * len(sound) / max(len(drawn), 1)
+        self._worth = max(differing / len(tracer.graph.vantages) / constants.DOUBT, constants.DEAR)
         places = list(dict.fromkeys(test.place[0] for test in self.tests))
         self._panels = [
             [test for test in self.tests if test.place[0] in places[first :: constants.VOTES]]
@@ -203,10 +207,12 @@ class Divider:
         return [prefix for prefix in prefixes if votes[prefix][-1]]
 
     async def moves(self, prefix: int, vote: int = 0) -> bool:
-        """Whether the prefix follows the new tree, by one test."""
+        """Whether the prefix follows the new tree, by one test. It stays if that is too dear."""
         tests = self._panels[(prefix + vote) % len(self._panels)]
         for _ in range(2 * constants.TRIES):
-            if (verdict := await self._run(self._cheap(tests, 2), prefix)) is not None:
+            test = self._cheap(tests, 2)
+            is_worth = test.price <= self._worth
+            if is_worth and (verdict := await self._run(test, prefix)) is not None:
                 return verdict
             tests = self.tests
         return False
