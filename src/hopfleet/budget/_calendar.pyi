@@ -1,6 +1,7 @@
 from collections.abc import Callable
 from typing import Any
 
+from hopfleet.budget.pools import Pools
 from hopfleet.budget.routers import Router
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Answer, Claim
@@ -65,7 +66,7 @@ class Clerk:
     """Set every attribute before the first call. The tables make what they are missing."""
 
     interfaces: dict[Address, Interface]  # none may ever leave it
-    pools: dict[bytes, Account]  # by a hash of their keys
+    pools: Pools  # by a hash of their keys
     bunches: list[Account]  # by a hash
     hops: list[Account]  # by hop limit; charged for routers that are unknown or on an allowance
     replies: float

@@ -22,17 +22,19 @@ IDLE_S = 60.0  # after which a pool is forgotten
 FREED_AT_ONCE = 500
 
 
-class Pools(dict[bytes, Account]):
+class Pools:
     """Two generations, so that idle pools go without a search. Those of frail routers stay."""
 
     def __init__(self, reserve: float, now: float) -> None:
         self._reserve = reserve
+        self._newer: dict[bytes, Account] = {}
         self._older: dict[bytes, Account] = {}
         self._idle: dict[bytes, Account] = {}  # freed a few at a time, as all probes wait meanwhile
         self._aged_at = now
 
-    def __missing__(self, key: bytes) -> Account:
-        pool = self[key] = self._older.pop(key) if key in self._older else Account()
+    def __getitem__(self, key: bytes) -> Account:
+        pool = self._older.pop(key, None) or self._newer.get(key) or Account()
+        self._newer[key] = pool
         pool.slot_s = 1 / self._reserve
         return pool
 
@@ -42,14 +44,13 @@ class Pools(dict[bytes, Account]):
             self._idle.popitem()
         if now <= self._aged_at + IDLE_S:
             return False
-        self._idle, self._older, self._aged_at = self._older, dict(self), now
-        self.clear()
+        self._idle, self._older, self._newer, self._aged_at = self._older, self._newer, {}, now
         for key, pool in self._older.items() if may_be_frail else ():
             if pool.names_frail():
-                self[key] = pool
+                self._newer[key] = pool
         return True
 
     def revise(self, reserve: float) -> None:
         self._reserve = reserve
-        for pool in self.values():
+        for pool in self._newer.values():
             pool.slot_s = 1 / reserve

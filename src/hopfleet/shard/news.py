@@ -29,25 +29,23 @@ def write_news(rows: Mapping[str, Sequence[Row]], noted_at: float | None = None)
 
 
 class Feed(Generic[K, V]):
-    """A table of which each reader gets the changes since its cursor, or else the whole."""
+    """A table of which each reader gets the changes since its cursor, or else the whole. They are
+    encoded once for all readers; `Advice` decodes them."""
 
     def __init__(self) -> None:
         self.table: dict[K, V] = {}
         self.cursor = 0
-        self._changes: deque[dict[K, V]] = deque(maxlen=KEPT_CHANGES)
+        self._changes: deque[bytes] = deque(maxlen=KEPT_CHANGES)
 
     def take(self, changes: dict[K, V]) -> None:
         """Empties its argument."""
         if changes:
             self.table |= changes
-            self._changes.append(changes.copy())
+            self._changes.append(msgspec.msgpack.encode(changes))
             self.cursor += 1
             changes.clear()
 
-    def since(self, cursor: int) -> dict[K, V]:
+    def since(self, cursor: int) -> list[bytes]:
         if self.cursor - cursor > len(self._changes):
-            return self.table
-        changes: dict[K, V] = {}
-        for back in range(cursor - self.cursor, 0):
-            changes |= self._changes[back]
-        return changes
+            return [msgspec.msgpack.encode(self.table)]
+        return [self._changes[back] for back in range(cursor - self.cursor, 0)]

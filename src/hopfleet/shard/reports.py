@@ -1,5 +1,7 @@
 """What shards and the keeper tell each other, beside bookings. Either may be lost."""
 
+from typing import Any
+
 import msgspec
 
 from hopfleet.core.addresses import Address
@@ -40,11 +42,28 @@ class Advice(msgspec.Struct, kw_only=True):
     keeper: int
     cursors: Cursors = msgspec.field(default_factory=Cursors)
     news: list[News] = []
-    identities: dict[Address, Address] = {}  # by interface
-    heat: dict[Address, float] = {}  # by identity: the seconds that its replies and queue need
+    moved: list[bytes] = []  # from `news.Feed`s
+    heated: list[bytes] = []
     hottest_s: float = 0.0
     limits: list[LimitRow] = []
     sightings: list[tuple[Address, int]] = []  # for the shard that resolves aliases
     loads: list[RouterLoad] | None = None  # of the hottest routers, for shard 0 to show
     current: bool = False  # no more news is waiting
     all_traced: bool = False
+
+    @property
+    def identities(self) -> dict[Address, Address]:
+        """By interface."""
+        return _merged(self.moved)
+
+    @property
+    def heat(self) -> dict[Address, float]:
+        """By identity: the seconds that its replies and queue need."""
+        return _merged(self.heated)
+
+
+def _merged(parts: list[bytes]) -> dict[Address, Any]:
+    table: dict[Address, Any] = {}
+    for part in parts:
+        table |= msgspec.msgpack.decode(part)
+    return table
