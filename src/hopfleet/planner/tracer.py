@@ -163,8 +163,9 @@ class Tracer:
     def promote(self, tree: Tree, link: Link) -> None:
         """A proven step goes before one from behind a per-packet balancer, which may be no link."""
         proving, arc = self.proving, link.arc
-        is_proven = proving.doubted and _pair(link) in proving.proven and tree.has(arc)
-        if is_proven and self.is_doubted(tree.next[arc.near][0]):
+        if not proving.doubted or not tree.has(arc) or (first := tree.next[arc.near][0]) is arc:
+            return
+        if _pair(link) in proving.proven and self.is_doubted(first):
             tree.prefer(arc)
 
     def is_doubted(self, arc: Arc) -> bool:
