@@ -50,6 +50,46 @@ A real round of 25,000 prefixes that was confined to 4 busy cores then missed 96
 Shards run without the collector, on the belief that a planner makes no cycles. It made two: a pair of closures that called each other, and a route that held a
 method of its origin. Between them they kept every tree to the end of the round. The simulator collects, and so hid it. A test now looks for trees after a round without the collector.
 
+## One machine
+
+A real `meridian` round at 219103d, on 32 cores that other work shared, read from `/proc`:
+
+| µs a probe | shards | agents | emulator | relays | keeper | all |
+|---|--:|--:|--:|--:|--:|--:|
+| after 2M probes, at 33,000 a second | 245 | 190 | 52 | 48 | 26 | 565 |
+| after 19M, at 23,500 a second | 445 | 200 | 64 | 37 | 27 | 780 |
+| MB after 19M, proportional | 18,400 | 5,030 | 570 | 165 | 1,200 | 25,500 |
+
+So the machine as a whole could carry 41,000 to 57,000 probes a second. But the keeper's core stopped at 37,000, and 15 planning shards at 34,000 in mid-round.
+
+The keeper's rows are from replaying a simulated `meridian` round's first 1 to 1.7M slots, old and new at the same time. Every replay gave the same slots.
+Its claims are priced 4.6 times each, because all routers are new and on an allowance, so it is harder than the middle of a round.
+Shards' rows are from the first 400,000 probes of a simulated round with 300 agents, which sent the same number by the same virtual times.
+
+| change | gain by itself |
+|---|---|
+| identities in a helper process | 12 to 17% of the keeper's samples in the real round. They also keep their quarter of a core when the keeper is full |
+| up to two spans and two likely routers inside each account; one search for each booking | 0 to 4% of booking: within the noise |
+| slots and answers packed | with the row above, 25.4 to 19.9 µs in one pair. Tuples had been 13% of the real keeper's samples |
+| Python's arenas on huge pages | booking 22.8 to 20.4 µs and 23.9 to 20.7; a shard 187 to 142 µs in one pair |
+| feeds encoded once for all shards | Advice 1.1 to 0.6 µs a slot |
+| whether a router is shared is kept; `Border.guess` stops where spines join; leases are read only when one may be overdue | a shard 153 to 146 µs. They were 6% of the real shards' samples |
+| 20 shards on 32 cores, not 16 | not measured by itself |
+
+The identifier is a forked copy of the keeper, and not a role with a tenure. If either dies, both are replaced, so no new state of partial failure arises.
+The alternative was the shard that resolves aliases. It was already at 62% of a core, and identities would have stood still, with probing going on, whenever it was replaced.
+
+The first test of huge pages, below, was wrong: its two pairs were noise, and its allocator took stacks of frames for arenas.
+
+| also tried | result |
+|---|---|
+| `malloc`'s heap on huge pages too | 151 against 153 µs in a shard. Not kept |
+| prefetching the next 20 tasks' frames and small objects, by `tp_traverse` | switched at random within one run: from 5% slower to 8% faster by phase and depth, and nothing overall. Not kept |
+| searching a timeline from its end; prefetching 64 spans, not 16 | no change in the profile |
+
+What is left in the keeper is the first pricing of each claim, where over half of the samples are on prefetch instructions. An agent's Python wakes 13 times a
+second and spends 550 µs each time, with cold caches. Fewer wake-ups would need longer holds, and so slots booked further ahead of surprises.
+
 ## What gave little or nothing
 
 | tried | result |
