@@ -113,12 +113,17 @@ static void prefetch(const Question *q, const int *indices, int count, double le
     __asm__ volatile(""); /* or GCC drops calls to functions that only prefetch */
 }
 
-static int is_in_tree(const Question *q, Node *node) { return PyDict_Contains(q->next, node); }
+/* A node hashes by its address, so it need not be fetched from memory for this. */
+static PyObject *next_hops(const Question *q, Node *node) {
+    return _PyDict_GetItem_KnownHash(q->next, node, PyBaseObject_Type.tp_hash(node));
+}
+
+static int is_in_tree(const Question *q, Node *node) { return next_hops(q, node) != NULL; }
 
 /* Tree.onward. The arcs stay until the next call. */
 static Arcs onward(const Question *q, Node *node) {
     static ARRAY(Arc *) of_base;
-    PyObject *arcs = PyDict_GetItemWithError(q->next, node);
+    PyObject *arcs = next_hops(q, node);
     if (arcs) return (Arcs){PySequence_Fast_ITEMS(arcs), PyList_GET_SIZE(arcs)};
     of_base.count = 0;
     int may_ask = q->onward != Py_None && !PyErr_Occurred();

@@ -23,7 +23,6 @@ static void spread_toward_tree(Question *q, int step, const Outlook *outlook, do
     static ARRAY(Way) ways;
     double added = 0;
     ways.count = 0;
-    for (int i = 0; i < outlook->width; i++) __builtin_prefetch(outlook->ways[i].far);
     for (int i = 0; i < outlook->width; i++) {
         Way way = outlook->ways[i];
         if (is_in_tree(q, way.far)) {
@@ -124,7 +123,7 @@ typedef struct {
 
 static Table distances; /* by node, to the reply; and by the arcs that enter it, 0 */
 
-static void find_approaches(const Question *q, Reply *reply, PyObject *interface) {
+static void find_approaches(Reply *reply, PyObject *interface) {
     static ARRAY(Node *) nodes;
     PyObject *links = OF(interface, Interface_before);
     nodes.count = 0;
@@ -137,13 +136,17 @@ static void find_approaches(const Question *q, Reply *reply, PyObject *interface
             *distance = 1, *PUSH(nodes) = OF(arc, Arc_near);
     }
     int hops = 2, most = BEAM * BEAM / 2;
-    for (int done = 0; hops < reply->hop && nodes.count < most; hops++)
+    for (int done = 0; hops < reply->hop && nodes.count < most; hops++) {
+        for (int i = done; i < nodes.count; i++) __builtin_prefetch(&OF(nodes.at[i], Node_ways_in));
+        for (int i = done; i < nodes.count; i++) __builtin_prefetch(&WAYS_IN(nodes.at[i])->ob_item);
+        for (int i = done; i < nodes.count; i++) __builtin_prefetch(WAYS_IN(nodes.at[i])->ob_item);
         for (int end = nodes.count; done < end; done++) {
-            PyObject *before = nodes_before(q->stretches, nodes.at[done]);
-            for (int i = 0, *distance; i < PyTuple_GET_SIZE(before); i++)
-                if (*(distance = place(&distances, PyTuple_GET_ITEM(before, i), NULL)) == NONE)
-                    *distance = hops, *PUSH(nodes) = PyTuple_GET_ITEM(before, i);
+            PyListObject *before = WAYS_IN(nodes.at[done]);
+            for (int i = 0, *distance; i < Py_SIZE(before); i++)
+                if (*(distance = place(&distances, before->ob_item[i], NULL)) == NONE)
+                    *distance = hops, *PUSH(nodes) = before->ob_item[i];
         }
+    }
     reply->known_hops = hops;
 }
 
@@ -268,7 +271,7 @@ static PyObject *bridge(PyObject *module, PyObject *args) {
         return NULL;
     reply.node = OF(interface, Interface_node), reply.hop -= q.first;
     if (reply.hop < 1 || reply.hop >= MOST_HOPS) Py_RETURN_NONE;
-    find_approaches(&q, &reply, interface);
+    find_approaches(&reply, interface);
     if (!find_way(&q, &reply)) return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
     double gains[MOST_HOPS], best = q.bearable;
     memset(gains, 0, (reply.hop + 1) * sizeof *gains);

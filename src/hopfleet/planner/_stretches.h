@@ -23,7 +23,6 @@ typedef struct {
     ARRAY(Count) counts;
     int total, due;
     PyObject *key[2];
-    PyObject *before; /* of a node: a tuple of its set, which is slow to go through */
 } Outlook;
 
 typedef struct {
@@ -124,15 +123,6 @@ static const Outlook *outlook_at(Stretches *self, Node *node, Arc *arc, Arc *ear
     return outlook;
 }
 
-/* Node.before, which only grows. */
-static PyObject *nodes_before(Stretches *self, Node *node) {
-    Outlook *outlook = kept(self, node, NULL);
-    PyObject *before = OF(node, Node_before);
-    if (!outlook->before || PyTuple_GET_SIZE(outlook->before) != PySet_GET_SIZE(before))
-        Py_XSETREF(outlook->before, needed(PySequence_Tuple(before)));
-    return outlook->before;
-}
-
 /* Whether the arc is new after this stretch. */
 static int count(Outlook *outlook, Arc *taken) {
     Count *count = outlook->counts.at, *end = count + outlook->counts.count;
@@ -187,7 +177,6 @@ static void stretches_free(Stretches *self) {
         for (int i = 0; i < outlook->counts.count; i++) Py_DECREF(outlook->counts.at[i].arc);
         Py_DECREF(outlook->key[0]);
         Py_XDECREF(outlook->key[1]);
-        Py_XDECREF(outlook->before);
         PyMem_Free(outlook->counts.at);
         PyMem_Free(outlook);
     }

@@ -5,7 +5,7 @@ The map works out who sees which *face*. This only makes sure that the vantages 
 
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import partial
+from functools import cache, partial
 from itertools import islice
 
 from hopfleet.planner import constants
@@ -23,9 +23,10 @@ async def ask_for_faces(tracer: Tracer, tree: Tree, most: int) -> None:
     """Have up to `most` vantages meet each such router in the tree."""
     tree.refresh()
     suspects: dict[Node, list[Link]] = {}
+    has_loopback = cache(_has_loopback)  # many arcs lead to a hub
     for arcs in tree.next.values():
         for arc in arcs:
-            if len(arc.far.interfaces) > 1 and _is_suspect(tracer, arc):
+            if len(arc.far.interfaces) > 1 and _is_suspect(tracer, arc, has_loopback):
                 suspects.setdefault(arc.far, []).append(arc.links[0])
     await tracer.tasks.gather(_Faces(tracer, tree, links).run(most) for links in suspects.values())
     await _ask_strangers(tracer, tree)
@@ -80,12 +81,16 @@ async def _cross(tracer: Tracer, tree: Tree, link: Link) -> None:
         await tracer.tasks.gather(send(*k) for k in tracer.random.choices(places, k=flows))
 
 
-def _is_suspect(tracer: Tracer, arc: Arc) -> bool:
+def _has_loopback(node: Node) -> bool:
+    """Whether several identities lead to one of its addresses."""
+    befores = (each.before for each in node.interfaces if len(each.before) > 1)
+    return any(k.near.identity != before[0].near.identity for before in befores for k in before)
+
+
+def _is_suspect(tracer: Tracer, arc: Arc, has_loopback: Callable[[Node], bool]) -> bool:
     if hash((arc.far.key, _PLAIN)) in tracer.searched:
         return False
-    hides_ingress = len(arc.interfaces) > 1 or any(
-        len({link.near.identity for link in each.before}) > 1 for each in arc.far.interfaces
-    )
+    hides_ingress = len(arc.interfaces) > 1 or has_loopback(arc.far)
     return hides_ingress and _met_by(tracer, arc.far) is not None
 
 

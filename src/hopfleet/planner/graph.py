@@ -33,6 +33,7 @@ class Node:
         "price",
         "trees",
         "version",
+        "ways_in",
     )
 
     def __init__(self, identity: Address) -> None:
@@ -42,6 +43,7 @@ class Node:
         self.is_egress = False  # one way out of a router that answers from there
         self.arcs: dict[tuple[Node, Between], Arc] = {}
         self.before: set[Node] = set()
+        self.ways_in: list[Node] = []  # the same, for forecasts: a set is slow to go through
         self.version = 0  # of `arcs` and their twins
         self.price = 1.0  # of a reply
         self.trees = 0  # routing classes that pass it
@@ -250,8 +252,9 @@ class Graph:
         if arc is None:
             arc = near.arcs[far, link.between] = Arc(near, far, link.between)
             near.version += 1
-            if link.far is not self.end:
+            if link.far is not self.end and near not in far.before:
                 far.before.add(near)
+                far.ways_in.append(near)
         link.arc = arc
         far._is_shared = link.far._is_shared = None
         arc.links.append(link)
