@@ -13,6 +13,7 @@ from hopfleet.maps.arrays import texts
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
+from hopfleet.planner.census import Census
 from hopfleet.planner.warm.recall import Recall
 from hopfleet.shard.shard import SPARE_SHARD_FROM
 from tests.support.lab import tiny
@@ -154,3 +155,43 @@ def test_branches_and_aliases_last_through_a_whole_rotation(tmp_path):
     assert warm.aliases.recall_with_signal.share > cold.aliases.recall_with_signal.share - 0.03
     alias_probes = [round.run.shards[0].prober.counters["alias"] for round in rounds]
     assert sum(alias_probes[1:]) < 0.5 * alias_probes[0] * len(rounds[1:])
+
+
+def test_targets_without_an_origin_are_grouped_before_their_census(tmp_path, monkeypatch):
+    network = tiny(1, **GRAFTING)
+    job = network.job(asn=False)
+    cold, waiting, regroup = simulate(network, job, tmp_path / "cold"), [], Census.regroup
+    monkeypatch.setattr(
+        Census, "regroup", lambda self, *given: waiting.extend(given[0]) or regroup(self, *given)
+    )
+    warm = Round(network, job, tmp_path / "warm", previous_map=cold.map_dir).check_promises()
+    assert waiting == []
+    assert warm.score.paths.accuracy.share > 0.95
+
+
+def test_a_kept_tail_has_its_steps_from_before_the_doors(tmp_path, monkeypatch):
+    monkeypatch.setattr(constants, "MOST_ROUTES", 1)
+    # Toward y, paths leave x's at b, further out than any guess puts the door.
+    chains = "v a b", "b c d e f g x", "b h i j k l y"
+    script = Script(*chains, vantages="v v v", prefixes={"x": 30, "y": 10})
+    network = script.network
+    cold = Round(network, network.job(), tmp_path / "cold", script.names)
+    last = Recall(Map(cold.run.map_dir), network.job())
+    ways = [way for prefix in (0, 39) for way in last.tail(prefix).values()]
+    assert max(map(len, ways)) > constants.USUAL_TAIL
+    warm = Round(
+        network, network.job(), tmp_path / "warm", script.names, previous_map=cold.run.map_dir
+    )
+    assert [warm.path(0, prefix) for prefix in (0, 39)] == [cold.path(0, 0), cold.path(0, 39)]
+    assert warm.run.shards[0].prober.counters["graft"] == 0
+
+
+def test_a_new_way_out_of_a_router_leaves_the_branches_before_it(tmp_path):
+    branches = [f"a b{n} c" for n in range(8)]
+    chains = "v a", *branches, "c d", "d e", "d f", "d g", "g f"
+    script = Script(*chains, vantages="v v v", prefixes={"e": 20, "f": 20})
+    before, after = _with_link_down(script, "d", "f"), script.network
+    cold = Round(before, before.job(), tmp_path / "cold", script.names)
+    warm = Round(after, after.job(), tmp_path / "warm", script.names, previous_map=cold.run.map_dir)
+    assert "d f" in warm.links() - cold.links()
+    assert warm.score.paths.accuracy.share == warm.score.paths.branch_recall.share == 1

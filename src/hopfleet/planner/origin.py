@@ -141,14 +141,14 @@ class Origin:
         crew, destination, tree = self._crew, self._destination, self._tree(prefix)
         bad = crew.census.vantages.bad
         vantages, recall = [v for v in range(len(crew.tracer.unlike)) if v not in bad], None
-        spanned = None
+        mostly: Future[None] = Future()
         if crew.renewal and old:
-            await crew.renewal.span(tree, vantages, old)
+            work = crew.renewal.span(tree, vantages, old, mostly)
             recall = partial(crew.renewal.graft, old=old)
         else:
-            mostly: Future[None] = Future()
-            spanned = self._tracer.tasks.spawn(crew.spanning.span(tree, vantages, None, mostly))
-            await mostly
+            work = crew.spanning.span(tree, vantages, None, mostly)
+        spanned = self._tracer.tasks.spawn(work)
+        await mostly
         destination.learn_networks()
         size = len(self.prefixes)
         route = Route(self._tracer, crew.spines, tree, size, recall, self._respan, spanned)

@@ -60,6 +60,9 @@ class Survey:
         blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
         self._blocks = [block for block in blocks if job.targets.asn[block[0]]]
         self._mixed = [block for block in blocks if not job.targets.asn[block[0]]]
+        if renewal:
+            origins, self._mixed = renewal.regroup(self._mixed)
+            self._blocks = sorted(self._blocks + origins, key=len, reverse=True)
         prefixes = [prefix for block in blocks for prefix in block]
         self._sample = Sample(prober, job, tracer.flows, random, prefixes, saved)
         self._targets = len(prefixes)

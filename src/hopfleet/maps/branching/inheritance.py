@@ -9,9 +9,21 @@ import numpy as np
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, inverse, search
-from hopfleet.maps.branching.arcs import arcs_between, far_of, near_of, rows_at, rows_under
-from hopfleet.maps.branching.steps import counted
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    components,
+    distinct,
+    find,
+    first_rows,
+    hashed,
+    in_order,
+    inverse,
+    neighbours,
+    run_starts,
+    search,
+)
+from hopfleet.maps.branching.arcs import arcs_between, far_of, near_of, rows_under
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.reader import Map
 
@@ -51,6 +63,20 @@ class Inheritance:
         rows = first_rows(key)
         return ix.Views(key[rows], np.append(fresh.age, age[stands])[rows])
 
+    def nodes(self, index: ix.Index, node: Array, identity: Array) -> Array:
+        """Join the addresses of an old node that still have one identity and lead to one address,
+        unless they have confirmed aliases. Too few flows have paired its ways in and out anew."""
+        if not len(self._old.nodes.node):
+            return node
+        links, router = index.links, index.addresses.router
+        is_placed = (np.bincount(router)[router] > 1) | (index.addresses.inventory != NONE)
+        was = self._old_nodes(links.near)
+        rows = (links.doubt == 0) & (links.gap == 0) & (was != NONE) & ~is_placed[links.near]
+        way = hashed(was, identity[links.near], links.far)[rows]
+        _, a, b = neighbours(distinct(ix.pair_key(search(distinct(way), way), links.near[rows])))
+        joined: Array = components(len(node), node[a], node[b])[node]
+        return joined
+
     def taken(self, index: ix.Index, fresh: ix.Taken) -> ix.Taken:
         """With those of the trees that were kept, but for the steps that lead up to a change."""
         old = self._old
@@ -69,33 +95,37 @@ class Inheritance:
         places = distinct(np.append(near, far))
         near, far = search(places, near), search(places, far)
 
+        # A router that still has one of its old steps is as far from the tree's end as it was.
+        is_cut, steps = is_gone[arc_of[was]], np.bincount(near, minlength=len(places))
         is_changed = np.zeros(len(places) + 1, bool)  # the last is for NONE
-        is_changed[near[is_gone[arc_of[was]]]] = True
         lapsed = ix.pair_key(self._lapsed["tree"], self._old_nodes(self._lapsed["address"]))
         is_changed[find(places, lapsed)] = True
-        is_changed[self._with_new_ways(index, links, places)] = True
         for _ in range(RIPPLE):
             is_changed[near[is_changed[far]]] = True
+            is_dead = (np.bincount(near[is_cut], minlength=len(places)) == steps) & (steps > 0)
+            is_cut |= is_dead[far]
+        is_changed[:-1] |= self._has_new_way(index, links)[ix.low(places)]
 
-        stands = (links[was] != NONE) & ~is_changed[near]
+        stands = (links[was] != NONE) & ~is_changed[near] & ~is_cut
         key = np.append(fresh.key, ix.pair_key(tree, links[was])[stands])
-        return ix.Taken(*counted(key, np.append(fresh.flows, old.taken.flows[rows[stands]])))
+        flows, order = np.append(fresh.flows, old.taken.flows[rows[stands]]), in_order(key)
+        starts = run_starts(key[order])
+        # Replays and checks send the same flows in every round, which a sum would count again.
+        return ix.Taken(key[order[starts]], np.maximum.reduceat(flows[order], starts))
 
-    def _with_new_ways(self, index: ix.Index, links: Array, places: Array) -> Array:
-        """The rows of `places`, which are keys (tree, old node), that a new arc may divert. At a
-        hub that is unlikely, unless it leads to another router of the tree."""
+    def _has_new_way(self, index: ix.Index, links: Array) -> Array:
+        """For each old node, whether a new arc may divert its trees. At a hub that is unlikely.
+
+        Most such arcs were only missed before, so the routers that lead here keep their steps.
+        """
         is_new = np.ones(len(index.arcs.key), bool)
         is_new[ix.high(index.bundles.key[links[links != NONE]])] = False
         known = np.flatnonzero(self._was != NONE)
         old_node = np.full(len(self._was), NONE)
         old_node[index.nodes.node[known]] = self._old_nodes(known)
-        near, far = (old_node[end(index.arcs.key[is_new])] for end in (near_of, far_of))
-        order = near.argsort()
-        rows, arcs = rows_at(near[order], ix.low(places))
-        degree = np.bincount(near_of(self._old.arcs.key), minlength=len(self._old.nodes.node))
-        rejoins = find(places, ix.pair_key(ix.high(places[rows]), far[order[arcs]])) != NONE
-        diverted: Array = rows[rejoins | (degree[ix.low(places[rows])] <= HUB_ARCS)]
-        return diverted
+        near, count = old_node[near_of(index.arcs.key[is_new])], len(self._old.nodes.node)
+        degree = np.bincount(near_of(self._old.arcs.key), minlength=count)
+        return (np.bincount(near[near != NONE], minlength=count) > 0) & (degree <= HUB_ARCS)
 
     def _old_nodes(self, addresses: Array) -> Array:
         nodes: Array = np.append(self._old.nodes.node, NONE)[self._was[addresses]]

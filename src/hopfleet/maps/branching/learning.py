@@ -27,6 +27,7 @@ def with_branches(
     aged = inheritance.views(aged) if inheritance else aged
     views = aged.key
     node = find_nodes(index, identity, ends, views)
+    node = inheritance.nodes(index, node, identity) if inheritance else node
     arcs, bundles = find_arcs(index.links, node)
     faces, has_faces = find_faces(node, index.links, views)
     index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)

@@ -12,6 +12,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, inverse, packed, run_starts, strings
+from hopfleet.maps.branching.arcs import far_of, near_of, rows_under
 from hopfleet.maps.paths import infer
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import END, SILENT, WIDTH, is_complete, walk_steps
@@ -45,6 +46,11 @@ class Stop(NamedTuple):
     address: Address | None
     hop: int
     between: Between
+
+
+class OldTree(NamedTuple):
+    steps: set[tuple[int, int]]  # from node to node, with all branches
+    met: list[Address]  # that answered its flows
 
 
 class Recall:
@@ -164,6 +170,23 @@ class Recall:
         rows = zip(vantages, cells.tolist(), is_complete(cells).tolist(), strict=True)
         return {vantage: self._stops(row) for vantage, row, is_whole in rows if is_whole}
 
+    def tail(self, prefix: int) -> dict[Address, list[Stop]]:
+        """The way on from each address that its tail had a step for."""
+        onward, table = self._index.onward, self._index.prefixes
+        trees = table.tree[self._old_prefix[[prefix]]]
+        rows = rows_under(onward.key, trees[table.base[trees] != NONE])[1]
+        columns = ix.low(onward.key[rows]), onward.far[rows], onward.gap[rows]
+        steps = {near: step for near, *step in zip(*(c.tolist() for c in columns), strict=True)}
+        ways = {}
+        for start in sorted(steps.keys() - self._shown):
+            cells = [start]
+            while cells[-1] in steps and len(cells) < MAX_HOP_LIMIT:
+                far, gap = steps[cells[-1]]
+                cells += [SILENT] * gap + [END if far == NONE else far]
+            if cells[-1] == END:
+                ways[self._addresses[start]] = self._stops(cells)[1:]
+        return ways
+
     def _stops(self, cells: list[int]) -> list[Stop]:
         stops: list[Stop] = []
         between: Between = ()
@@ -176,6 +199,17 @@ class Recall:
                 stops.append(Stop(self._addresses[cell], hop, between))
                 between = ()
         return [*stops, Stop(None, hop, between)]
+
+    def tree(self, prefix: int) -> OldTree:
+        index = self._index
+        tree = index.prefixes.tree[self._old_prefix[[prefix]]]
+        arcs = index.steps.arc[rows_under(index.steps.key, tree)[1]]
+        keys = index.arcs.key[arcs[arcs != NONE]]
+        met = ix.low(
+            index.bundles.key[ix.low(index.taken.key[rows_under(index.taken.key, tree)[1]])]
+        )
+        steps = zip(near_of(keys).tolist(), far_of(keys).tolist(), strict=True)
+        return OldTree(set(steps), [self._addresses[each] for each in met.tolist()])
 
     def listed(self, hops: dict[int, int], prefix: int) -> dict[int, set[Address]]:
         """For each vantage, the addresses that its published path had at its hop."""

@@ -1,18 +1,17 @@
 """Check the last map's trees, take over the spines that hold, and walk the others anew."""
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import pairwise
 from operator import ne
 from random import Random
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import MAX_FLOW
-from hopfleet.core.tasks import Future
-from hopfleet.maps.arrays import NONE
+from hopfleet.core.tasks import Future, Turnstile
 from hopfleet.planner import constants
+from hopfleet.planner.blocks import by_last_hop
 from hopfleet.planner.graph import Interface, Link, Node
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.spanning import Spanning
@@ -39,16 +38,24 @@ class Renewal:
         self._tracer, self._graph = tracer, tracer.graph
         self._spanning, self._recall = spanning, recall
         self._replay = Replay(tracer, recall, shard, shards)
-        self._replayed: Future[None] = Future()
+        self.replayed: Future[None] = Future()
+        self._turns = [Turnstile(tracer.tasks, constants.TRIES) for _ in tracer.graph.vantages]
 
     async def replay(self) -> None:
         await self._replay.run()
-        self._tracer.tasks.resolve(self._replayed, None)
+        self._tracer.tasks.resolve(self.replayed, None)
         await self._replay.finish()
+
+    def regroup(self, mixed: list[list[int]]) -> tuple[list[list[int]], list[list[int]]]:
+        """Of blocks that mix origins: the origins by the last map, and what it does not have."""
+        last_hop = self._recall.last_hop
+        known = {p: address for block in mixed for p in block if (address := last_hop(p))}
+        rest = ([prefix for prefix in block if prefix not in known] for block in mixed)
+        return by_last_hop(known), list(filter(None, rest))
 
     async def classes(self, prefixes: list[int]) -> list[OldClass]:
         """Of a block, the largest first."""
-        await self._replayed
+        await self.replayed
         recall, classes = self._recall, []
         for base, trees in recall.sites(prefixes).items():
             sites: dict[int, int] = {}
@@ -82,9 +89,12 @@ class Renewal:
     def ends_as_before(self, prefix: int, last_hop: Address | None) -> bool:
         return self._recall.node(last_hop) == self._recall.node(self._recall.last_hop(prefix))
 
-    async def span(self, tree: Tree, vantages: list[int], old: OldClass) -> None:
-        """`tree` leads toward one of the class's own prefixes, which ends as before."""
-        tracer = self._tracer
+    async def span(
+        self, tree: Tree, vantages: list[int], old: OldClass, mostly: Future[None]
+    ) -> None:
+        """`tree` leads toward one of the class's own prefixes, which ends as before. `mostly` is
+        resolved when only stragglers are left."""
+        tracer, starts = self._tracer, self._graph.vantages
         spines = self._spines(tree, vantages, tree.prefix)
         # A stale path is stale for each of the prefixes, so large classes get more checks.
         present = [v for v in tracer.prober.alive if v in spines]
@@ -95,22 +105,38 @@ class Renewal:
         hops = {vantage: self._witness(tree, vantage, spines[vantage]) for vantage in checked}
         failed = await self._check(tree, tree.prefix, spines, hops)
         if not checked or len(failed) > constants.REROUTED * len(checked):
-            return await self._spanning.span(tree, vantages, failed)
+            return await self._spanning.span(tree, vantages, failed, mostly)
         self._keep(tree, tree.prefix)
         tracer.forecast.trees += 1
-        for group in [v for v in checked if v not in failed], present:
+
+        def adopt(group: list[int]) -> None:
             for vantage in group:
-                start = self._graph.vantages[vantage]
-                if start in tree.doors or vantage in failed:
-                    continue
-                if self._adopt(tree, start, spines[vantage]):
-                    tree.doors[start] = [(vantage, 0)]
-            # Those that go unchecked then join the tree as it is now.
-            left = failed if group is not present else vantages
-            left = [v for v in left if self._graph.vantages[v] not in tree.doors]
-            await self._spanning.span(tree, left, failed)
-        tree.revisions += 1
-        self._note_lapses(tree, list(spines.values()))
+                is_open = starts[vantage] not in tree.doors and vantage not in failed
+                if is_open and self._adopt(tree, starts[vantage], spines[vantage]):
+                    tree.doors[starts[vantage]] = [(vantage, 0)]
+            tree.revisions += 1
+
+        async def walk(group: Iterable[int]) -> None:
+            left = [vantage for vantage in group if starts[vantage] not in tree.doors]
+            if len(tree.doors) >= (1 - constants.STRAGGLERS) * len(vantages):
+                tracer.tasks.resolve(mostly, None)
+            await tracer.tasks.gather(self._walk(tree, v, failed) for v in left)
+
+        adopt(checked)
+        await walk(failed)
+        adopt(present)  # those that go unchecked join the tree as it is now
+        await walk(vantages)
+        tracer.tasks.resolve(mostly, None)
+        self._compare(tree, tree.prefix)
+
+    async def _walk(self, tree: Tree, vantage: int, begun: dict[int, Flow]) -> None:
+        """A change near a vantage breaks its path in every tree. So few go at first, and the
+        others can foresee the new way."""
+        turns = self._turns[vantage]
+        await turns.enter(tree.destination.rank)
+        await self._spanning.span(tree, [vantage], begun)
+        turns.width += constants.WALK_GROWTH
+        turns.leave()
 
     async def graft(self, tail: Tree, doors: dict[Interface, list[Place]], old: OldClass) -> None:
         """Take over the way from each door to a last hop that the class had before."""
@@ -136,7 +162,10 @@ class Renewal:
             with suppress(Unsent):
                 door = entries[vantage].node
                 await step_from(tracer, tail, flow, door, hops[vantage] - 1, "graft")
-        self._note_lapses(tail, list(spines.values()))
+        # Its doors may have been moved out, which only walks would show again.
+        for address, way in self._recall.tail(like).items():
+            self._adopt(tail, self._graph.interface(address), way)
+        self._compare(tail, like)
 
     def _spines(self, tree: Tree, vantages: list[int], like: int) -> dict[int, list[Stop]]:
         """The old ones of a prefix, unless it was in a tree that never reached its last hop."""
@@ -207,6 +236,7 @@ class Renewal:
             links.append(link)
             at = far
         tree.adopted.update(link.near for link in links)
+        tree.answered.update(link.far for link in links)
         arc = earlier = None
         for link in links:
             if tracer.grow(tree, link, Evidence.BRIDGED) and link.far is not graph.end:
@@ -229,17 +259,17 @@ class Renewal:
             return self._graph.link(near, far, stop.between)
         return None
 
-    def _note_lapses(self, tree: Tree, spines: list[list[Stop]]) -> None:
-        """The routers that now lead elsewhere, and so may have lost their branches too."""
+    def _compare(self, tree: Tree, like: int) -> None:
+        """The last map has the branches of every router that leads on as it did, also off the
+        spines. One that leads elsewhere may have lost them, and is searched."""
         tree.refresh()
-        node = self._recall.node
-        steps = {
-            (node(arc.links[0].near.address), node(arc.links[0].far.address))
-            for arcs in tree.next.values()
-            for arc in arcs[:1]
-        }
-        nears = {near for near, _ in steps} - {NONE}
-        old = {(a.address, b.address) for s in spines for a, b in pairwise(s)}
-        lapsed = (a for a, b in old if node(a) in nears and (node(a), node(b)) not in steps)
-        for address in sorted(a for a in lapsed if a):
-            self._tracer.prober.note("lapsed", tree.prefix, address)
+        node, old = self._recall.node, self._recall.tree(like)
+        nears, lapsed = {near for near, _ in old.steps}, set[Interface]()
+        for near, [arc, *_] in tree.next.items():
+            link = arc.links[0]
+            step = node(link.near.address), node(link.far.address)
+            is_new = step not in old.steps and link.far is not self._graph.end
+            if is_new and step[0] in nears and tree.adopted.isdisjoint(near.interfaces):
+                self._tracer.prober.note("lapsed", tree.prefix, link.near.address)
+                lapsed.update(near.interfaces)
+        tree.adopted |= {*filter(None, map(self._graph.interfaces.get, old.met))} - lapsed

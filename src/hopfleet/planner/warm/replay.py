@@ -26,15 +26,14 @@ class Replay:
         self._tracer, self._recall, self._shard, self._shards = tracer, recall, shard, shards
         self._rest = Group(tracer.tasks)  # late flows and proofs, which no tree waits for
         self._met: set[tuple[int, Address]] = set()  # links, by their near router
-        self._stirred: set[Address] = set()  # routers that have changed their next hops
+        self._stirred: set[int] = set()  # the keys of links whose flow has turned off
 
     async def run(self) -> None:
         """Returns once the graph has nearly all of the fleet's links."""
         tracer, marks = self._tracer, [hash((_MOSTLY, n)) for n in range(self._shards)]
         if hash((_REPLAYED, self._shard)) not in tracer.searched:
             await self._replay(self._recall.passages(self._shard, self._shards))
-            stirred = (hash((_STIRRED, key_of(address))) for address in self._stirred)
-            tracer.finish_searches([*stirred, marks[self._shard]])
+            tracer.finish_searches([*self._stirred, marks[self._shard]])
         # Without a shard's links, the paths over them are only walked anew.
         deadline = tracer.prober.now + constants.OUTAGE_S
         while not tracer.searched.issuperset(marks) and tracer.prober.now < deadline:
@@ -50,6 +49,18 @@ class Replay:
                 await tracer.prober.sleep(0)
 
     async def finish(self) -> None:
+        """The last links to come are those of hot routers, where a search costs most."""
+        tracer, marks = self._tracer, [hash((_REPLAYED, n)) for n in range(self._shards)]
+        late, rest = self._recall.proven - tracer.proving.proven, tracer.tasks.spawn(self._end())
+        deadline = tracer.prober.now + constants.OUTAGE_S
+        while not tracer.searched.issuperset(marks) and tracer.prober.now < deadline:
+            await tracer.prober.sleep(constants.REPRICE_S)
+            late -= (came := late & tracer.proving.proven)
+            for near, _, _ in came:
+                self._credit(tracer.graph.interface(near).node)
+        await rest
+
+    async def _end(self) -> None:
         await self._rest.finish()
         self._tracer.finish_searches([hash((_REPLAYED, self._shard))])
 
@@ -101,7 +112,7 @@ class Replay:
         if (before, after) == (near, far):
             return
         if self._recall.node(before) == self._recall.node(near) and after != far:
-            self._stirred.add(near)
+            self._stirred.add(_stir(near, far))
         if before != near and after != far:
             await self._probe(flow, {hop - gap - 2: far, hop + 1: near}, "seek", 0.3)
         await self._complete(flow, passage.pair)
@@ -117,9 +128,15 @@ class Replay:
             await self._complete(flow, pair)
             self._take(flow)
 
-        for flows in constants.SEEKING_WAVES:
+        async def wave(flows: int) -> None:
             if spots and not self._is_met(pair):
                 await tracer.tasks.gather(map(send, tracer.random.choices(spots, k=flows)))
+
+        for flows in constants.SEEKING_WAVES:
+            await wave(flows)
+        # It has vanished, or it is a rare branch, which no tree needs.
+        price = max(tracer.graph.interface(end).node.price for end in pair[:2])
+        self._rest.start(wave(round(constants.RARE_FLOWS / price)))
 
     async def _complete(self, flow: Flow, pair: Pair) -> None:
         """Ask beside any hop at which one of the pair's ends has answered, or a new address."""
@@ -175,10 +192,15 @@ class Replay:
     def _credit(self, node: Node) -> None:
         """Count earlier rounds' flows toward the search of each arc that is as it was."""
         tracer, recall = self._tracer, self._recall
-        keys = (hash((_STIRRED, key_of(each.address))) for each in node.interfaces)
-        for arc in node.arcs.values() if tracer.searched.isdisjoint(keys) else ():
+        for arc in node.arcs.values():
             is_due = (hash((node.key, arc.far.key)) + recall.round) % constants.ROTATION == 0
-            if not is_due and all(recall.node(each.address) != NONE for each in arc.interfaces):
+            if is_due or any(recall.node(each.address) == NONE for each in arc.interfaces):
+                continue
+            if tracer.searched.isdisjoint(_stir(k.near.address, k.far.address) for k in arc.links):
                 arc.links[0].cross(
                     max(constants.CREDIT * stopping_point(len(arc.interfaces)) - arc.flows, 0)
                 )
+
+
+def _stir(near: Address, far: Address) -> int:
+    return hash((_STIRRED, key_of(near), key_of(far)))
