@@ -1,5 +1,7 @@
 """The whole fleet with its leases off, which only this test can arrange, fails the audit."""
 
+import struct
+
 from msgspec import msgpack
 from msgspec.structs import replace
 
@@ -13,9 +15,10 @@ class NoLeases(Calendar):
     """Lets every probe go at once."""
 
     def book(self, booking, now, authority_until):
-        slots = super().book(replace(booking, claims=b"", answers=[]), now, authority_until)
+        slots = super().book(replace(booking, claims=b"", answers=b""), now, authority_until)
         at_once = now + booking.queue_lead_s
-        return replace(slots, slots=[(id, at_once) for id in msgpack.decode(booking.claims)])
+        packed = [struct.pack("qd", id, at_once) for id in msgpack.decode(booking.claims)]
+        return replace(slots, packed=b"".join(packed))
 
 
 def turn_leases_off(monkeypatch):
