@@ -85,3 +85,15 @@ or comes after the check, is not seen: with three core links failing in a `small
 
 A last hop that limits each source is asked from one vantage: 400 prefixes at one reply a second took 472 s with 30 vantages idle,
 and such routers make `field` take 40 minutes. Dealing a strained router's doubtful prefixes out to other vantages would cure it.
+
+## Loops again
+
+Most wrong loops on operators' graphs took the way back for a new router, because other prefixes end there. Those come in through the last hop, by a route of another length.
+So an end now counts only at the same hop. And a probe toward the address that passes the router in the turn counts only if it does so at the trace's hop.
+
+| the census alone, 40 `small` seeds (tuned on) | wrong on `plain` | on `operators` |
+|---|--:|--:|
+| before | 2 | 21 |
+| now | 4 | 5 |
+
+Twelve other seeds had 1 and 2. What is left is mostly a last hop with only looping prefixes, behind a router that hides its ingress.

@@ -198,3 +198,13 @@ def test_a_vantages_other_probes_refute_silence_at_the_start(tmp_path, start, el
     sketch.probe(0, 1, elsewhere)
     sketch.probe(1, 1, [7])
     assert path_of(sketch.build(tmp_path), 0, 0).replace("*!", "*") == path
+
+
+def test_an_answer_on_another_branch_leaves_silence_at_the_start(tmp_path):
+    sketch = Sketch()
+    sketch.route(0, 0, [None, None, 2, 3])
+    sketch.probe(0, 1, [None, 8])
+    sketch.link([8, 9, 3])
+    assert path_of(sketch.build(tmp_path / "branch"), 0, 0) == "* * 2! 3!"
+    sketch.link([8, 2])
+    assert path_of(sketch.build(tmp_path / "in the gap"), 0, 0) == "? ? 2! 3!"

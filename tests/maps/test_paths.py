@@ -73,6 +73,7 @@ def test_a_silence_beside_a_stray_answer_stands_only_if_it_was_met(sketch, tmp_p
     sketch.hop(1, toward, 6, None)
     assert path_of(sketch.build(tmp_path / "by another"), 0, 1).split()[5] == "?"
     sketch.hop(0, toward, 6, None, flow=1)
+    sketch.hop(0, toward, 7, 41, flow=1)
     assert path_of(sketch.build(tmp_path / "met"), 0, 1).split()[5] == "*"
 
 
@@ -193,9 +194,10 @@ def test_only_certain_branches_are_listed(sketch, tmp_path):
     sketch.hop(0, 1, 5, 45)
     sketch.hop(0, 1, 6, None)
     sketch.hop(0, 2, 1, 41)  # toward a prefix of another tree
+    sketch.hop(0, 1, 7, 6)
     sketch.hop(0, 1, 7, 5, outcome=Outcome.UNREACHABLE)
     sketch.add("siblings", 43, 3, False)
-    assert path_of(sketch.build(tmp_path), 0, 1) == "1 2|42! 3 4|44 5|45 * 6"
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 2|42! 3 4|44 5|45 * 6!"
 
 
 def test_a_likely_branch_leaves_the_path_and_rejoins_it(sketch, tmp_path):

@@ -6,10 +6,15 @@ import pytest
 
 from hopfleet.core.findings import SCHEMAS, Ending
 from hopfleet.core.job import Prefix
+from hopfleet.core.probes import Method
 from hopfleet.lab.emulator import SIZES, generate
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Quirk, Source
+from hopfleet.planner.census.loops import last_of_loop
+from hopfleet.planner.census.trace import Trace
+from hopfleet.planner.probing import Flow
 from tests.support.census import Count
+from tests.support.graphs import address
 
 SEEDS = range(5)
 SITE = "core agg# edge#"
@@ -237,3 +242,12 @@ def test_a_successor_probes_only_what_was_not_saved():
     assert second.census.ended == len(second.ends) == 300
     assert len(second.prober.rows["ends"]) == 20
     assert second.probes < first.probes / 4
+
+
+@pytest.mark.parametrize(("ends_at_c", "last"), [({5}, 5), ({8}, 4), (set(), 4)])
+def test_ends_make_a_loops_router_new_only_at_the_same_hop(ends_at_c, last):
+    """Those at another have come to the way back through the last hop."""
+    trace = Trace(Flow(0, Method.UDP, address("target"), 0))
+    trace.routers = dict(enumerate(map(address, "abcbc"), 3))
+    trace.turn = range(4, 6)
+    assert last_of_loop(trace, lambda a: ends_at_c if a == address("c") else set(), bytes) == last

@@ -146,7 +146,7 @@ def _index(
     crossings = pool.submit(spines.crossings, begun, onward)
     passages = compact.passages(found["passages"], links, book)
     approaches = begun.result().approaches
-    spines.mend_first_hops(approaches, tally.replies)
+    spines.mend_first_hops(approaches, tally.replies, links)
     find_witnesses(tally.replies, approaches, pool)
     vouching.result()
     seen = tally.seen.copy()
@@ -159,6 +159,7 @@ def _index(
         crossings=crossings.result(),
         replies=tally.replies,
         misses=tally.misses,
+        dead_ends=tally.dead_ends,
         links=links,
         passages=passages,
         siblings=siblings.result(),

@@ -2,6 +2,7 @@
 
 import math
 from concurrent.futures import Executor
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -57,7 +58,8 @@ def estimate(
     answers = answers_of(sample, responder, flow)
 
     vantages, prefixes = ix.low(pairs), ix.high(pairs)
-    paths = infer(index, vantages, prefixes)
+    # The sample must not spare the paths that it judges their wrong silences.
+    paths = infer(replace(index, dead_ends=ix.DeadEnds()), vantages, prefixes)
     is_hop = rules.is_hop(*(to_numpy(sample[c]) for c in ("outcome", "code", "quoted_hop_limit")))
     # Some routers answer from the probe's target, which differs from flow to flow.
     own = find(book.address, index.prefixes.address[prefixes])[pair]

@@ -51,6 +51,7 @@ class Tally:
     errors: Array  # by address
     replies: ix.Replies
     misses: ix.Misses
+    dead_ends: ix.DeadEnds
     sightings: Sightings
     habits: Habits
     sample: pa.Table  # the results of purpose SAMPLE
@@ -63,6 +64,7 @@ class _Part:
     replies: ix.Replies
     expired: Array  # for each reply
     misses: Array
+    dead_ends: Array
     sightings: Sightings
     habits: Habits
 
@@ -90,7 +92,7 @@ def add_up(
 ) -> Tally:
     seen = np.zeros(len(book), bool)
     errors = np.bincount(book.ids(selection.late), minlength=len(book))
-    replies, expired, misses, sightings, habits = [], [], [], [], []
+    replies, expired, misses, dead_ends, sightings, habits = [], [], [], [], [], []
     while written:
         part = written.pop(0).result()
         seen[part.routers] = True
@@ -100,6 +102,7 @@ def add_up(
         replies.append(vars(part.replies).values())
         expired.append(part.expired)
         misses.append(part.misses)
+        dead_ends.append(part.dead_ends)
     all_habits = Habits(*(arrays.joined(each, pool) for each in zip(*habits, strict=True)))
     joined = ix.Replies(*(arrays.joined(each, pool) for each in zip(*replies, strict=True)))
     missed = np.concatenate(misses)
@@ -115,6 +118,7 @@ def add_up(
         errors=errors.astype(np.uint32),
         replies=joined,
         misses=ix.Misses(missed),
+        dead_ends=ix.DeadEnds(np.concatenate(dead_ends)),
         sightings=merge(sightings),
         habits=all_habits,
         sample=selection.sample,
@@ -157,6 +161,18 @@ def _misses(keys: Array, flows: Array, answered: Array) -> Array:
     is_met = (missed > 0) & ~(is_lossy & is_mixed & are_few)
     silent: Array = keys[starts[is_met]] & ~0xFF | Outcome.UNANSWERED
     return silent
+
+
+def _dead_ends(keys: Array, flows: Array) -> Array:
+    """Of reply keys in order. Only Time Exceeded shows that a path goes on: a late Unreachable may
+    have been the answer to the nearer probe too."""
+    place = flows >> np.uint64(8) << np.uint64(8) | ix.hop_of(keys).astype(np.uint64)
+    passed = np.append(np.sort(place[keys & 0xFF == Outcome.TIME_EXCEEDED]), ~np.uint64(0))
+    unheard = np.flatnonzero(keys & 0xFF == Outcome.UNANSWERED)
+    goes_on = passed[search(passed, place[unheard] + np.uint64(1))] ^ place[unheard] < 1 << 8
+    starts = run_starts(keys[unheard])
+    dead: Array = keys[unheard[starts[np.add.reduceat(goes_on, starts) == 0]]]
+    return dead
 
 
 def flow_hashes(hops: pa.Table) -> Array:
@@ -257,6 +273,7 @@ def _write_part(
         ),
         expired=heard.expired[mapped],
         misses=_misses(key[mapping], heard.flow[mapping], answered[mapping]),
+        dead_ends=_dead_ends(key[prefix != NO_PREFIX], heard.flow[prefix != NO_PREFIX]),
         sightings=sightings,
         habits=habits,
     )

@@ -208,6 +208,14 @@ class Misses:
 
 
 @dataclass(frozen=True)
+class DeadEnds:
+    """Hops at which a pair's probes drew nothing, and no router answered those flows further on.
+    They may be past the end of its path. In order, and with the sample's."""
+
+    key: Array = field(default_factory=_no_rows)  # reply_key
+
+
+@dataclass(frozen=True)
 class Links:
     """In order of near, far and gap."""
 
@@ -265,6 +273,13 @@ class Aliases:
     address: Array
     signals: Array
     alias: Array
+
+
+@dataclass(frozen=True)
+class Entrances:
+    """By address."""
+
+    least_gap: Array = field(default_factory=_no_rows)  # of the links into it, proven or not; or 0
 
 
 @dataclass(frozen=True)
@@ -355,6 +370,8 @@ class Index:
     aliases: Aliases
     # A map may lack the tables from here on.
     stand_ins: StandIns = field(default_factory=StandIns)
+    dead_ends: DeadEnds = field(default_factory=DeadEnds)
+    entrances: Entrances = field(default_factory=Entrances)
     nodes: Nodes = field(default_factory=Nodes)
     arcs: Arcs = field(default_factory=Arcs)
     bundles: Bundles = field(default_factory=Bundles)

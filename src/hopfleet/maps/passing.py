@@ -9,7 +9,7 @@ from hopfleet.maps.branching.layers import lay_out
 from hopfleet.maps.branching.widening import Graphs, widen
 from hopfleet.maps.candidates import Subject
 from hopfleet.maps.paths import infer
-from hopfleet.maps.walk import END, answering_before, chunks, unmask, walk_masked
+from hopfleet.maps.walk import END, SILENT, answering_before, chunks, unmask, walk_masked
 
 
 def uses(
@@ -52,6 +52,7 @@ def _by_graph(index: ix.Index, graphs: Graphs, prefixes: Array, subject: Subject
 def _by_hop(index: ix.Index, vantages: Array, prefixes: Array, subject: Subject) -> Array:
     """For paths that have no graph: each branch is taken to follow the hop before's first."""
     paths = infer(index, vantages, prefixes)
+    paths.cells.flat[paths.doubted] = SILENT  # either way, its two ends follow one another
     before = answering_before(paths.cells).ravel()
     some = subject(before, paths.cells.ravel())
     every, across = some.copy(), subject(before[paths.branch_cells], paths.branches)

@@ -12,6 +12,7 @@ from hopfleet.maps.answers import Hop, Route
 from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts, search, spans
 from hopfleet.maps.branching.layers import Layers, lay_out
 from hopfleet.maps.branching.widening import widen
+from hopfleet.maps.doubts import Listing, doubted_silences, was_met, was_missed
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import (
     END,
@@ -34,6 +35,7 @@ class Paths:
     measured: Array  # by cell: the vantage got all its addresses, or its silence, toward the prefix
     branch_cells: Array  # flat positions in `cells`, in order
     branches: Array  # a further address at each
+    doubted: Array  # flat positions of the unknown cells that a link has as silent
 
 
 def replies_of(replies: ix.Replies, vantages: Array, prefixes: Array) -> tuple[Array, Array]:
@@ -60,12 +62,8 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     lent = ix.pair_key(lent, lent_address)[lent_hop]
     places = np.flatnonzero(flat >= 0)
     expected = np.concatenate([ix.pair_key(places, flat[places]), branches])
-    paths, columns = _doubted_silences(
-        index, cells, expected, np.concatenate([own, lent]), disputed
-    )
-    unmet = ~_was_met(index, vantages[paths], prefixes[paths], columns + 1)
-    cells[paths[unmet], columns[unmet]] = UNKNOWN
-    cells[_overshot_silences(index, cells, own)] = UNKNOWN
+    listing = Listing(vantages, prefixes, cells, np.sort(expected), own, lent, disputed)
+    flat[doubted := doubted_silences(index, listing)] = UNKNOWN
 
     measured = np.zeros(flat.shape, bool)
     measured[places] = find(got, expected[: len(places)]) != NONE
@@ -77,9 +75,9 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     extra = extra[(shown >= 0) & (shown != ix.low(extra))]
     measured[ix.high(extra[find(got, extra) == NONE])] = False
     paths, columns = np.nonzero(cells == SILENT)
-    met = _was_missed(index, vantages[paths], prefixes[paths], columns + 1)
+    met = was_missed(index, vantages[paths], prefixes[paths], columns + 1)
     measured[paths * WIDTH + columns] = met
-    return Paths(cells, measured.reshape(cells.shape), ix.high(extra), ix.low(extra))
+    return Paths(cells, measured.reshape(cells.shape), ix.high(extra), ix.low(extra), doubted)
 
 
 def _widened(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, ...]:
@@ -107,51 +105,8 @@ def _passes_by(
     paths, columns = np.divmod(layers.places, WIDTH)
     passing: Array = ~layers.after_silence & (cells[paths, columns - 1] == SILENT)
     paths, hops = paths[passing], columns[passing]
-    passing[passing] = ~_was_met(index, vantages[paths], prefixes[paths], hops)
+    passing[passing] = ~was_met(index, vantages[paths], prefixes[paths], hops)
     return passing
-
-
-def _doubted_silences(
-    index: ix.Index, cells: Array, expected: Array, sighted: Array, disputed: Array
-) -> tuple[Array, ...]:
-    """The silent cells at or next to a hop where the vantage found only unexpected routers,
-    and all those of disputed paths."""
-    router, flat, places = index.addresses.router, cells.ravel(), ix.high(sighted)
-    stray = np.zeros(cells.size + 2, bool)
-    stray[places + 1] = (flat[places] >= 0) | (flat[places] == SILENT)
-    expected = expected[stray[ix.high(expected) + 1]]
-    routers = distinct(ix.pair_key(ix.high(expected), router[ix.low(expected)]))
-    stray[places[find(routers, ix.pair_key(places, router[ix.low(sighted)])) != NONE] + 1] = False
-    doubted = (stray[:-2] | stray[1:-1] | stray[2:]).reshape(cells.shape)
-    doubted[disputed] = True
-    return np.nonzero(doubted & (cells == SILENT))
-
-
-def _overshot_silences(index: ix.Index, cells: Array, sighted: Array) -> Array:
-    """Which cells are silent though the pair has met the path's last router sooner. Its probes
-    to them may have been past the end."""
-    node = index.nodes.node if len(index.nodes.node) else index.addresses.router
-    paths, columns = np.divmod(ix.high(sighted), WIDTH)
-    last = cells[paths, lengths(cells)[paths] - 1]
-    is_last = (last >= 0) & (node[np.maximum(last, 0)] == node[ix.low(sighted)])
-    ended = np.full(len(cells), WIDTH)
-    np.minimum.at(ended, paths[is_last], columns[is_last])
-    overshot: Array = (cells == SILENT) & (np.arange(WIDTH) > ended[:, None])
-    return overshot
-
-
-def _was_met(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
-    """Whether the vantage met a silence at that hop, toward the prefix or its tree's."""
-    trees = index.prefixes.tree[prefixes]
-    met: Array = _was_missed(index, vantages, prefixes, hops)
-    return met | _was_missed(index, vantages, trees, hops)
-
-
-def _was_missed(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
-    """Whether a probe to each of these hops went unanswered."""
-    keys = ix.reply_key(prefixes, vantages, hops, Outcome.UNANSWERED)
-    missed: Array = find(index.misses.key, keys) != NONE
-    return missed
 
 
 def _merging(merges: ix.Merges, flat: Array) -> tuple[Array, Array]:

@@ -73,9 +73,12 @@ def beginnings(found: Findings, silences: Silences, book: AddressBook) -> Beginn
     return Beginnings(approaches, _take(joins, joins["address"] != NONE))
 
 
-def mend_first_hops(approaches: ix.Approaches, replies: ix.Replies) -> None:
+def mend_first_hops(approaches: ix.Approaches, replies: ix.Replies, links: ix.Links) -> None:
     """No link bears out the silence with which a path begins, but the vantage's other probes can
-    refute it. All its paths have one first hop, and the hops after that become unknown."""
+    refute it. All its paths have one first hop, and the hops after that become unknown.
+
+    Past the first hop an answer may be another branch's. It is, if links lead on from that router
+    and none to the address after the silence."""
     rows = np.flatnonzero((approaches.near == NONE) & (ix.high(approaches.key) & 0xFF > 1))
     if not len(rows):
         return
@@ -87,6 +90,9 @@ def mend_first_hops(approaches: ix.Approaches, replies: ix.Replies) -> None:
     heard, early = heard[order], early[order]
     nearest = heard.searchsorted(ix.pair_key(vantage, 0 * hop))
     refuted = heard.searchsorted(ix.pair_key(vantage, hop)) > nearest
+    first = early[nearest[refuted]]
+    is_branch = (replies.hop(first) > 1) & np.isin(replies.address[first], links.near)
+    refuted[refuted] = ~is_branch | np.isin(ix.low(approaches.key[rows[refuted]]), links.far)
     approaches.gap[rows[refuted]] = 0
     second = refuted & (hop == 2)
     approaches.near[rows[second]] = replies.address[early[nearest[second]]]

@@ -83,6 +83,9 @@ FIRST_WALKS, MOST_WALKS = 64, 4_000  # at once in a shard; more would only wait 
 WALK_GROWTH = 3  # walks that each finished one starts in its tree
 PAIRS_AT_ONCE = 100_000  # of vantage and block, so that timeouts are hidden and trees fit in memory
 SHARED_BY = 4  # vantages, from which on a step is written for the tree and not for each
+# Vantages that share an inferred step, times the chance of another, over its price. Halving this
+# doubles the paths that checks put right, but most further replies would come from the hubs.
+CHECKED_FROM = 1.5
 STRAGGLERS = 0.1  # of a tree's walks, which sorting and grafting do not wait for
 
 # Searches

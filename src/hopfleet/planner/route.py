@@ -6,6 +6,7 @@ from typing import TypeAlias
 
 from hopfleet.core.tasks import Task, Work
 from hopfleet.planner import constants
+from hopfleet.planner.checks import check_steps
 from hopfleet.planner.faces import ask_for_faces
 from hopfleet.planner.grafting import Border, graft
 from hopfleet.planner.graph import Interface
@@ -134,6 +135,9 @@ class Route:
             self._note_member(tail.prefix, tail)
 
     async def _explore(self, tree: Tree, prefixes: int) -> None:
+        checks = None if tree.loops else self._tracer.tasks.spawn(check_steps(self._tracer, tree))
         await Search(self._tracer, tree).run()
+        if checks:
+            await checks
         if not tree.loops:
             await ask_for_faces(self._tracer, tree, constants.FEWEST_FACES + 2 * prefixes)

@@ -32,6 +32,13 @@ def find_arcs(links: ix.Links, node: Array) -> tuple[ix.Arcs, ix.Bundles]:
     return ix.Arcs(arcs), ix.Bundles(distinct(ix.pair_key(arcs.searchsorted(key), far)))
 
 
+def find_entrances(links: ix.Links, addresses: int) -> ix.Entrances:
+    least_gap = np.zeros(addresses, links.gap.dtype)
+    least_gap[links.far] = links.gap
+    np.minimum.at(least_gap, links.far, links.gap)
+    return ix.Entrances(least_gap)
+
+
 def arcs_between(index: ix.Index, near: Array, far: Array, gap: Array) -> Array:
     """The arc of each step between two addresses, or NONE."""
     node = index.nodes.node

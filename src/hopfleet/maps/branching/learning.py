@@ -7,7 +7,7 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array
-from hopfleet.maps.branching.arcs import find_arcs
+from hopfleet.maps.branching.arcs import find_arcs, find_entrances
 from hopfleet.maps.branching.crowding import find_company
 from hopfleet.maps.branching.diamonds import find_diamonds
 from hopfleet.maps.branching.faces import find_faces
@@ -31,6 +31,7 @@ def with_branches(
     arcs, bundles = find_arcs(index.links, node)
     faces, has_faces = find_faces(node, index.links, views)
     index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)
+    index = replace(index, entrances=find_entrances(index.links, len(node)))
     taken = find_taken(index, pool)
     taken = inheritance.taken(index, taken) if inheritance else taken
     steps, flows = find_steps(index, taken, ends)

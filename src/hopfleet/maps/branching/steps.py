@@ -57,6 +57,11 @@ def _taken(index: ix.Index, inward: Array, part: slice) -> tuple[Array, ...]:
     for gap in distinct(gap_of(index.arcs.key)).tolist():
         before = find(probe, hashed(key[unclear] - (gap + 1 << 8), flow[unclear]))
         rows, near = unclear[before != NONE], address[order[before[before != NONE]]]
+        # Where answering routers lead to it too, the two ends alone do not show a silence.
+        missed = key[rows] - (1 << 8) - Outcome.TIME_EXCEEDED + Outcome.UNANSWERED
+        shown = index.entrances.least_gap[address[rows]] >= gap
+        shown[~shown] = find(index.misses.key, missed[~shown]) != NONE
+        rows, near = rows[shown], near[shown]
         arc = arcs_between(index, near, address[rows], np.array(gap))
         link[rows] = np.maximum(
             link[rows], find(index.bundles.key, ix.pair_key(arc, address[rows]))

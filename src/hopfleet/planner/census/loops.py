@@ -53,7 +53,8 @@ class Loops:
 
     async def _is_way_back(self, trace: Trace, turn: range) -> bool | None:
         """In `a b c b c`, whether `c` is on the router of `a`, by probes toward `c` itself. It is
-        not if they pass `a` or `b`, and it is if they arrive as the trace arrived at `a`."""
+        not if they pass `a`, or `b` where the trace did, and it is if they arrive as the trace
+        arrived at `a`. Another route may pass `b` on its way to either."""
         hop, own, context = turn[0] - 1, trace.flow, self._asker.context
         a, b, c = (trace.routers.get(each) for each in (hop, turn[-2], turn[-1]))
         if not (a and c and trace.names_router(a) and trace.names_router(c)):
@@ -68,7 +69,7 @@ class Loops:
             result = await ask(hop + further, [(a, 0.9)])
             if result is None or result.outcome is not Outcome.TIME_EXCEEDED:
                 break
-            if result.responder in (a, b):
+            if result.responder == a or (result.responder, result.hop_limit) == (b, turn[-2]):
                 return False
         if result is None or not is_from_host(result) or min(hop, distance(result)) < 2:
             return None
@@ -76,7 +77,7 @@ class Loops:
         if way_in is None or way_in.outcome is not Outcome.TIME_EXCEEDED or not way_in.responder:
             return None
         if way_in.responder in (a, b):
-            return False
+            return False if way_in.responder == a or way_in.hop_limit == turn[-2] else None
         if b and share_a_link(b, c):
             return distance(result) == hop or None
         before = await self._router(trace, hop - 1, None)
@@ -106,13 +107,14 @@ class Loops:
 
 
 def last_of_loop(
-    trace: Trace, ends_at: Callable[[Address], bool], router: Callable[[Address], Address]
+    trace: Trace, ends_of: Callable[[Address], set[int]], router: Callable[[Address], Address]
 ) -> int:
     """The hop of the last router that is new to the path.
 
     In `a b c b c`, `c` is mostly the way back into the router of `a`. It is a new router if `b`
     answers from one address whichever way a packet comes. Unless a probe has told, no one
-    sign does.
+    sign does. `ends_of` gives the hops at which other paths have ended at a router. Those that
+    come to the way back through the last hop take another route, mostly of another length.
     """
     assert trace.turn
     turn, routers = trace.turn, trace.routers
@@ -126,13 +128,14 @@ def last_of_loop(
     if is_alike is False:
         return last
     a, c = routers[turn[0] - 1], routers[last]
+    ends_at_c = last in ends_of(c)
     if not earlier:  # `b` is silent
-        return turn[0] - 1 if (is_alike and not ends_at(c)) or router(a) == router(c) else last
+        return turn[0] - 1 if (is_alike and not ends_at_c) or router(a) == router(c) else last
     if router(a) == router(c):
         return earlier[-1]
     b = routers[earlier[-1]]
     is_way_back = len(turn) > 2 or share_a_link(b, c)
-    return last if ends_at(c) and not (ends_at(b) and is_way_back) else earlier[-1]
+    return last if ends_at_c and not (ends_of(b) and is_way_back) else earlier[-1]
 
 
 def _come_back_alike(trace: Trace, first: int, second: int) -> bool | None:

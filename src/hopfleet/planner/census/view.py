@@ -53,7 +53,7 @@ class View:
     def end_of(self, trace: Trace) -> End:
         if not trace.turn:
             return trace.end()
-        hop = last_of_loop(trace, lambda a: self.record(trace, a, 0).ends > 0, self._context.router)
+        hop = last_of_loop(trace, lambda a: self.record(trace, a, 0).end_hops, self._context.router)
         return End(Ending.LOOP, trace.routers[hop], hop, self.vantage)
 
     async def approach(self, trace: Trace, guess: End | None, *, is_sure: bool = False) -> None:
@@ -313,6 +313,7 @@ class View:
             return
         record = self.record(trace, end.last_hop, end.hop)
         record.ends += 1
+        record.end_hops.add(end.hop)
         record.has_host |= trace.is_at_host() and trace.is_quoted()
         record.has_refused |= trace.refusal is not None
         if trace.has_lost_refusal():

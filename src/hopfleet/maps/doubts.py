@@ -1,0 +1,138 @@
+"""Which of a path's silent hops the round bears out. journal/silent-hops.md has the reasons."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from hopfleet.core.probes import Outcome
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
+from hopfleet.maps.branching.arcs import gap_of, rows_at
+from hopfleet.maps.walk import SILENT, WIDTH, lengths
+
+
+class Listing(NamedTuple):
+    """Paths before their silences are judged. A key is (flat position, address)."""
+
+    vantages: Array
+    prefixes: Array
+    cells: Array
+    expected: Array  # sorted keys, by the spine and its branches
+    own: Array  # keys, of the pair's replies
+    lent: Array  # and of its vantage's toward the tree's prefix
+    disputed: Array  # paths
+
+
+def doubted_silences(index: ix.Index, paths: Listing) -> Array:
+    """The flat positions of the silent cells that must be unknown."""
+    flat = paths.cells.ravel()
+    silent = np.flatnonzero(flat == SILENT)
+    rows, hops = silent // WIDTH, silent % WIDTH + 1
+    vantages, prefixes = paths.vantages[rows], paths.prefixes[rows]
+    sighted = distinct(np.append(paths.own, paths.lent))
+
+    doubted = _beside_strays(index, flat, paths.expected, sighted)[silent]
+    doubted |= np.isin(rows, paths.disputed)
+    is_shown = np.zeros(len(silent), bool)
+    if len(index.entrances.least_gap):
+        silences = _Silences(index, paths, silent)
+        doubted |= silences.are_rivalled(sighted)
+        doubted[doubted] = ~silences.were_crossed(doubted, sighted)
+        is_shown = silences.are_shown(sighted)
+    doubted &= ~was_met(index, vantages, prefixes, hops)
+    own = ix.reply_key(prefixes, vantages, hops, Outcome.UNANSWERED)
+    doubted |= find(index.dead_ends.key, own) != NONE
+    return silent[doubted & ~is_shown | (hops > _ends(index, paths)[rows])]
+
+
+class _Silences:
+    """Silent cells, and what the hops before and after each one's run say of it."""
+
+    def __init__(self, index: ix.Index, paths: Listing, places: Array) -> None:
+        self._index, self._paths, self._places = index, paths, places
+        run = places - np.arange(len(places))
+        self._start = places[run.searchsorted(run)]
+        self._stop = places[run.searchsorted(run, "right") - 1] + 1
+        self._is_inner = self._start % WIDTH > 0  # the builder has judged the start of a path
+
+    def are_shown(self, sighted: Array) -> Array:
+        """Whether the vantage met an address after it that only silent routers lead to."""
+        return self._is_followed(sighted, by_rival=False)
+
+    def are_rivalled(self, sighted: Array) -> Array:
+        """Whether the hop after it may be right without it. That is no matter where the tree's
+        flows crossed it from the hop before."""
+        expected = self._paths.expected
+        rivalled = self._is_followed(expected, by_rival=True) & self._is_inner
+        rivalled[rivalled] = ~self.were_crossed(rivalled, expected)
+        unexpected = sighted[find(expected, sighted) == NONE]
+        rivalled |= self._is_followed(unexpected, by_rival=True) & self._is_inner
+        return rivalled
+
+    def were_crossed(self, chosen: Array, keys: Array) -> Array:
+        """Whether a flow toward the tree met it: any vantage's right after a router that `keys`
+        have before it, or its own at that hop. Before a graft, flows toward the base count."""
+        index, steps = self._index, self._index.steps
+        places, start = self._places[chosen], self._start[chosen]
+        owners, addresses = _at(keys, np.where(self._is_inner[chosen], start - 1, NONE))
+        rows, columns = np.divmod(places[owners], WIDTH)
+        nodes, trees = index.nodes.node[addresses], index.prefixes.tree[self._paths.prefixes[rows]]
+        is_own = find(steps.key, ix.pair_key(trees, nodes)) != NONE
+        trees = np.where(is_own, trees, index.prefixes.base[trees])
+        crossed = was_missed(index, self._paths.vantages[rows], trees, columns + 1)
+        which, taken = rows_at(steps.key, ix.pair_key(trees, nodes))
+        which, arcs = which[steps.measured[taken]], steps.arc[taken][steps.measured[taken]]
+        crossed[which[gap_of(index.arcs.key[arcs]) > (places - start)[owners[which]]]] = True
+        return np.bincount(owners[crossed], minlength=len(places)) > 0
+
+    def _is_followed(self, keys: Array, *, by_rival: bool) -> Array:
+        """A *rival* is an address to which a link leads across fewer silent hops."""
+        owners, addresses = _at(keys, self._stop)
+        is_rival = self._index.entrances.least_gap[addresses] < (self._stop - self._start)[owners]
+        return np.bincount(owners[is_rival == by_rival], minlength=len(self._places)) > 0
+
+
+def was_met(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
+    """Whether the vantage met a silence at that hop, toward the prefix or its tree's."""
+    trees = index.prefixes.tree[prefixes]
+    met: Array = was_missed(index, vantages, prefixes, hops)
+    return met | was_missed(index, vantages, trees, hops)
+
+
+def was_missed(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
+    """Whether a probe to each of these hops went unanswered."""
+    keys = ix.reply_key(prefixes, vantages, hops, Outcome.UNANSWERED)
+    missed: Array = find(index.misses.key, keys) != NONE
+    return missed
+
+
+def _at(keys: Array, places: Array) -> tuple[Array, Array]:
+    """The addresses of the sorted keys at each place, after its position."""
+    owners, rows = spans(search(keys, places << 32), search(keys, places + 1 << 32))
+    return owners, ix.low(keys[rows])
+
+
+def _beside_strays(index: ix.Index, flat: Array, expected: Array, sighted: Array) -> Array:
+    """Which cells are at or next to a hop where the vantage found only unexpected routers."""
+    router, places = index.addresses.router, ix.high(sighted)
+    stray = np.zeros(flat.size + 2, bool)
+    stray[places + 1] = (flat[places] >= 0) | (flat[places] == SILENT)
+    expected = expected[stray[ix.high(expected) + 1]]
+    routers = distinct(ix.pair_key(ix.high(expected), router[ix.low(expected)]))
+    stray[places[find(routers, ix.pair_key(places, router[ix.low(sighted)])) != NONE] + 1] = False
+    beside: Array = stray[:-2] | stray[1:-1] | stray[2:]
+    return beside
+
+
+def _ends(index: ix.Index, paths: Listing) -> Array:
+    """The first hop at which each pair has met its last router. Its probes to later hops may have
+    been past the end."""
+    node = index.nodes.node if len(index.nodes.node) else index.addresses.router
+    cells, met = paths.cells, ix.low(paths.own)
+    rows, columns = np.divmod(ix.high(paths.own), WIDTH)
+    last = cells[rows, lengths(cells)[rows] - 1]
+    is_last = (last >= 0) & (node[np.maximum(last, 0)] == node[met])
+    is_last |= met == index.prefixes.last_hop[paths.prefixes[rows]]
+    ended = np.full(len(cells), WIDTH)
+    np.minimum.at(ended, rows[is_last], columns[is_last] + 1)
+    return ended

@@ -1,0 +1,98 @@
+"""Steps that one walk inferred, put to the test once it is known how many paths rest on them."""
+
+from contextlib import suppress
+
+from hopfleet.planner import constants
+from hopfleet.planner.graph import Arc, Interface, Link, Node
+from hopfleet.planner.probing import Flow, Unsent
+from hopfleet.planner.stepping import step_from
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Place, Tree
+from hopfleet.planner.walk import Walk
+
+_STEP = "step"
+
+
+async def check_steps(tracer: Tracer, tree: Tree) -> None:
+    """A walk weighs a doubt for its own path alone, but later walks stop where they join it."""
+    tree.refresh()
+    checks, known = [], dict[Node, int]()
+    for near, (arc, *_) in tree.next.items():
+        if (tree.base and not arc.between) or not near.before or tree.is_measured(arc):
+            continue
+        if _has_rival(arc):
+            checks.append(_check_silence(tracer, tree, arc.links[0]))
+        elif not (tree.base or tree.is_kept or arc.far is tracer.graph.end.node):
+            worth = tree.passing(near, known).bit_count() / arc.far.price / constants.CHECKED_FROM
+            if worth > 1 and worth * (1 - _chance(tracer, arc)) > 1:
+                checks.append(_check_step(tracer, tree, arc.links[0]))
+    await tracer.tasks.gather(checks)
+
+
+def _chance(tracer: Tracer, arc: Arc) -> float:
+    """That another tree through its router takes it."""
+    return tracer.stretches.outlook(arc.near, None, None).chances.get(arc, 0.0)
+
+
+def _has_rival(arc: Arc) -> bool:
+    """Whether it crosses a silence, to an address that answering routers lead to as well. The map
+    shows such a silence only where it was measured."""
+    return None in arc.between and any(
+        len(link.between) < len(arc.between) for far in arc.interfaces for link in far.before
+    )
+
+
+def _is_settled(tree: Tree, near: Interface) -> bool:
+    tree.refresh()
+    return not (arcs := tree.next.get(near.node)) or tree.is_measured(arcs[0])
+
+
+async def _check_step(tracer: Tracer, tree: Tree, link: Link) -> None:
+    for _ in range(constants.TRIES):  # a balancer may lead a flow past the router
+        if _is_settled(tree, link.near) or not (place := tracer.draw_place(tree, link.near.node)):
+            return
+        flow = tracer.flow(tree, place[0])
+        with suppress(Unsent):
+            await step_from(tracer, tree, flow, link.near.node, place[1], _STEP)
+        if link.far.node in _met(tracer, flow):
+            return  # a hot router is not asked merely to place the flow
+
+
+def _met(tracer: Tracer, flow: Flow) -> list[Node]:
+    return [reply.node for each in flow.results.values() if (reply := tracer.hear(flow, each))]
+
+
+async def _check_silence(tracer: Tracer, tree: Tree, link: Link) -> None:
+    """One flow that shows both its ends serves all vantages. But a silence spends no router's
+    budget, so if they are few or those routers hot, each meets it for itself."""
+    places, gap = tree.places(link.near.node), len(link.between)
+    if len(places) * gap < constants.DEAR * (link.near.node.price + link.far.node.price):
+        await tracer.tasks.gather(_meet(tracer, tree, link, place) for place in places)
+        return
+    for place in tracer.random.choices(places, k=constants.TRIES):
+        if _is_settled(tree, link.near):
+            return
+        with suppress(Unsent):
+            await _cross(tracer, tree, link, place)
+
+
+async def _meet(tracer: Tracer, tree: Tree, link: Link, place: Place) -> None:
+    """An answer in the silence's place is taken into the tree."""
+    vantage, hop = place
+    flow = tracer.flow(tree, vantage)
+    with suppress(Unsent):
+        for at in range(hop + 1, hop + link.arc.length):
+            if await tracer.ask(flow, at, [(None, 0.9)], _STEP):
+                await Walk(tracer, tree, flow, _STEP).run(tracer.graph.vantages[vantage], 0)
+                return
+
+
+async def _cross(tracer: Tracer, tree: Tree, link: Link, place: Place) -> None:
+    vantage, hop = place
+    flow = tracer.flow(tree, vantage)
+    start = await tracer.ask(flow, hop, [(link.near.address, constants.PASSING)], _STEP)
+    if start and start.node is link.near.node:
+        for at, address in enumerate([*[None] * len(link.between), link.far.address], hop + 1):
+            if await tracer.ask(flow, at, [(address, 0.9)], _STEP):
+                break
+        await Walk(tracer, tree, flow, _STEP).run(start, hop)

@@ -1,0 +1,104 @@
+"""Vantage 0's path has a silence before 6. Prefix 0 leads its tree, and prefix 1 is a member."""
+
+import pytest
+
+from hopfleet.core.findings import Ending, Purpose
+from hopfleet.core.probes import Outcome
+from tests.support.maps import Sketch, path_of
+
+
+@pytest.fixture
+def sketch():
+    sketch = Sketch()
+    sketch.join(0, 0, [1, 2])
+    sketch.onward(0, [2, 4, None, 6, 7])
+    sketch.link([1, 2, 4, None, 6, 7])
+    sketch.add("trees", 0, None)
+    sketch.add("members", 0, 0)
+    sketch.add("members", 1, 0)
+    return sketch
+
+
+@pytest.fixture
+def rivalled(sketch):
+    """Toward other prefixes, a router that answers leads to 6 too."""
+    sketch.link([5, 6])
+    return sketch
+
+
+def silence(sketch, directory, prefix=1):
+    hops = path_of(sketch.build(directory), 0, prefix).split()
+    assert hops[4].startswith("6")
+    return hops[3]
+
+
+def test_an_inferred_silence_stands_if_only_silent_routers_lead_past_it(sketch, tmp_path):
+    assert silence(sketch, tmp_path / "alone") == "*"
+    sketch.link([5, 6], per_packet=True)
+    assert silence(sketch, tmp_path / "rivalled") == "?"
+
+
+@pytest.mark.parametrize(
+    ("vantage", "toward", "flow", "shown"),
+    [
+        (0, 0, {4: None}, "*"),
+        (1, 0, {8: 4, 9: None, 10: 6}, "*"),
+        (1, 0, {8: 4, 10: 6}, "?"),
+        (1, 0, {4: None}, "?"),
+        (1, 2, {8: 4, 9: None, 10: 6}, "?"),
+    ],
+    ids=["met", "crossed", "only its ends", "by another vantage", "toward another tree"],
+)
+def test_a_rivalled_silence_must_be_measured(rivalled, tmp_path, vantage, toward, flow, shown):
+    for hop, responder in flow.items():
+        rivalled.hop(vantage, toward, hop, responder)
+    assert silence(rivalled, tmp_path) == shown
+
+
+@pytest.mark.parametrize(("tail", "shown"), [([7, 8], "*"), ([4, None, 6, 8], "?")])
+def test_the_bases_silence_serves_only_before_the_graft(rivalled, tmp_path, tail, shown):
+    rivalled.hop(0, 0, 4, None)
+    rivalled.add("trees", 2, 0)
+    rivalled.add("members", 2, 2)
+    rivalled.onward(2, tail)
+    rivalled.link(tail)
+    assert silence(rivalled, tmp_path, prefix=2) == shown
+
+
+def test_meeting_the_next_router_by_another_way_in_casts_doubt(sketch, tmp_path):
+    sketch.link([5, 60])
+    sketch.add("aliases", 60, 0, 6)
+    sketch.hop(0, 0, 5, 60)
+    assert silence(sketch, tmp_path) == "?"
+
+
+def test_meeting_the_address_behind_a_silence_bears_it_out(sketch, tmp_path):
+    sketch.hop(0, 0, 4, 40)
+    assert silence(sketch, tmp_path / "stray") == "?"
+    sketch.hop(0, 0, 5, 6, flow=1)
+    assert silence(sketch, tmp_path / "a branch") == "*"
+
+
+def test_so_does_meeting_the_router_from_which_the_tree_crossed_it(sketch, tmp_path):
+    sketch.hop(0, 0, 4, 40)
+    sketch.hop(0, 0, 3, 4, flow=1)
+    assert silence(sketch, tmp_path / "inferred") == "?"
+    sketch.probe(1, 0, [11, 4, None, 6])
+    assert silence(sketch, tmp_path / "measured") == "*"
+
+
+def test_a_silence_past_any_address_of_the_last_hop_is_in_doubt(sketch, tmp_path):
+    sketch.hop(0, 1, 2, 70)
+    assert silence(sketch, tmp_path / "some router") == "*"
+    sketch.add("ends", 1, Ending.DARK, 0, 0, 2, 70)
+    assert silence(sketch, tmp_path / "the last") == "?"
+
+
+@pytest.mark.parametrize("purpose", [Purpose.MAP, Purpose.SAMPLE])
+def test_a_silence_is_in_doubt_where_the_pairs_flow_may_have_ended(sketch, tmp_path, purpose):
+    sketch.hop(0, 1, 4, None, purpose=purpose)
+    assert silence(sketch, tmp_path / "nothing after") == "?"
+    sketch.hop(0, 1, 9, 7, purpose=purpose, outcome=Outcome.UNREACHABLE)
+    assert silence(sketch, tmp_path / "a late refusal") == "?"
+    sketch.hop(0, 1, 6, 7, purpose=purpose)
+    assert silence(sketch, tmp_path / "went on").startswith("*")

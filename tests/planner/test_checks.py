@@ -1,0 +1,65 @@
+"""Each vantage's flows pass "v# a", and the tree has inferred the rest."""
+
+from itertools import pairwise
+
+import pytest
+
+from hopfleet.planner.checks import check_steps
+from hopfleet.planner.tree import Evidence
+from tests.planner.test_chains import VANTAGES, bench
+from tests.support.instant import address
+
+
+def links(graph, chain, start=None):
+    hops = [(n, graph.interface(address(k))) for n, k in enumerate(chain.split()) if k != "*"]
+    hops = [(-1, start)] * bool(start) + hops
+    return [graph.link(a, b, (None,) * (j - i - 1)) for (i, a), (j, b) in pairwise(hops)]
+
+
+def checked(inferred, true, other, vantages, heat=0.0):
+    """`other` is a way that other trees take. Returns the hops asked, and the spine from "a"."""
+    prober, tracer, tree = bench(lambda flow: f"v{flow.vantage} {true}", "z")
+    graph = tracer.graph
+    tracer.far_sighted.update(range(VANTAGES))
+    for vantage, start in enumerate(graph.vantages[:vantages]):
+        tree.doors[start] = [(vantage, 0)]
+        for link in links(graph, f"v{vantage} a", start):
+            tree.add(link, Evidence.MEASURED)
+    for link in [*links(graph, inferred), graph.link(tree.goal, graph.end, ())]:
+        tree.add(link, Evidence.BRIDGED)
+    for link in links(graph, other):
+        tracer.stretches.learn(link.arc, None, None)
+    for interface in graph.interfaces.values():
+        interface.node.price += heat
+    prober.heat = lambda _: (heat / 30) ** 0.5
+    prober.run(check_steps(tracer, tree))
+    spine = list(tree.spine(graph.interface(address("a")).node))[:-1]
+    names = ["* " * len(k.between) + k.links[0].far.address[8:].decode().strip() for k in spine]
+    return [result.hop_limit for _, result in prober.sent], " ".join(names)
+
+
+def test_a_step_that_many_vantages_share_is_checked_and_put_right():
+    assert checked("a b z", "a c z", "a c z", VANTAGES)[1] == "c z"
+
+
+@pytest.mark.parametrize(
+    ("other", "vantages", "heat"),
+    [("a c z", 1, 1), ("a c z", VANTAGES, 30), ("a b z", 4, 0)],
+    ids=["few vantages", "hot routers", "the usual way"],
+)
+def test_a_step_that_is_not_worth_it_is_left_alone(other, vantages, heat):
+    assert checked("a b z", "a b z", other, vantages, heat) == ([], "b z")
+
+
+def test_one_flow_crosses_a_rivalled_silence_for_many_vantages():
+    assert checked("a * z", "a * z", "c z", VANTAGES) == ([2, 3, 4], "* z")
+
+
+@pytest.mark.parametrize(("vantages", "heat"), [(2, 0), (VANTAGES, 30)])
+def test_few_vantages_or_those_of_hot_routers_ask_only_the_silence(vantages, heat):
+    assert checked("a * z", "a * z", "c z", vantages, heat) == ([3] * vantages, "* z")
+
+
+@pytest.mark.parametrize("vantages", [2, VANTAGES])
+def test_a_router_that_answers_takes_the_place_of_the_silence(vantages):
+    assert checked("a * z", "a c z", "a c z", vantages)[1] == "c z"
