@@ -84,3 +84,16 @@ def test_a_watched_pair_is_measured_for_the_map_across_a_long_silence():
     assert len({flow for flow, _ in prober.sent}) == 1
     assert prober.sent[0][0].purpose is Purpose.MAP
     assert answers(prober, 8) == [address("c")]
+
+
+def test_a_router_that_runs_out_of_unreachables_is_not_asked_for_more():
+    tokens = iter([{"outcome": Outcome.UNREACHABLE, "responder": address("a")}])
+
+    def answer(flow, hop_limit, _):
+        expired = {"outcome": Outcome.TIME_EXCEEDED, "responder": address("a")}
+        reply = expired if hop_limit == 1 else next(tokens, None)
+        return reply and reply | {"quoted_hop_limit": hop_limit}
+
+    job, prober, random = Sketch(1).job, InstantProber(answer), Random(1)
+    prober.run(Sample(prober, job, Flows(job, random), random, [0], {}).run())
+    assert sum(result.hop_limit > 1 for _, result in prober.sent) == 2

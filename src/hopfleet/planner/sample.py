@@ -18,7 +18,7 @@ import pyarrow.compute as pc
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings, Purpose
 from hopfleet.core.job import Job
-from hopfleet.core.probes import MAX_FLOW, Result
+from hopfleet.core.probes import MAX_FLOW, Outcome, Result
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.census.trace import Trace, is_from_host
@@ -117,6 +117,8 @@ class Sample:
                 last_hop, last_responder = hop, hops[0].responder
             elif hop - last_hop == patience or all(result.responder for result in results):
                 return
+            if _runs_dry(results):
+                return
             if trace.top == hop and trace.names_router(trace.routers[hop]) and trace.period():
                 return
 
@@ -128,9 +130,10 @@ class Sample:
         while True:
             seen = Counter(map(_spender, results))
             wanted = min(rules.flows_needed(len(seen)), constants.MOST_SAMPLED_FLOWS)
-            if len(results) >= wanted or any(map(self._is_hot, seen)):
+            if len(results) >= wanted or any(map(self._is_hot, seen)) or _runs_dry(results):
                 return
-            wanted = min(wanted, len(results) + constants.SAMPLE_WAVE)
+            is_refused = len(results) == 1 and _is_refusal(results[0])  # maybe once a second
+            wanted = min(wanted, len(results) + (1 if is_refused else constants.SAMPLE_WAVE))
             while len(flows) < wanted:
                 flows.append(self._draw(first.vantage, first.prefix))
             try:
@@ -176,6 +179,16 @@ def _begun(
 
 def _is_hop(result: Result) -> bool:
     return bool(rules.is_hop(result.outcome, result.code, result.quoted_hop_limit))
+
+
+def _is_refusal(result: Result) -> bool:
+    return result.outcome is Outcome.UNREACHABLE and not is_from_host(result)
+
+
+def _runs_dry(results: list[Result]) -> bool:
+    """Whether the path has ended at a router that has too few Unreachables for all its flows."""
+    answers = [result for result in results if result.responder]
+    return 0 < len(answers) < len(results) and all(map(_is_refusal, answers))
 
 
 def _spender(result: Result) -> Address | None:
