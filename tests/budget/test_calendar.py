@@ -291,11 +291,11 @@ def test_no_router_is_left_with_a_host_that_was_merged_away():
             assert all(piece.whole is router for piece in router.hosted)
 
 
-def test_the_newcomers_of_one_address_block_share_a_routers_rate():
+def test_the_newcomers_of_one_address_block_fit_beside_a_routers_own_slots():
     counter = Counter()
     counter.book(claim(n, [(address(100 + n % 30), 1.0)], like=b"%d" % n) for n in range(240))
-    counter.run(6)
-    assert len(counter.slots) == 240 and most_excess(list(counter.slots.values()), 50) <= 1
+    counter.run(10)
+    assert len(counter.slots) == 240 and most_excess(list(counter.slots.values()), 30) <= 1
 
 
 @pytest.mark.parametrize("cut", [1, 8, 40])
@@ -345,3 +345,40 @@ def test_an_idle_accounts_queue_soon_sheds_the_claims_that_are_held_up_elsewhere
         router.owe(1.0 + 60 * (router is routers[-1]), counter.now)
     counter.run(1.2)
     assert list(counter.slots) == [1_000]
+
+
+def test_blind_probes_of_many_seasoned_pools_from_one_place_do_not_go_at_once():
+    counter = Counter(ONLY_HUB)
+    counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
+
+    def blind(number, place):
+        pools = b"like %d" % (number % 8), b"origin", place, b"step"
+        return number, 0, 8, 0, 977 * number, 0, 0.0, 0.0, pools, ()
+
+    counter.book(blind(n, place=n) for n in range(2_000))
+    counter.run(6)  # and all draw silence
+    counter.slots.clear()
+    counter.book(blind(n, place=9_999) for n in range(2_000, 2_400))
+    counter.run(6, lambda _: HUB[0], lag_s=0.5)
+    assert len(counter.slots) > 150 and most_excess(list(counter.slots.values()), 100) < 4
+
+
+@pytest.mark.parametrize("chance", [0.1, 0.3])
+def test_a_router_with_time_to_spare_outlasts_a_wave_of_chances_that_are_too_low(chance):
+    counter, random = Counter(ONLY_HUB), Random(1)
+    counter.calendar.credit({address(n): 1 for n in range(100, 20_000)} | {SLOW: 50_000})
+    counter.book(claim(n, [(HUB[0], chance)], like=b"%d" % (n % 50)) for n in range(4_000))
+    counter.run(10, lambda _: HUB[0] if random.random() < chance else None)
+    counter.slots.clear()
+    counter.run(3, lambda _: HUB[0] if random.random() < 4 * chance else None, lag_s=1.0)
+    assert most_excess(list(counter.slots.values()), 80 / min(4 * chance, 1)) < 10
+
+
+def test_the_hottest_router_outlasts_a_wave_of_the_planners_chances_that_all_come_true():
+    counter, random = Counter(ONLY_HUB), Random(1)
+    counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
+    counter.book(claim(n, [(HUB[0], 0.3)], like=b"%d" % (n % 50)) for n in range(2_000))
+    counter.run(5, lambda _: HUB[0] if random.random() < 0.3 else None)
+    counter.slots.clear()
+    counter.run(3, lambda _: HUB[0], lag_s=1.0)
+    assert most_excess(list(counter.slots.values()), 90) < 4

@@ -1,6 +1,13 @@
 import itertools
 
-from hopfleet.budget.limits import FAILED_PATIENCE, PATIENT_S, Limits
+from hopfleet.budget.limits import (
+    FAILED_PATIENCE,
+    LEAST_PATIENCE,
+    PATIENT_S,
+    TRIAL_S,
+    Limit,
+    Limits,
+)
 from hopfleet.core.findings import LimitKind as Kind
 
 USUAL_LOSS = 0.01
@@ -17,10 +24,16 @@ def lose_until_noticed(limits, refused=False):
     return None
 
 
+def fast(replies=0):
+    limits = Limits(100, replies)
+    limits.is_fast = True
+    return limits
+
+
 def answer(limits, replies, binding):
     for _ in range(replies):
         limits.hear(False)
-        limits.relax([kind for kind in binding if kind in limits.learned])
+        limits.relax([kind for kind in binding if kind in limits.learned], next(_times) / 20)
 
 
 def test_losses_lead_down_the_ladder_and_are_then_put_down_to_another_cause():
@@ -28,14 +41,20 @@ def test_losses_lead_down_the_ladder_and_are_then_put_down_to_another_cause():
     assert [lose_until_noticed(limits) for _ in range(5)] == [
         {Kind.TOTAL: 10},
         {Kind.TOTAL: 10, Kind.SOURCE: 1},
-        {Kind.TOTAL: 1, Kind.SOURCE: 1},
+        {Kind.TOTAL: 1},
         {},
         None,
     ]
 
 
 def test_lost_unreachables_limit_only_those():
-    assert lose_until_noticed(Limits(100), refused=True) == {Kind.UNREACHABLES: 10}
+    assert lose_until_noticed(Limits(100), refused=True) == {Kind.UNREACHABLES: 1}
+    assert lose_until_noticed(fast(), refused=True) == {Kind.UNREACHABLES: 10}
+
+
+def test_only_a_router_that_has_outrun_the_first_rung_is_tried_at_half_its_rate():
+    assert lose_until_noticed(fast()) == {Kind.TOTAL: 50}
+    assert lose_until_noticed(Limits(100, replies=1_000)) == {Kind.TOTAL: 10}
 
 
 def test_the_usual_loss_is_no_limit():
@@ -55,15 +74,25 @@ def test_a_limit_that_no_longer_holds_is_outgrown_only_if_probes_wait_for_it():
     lose_until_noticed(limits)
     answer(limits, 5_000, [])
     assert limits.learned
+    limits.is_fast = True
     answer(limits, 5_000, [Kind.TOTAL])
     assert not limits.in_question
 
 
-def test_a_doubling_that_fails_is_undone_and_not_soon_tried_again():
+def test_a_router_that_does_not_outrun_its_rung_in_a_trial_returns_to_it_without_any_miss():
     limits = Limits(100)
     lose_until_noticed(limits)
     answer(limits, 10 * PATIENT_S, [Kind.TOTAL])
-    assert limits.learned[Kind.TOTAL].rate == 20
+    assert (limits.learned[Kind.TOTAL].rate, limits.standing[Kind.TOTAL].rate) == (40, 10)
+    answer(limits, round(20 * TRIAL_S) + 1, [Kind.TOTAL])
+    assert limits.learned == {Kind.TOTAL: Limit(10, 20 * PATIENT_S)}
+
+
+def test_a_raise_that_fails_is_undone_and_not_soon_tried_again():
+    limits = Limits(100)
+    lose_until_noticed(limits)
+    answer(limits, 10 * PATIENT_S, [Kind.TOTAL])
+    assert limits.learned[Kind.TOTAL].rate == 40
     assert lose_until_noticed(limits) == {Kind.TOTAL: 10}
     answer(limits, FAILED_PATIENCE - 1, [Kind.TOTAL])
     assert limits.learned[Kind.TOTAL].rate == 10
@@ -80,7 +109,7 @@ def test_a_burst_outruns_no_rung():
     limits = Limits(100)
     for _ in range(6):
         limits.time(0, vantage=0)
-    assert [lose_until_noticed(limits) for _ in range(3)][-1] == {Kind.TOTAL: 1, Kind.SOURCE: 1}
+    assert [lose_until_noticed(limits) for _ in range(3)][-1] == {Kind.TOTAL: 1}
 
 
 def test_what_one_piece_of_a_router_has_outrun_is_no_limit_of_another():
@@ -100,18 +129,27 @@ def test_an_excuse_ends_if_most_probes_then_draw_nothing():
     assert [lose_until_noticed(limits) for _ in range(5)] == [{Kind.TOTAL: 10}] * 5
 
 
-def test_a_rung_that_does_not_stop_the_misses_is_left_for_the_first():
+def test_a_rung_that_does_not_stop_the_misses_is_left_once_for_the_first():
     limits = Limits(100)
     for reply in range(20):
         limits.time(reply / 5, vantage=reply)
-    assert [lose_until_noticed(limits) for _ in range(3)][1:] == [
-        {Kind.TOTAL: 10, Kind.SOURCE: 1},
-        {Kind.TOTAL: 10},
-    ]
+    rungs = {Kind.TOTAL: 10}, {Kind.TOTAL: 10, Kind.SOURCE: 1}
+    assert [lose_until_noticed(limits) for _ in range(5)] == [*rungs, *rungs, rungs[1]]
 
 
 def test_a_busy_router_with_few_misses_is_not_kept_at_the_first_rung():
-    limits = Limits(100, replies=1_000)
+    limits = fast(replies=1_000)
     for reply in range(20):
         limits.time(reply / 5, vantage=0)
     assert [lose_until_noticed(limits) for _ in range(3)][-1] == {}
+
+
+def test_a_rung_that_was_outrun_in_its_trial_is_left_for_good():
+    limits = Limits(100)
+    assert [lose_until_noticed(limits) for _ in range(3)][-1] == {Kind.TOTAL: 1}
+    answer(limits, LEAST_PATIENCE, [Kind.TOTAL])
+    for reply in range(20):
+        limits.time(reply / 5, vantage=0)
+    answer(limits, 1, [Kind.TOTAL])
+    assert limits.standing == limits.learned == {Kind.TOTAL: Limit(10)}
+    assert lose_until_noticed(limits) == {Kind.TOTAL: 10}

@@ -1,12 +1,14 @@
 """The keeper, and what shards do when one takes over from another."""
 
-from hopfleet.core.addresses import parse
+from hopfleet.core.addresses import parse, text
+from hopfleet.core.findings import Signals
 from hopfleet.core.job import Settings
 from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.news import write_news
 from hopfleet.shard.notebook import to_findings
 from hopfleet.shard.reports import Cursors, Report
 from tests.support.lab import tiny
+from tests.support.maps import Sketch
 
 JOB = tiny(1).job(settings=Settings(shards=2))
 EPOCH = 2
@@ -67,3 +69,22 @@ def test_a_successor_is_told_only_the_news_of_other_shards():
     advice(keeper, news)
     for shard, told in (0, []), (1, news):
         assert advice(keeper, shard=shard).news == told
+
+
+def test_a_counter_earns_trust_only_once_it_has_tied_two_addresses():
+    keeper, (a, b, alone) = Keeper(JOB, EPOCH, 0.0), addresses("a", 3)
+    rows = [(a, Signals.COUNTER, None), (b, Signals.COUNTER, a), (alone, Signals.COUNTER, None)]
+    advice(keeper, write_news({"aliases": rows}))
+    assert keeper.calendar.routers.signalling == {a, b}
+
+
+def test_a_warm_round_books_the_last_rounds_pieces_together_from_its_start(tmp_path):
+    sketch, pieces = Sketch(), addresses("a", 6)
+    for piece, own in zip(pieces, addresses("e", 6), strict=True):
+        sketch.link([text(each) for each in (*addresses("b", 1), piece, own)])
+        for way_out in addresses("d", 3):
+            sketch.link([text(piece), None, text(way_out)])
+    last = sketch.build(tmp_path / "map")
+    routers = Keeper(sketch.job, EPOCH, 0.0, previous=last.directory).calendar.routers
+    assert len({routers[piece].router for piece in pieces}) > 1
+    assert len({routers[piece].router.whole for piece in pieces}) == 1

@@ -8,6 +8,7 @@
 #define WINDOW_S 0.1 /* how far beyond its earliest slot a claim may book */
 #define MOST_DEBT_S 3.0
 #define UNLIKELY 0.25 /* such claims cost a router little, and so go first there */
+#define LIKELY_TOKENS 1.15 /* that the planner's other claims cost at least, should all come true */
 #define REMOTE 0.15
 #define SLIGHT_S 0.002 /* a booking that costs less passes an account's queue */
 #define LEAST_TRUE 0.6 /* of chances, however few replies they draw */
@@ -60,6 +61,7 @@ typedef struct {
     double turn_at, free_at; /* its queue's next turn, and the end of its last span */
     double slot_s, allowance_s, theta, opens_at;
     double token_s, growth, booked, heard; /* of a router, like all that follows */
+    double caution, surest_s;
     PyObject *family, *block;
     unsigned long long bits; /* see `bloom` */
     double replies, queued, review_replies, review_load, reserve;

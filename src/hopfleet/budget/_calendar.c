@@ -158,11 +158,10 @@ static void learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries 
     double doubt = o->doubt;
     for (int i = 0; i < o->pooled; i++) {
         Account *pool = o->pools[i];
-        int is_place = i == o->pooled - 2; /* the pool of a vantage and hop */
-        /* The narrowest also corrects a chance that may be far too low. */
-        if (answered &&
-            (answered->chance <= (i ? 0 : UNLIKELY) || (is_place && answered->account->frail)))
-            note_stray((Stray){pool, responder, !i, is_place});
+        /* A narrow one also corrects a chance that may be far too low. */
+        if (answered && (answered->chance <= (is_narrow(o, i) ? UNLIKELY : 0) ||
+                         (is_place(o, i) && answered->account->frail)))
+            note_stray((Stray){pool, responder, !i, is_place(o, i)});
         double rest = foresee_by_pool(entries, pool, doubt);
         pool->heard++;
         pool->trials += doubt;
@@ -322,6 +321,7 @@ static PyMethodDef clerk_methods[] = {
 };
 
 TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, allowance_s),
+     NUMBER(Account, caution), NUMBER(Account, surest_s),
      NUMBER(Account, token_s), NUMBER(Account, theta), NUMBER(Account, growth),
      NUMBER(Account, opens_at), NUMBER(Account, reserve), OBJECT(Account, face),
      NUMBER(Account, replies), NUMBER(Account, queued), NUMBER(Account, review_replies),

@@ -17,6 +17,9 @@ class Account:
     token_s: float  # with `theta`, what a less sure one takes of the bucket; see `pace.Pace`
     theta: float
     growth: float  # e^theta - 1
+    # Were its chances `caution` times too low, its replies would still be `surest_s` apart.
+    caution: float
+    surest_s: float
     opens_at: float
     @property
     def waiting(self) -> int: ...

@@ -85,6 +85,8 @@ static double cost_s(const Account *a, double chance, double named) {
     /* Its part of the share. A wave of the planner's chances may all be too low, so those are
      * marked up. A pool's were counted. */
     double cost = larger(a->slot_s * larger(expected, root * sqrt(root)), expected * a->allowance_s);
+    if (named >= UNLIKELY) cost = larger(cost, smaller(LIKELY_TOKENS * a->token_s, a->slot_s));
+    cost = larger(cost, smaller(a->caution * chance, 1) * a->surest_s);
     if (cost < a->token_s) /* its effective bandwidth at the bucket */
         cost = larger(cost, log1p(expected * a->growth) / a->theta * a->token_s);
     return cost;
@@ -121,8 +123,13 @@ static void foresee_by_planner(Entries *entries, const Outlook *o) {
     for (int i = 0; i < entries->count; i++) entries->at[i].named = entries->at[i].chance;
 }
 
-/* The planner's own pool, and that of its likeliest router if there is one. */
-static int is_narrow(const Outlook *o, int pool) { return !pool || pool < o->pooled - WIDE_POOLS; }
+static int is_place(const Outlook *o, int pool) { return pool == o->pooled - 2; }
+
+/* The planner's own pool, and that of its likeliest router if there is one. Without a likely router,
+ * that of its vantage and hop: a queue may have gathered such probes from many seasoned pools. */
+static int is_narrow(const Outlook *o, int pool) {
+    return !pool || pool < o->pooled - WIDE_POOLS || (is_place(o, pool) && o->doubt > 1 - UNLIKELY);
+}
 
 /* What a probe counts for there. Like probes may all be wrong at once, however sure each is. */
 static double narrow_doubt(const Clerk *clerk, const Outlook *o) {

@@ -5,8 +5,8 @@ from collections.abc import Iterable, Mapping
 
 from hopfleet.budget import pools
 from hopfleet.budget._calendar import Account, Clerk, Client
-from hopfleet.budget.limits import REMEMBERED_PATIENCE, Limit, Limits
-from hopfleet.budget.pace import slot_rate
+from hopfleet.budget.limits import FAILED_PATIENCE, Limit, Limits
+from hopfleet.budget.pace import BESIDE_PART, slot_rate
 from hopfleet.budget.routers import ROOMY_BURST, Router, Routers
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import (
@@ -32,11 +32,11 @@ INTERFACES_PER_RATE = 200
 ALIAS_RATES = 1.6  # they are few at any one router, and cost it no token but for one
 # Of its rate: for each address that an unlisted router is known or thought to have, and in all.
 ECHO_PART, MOST_ECHO_PART = 0.06, 0.5
-MOST_REMEMBERED = 12  # of an interface's replies in the last round
+REMEMBERED_PART = 0.5  # of the last round's replies
 
 # Probes of one bunch, or of a new narrow pool, may all reach one router, whatever their footprints
-# say. They get this part of a router's rate, which fits beside that router's own slots.
-BUNCH_PART, BUNCHES = 0.6, 1 << 15
+# say. They get what fits beside that router's own slots.
+BUNCHES = 1 << 15
 
 LOSS_MEMORY = 2_000  # replies
 REFUSING = 0.5  # of its replies, from which on a router may refuse any probe
@@ -80,10 +80,11 @@ class Calendar:
         self._pace_clerk(job)
 
     def remember(self, replies: Mapping[Address, int]) -> None:
-        """Take a head start from the last round. It is small, because routes and aliases change."""
+        """Take a head start from the last round. It is less, as a replay asks all of a router's
+        pieces at once."""
         for address, count in replies.items():
-            router = self.routers[address].router
-            router.remembered += min(count, MOST_REMEMBERED)
+            self._router(address).remembered += REMEMBERED_PART * count
+        for router in dict.fromkeys(self._router(address) for address in replies):
             self.routers.review(router)
         self._remembered = len(replies)
 
@@ -96,13 +97,13 @@ class Calendar:
         """Limits that were learned before. The last row of an address and kind stands."""
         for (address, kind), (rate, patience) in {row[:2]: row[2:] for row in rows}.items():
             if rate is not None and (limits := self._limits_of(router := self._router(address))):
-                limits.learned[Kind(kind)] = Limit(rate, max(patience, REMEMBERED_PATIENCE))
+                limits.learned[Kind(kind)] = Limit(rate, max(patience, FAILED_PATIENCE))
                 self._impose(router)
 
     def excuse(self, address: Address) -> None:
         """One flow's packets take several paths here, so a miss says nothing of a limit."""
         if limits := self._limits_of(router := self._router(address)):
-            had_any = bool(limits.learned)
+            had_any = bool(limits.standing)
             limits.excuse()
             if had_any:
                 self._impose(router)
@@ -184,7 +185,7 @@ class Calendar:
             [1 / slot_rate(each) / usual.slot_s for each in frail], default=0
         )
         self._clerk.most_unforeseen = price * usual.reserve * usual.slot_s / pools.EVEN_PART
-        slot_s = usual.slot_s / BUNCH_PART
+        slot_s = usual.slot_s / BESIDE_PART
         self._clerk.least_narrow_doubt = usual.reserve * slot_s
         for bunch in self._clerk.bunches:
             bunch.slot_s = slot_s
@@ -214,6 +215,8 @@ class Calendar:
         """The inventory is believed."""
         if router.limits is None and router.name is None:
             router.limits, router.limited = Limits(router.pace.budget.rate, router.replies), True
+        if router.limits:
+            router.limits.is_fast = router.is_fast
         return router.limits
 
     def _miss(self, miss: Miss, now: float) -> None:
@@ -232,8 +235,9 @@ class Calendar:
         limits = router.limits
         if limits is None:
             return
+        limits.is_fast = router.is_fast
         limits.hear(refused)
-        limits.time(self.routers.now, vantage)
+        limits.time(self.routers.now, vantage, refused)
         if not limits.in_question:
             router.limits, router.limited = None, False
             return
@@ -243,12 +247,12 @@ class Calendar:
             for kind in limits.learned
         }
         binding = [kind for kind, account in accounts.items() if account and account.waiting]
-        if limits.relax(binding):
+        if limits.relax(binding, self.routers.now + self._lead_s):
             self._impose(router)
 
     def _impose(self, router: Router) -> None:
         assert router.limits
         self.routers.review(router)
         for kind in Kind:
-            rate, patience = router.limits.learned.get(kind) or (None, 0)
+            rate, patience = router.limits.standing.get(kind) or (None, 0)
             self.limits_changed.append((router.face.address, kind, rate, patience))

@@ -16,6 +16,7 @@ NATS_TARGETS, FEWEST_TARGETS = 2_000_000, 100  # in the round that this is for, 
 BOOKED_PART = 0.85  # of a bucket; the rest is for surprises
 MOST_THETA = 3.6  # beyond it, no useful rate of random arrivals is safe
 
+BESIDE_PART = 0.6  # of a router's slots: so many more, evenly spaced, fit beside them
 RESERVE_PART = 0.8  # of the safe rate of random arrivals
 
 

@@ -5,8 +5,8 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Mapping
 
 from hopfleet.budget._calendar import Account, Interface
-from hopfleet.budget.limits import Limits
-from hopfleet.budget.pace import Pace, pace, usual_pace
+from hopfleet.budget.limits import FAST_RATE, Limits
+from hopfleet.budget.pace import BESIDE_PART, Pace, pace, usual_pace
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.core.job import Budget, Job
@@ -16,6 +16,7 @@ from hopfleet.core.job import Budget, Job
 # all the pieces add up to about that of the whole. In parts of the full rate:
 FIRST_PART, PART_PER_REPLY = 0.12, 0.0025
 MID_PATH = 0.5  # times that for each, as only chance ties such pieces; prefixes tie a last hop's
+TIED_GAIN = 4  # where alias probes tie the pieces, which takes only seconds
 GUARDED_INTERFACES = 400  # with fewer, the hop limits guard too, and it earns up to twice that
 # A router without an alias signal may stay in a few pieces for long. So such an identity gets only
 # this part, and the rest as its replies near the busiest one's, of which it can be no small piece.
@@ -29,8 +30,14 @@ PLACING_S, PLACING_REPLIES = 15.0, 300
 FEW_INTERFACES = 100  # so small a network gives too little evidence, and caution costs it little
 
 # A router that answers from its egress shows many addresses at once, and nothing yet ties them. So
-# the newcomers of one address block get one router's rate, for every so many addresses there.
+# the newcomers of one address block get what fits beside a router's own slots, for every so many
+# addresses there.
 NEW_REPLIES, BLOCK_BYTES, BLOCK_ADDRESSES = 10, 6, 400
+
+# One tree's probes can fill a router's queue, with chances that are all too low, and a busy fleet
+# takes a second to notice. So a router with time to spare stays within a part of its budget even if
+# they are that many times too low. The hottest cannot afford that, and mix many trees.
+MOST_CAUTION, CAUTIOUS_PART = 4.0, 0.75
 
 ROOMY_BURST = 4  # a listed router with a smaller one is frail: it has no room for surprises
 
@@ -39,12 +46,23 @@ REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate 
 # A learned limit has no known burst, and an overrun there costs only a repeat.
 LEARNED_BURST, LEARNED_NATS = 2, 4.0
 CRAWLING_RATE = 4.0
+FAST_REPLIES = 15  # beyond FAST_RATE: a burst, and those that a late Booking brings at once
 
 
 class Router(Account):
     __slots__ = (
         *("addresses", "gates", "hosted", "hosted_by", "identity", "known_since"),
-        *("limits", "name", "pace", "passed_at", "remembered"),
+        *(
+            "ahead",
+            "is_fast",
+            "limits",
+            "name",
+            "pace",
+            "passed_at",
+            "remembered",
+            "timed",
+            "timed_at",
+        ),
     )
 
     def __init__(self, identity: Address, usual: Pace, now: float) -> None:
@@ -60,6 +78,14 @@ class Router(Account):
         self.limits: Limits | None = None
         self.gates: dict[Kind | tuple[Kind, int] | None, Account] = {}  # None is for Echoes
         self.booked = self.heard = LEAST_REVIEW_STEP
+        self.is_fast = False  # it has outrun FAST_RATE
+        self.timed, self.timed_at, self.ahead = 0.0, now, 0.0  # replies; and those beyond that rate
+
+    def time(self, now: float) -> None:
+        allowed = FAST_RATE * (now - self.timed_at)
+        self.ahead = max(self.ahead + self.replies - self.timed - allowed, 0)
+        self.timed, self.timed_at = self.replies, now
+        self.is_fast |= self.ahead > FAST_REPLIES
 
     @property
     def whole(self) -> "Router":
@@ -103,6 +129,8 @@ class Routers(dict[Address, Interface]):
         self._join(interface, self._router(address))
         self._block_sizes[address[:BLOCK_BYTES]] += 1
         self.review(interface.router)
+        if address in self._hosts:
+            self._rehost(interface.router)
         return interface
 
     def revise(self, job: Job) -> None:
@@ -189,21 +217,26 @@ class Routers(dict[Address, Interface]):
         if router.identity in self._suspected and self._is_placed(router):
             del self._suspected[router.identity]
             self._rehost(router)
+        if not router.is_fast:
+            router.time(self.now)
         load = router.replies + router.queued
         router.review_replies = router.replies * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
         router.review_load = load * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
         full = router.pace if router.rate == router.pace.budget.rate else self.learned(router.rate)
-        if load or router.hosted:
-            self._heat(router, full.slot_s)
-        if router.replies > self._most_replies or router is self._busiest:
-            self._most_replies, self._busiest = router.replies, router
+        load_s = self._heat(router, full.slot_s) if load or router.hosted else 0.0
+        router.caution = min(self.hottest_s / load_s, MOST_CAUTION) if load_s > 0 else MOST_CAUTION
+        router.surest_s = min(full.token_s / CAUTIOUS_PART, full.slot_s)
+        replies = router.replies + router.remembered
+        if replies > self._most_replies or router is self._busiest:
+            self._most_replies, self._busiest = replies, router
         evidence = router.replies * (MID_PATH if router.is_passed else 1) + router.remembered
+        is_tied = router.face.address in self.signalling
+        evidence *= TIED_GAIN if is_tied else 1
         earned = FIRST_PART + PART_PER_REPLY * evidence
         earned *= min(max(GUARDED_INTERFACES / max(len(self), 1), 1), 2)
-        replies = router.replies + router.remembered
         trusted_from = max(TRUSTED_SHARE * self._most_replies, LEAST_TRUSTED)
         trusted = LEAST_TRUST + (1 - LEAST_TRUST) * replies / trusted_from
-        if router.face.address in self.signalling:
+        if is_tied:
             trusted = 1
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
         learned = router.limits.learned.values() if router.limits else ()
@@ -211,10 +244,10 @@ class Routers(dict[Address, Interface]):
         router.frail = bool(router.name) and full.budget.burst < ROOMY_BURST
         router.reserve = router.pace.reserve
         self.set_pace(router, full)
-        if router.name is None and router.replies + router.remembered < NEW_REPLIES:
+        if router.name is None and replies < NEW_REPLIES:
             router.block = self._blocks[block := router.identity[:BLOCK_BYTES]]
             size = max(self._block_sizes[block], BLOCK_ADDRESSES)
-            router.block.slot_s = self.usual.slot_s * BLOCK_ADDRESSES / size
+            router.block.slot_s = self.usual.slot_s / BESIDE_PART * BLOCK_ADDRESSES / size
         elif hasattr(router, "block"):
             del router.block
         if router.hosted:
@@ -229,7 +262,7 @@ class Routers(dict[Address, Interface]):
         account.growth = math.expm1(full.theta)
         account.opens_at = self._born + full.slot_s  # an earlier calendar may have taken that
 
-    def _heat(self, router: Router, slot_s: float) -> None:
+    def _heat(self, router: Router, slot_s: float) -> float:
         whole = router.whole
         family = whole, *whole.hosted
         load_s = sum([each.replies + each.queued for each in family]) * slot_s
@@ -237,6 +270,7 @@ class Routers(dict[Address, Interface]):
             self.heated[each.identity] = load_s
         if load_s > self.hottest_s or whole is self._hottest:
             self.hottest_s, self._hottest = load_s, whole
+        return load_s
 
     def _router(self, identity: Address) -> Router:
         router = self.by_identity.get(identity)
@@ -250,6 +284,7 @@ class Routers(dict[Address, Interface]):
             router.face = interface
         router.addresses.append(interface.address)
         router.replies += interface.replies
+        router.timed += interface.replies
         router.queued += interface.queued
         interface.router = router
 
@@ -257,6 +292,7 @@ class Routers(dict[Address, Interface]):
         """What was booked at the old account may have been for this interface."""
         old.addresses.remove(interface.address)
         old.replies -= interface.replies
+        old.timed -= interface.replies
         old.queued -= interface.queued
         if new.replies > interface.replies and old.known_since > self.now - JOINING_S:
             new.owe(interface.replies * new.slot_s, self.now)
@@ -269,6 +305,7 @@ class Routers(dict[Address, Interface]):
             new.owe(probes * new.slot_s, self.now)
         if not old.addresses:
             new.remembered += old.remembered
+            new.is_fast |= old.is_fast
             if new.limits is None and new.name is None:
                 new.limits, new.limited = old.limits, old.limited
             elif new.limits and old.limits:

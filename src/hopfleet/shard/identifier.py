@@ -1,5 +1,6 @@
 """Draws identities from the keeper's evidence. A fleet runs it in a process of its own."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -33,12 +34,15 @@ class Identifier:
         self, job: Job, last: Map | None, saved: dict[Address, Address], is_current: bool
     ) -> None:
         self._identities, self._is_current = Identities(job.inventory), is_current
+        hosts: dict[Address, Address | None] = {}
         if last:  # its identities are ties that this round's evidence can undo
             earlier = Identities(job.inventory)
             for name in EVIDENCE:
                 _weigh(earlier, name, to_rows(last.findings(name)))
             self._identities.remember(earlier.settle())
+            hosts = earlier.find_hosts(math.inf)
         self.first = self._identities.settle() | saved
+        self.first_hosts = {self.first.get(piece, piece): host for piece, host in hosts.items()}
 
     def weigh(self, evidence: Evidence) -> Verdict:
         identities, effort = self._identities, evidence.effort

@@ -12,7 +12,7 @@ import pyarrow as pa
 from hopfleet.budget.calendar import Calendar
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
-from hopfleet.core.findings import Findings, LimitRow, Signals
+from hopfleet.core.findings import Findings, LimitRow
 from hopfleet.core.job import Job
 from hopfleet.core.reports import RouterLoad
 from hopfleet.maps.arrays import packed
@@ -64,6 +64,7 @@ class Keeper:
         self.busy = bool(self._unweighed)  # catching up
         self.identifier = Identifier(job, last, dict(to_rows(tables["identities"])), not self.busy)
         self.calendar.routers.identify(self.identifier.first)
+        self.calendar.routers.host(self.identifier.first_hosts)
         if last:
             counts = last.index.addresses
             replies = zip(packed(counts.address), counts.replies.tolist(), strict=True)
@@ -152,9 +153,9 @@ class Keeper:
     def _take_evidence(self, item: News) -> None:
         self._evidence.append(item)
         table, rows = item.table, read_rows(item.rows)
-        for address, signals, _ in rows if table == "aliases" else ():
-            if signals & (Signals.COUNTER | Signals.COMMON_SOURCE):
-                self.calendar.routers.signalling.add(address)
+        for address, _, alias in rows if table == "aliases" else ():
+            if alias:  # a counter alone may be the interface's own
+                self.calendar.routers.signalling.update((address, alias))
         for near, far, _, per_packet in rows if table == "links" else ():
             if per_packet:
                 self.calendar.excuse(near)

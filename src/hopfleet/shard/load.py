@@ -36,20 +36,20 @@ class Meter:
         self._read_at, self._next_at = now, now + max(WINDOW_S, len(every) / ROUTERS_PER_S)
         loads: Iterable[RouterLoad] = (self.load(router, now) for router in busy)
         hottest = heapq.nlargest(HOTTEST, loads, key=lambda load: load.pressure)
-        tight = (each for each in every if each.limits and each.limits.learned)
+        tight = (each for each in every if each.limits and each.limits.standing)
         tightest = heapq.nlargest(HOTTEST, tight, key=lambda each: each.replies)
         loads = (*hottest, *(self.load(router, now) for router in tightest))
         return list({load.identity: load for load in loads}.values())
 
     def load(self, router: Router, now: float) -> RouterLoad:
-        learned = router.limits.learned if router.limits else {}
+        learned = router.limits.standing if router.limits else {}
         rates = {kind: limit.rate for kind, limit in learned.items()}
         accounts = router, *router.gates.values(), *([router.family] if router.hosted else [])
         return RouterLoad(
             identity=addresses.text(router.identity),
             name=router.name,
             interfaces=len(router.addresses),
-            rate=router.rate,
+            rate=rates.get(Kind.TOTAL, router.pace.budget.rate),
             replies=round(router.replies),
             replies_per_s=self._rates.get(router, 0.0),
             waiting=sum(account.waiting for account in accounts),
