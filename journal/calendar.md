@@ -65,7 +65,7 @@ between rows, and the seeds were tuned on.
 - Routers that limit Unreachables alone still drop many: a probe past the end that draws nothing is seldom repeated, so few misses show.
 - The keeper is one core. In the first 30 s of a simulated `medium` round, on a loaded machine, booking took 57 to 67 µs a probe, mostly because claims circled between queues.
   A claim now defers to another queue only twice, which gave 32 µs. That is about 25,000 probes a second, since resolving identities takes a fifth of the core.
-- Hubs whose pieces nothing has tied yet still cause the rare overrun.
+- Hubs whose pieces nothing has tied yet still cause the rare overrun. So did [waves](waves.md) at whole routers.
 - A tight router that showed only one miss in a round is not learned, and is overrun again in the next.
 
 ## At full size
