@@ -38,6 +38,7 @@ SCRIPT = [
     (Kind.ROLL_BACK, "coordinator"),
     (Kind.WIPE, "control"),
     (Kind.KILL, "api"),
+    (Kind.PAUSE, "helper"),
 ]
 
 
