@@ -58,9 +58,11 @@ A real `meridian` round at 219103d, on 32 cores that other work shared, read fro
 |---|--:|--:|--:|--:|--:|--:|
 | after 2M probes, at 33,000 a second | 245 | 190 | 52 | 48 | 26 | 565 |
 | after 19M, at 23,500 a second | 445 | 200 | 64 | 37 | 27 | 780 |
-| MB after 19M, proportional | 18,400 | 5,030 | 570 | 165 | 1,200 | 25,500 |
+| after 39M, at 15,000 a second | 740 | 345 | 77 | 66 | 40 | 1,270 |
+| MB after 39M, proportional | 24,700 | 5,040 | 640 | 190 | 1,560 | 32,100 |
 
-So the machine as a whole could carry 41,000 to 57,000 probes a second. But the keeper's core stopped at 37,000, and 15 planning shards at 34,000 in mid-round.
+The keeper's core would stop at 37,000 probes a second, and 15 planning shards at 34,000 in mid-round. The last third is small origins, where a shard's cost is
+for each tree and vantage, and few probes go with it. The agents' cost is for each message: with two shards and 6,400 probes a second they still took 5.8 cores.
 
 The keeper's rows are from replaying a simulated `meridian` round's first 1 to 1.7M slots, old and new at the same time. Every replay gave the same slots.
 Its claims are priced 4.6 times each, because all routers are new and on an allowance, so it is harder than the middle of a round.
@@ -74,6 +76,7 @@ Shards' rows are from the first 400,000 probes of a simulated round with 300 age
 | Python's arenas on huge pages | booking 22.8 to 20.4 µs and 23.9 to 20.7; a shard 187 to 142 µs in one pair |
 | feeds encoded once for all shards | Advice 1.1 to 0.6 µs a slot |
 | whether a router is shared is kept; `Border.guess` stops where spines join; leases are read only when one may be overdue | a shard 153 to 146 µs. They were 6% of the real shards' samples |
+| predecessors in a list on each node; trees searched by a node's hash without fetching it; a hub's links searched once for each tree | with 600 agents, the forecasts' C fell from 2.9% of a simulation's samples to 2.3%, and a shard from 179 to 169 µs in one pair |
 | 20 shards on 32 cores, not 16 | not measured by itself |
 
 The identifier is a forked copy of the keeper, and not a role with a tenure. If either dies, both are replaced, so no new state of partial failure arises.
@@ -89,6 +92,24 @@ The first test of huge pages, below, was wrong: its two pairs were noise, and it
 
 What is left in the keeper is the first pricing of each claim, where over half of the samples are on prefetch instructions. An agent's Python wakes 13 times a
 second and spends 550 µs each time, with cold caches. Fewer wake-ups would need longer holds, and so slots booked further ahead of surprises.
+
+With 5% of a core each, the replicas of a fleet of 600 agents spent 94% of it in TLS handshakes, which timed out and were tried again. Probing had not
+resumed after three minutes. Nothing was changed for that.
+
+## Twenty rounds
+
+`python -m bench.leaks --seed 71`, on a busy machine. Memory is resident and summed, so shared pages count several times.
+
+| after round | 1 | 5 | 10 | 15 | 20 |
+|---|--:|--:|--:|--:|--:|
+| 12 agents, MB | 502 | 505 | 508 | 510 | 511 |
+| three replicas with their children, MB | 1,294 | 1,308 | 1,316 | 1,318 | 1,320 |
+| three etcd members, MB | 178 | 195 | 202 | 202 | 206 |
+| their disks, MB | 384.5 | 384.5 | 384.6 | 384.6 | 384.6 |
+| three stores, MB | 37.6 | 35.2 | 36.0 | 34.5 | 35.2 |
+| open files | 476 | 494 | 494 | 494 | 494 |
+
+Over the last five rounds each agent grew by 0.06 MB, and each replica by 0.6 MB. Whether that stops was not seen.
 
 ## What gave little or nothing
 
