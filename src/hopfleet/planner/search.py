@@ -194,6 +194,8 @@ class Search:
                 for arc in bundle:
                     beside.setdefault(arc.far, {}).update({each.far: None for each in bundle})
         for near, bundles in egresses.items():
+            if not tree.adopted.isdisjoint(near.interfaces):
+                continue  # an earlier round has tried
             ways_out = {far: None for arcs in bundles for k in arcs for far in beside[k.far]}
             unpaired = [far for far in ways_out if (far, ()) not in near.arcs]
             if keys := [key for far in unpaired if (key := tracer.claim(far.key, near.own_key))]:

@@ -93,8 +93,12 @@ class Survey:
         await tracer.proving.finish()
 
     async def _check(self) -> None:
-        while self.progress().done < constants.SAMPLE_FROM and not self._is_mapped:
-            await self._tracer.prober.sleep(constants.REPRICE_S)
+        tracer = self._tracer
+        if renewal := self._crew.renewal:  # the last map has tied the hot routers' pieces
+            await renewal.replayed
+            await tracer.prober.sleep(constants.SAMPLE_SPREAD_S * tracer.shard / tracer.shards)
+        while not (renewal or self._is_mapped) and self.progress().done < constants.SAMPLE_FROM:
+            await tracer.prober.sleep(constants.REPRICE_S)
         await self._sample.run()
 
     async def _start(self, blocks: list[list[int]], group: Group) -> None:

@@ -23,9 +23,9 @@ from hopfleet.maps.arrays import (
     search,
 )
 from hopfleet.maps.branching.arcs import far_of, near_of, rows_at
+from hopfleet.maps.branching.steps import tree_ranges
 
 REACH = 6  # nodes ahead that an arc is known to lead to
-STEPS_PER_TASK = 1 << 18
 # In nats: what a tree that took both sides counts for a diamond, and the most that one which took
 # only one counts against it. Its flows may all have hashed alike, but a false diamond spoils every
 # path through it.
@@ -34,9 +34,7 @@ SUPPORT, MOST_DOUBT = 1.0, 2.0
 
 def find_diamonds(index: ix.Index, flows: Array, pool: Executor) -> tuple[ix.Forks, ix.Leads]:
     """`flows` counts those that took each of the index's steps."""
-    key = index.steps.key
-    cuts = [*distinct(key.searchsorted(key[STEPS_PER_TASK::STEPS_PER_TASK] >> 32 << 32)), len(key)]
-    parts = list(pool.map(partial(_Trees, index, flows), map(slice, [0, *cuts], cuts)))
+    parts = list(pool.map(partial(_Trees, index, flows), *tree_ranges(index.steps.key)))
     # One wrongly inferred step would make a diamond for every tree, so those rest on replies alone.
     measured = distinct(np.concatenate([part.measured_leads for part in parts]))
     forks = _forks(parts, measured, np.bincount(ix.high(index.bundles.key)), pool)

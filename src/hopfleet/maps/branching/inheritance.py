@@ -4,6 +4,8 @@ Such a round sees each link again, but sends far too few flows to tell anew whic
 over it, or which vantages it answers.
 """
 
+from concurrent.futures import Executor
+
 import numpy as np
 
 from hopfleet.core.findings import Findings
@@ -17,13 +19,14 @@ from hopfleet.maps.arrays import (
     find,
     first_rows,
     hashed,
-    in_order,
     inverse,
+    joined,
     neighbours,
     run_starts,
     search,
 )
 from hopfleet.maps.branching.arcs import arcs_between, far_of, near_of, rows_under
+from hopfleet.maps.branching.steps import tree_ranges
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.reader import Map
 
@@ -74,44 +77,34 @@ class Inheritance:
         rows = (links.doubt == 0) & (links.gap == 0) & (was != NONE) & ~is_placed[links.near]
         way = hashed(was, identity[links.near], links.far)[rows]
         _, a, b = neighbours(distinct(ix.pair_key(search(distinct(way), way), links.near[rows])))
-        joined: Array = components(len(node), node[a], node[b])[node]
-        return joined
+        whole: Array = components(len(node), node[a], node[b])[node]
+        return whole
 
-    def taken(self, index: ix.Index, fresh: ix.Taken) -> ix.Taken:
+    def taken(self, index: ix.Index, fresh: ix.Taken, pool: Executor) -> ix.Taken:
         """With those of the trees that were kept, but for the steps that lead up to a change."""
         old = self._old
         if not len(old.taken.key):
             return fresh
-        owners, rows = rows_under(old.taken.key, ix.low(self._kept))
-        tree, was, links = (
-            ix.high(self._kept)[owners],
-            ix.low(old.taken.key[rows]),
-            self._links(index),
-        )
-        arc_of = ix.high(old.bundles.key)
+        links, arc_of = self._links(index), ix.high(old.bundles.key)
         is_gone = np.bincount(arc_of[links != NONE], minlength=len(old.arcs.key)) == 0
-        key = old.arcs.key[arc_of[was]]
-        near, far = ix.pair_key(tree, near_of(key)), ix.pair_key(tree, far_of(key))
-        places = distinct(np.append(near, far))
-        near, far = search(places, near), search(places, far)
-
-        # A router that still has one of its old steps is as far from the tree's end as it was.
-        is_cut, steps = is_gone[arc_of[was]], np.bincount(near, minlength=len(places))
-        is_changed = np.zeros(len(places) + 1, bool)  # the last is for NONE
+        has_new_way = self._has_new_way(index, links)
         lapsed = ix.pair_key(self._lapsed["tree"], self._old_nodes(self._lapsed["address"]))
-        is_changed[find(places, lapsed)] = True
-        for _ in range(RIPPLE):
-            is_changed[near[is_changed[far]]] = True
-            is_dead = (np.bincount(near[is_cut], minlength=len(places)) == steps) & (steps > 0)
-            is_cut |= is_dead[far]
-        is_changed[:-1] |= self._has_new_way(index, links)[ix.low(places)]
 
-        stands = (links[was] != NONE) & ~is_changed[near] & ~is_cut
-        key = np.append(fresh.key, ix.pair_key(tree, links[was])[stands])
-        flows, order = np.append(fresh.flows, old.taken.flows[rows[stands]]), in_order(key)
-        starts = run_starts(key[order])
-        # Replays and checks send the same flows in every round, which a sum would count again.
-        return ix.Taken(key[order[starts]], np.maximum.reduceat(flows[order], starts))
+        def part(seen: slice, kept: slice) -> tuple[Array, Array]:
+            owners, rows = rows_under(old.taken.key, ix.low(self._kept[kept]))
+            tree, was = ix.high(self._kept[kept])[owners], ix.low(old.taken.key[rows])
+            arcs = old.arcs.key[arc_of[was]]
+            stands = _standing(tree, arcs, is_gone[arc_of[was]], lapsed)
+            stands &= (links[was] != NONE) & ~has_new_way[near_of(arcs)]
+            key = np.append(fresh.key[seen], ix.pair_key(tree, links[was])[stands])
+            flows = np.append(fresh.flows[seen], old.taken.flows[rows[stands]])
+            order = key.argsort()
+            starts = run_starts(key[order])
+            # Replays and checks send the same flows in every round, which a sum would count again.
+            return key[order[starts]], np.maximum.reduceat(flows[order], starts)
+
+        parts = pool.map(part, *tree_ranges(fresh.key, self._kept))
+        return ix.Taken(*(joined(each, pool) for each in zip(*parts, strict=True)))
 
     def _has_new_way(self, index: ix.Index, links: Array) -> Array:
         """For each old node, whether a new arc may divert its trees. At a hub that is unlikely.
@@ -139,6 +132,24 @@ class Inheritance:
         rows = np.full(len(self._old.bundles.key), NONE)
         np.maximum.at(rows, before[before != NONE], now[before != NONE])
         return rows
+
+
+def _standing(tree: Array, arcs: Array, is_cut: Array, lapsed: Array) -> Array:
+    """Whether each tree's old step, given by its arc's key, lies far enough before any change.
+    `is_cut` marks those whose arc is gone, and `lapsed` are keys (tree, node)."""
+    near, far = ix.pair_key(tree, near_of(arcs)), ix.pair_key(tree, far_of(arcs))
+    places = distinct(np.append(near, far))
+    near, far = search(places, near), search(places, far)
+    steps = np.bincount(near, minlength=len(places))
+    is_changed = np.zeros(len(places) + 1, bool)  # the last is for NONE
+    is_changed[find(places, lapsed)] = True
+    for _ in range(RIPPLE):
+        is_changed[near[is_changed[far]]] = True
+        # A router that still has one of its old steps is as far from the tree's end as it was.
+        is_dead = (np.bincount(near[is_cut], minlength=len(places)) == steps) & (steps > 0)
+        is_cut = is_cut | is_dead[far]
+    stands: Array = ~is_changed[near] & ~is_cut
+    return stands
 
 
 def _bundled(index: ix.Index, near: Array, far: Array, gap: Array) -> Array:

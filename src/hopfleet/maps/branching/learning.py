@@ -33,8 +33,8 @@ def with_branches(
     index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)
     index = replace(index, entrances=find_entrances(index.links, len(node)))
     taken = find_taken(index, pool)
-    taken = inheritance.taken(index, taken) if inheritance else taken
-    steps, flows = find_steps(index, taken, ends)
+    taken = inheritance.taken(index, taken, pool) if inheritance else taken
+    steps, flows = find_steps(index, taken, ends, pool)
     index = mend(replace(index, steps=steps, views=aged, taken=taken), flows)
     company = pool.submit(find_company, index, taken)
     forks, leads = find_diamonds(index, flows, pool)

@@ -8,10 +8,11 @@ import numpy as np
 
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, run_starts
+from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, in_order, joined, run_starts
 from hopfleet.maps.branching.arcs import arcs_between, gap_of, near_of
 
 REPLIES_PER_TASK = 1 << 20
+STEPS_PER_TASK = 1 << 18
 
 
 def last_hops(index: ix.Index) -> Array:
@@ -74,14 +75,37 @@ def _taken(index: ix.Index, inward: Array, part: slice) -> tuple[Array, ...]:
 
 
 def counted(key: Array, flows: Array) -> tuple[Array, Array]:
-    order = key.argsort()
+    order = in_order(key)
     starts = run_starts(key[order])
     return key[order[starts]], np.add.reduceat(flows[order], starts)
 
 
-def find_steps(index: ix.Index, taken: ix.Taken, ends: Array) -> tuple[ix.Steps, Array]:
+def tree_ranges(first: Array, *others: Array) -> list[list[slice]]:
+    """For each of some sorted keys (tree, anything), its rows in the same ranges of trees."""
+    cuts = distinct(first[STEPS_PER_TASK::STEPS_PER_TASK] >> 32 << 32)
+    bounds = ([0, *keys.searchsorted(cuts).tolist(), len(keys)] for keys in (first, *others))
+    return [list(map(slice, rows, rows[1:])) for rows in bounds]
+
+
+def find_steps(
+    index: ix.Index, taken: ix.Taken, ends: Array, pool: Executor
+) -> tuple[ix.Steps, Array]:
     """Each tree's steps, and the flows that took each."""
-    onward, node, arcs = index.onward, index.nodes.node, index.arcs.key
+
+    def part(planned: slice, measured: slice, ended: slice) -> tuple[Array, Array, Array]:
+        onward = ix.Onward(*(column[planned] for column in vars(index.onward).values()))
+        some = ix.Taken(taken.key[measured], taken.flows[measured])
+        return _steps(index, onward, some, ends[ended])
+
+    parts = pool.map(part, *tree_ranges(index.onward.key, taken.key, ends))
+    key, arc, flows = (joined(each, pool) for each in zip(*parts, strict=True))
+    return ix.Steps(key, arc, flows > 0), flows
+
+
+def _steps(
+    index: ix.Index, onward: ix.Onward, taken: ix.Taken, ends: Array
+) -> tuple[Array, Array, Array]:
+    node, arcs = index.nodes.node, index.arcs.key
     planned = arcs_between(index, ix.low(onward.key), onward.far, onward.gap)
     planned = ix.pair_key(ix.high(onward.key), planned)[planned != NONE]
     arc = ix.high(index.bundles.key[ix.low(taken.key)])
@@ -98,4 +122,4 @@ def find_steps(index: ix.Index, taken: ix.Taken, ends: Array) -> tuple[ix.Steps,
     key, arc = np.concatenate([key, ends]), np.concatenate([arc, np.full(len(ends), NONE)])
     flows = np.concatenate([flows, np.zeros_like(ends)])
     order = key.argsort(kind="stable")
-    return ix.Steps(key[order], arc[order].astype(np.int32), flows[order] > 0), flows[order]
+    return key[order], arc[order].astype(np.int32), flows[order]

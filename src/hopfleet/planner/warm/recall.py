@@ -15,7 +15,7 @@ from hopfleet.maps.arrays import NONE, Array, inverse, packed, run_starts, strin
 from hopfleet.maps.branching.arcs import far_of, near_of, rows_under
 from hopfleet.maps.paths import infer
 from hopfleet.maps.reader import Map
-from hopfleet.maps.walk import END, SILENT, WIDTH, is_complete, walk_steps
+from hopfleet.maps.walk import END, SILENT, WIDTH, is_complete, lengths, walk_steps
 from hopfleet.planner import constants
 from hopfleet.planner.graph import THE_TARGET, Between
 from hopfleet.planner.proving import Pair
@@ -167,7 +167,8 @@ class Recall:
         """By vantage, for those that had a whole path."""
         vantages = [vantage for vantage in vantages if self.knows(vantage)]
         cells = walk_steps(self._index, *self._old_pairs(vantages, prefix))
-        rows = zip(vantages, cells.tolist(), is_complete(cells).tolist(), strict=True)
+        is_whole, cells = is_complete(cells), cells[:, : lengths(cells).max(initial=0) + 1]
+        rows = zip(vantages, cells.tolist(), is_whole.tolist(), strict=True)
         return {vantage: self._stops(row) for vantage, row, is_whole in rows if is_whole}
 
     def tail(self, prefix: int) -> dict[Address, list[Stop]]:
@@ -211,16 +212,17 @@ class Recall:
         steps = zip(near_of(keys).tolist(), far_of(keys).tolist(), strict=True)
         return OldTree(set(steps), [self._addresses[each] for each in met.tolist()])
 
-    def listed(self, hops: dict[int, int], prefix: int) -> dict[int, set[Address]]:
-        """For each vantage, the addresses that its published path had at its hop."""
-        paths = infer(self._index, *self._old_pairs(list(hops), prefix))
-        places = np.arange(len(hops)) * WIDTH + np.fromiter(hops.values(), int) - 1
+    def listed(self, spots: Sequence[Spot]) -> list[set[Address]]:
+        """The addresses that the published paths had there. Most of a call's cost is fixed."""
+        vantages, prefixes, hops = np.array(spots).T
+        paths = infer(self._index, self._old_vantage[vantages], self._old_prefix[prefixes])
+        places = np.arange(len(hops)) * WIDTH + hops - 1
         starts, stops = (paths.branch_cells.searchsorted(places + n).tolist() for n in (0, 1))
-        rows = zip(hops, paths.cells.ravel()[places].tolist(), starts, stops, strict=True)
-        return {
-            vantage: {self._addresses[n] for n in (own, *paths.branches[start:stop]) if n >= 0}
-            for vantage, own, start, stop in rows
-        }
+        rows = zip(paths.cells.ravel()[places].tolist(), starts, stops, strict=True)
+        return [
+            {self._addresses[n] for n in (own, *paths.branches[start:stop]) if n >= 0}
+            for own, start, stop in rows
+        ]
 
     def _old_pairs(self, vantages: list[int], prefix: int) -> tuple[Array, Array]:
         return self._old_vantage[vantages], np.full(len(vantages), self._old_prefix[prefix])

@@ -18,8 +18,10 @@ from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.stepping import step_from
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Evidence, Place, Tree, network_of
-from hopfleet.planner.warm.recall import Recall, Stop
+from hopfleet.planner.warm.recall import Recall, Spot, Stop
 from hopfleet.planner.warm.replay import Replay
+
+_GATHER_S, _LISTED_AT_ONCE = 0.2, 300  # paths, in a step of some 30 ms
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,7 @@ class Renewal:
         self._spanning, self._recall = spanning, recall
         self._replay = Replay(tracer, recall, shard, shards)
         self.replayed: Future[None] = Future()
+        self._unlisted: list[tuple[Spot, Future[set[Address]]]] = []
         self._turns = [Turnstile(tracer.tasks, constants.TRIES) for _ in tracer.graph.vantages]
 
     async def replay(self) -> None:
@@ -203,14 +206,14 @@ class Renewal:
     ) -> dict[int, Flow]:
         """Ask each vantage at its hop. Returns the flows that did not meet the last map's path."""
         tracer, recall, failed = self._tracer, self._recall, {}
-        listed = recall.listed(hops, like) if hops else {}
         stage = Stage.GRAFT if tree.base else Stage.SPAN
 
         async def check(vantage: int) -> None:
             hop, flow = hops[vantage], tracer.flow(tree, vantage, roam=False, stage=stage)
             flow.number = zlib.crc32(flow.target, vantage) & MAX_FLOW  # so that maps compare
             own = next(stop.address for stop in spines[vantage] if stop.hop == hop)
-            likely = {recall.node(address): address for address in (*listed[vantage], own)}
+            listed = await self._listed(Spot(vantage, like, hop))
+            likely = {recall.node(address): address for address in (*listed, own)}
             footprint = [(address, 0.9 / len(likely)) for address in likely.values()]
             with suppress(Unsent):
                 reply = await tracer.ask(flow, hop, footprint, "confirm")
@@ -220,6 +223,22 @@ class Renewal:
 
         await tracer.tasks.gather(map(check, hops))
         return failed
+
+    def _listed(self, spot: Spot) -> Future[set[Address]]:
+        if not self._unlisted:
+            self._tracer.tasks.spawn(self._list())
+        self._unlisted.append((spot, listed := Future[set[Address]]()))
+        return listed
+
+    async def _list(self) -> None:
+        """Look up many trees' paths together."""
+        tracer, waiting = self._tracer, self._unlisted
+        while waiting:
+            await tracer.prober.sleep(_GATHER_S * (len(waiting) < _LISTED_AT_ONCE))
+            spots, futures = zip(*waiting[:_LISTED_AT_ONCE], strict=True)
+            del waiting[:_LISTED_AT_ONCE]
+            for future, listed in zip(futures, self._recall.listed(spots), strict=True):
+                tracer.tasks.resolve(future, listed)
 
     def _adopt(self, tree: Tree, at: Interface, way: Sequence[Stop]) -> bool:
         """Add an old way from `at` until it joins the tree, if this round has seen its links."""

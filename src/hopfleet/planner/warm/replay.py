@@ -1,5 +1,6 @@
 """See each link of the last map again, by sending the flow that crossed it then."""
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 
@@ -124,7 +125,7 @@ class Replay:
 
         async def send(spot: Spot) -> None:
             flow = tracer.flows.draw(spot.vantage, spot.prefix, rank=0)
-            await self._probe(flow, {spot.hop: pair[1]}, "seek", 0.3)
+            await self._probe(flow, {spot.hop: pair[1]}, "seek", constants.PASSING)
             await self._complete(flow, pair)
             self._take(flow)
 
@@ -197,9 +198,9 @@ class Replay:
             if is_due or any(recall.node(each.address) == NONE for each in arc.interfaces):
                 continue
             if tracer.searched.isdisjoint(_stir(k.near.address, k.far.address) for k in arc.links):
-                arc.links[0].cross(
-                    max(constants.CREDIT * stopping_point(len(arc.interfaces)) - arc.flows, 0)
-                )
+                lacking = constants.CREDIT * stopping_point(len(arc.interfaces)) - arc.flows
+                for link in arc.links if lacking > 0 else ():  # its routers may yet come apart
+                    link.cross(math.ceil(lacking / len(arc.links)))
 
 
 def _stir(near: Address, far: Address) -> int:
