@@ -89,11 +89,11 @@ and such routers make `field` take 40 minutes. Dealing a strained router's doubt
 ## Loops again
 
 Most wrong loops on operators' graphs took the way back for a new router, because other prefixes end there. Those come in through the last hop, by a route of another length.
-So an end now counts only at the same hop. And a probe toward the address that passes the router in the turn counts only if it does so at the trace's hop.
+So fewer than 16 ends now count only at the same hop. And a probe toward the address that passes the router in the turn counts only if it does so at the trace's hop.
 
 | the census alone, 40 `small` seeds (tuned on) | wrong on `plain` | on `operators` |
 |---|--:|--:|
 | before | 2 | 21 |
 | now | 4 | 5 |
 
-Twelve other seeds had 1 and 2. What is left is mostly a last hop with only looping prefixes, behind a router that hides its ingress.
+Twelve other seeds had 1 and 2. Of the 26 wrong loops on a `meridian` map from before this change, about ten were behind a per-packet balancer. What is left is mostly a last hop with only looping prefixes, behind a router that hides its ingress.

@@ -31,8 +31,8 @@ Nearly every untrue silence is a true silent router at the wrong distance, after
 
 The first needs the index's table of dead ends, which has 4.8M rows on `meridian`. The estimate leaves it out, or the sample would spare the paths that it judges.
 
-An address that only silent routers lead to cannot be right after an untrue silence, unless a link was missed. So meeting one now bears a silence out, and so does meeting the
-router from which the tree crossed it. Stray answers alone tell little: of the silences that they put in doubt on eleven maps, 98.7% were in right paths.
+An address that only silent routers lead to cannot be right after an untrue silence, unless a link was missed. So meeting one now bears a silence out, and so does meeting a
+router from which the tree's measured steps lead into it. Following those steps beyond the first gained 0.2 points on eight maps, with no more untrue silences. Stray answers alone tell little: of the silences that they put in doubt on eleven maps, 98.7% were in right paths.
 
 **Dropped:** a silence must have been crossed from *every* router of the hop before. That is aimed at the one random case above, where a true branch vouched for a false one's silence.
 It cost 0.25 points on `meridian`, where paths are within a point of their gate. So that case remains.

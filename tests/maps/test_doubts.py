@@ -102,3 +102,12 @@ def test_a_silence_is_in_doubt_where_the_pairs_flow_may_have_ended(sketch, tmp_p
     assert silence(sketch, tmp_path / "a late refusal") == "?"
     sketch.hop(0, 1, 6, 7, purpose=purpose)
     assert silence(sketch, tmp_path / "went on").startswith("*")
+
+
+def test_measured_steps_carry_a_sighting_on_to_the_silence(sketch, tmp_path):
+    sketch.hop(0, 0, 4, 40)
+    sketch.hop(0, 0, 2, 2, flow=1)
+    sketch.hop(1, 0, 7, 6)
+    assert silence(sketch, tmp_path / "one inferred") == "?"
+    sketch.hop(1, 0, 5, 4)
+    assert silence(sketch, tmp_path / "all measured") == "*"

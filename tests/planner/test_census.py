@@ -1,3 +1,4 @@
+from collections import Counter, defaultdict
 from dataclasses import replace
 from random import Random
 
@@ -244,10 +245,11 @@ def test_a_successor_probes_only_what_was_not_saved():
     assert second.probes < first.probes / 4
 
 
-@pytest.mark.parametrize(("ends_at_c", "last"), [({5}, 5), ({8}, 4), (set(), 4)])
-def test_ends_make_a_loops_router_new_only_at_the_same_hop(ends_at_c, last):
+@pytest.mark.parametrize(("ends_at_c", "last"), [([5], 5), ([8], 4), ([8] * 16, 5), ([], 4)])
+def test_a_few_ends_make_a_loops_router_new_only_at_the_same_hop(ends_at_c, last):
     """Those at another have come to the way back through the last hop."""
     trace = Trace(Flow(0, Method.UDP, address("target"), 0))
     trace.routers = dict(enumerate(map(address, "abcbc"), 3))
     trace.turn = range(4, 6)
-    assert last_of_loop(trace, lambda a: ends_at_c if a == address("c") else set(), bytes) == last
+    ends = defaultdict(Counter, {address("c"): Counter(ends_at_c)})
+    assert last_of_loop(trace, ends.__getitem__, bytes) == last

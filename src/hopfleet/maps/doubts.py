@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
-from hopfleet.maps.branching.arcs import gap_of, rows_at
+from hopfleet.maps.branching.arcs import far_of, gap_of, rows_at
 from hopfleet.maps.walk import SILENT, WIDTH, lengths
 
 
@@ -37,7 +37,7 @@ def doubted_silences(index: ix.Index, paths: Listing) -> Array:
     if len(index.entrances.least_gap):
         silences = _Silences(index, paths, silent)
         doubted |= silences.are_rivalled(sighted)
-        doubted[doubted] = ~silences.were_crossed(doubted, sighted)
+        doubted[doubted] = ~silences.are_reached(doubted, sighted)
         is_shown = silences.are_shown(sighted)
     doubted &= ~was_met(index, vantages, prefixes, hops)
     own = ix.reply_key(prefixes, vantages, hops, Outcome.UNANSWERED)
@@ -64,17 +64,35 @@ class _Silences:
         flows crossed it from the hop before."""
         expected = self._paths.expected
         rivalled = self._is_followed(expected, by_rival=True) & self._is_inner
-        rivalled[rivalled] = ~self.were_crossed(rivalled, expected)
+        rivalled[rivalled] = ~self._were_crossed(rivalled)
         unexpected = sighted[find(expected, sighted) == NONE]
         rivalled |= self._is_followed(unexpected, by_rival=True) & self._is_inner
         return rivalled
 
-    def were_crossed(self, chosen: Array, keys: Array) -> Array:
-        """Whether a flow toward the tree met it: any vantage's right after a router that `keys`
-        have before it, or its own at that hop. Before a graft, flows toward the base count."""
+    def are_reached(self, chosen: Array, sighted: Array) -> Array:
+        """Whether the tree's measured steps lead into it from a router that the vantage met."""
+        index, steps, wanted = self._index, self._index.steps, self._places[chosen]
+        trees, reached = index.prefixes.tree[self._paths.prefixes], np.zeros(len(wanted), bool)
+        last = np.full(len(trees), NONE)
+        last[wanted // WIDTH] = wanted
+        met = ix.pair_key(ix.high(sighted), index.nodes.node[ix.low(sighted)])
+        while len(met := distinct(met[ix.high(met) < last[ix.high(met) // WIDTH]])):
+            owners, rows = rows_at(
+                steps.key, ix.pair_key(trees[ix.high(met) // WIDTH], ix.low(met))
+            )
+            taken = steps.measured[rows]
+            after, arcs = ix.high(met[owners[taken]]) + 1, index.arcs.key[steps.arc[rows[taken]]]
+            reached |= np.isin(wanted, spans(after, after + gap_of(arcs))[1])
+            fits = after % WIDTH + gap_of(arcs) < WIDTH
+            met = ix.pair_key(after + gap_of(arcs), far_of(arcs))[fits]
+        return reached
+
+    def _were_crossed(self, chosen: Array) -> Array:
+        """Whether a flow toward the tree met it: any vantage's right after a router of the hop
+        before, or its own at that hop. Before a graft, flows toward the base count."""
         index, steps = self._index, self._index.steps
         places, start = self._places[chosen], self._start[chosen]
-        owners, addresses = _at(keys, np.where(self._is_inner[chosen], start - 1, NONE))
+        owners, addresses = _at(self._paths.expected, start - 1)
         rows, columns = np.divmod(places[owners], WIDTH)
         nodes, trees = index.nodes.node[addresses], index.prefixes.tree[self._paths.prefixes[rows]]
         is_own = find(steps.key, ix.pair_key(trees, nodes)) != NONE

@@ -32,6 +32,7 @@ DISCOVERY_S = 3.6  # Address Unreachable waits 3 s for neighbour discovery (RFC 
 LATE_SHARE = 0.1  # of probes into a prefix that seem unanswered draw one
 REFILL_S = 1.0  # the tightest common limit gains a token in this time
 OPINIONS = 3  # vantages, the fewest that have a majority
+USUAL_ENDS = 16  # at a router, which make it likelier to be a loop's last than one that has none
 OWN_HOPS = 2  # as a rule, lie on a vantage's way to everything
 FRESH_S = 0.5  # a reply this recent came in while a probe that has just timed out was under way
 OUTAGE_S = 40.0  # is waited out; routing converges sooner

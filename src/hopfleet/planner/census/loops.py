@@ -1,5 +1,6 @@
 """Paths that loop, and their last router: the last one that is new to the path."""
 
+from collections import Counter
 from collections.abc import Callable
 
 from hopfleet.core.addresses import Address, share_a_link
@@ -107,13 +108,13 @@ class Loops:
 
 
 def last_of_loop(
-    trace: Trace, ends_of: Callable[[Address], set[int]], router: Callable[[Address], Address]
+    trace: Trace, ends_of: Callable[[Address], Counter[int]], router: Callable[[Address], Address]
 ) -> int:
     """The hop of the last router that is new to the path.
 
     In `a b c b c`, `c` is mostly the way back into the router of `a`. It is a new router if `b`
     answers from one address whichever way a packet comes. Unless a probe has told, no one
-    sign does. `ends_of` gives the hops at which other paths have ended at a router. Those that
+    sign does. `ends_of` counts, by hop, the other paths that have ended at a router. Those that
     come to the way back through the last hop take another route, mostly of another length.
     """
     assert trace.turn
@@ -128,7 +129,7 @@ def last_of_loop(
     if is_alike is False:
         return last
     a, c = routers[turn[0] - 1], routers[last]
-    ends_at_c = last in ends_of(c)
+    ends_at_c = last in ends_of(c) or ends_of(c).total() >= constants.USUAL_ENDS
     if not earlier:  # `b` is silent
         return turn[0] - 1 if (is_alike and not ends_at_c) or router(a) == router(c) else last
     if router(a) == router(c):

@@ -12,7 +12,7 @@ from hopfleet.planner import constants
 @dataclass(slots=True)
 class Record:
     ends: int = 0
-    end_hops: set[int] = field(default_factory=set)
+    end_hops: Counter[int] = field(default_factory=Counter)
     passes: int = 0
     onward: Counter[tuple[int, Address]] = field(default_factory=Counter)  # by hops further
     look_at: int = 0  # the count of ends at which a long look past it is due again; 0 before one

@@ -313,7 +313,7 @@ class View:
             return
         record = self.record(trace, end.last_hop, end.hop)
         record.ends += 1
-        record.end_hops.add(end.hop)
+        record.end_hops[end.hop] += 1
         record.has_host |= trace.is_at_host() and trace.is_quoted()
         record.has_refused |= trace.refusal is not None
         if trace.has_lost_refusal():
