@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import TypeAlias
 
-from hopfleet.core.tasks import Task, Work
+from hopfleet.core.tasks import Future, Task, Work
 from hopfleet.planner import constants
 from hopfleet.planner.checks import check_steps
 from hopfleet.planner.faces import ask_for_faces
@@ -24,6 +24,7 @@ class Site:
     """The prefixes of one routing class behind one last hop."""
 
     tree: Tree
+    searched: Future[None]
     written: Task[None]
     number: int = 0  # in the order in which its route made them
     has_loop: bool = False
@@ -53,7 +54,8 @@ class Route:
         self._border = Border(tree)
         self._trees: dict[int, int] = {}  # that each prefix has last joined
         self._shown: set[Interface] = set()
-        self.own = Site(tree, tracer.tasks.spawn(self._grow(prefixes, spanned)))
+        searched: Future[None] = Future()
+        self.own = Site(tree, searched, tracer.tasks.spawn(self._grow(prefixes, spanned)))
         self._sites = {tree.goal: self.own}
         self._leaders = {tree.prefix}
 
@@ -76,19 +78,20 @@ class Route:
         return prefix in self._leaders
 
     def add_site(self, tail: Tree, prefixes: int) -> Site:
-        site = Site(
-            tail, self._tracer.tasks.spawn(self._grow_tail(tail, prefixes)), len(self._sites)
-        )
+        searched: Future[None] = Future()
+        written = self._tracer.tasks.spawn(self._grow_tail(tail, prefixes, searched))
+        site = Site(tail, searched, written, len(self._sites))
         self._sites[tail.goal] = site
         self._leaders.add(tail.prefix)
         return site
 
     async def join(self, site: Site, prefixes: list[int], looping: int | None) -> None:
         self._trees |= dict.fromkeys(prefixes, site.tree.prefix)
-        await site.written
+        await site.searched
         if looping is not None and not site.has_loop and not site.tree.is_kept:
             site.has_loop = True
             await turn_back(self._tracer, site.tree, looping)
+        await site.written
         first = self._first_like(site)
         await first.written
         for prefix in prefixes:
@@ -112,31 +115,32 @@ class Route:
         if spanned and not spanned.done:
             await spanned
             self._border.guess()
-        await self._explore(self.tree, prefixes)
+        await self._explore(self.tree, prefixes, self.own.searched)
         if prefixes and self._respan and await self._respan(self.tree):
             self._border = Border(self.tree)
-            await self._explore(self.tree, prefixes)
+            await self._explore(self.tree, prefixes, self.own.searched)
         self._shown |= self._spines.write(self.tree)
         self._note_member(self.tree.prefix, self.tree)
 
-    async def _grow_tail(self, tail: Tree, prefixes: int) -> None:
+    async def _grow_tail(self, tail: Tree, prefixes: int, searched: Future[None]) -> None:
         border = self._border
         if self._recall and not tail.next:
             await self._recall(tail, border.doors())
         await graft(self._tracer, tail, border)
-        await self._explore(tail, prefixes)
+        await self._explore(tail, prefixes, searched)
         await self.own.written  # its search may have moved the doors
         if border is not self._border:
             tail.clear()
-            return await self._grow_tail(tail, prefixes)
+            return await self._grow_tail(tail, prefixes, searched)
         await graft(self._tracer, tail, border)
         self._spines.write_tail(tail, self.tree, self._shown)
         if not tail.loops:  # or `join` does, once a successor need not turn back
             self._note_member(tail.prefix, tail)
 
-    async def _explore(self, tree: Tree, prefixes: int) -> None:
+    async def _explore(self, tree: Tree, prefixes: int, searched: Future[None]) -> None:
         checks = None if tree.loops else self._tracer.tasks.spawn(check_steps(self._tracer, tree))
         await Search(self._tracer, tree).run()
+        self._tracer.tasks.resolve(searched, None)
         if checks:
             await checks
         if not tree.loops:
