@@ -120,6 +120,7 @@ TRIAL_TURNS = (1, 0), (3, 0), (0, 3), (4, 9), (0, 9)
 SUSPECT_AFTER = 3  # turns, which most branches of a balancer do not survive
 # Flows toward each tree, in two turns. One in 16 balancers passes the first for a test.
 CALIBRATION = 2, 4
+TEST_DRAWS = 4  # of which the cheapest is taken; always the very cheapest would soon be hot
 VOTES = 3  # on a prefix at most, each from other vantages
 DIVIDED_AT_ONCE = 512  # prefixes; the tests are spread over enough routers for that
 MOST_ROUTES = 8  # in a block; few origins have more providers

@@ -156,6 +156,7 @@ class Divider:
         self.tests: list[Test] = []
         self._panels: list[list[Test]] = []  # of those, with no vantage in common
         self._worth = 0.0  # the price that a verdict deserves
+        self._pending: Counter[Node] = Counter()  # probes, by the router that may answer
 
     async def calibrate(self, count: int, witness: Test | None = None) -> None:
         """Keep up to `count` tests that give the right answer for both trees. A spine can be
@@ -171,7 +172,7 @@ class Divider:
                     return False
             return True
 
-        picks = [self._cheap(tests, 4) for _ in range(count if tests else 0)]
+        picks = [self._cheap(tests) for _ in range(count if tests else 0)]
         drawn = list({test.place: test for test in picks}.values())
         verdicts = await tracer.tasks.gather(map(holds, drawn))
         sound = {test.place for test in compress(drawn, verdicts)}
@@ -210,15 +211,20 @@ class Divider:
         """Whether the prefix follows the new tree, by one test. It stays if that is too dear."""
         tests = self._panels[(prefix + vote) % len(self._panels)]
         for _ in range(2 * constants.TRIES):
-            test = self._cheap(tests, 2)
+            test = self._cheap(tests)
             is_worth = test.price <= self._worth
             if is_worth and (verdict := await self._run(test, prefix)) is not None:
                 return verdict
             tests = self.tests
         return False
 
-    def _cheap(self, tests: list[Test], draws: int) -> Test:
-        return min(self._tracer.random.choices(tests, k=draws), key=lambda test: test.price)
+    def _cheap(self, tests: list[Test]) -> Test:
+        """Drawn blindly, the test at the slowest router would come to hold every prefix."""
+
+        def cost(test: Test) -> float:
+            return test.price * (1 + max(self._pending[node] for node in test.nodes))
+
+        return min(self._tracer.random.choices(tests, k=constants.TEST_DRAWS), key=cost)
 
     def _candidates(self) -> list[Test]:
         tracer, old, new = self._tracer, self._old, self._new
@@ -244,7 +250,9 @@ class Divider:
             for node in test.nodes
             if node.before and node.interfaces
         ]
+        self._pending.update(test.nodes)
         reply = await _ask(self._tracer, self._new, prefix, test.place, footprint, "divide")
+        self._pending.subtract(test.nodes)
         stays, moves = (_lies_on(reply, way) for way in test.ways)
         if stays != moves:
             return moves
