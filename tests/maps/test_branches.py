@@ -68,6 +68,16 @@ def test_two_routers_before_a_loopback_are_no_bundle(sketch, tmp_path):
     assert (path_of(map_, 1, 1), path_of(map_, 1, 2)) == ("11 2 30 5", "11 2 30|31 4")
 
 
+@pytest.mark.parametrize(("flows", "path"), [(4, "11 2 30|31 5"), (20, "11 2 30 5")])
+def test_a_link_that_gets_few_of_the_flows_is_no_parallel_one(sketch, tmp_path, flows, path):
+    measure(sketch, 0, *[[1, 2, 30, 40], [1, 2, 30, 41]] * flows)
+    measure(sketch, 2, [1, 2, 31, 40], [1, 2, 31, 41])
+    one_budget(sketch, 30, 31)
+    one_router(sketch, 40, 41)
+    infer(sketch, 1, [11, 2, 30, 5])
+    assert path_of(sketch.build(tmp_path), 1, 1) == path
+
+
 def test_routers_with_their_own_links_to_one_neighbour_stay_apart(sketch, tmp_path):
     """Though both precede the same egress addresses, and the budget has pooled them."""
     ways = [(30, 50), (31, 50), (32, 50), (40, 51), (41, 51), (42, 51)]

@@ -28,6 +28,8 @@ MOST_COMPARED = 4  # of the others before the same address; the rest follow from
 LEAST_OVERLAP = 3  # vantages that would have seen both of two addresses, were they not faces
 LEAST_VIEWERS = 4  # of two addresses together, for them to be faces
 LEAST_ALIASES = 3  # before one set of links, for it to be all that their router has
+# No balancer gives one link 3 times as many flows as another, with 4 added to those for chance.
+UNEVEN, CHANCE_FLOWS = 3, 4
 
 _ID_HABITS = Signals.COUNTER | Signals.RANDOM_IDS
 
@@ -63,7 +65,28 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     a, b = _faces(index, router, identity, views)
     router = _joined(router, a, b)
     has_faces = np.isin(router, router[a]) & ~varies(router, views)
-    return np.where(has_faces, router, parted(router))
+    node = np.where(has_faces, router, parted(router))
+    is_apart = _is_outweighed(index, node, near[gap == 0], far[gap == 0]) & varies(node, views)
+    is_apart &= ~kinds.is_whole
+    return _renamed(np.where(is_apart, np.arange(len(node)) + len(node), node))
+
+
+def _is_outweighed(index: ix.Index, node: Array, near: Array, far: Array) -> Array:
+    """For each address: whether its link drew far fewer flows than one that seems parallel to it.
+    A balancer would have shared them out, so the two lead to different routers."""
+    ways = distinct(ix.pair_key(far, node[near]))
+    ways = ways[np.bincount(ix.high(ways))[ix.high(ways)] == 1]
+    address = ix.high(ways)
+    flows = np.bincount(index.replies.address, minlength=len(node))[address]
+    arc = np.unique(ix.pair_key(ix.low(ways), node[address]), return_inverse=True)[1]
+    most = np.zeros(len(arc), int)
+    np.maximum.at(most, arc, flows)
+    return np.isin(np.arange(len(node)), address[most[arc] > UNEVEN * (flows + CHANCE_FLOWS)])
+
+
+def _renamed(group: Array) -> Array:
+    _, firsts, which = np.unique(group, return_index=True, return_inverse=True)
+    return firsts[which].astype(np.int32)
 
 
 LAN_SHARE = 1 / 3  # of a subnet; in a pool of links, only the few egresses follow several routers
@@ -195,11 +218,11 @@ class _Kinds:
         self._habit = (signals & _ID_HABITS)[router]
         # Such a router's aliases would have been confirmed.
         is_listed = index.addresses.inventory != NONE
-        self._is_whole = is_listed | (np.bincount(router, minlength=len(router)) > 1)[router]
+        self.is_whole = is_listed | (np.bincount(router, minlength=len(router)) > 1)[router]
 
     def differ(self, a: Array, b: Array) -> Array:
         contrary = self._habit[a] ^ self._habit[b] == _ID_HABITS
-        differ: Array = contrary | self._is_whole[a] | self._is_whole[b]
+        differ: Array = contrary | self.is_whole[a] | self.is_whole[b]
         differ |= self._identity[a] != self._identity[b]
         differ &= self.router[a] != self.router[b]
         return differ
