@@ -47,6 +47,20 @@ The draft is an ordinary bundle, so it is hashed and synced early too. No promis
 Of a build of 57 s, 26 s are decoding, sorting and writing the results, which more cores would shorten. About 25 s are on one core, in a dozen steps of 1 to 4 s.
 So 30 s is out of reach on any machine until those steps work on ranges of trees. No run on 32 cores was timed.
 
+## On one 32-core machine
+
+A round of 44M results took 58 s to build and 7.5 s more to publish, while other work had a third of the cores. Built again, it needed 133 CPU seconds, of which 22 were the main thread's:
+
+| on the main thread | seconds | remedy | after |
+|---|--:|---|--:|
+| steps | 5.4 | ranges of trees in the pool, with the same result | 0.0 |
+| in a warm round, inheriting the links taken | 4.1 | the same | 0.2 |
+| nodes | 3.0 | | |
+| the estimate | 2.6 | | |
+| in a warm round, inheriting views | 2 | | |
+
+At `medium` the builder takes 8 CPU seconds. At `meridian` 5 s pass between the fleet's start and its shards being ready, of which 3.4 load the job.
+
 ## Reading that map
 
 | question | measured | aim |

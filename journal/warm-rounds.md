@@ -81,6 +81,54 @@ The first rounds sent 110k and 104k, all without the sample. A credit of 16 took
   misses, and paths across it became unknown. Such gaps now get their whole proof.
 - **Sorting a block from nothing at its turn** made one serial chain of 75 s in a round whose other blocks took 20.
 
+## Branches, tails and hubs
+
+A real warm `medium` round (seed 7001) took 276 s, with a hot load of 9,960 and 84% of the branches against its cold round's 90. The figures below are virtual time, one run each.
+`mid` 3 has real operators' graphs. Changes in the builder were measured by building one round's findings again and judging 4,000 pairs, so each is by itself.
+
+| in the builder | network | paths, % | branches, % |
+|---|---|--:|--:|
+| a new arc drops only its own router's steps, and none at a hub, in place of 4 routers' | `mid` 3 | 94.7 to 94.9 | 81.1 to 88.0 |
+| | `mid` 1 | 99.0 to 99.0 | 90.4 to 91.3 |
+| a vanished arc drops earlier steps only where a router has no other | `mid` 1 | 99.0 to 99.0 | 90.2 to 90.4 |
+| an old node's addresses stay joined while they share a successor | `medium` | 97.3 to 97.5 | 86.5 to 88.2 |
+| the larger of a link's old and new flows, in place of their sum | `medium` | 97.3 to 97.3 | 86.5 to 87.2 |
+| not kept: old diamonds count as one tree's, or as three trees' without a test of their ends | `medium` | 97.3 to 97.1, 96.6 | 87.2 to 87.4, 88.0 |
+| not kept: no ripple before a router that leads elsewhere | `medium` | 97.3 to 95.8 | 86.1 to 86.4 |
+
+Most new arcs are not new to the network: the last round missed them, or they became visible. I had blamed the lost diamonds on the trees that were traced anew, but the wide one that cost most
+had lost its first router, which had come apart into four nodes.
+
+| in the planner | what showed it | before | after |
+|---|---|--:|--:|
+| a kept tail takes all its old steps, and spines keep their interfaces | a walk moves a door out, and a kept tail makes no walk. Its paths then followed the base too far | `mid` 3: 95.3% of paths | 95.7%, with the changes above and below |
+| walks of one vantage start slowly, sorting does not wait for them, the sample starts after the replay, and old branches are not searched again | a change near one vantage broke its spine in every tree. All walked at once, and queued at one router for 25 s | `mid` 1: 90 s, 321k probes | about 72 s |
+| a turned flow reopens its own arc, not its router's; late links get their credit | every hub has some turned flow | `medium`: 181 s, hot load 6,700 | 149 s and 5,827, with the next row and a change in the calendar |
+| 32 more flows for a lost link, divided by its price | 22 rare links were lost, and 18 others gained | `mid` 3: 98.64% of links | 98.79% |
+| blocks without an origin are grouped by the last map | the last tenth waited 90 s for one block's census, and then ran as a second round | `crowded`: 174 s | 112 s, with all of these |
+
+| `mid` 1 | seconds | probes | hot load | links, % | paths, % | branches, % | links that came up |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| cold | 152 | 621k | | 99.16 | 99.2 | 91.4 | |
+| round 2 | 69 | 300k | 1,405 | 99.38 | 99.0 | 93.8 | 15 of 16 |
+| round 3 | 73 | 294k | 1,477 | 99.60 | 98.0 | 94.4 | 13 of 13 |
+| round 4 | 82 | 294k | 1,289 | 99.61 | 98.0 | 91.7 | 16 of 16 |
+| round 5 | 84 | 314k | 1,308 | 99.71 | 98.7 | 91.5 | 16 of 16 |
+
+The census stays at 2.5 probes a prefix. One probe would show only that the old last hop still answers, not that it is the last, and the second costs no budget.
+
+## Starting from a `meridian` map
+
+CPU seconds on a busy machine, with a real round's map.
+
+| step | before | remedy | after |
+|---|--:|---|--:|
+| the keeper, before it books anything | 52, without the search for hosts | the map records identities and hosts | 25 to 27, without hosts |
+| a shard's look-ups of old paths for its checks | about 32, from a tenth of them | 300 in one call | about 8, from the bases' share |
+
+The keeper's rest is making 200,000 accounts (12 s) and their groups (11 s). Identities that were derived again from each map's evidence could not outlive it. Recorded ones can,
+so small ones are formed anew once in 8 rounds.
+
 ## The first release's planner
 
 ### The problem

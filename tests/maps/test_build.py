@@ -151,7 +151,7 @@ def test_findings_come_back_for_a_warm_round(tmp_path):
     map_ = sketch.build(tmp_path)
     sketch.rows["heads"] = [(0, -1, 2, 2, 1, 1), (1, 0, 2, 4, 2, 1), (2, 1, 2, 5, 3, 0)]
     sketch.add("joins", 1, 2, 1)
-    for_successors = {"identities", "passages", "searched", "claimed", "crossed", "faces"}
+    for_successors = {"identities", "hosts", "passages", "searched", "claimed", "crossed", "faces"}
     of_this_round = {"hops", "checks", "full_traces", "limits", "outdated", "kept", "lapsed"}
     for name in SCHEMAS.keys() - of_this_round - for_successors:
         saved = pa.concat_tables(batch[name] for batch in sketch.batches() if name in batch)

@@ -15,6 +15,7 @@ from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.census import Census
 from hopfleet.planner.warm.recall import Recall
+from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.shard import SPARE_SHARD_FROM
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
@@ -195,3 +196,17 @@ def test_a_new_way_out_of_a_router_leaves_the_branches_before_it(tmp_path):
     warm = Round(after, after.job(), tmp_path / "warm", script.names, previous_map=cold.run.map_dir)
     assert "d f" in warm.links() - cold.links()
     assert warm.score.paths.accuracy.share == warm.score.paths.branch_recall.share == 1
+
+
+def test_a_keeper_starts_with_the_identities_and_hosts_of_the_last(tmp_path, monkeypatch):
+    network = tiny(1, **GRAFTING)
+    job = network.job(inventory=False)
+    cold = simulate(network, job, tmp_path / "cold")
+    monkeypatch.setattr(Map, "findings", None)  # weighing them again takes too long
+    before = cold.keeper.calendar.routers
+    after = Keeper(job, 1, 0.0, previous=cold.map_dir).calendar.routers
+    tied = [(a, each.router.identity) for a, each in before.items() if a != each.router.identity]
+    assert len(tied) > 20
+    assert all(after[a].router.whole is after[b].router.whole for a, b in tied)
+    table = Map(cold.map_dir).index.identities
+    assert (table.host != np.arange(len(table.host))).any()

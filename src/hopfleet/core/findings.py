@@ -149,6 +149,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "crossed": _schema(shard=_U16, near=ADDRESS, far=ADDRESS, gap=_U8, flows=_U32),
     # Budget identities, as shard 0 learns them, for the next keeper. The last row stands.
     "identities": _schema(address=ADDRESS, identity=ADDRESS),
+    # The same for their hosts, for the next round. An identity without one has itself.
+    "hosts": _schema(address=ADDRESS, identity=ADDRESS),
     # Limits that were learned: `kind` is a LimitKind, and `rate` is null for none.
     # The last row of an (address, kind) stands.
     "limits": _schema(address=ADDRESS, kind=_U8, rate=pa.float32(), patience=_U16),

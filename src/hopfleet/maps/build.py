@@ -136,6 +136,7 @@ def _index(
     stand_ins = spines.stand_ins(found["stand_ins"], book)
     found = found | dict(zip(NUMBERED_AHEAD, map(pa.table, numbered), strict=True))
     identity = compact.identities(found["identities"], book)
+    hosts = compact.identities(found["hosts"], book)
     tally = add_up(selection, written, book, pool)
     vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
     links = judge(tally.sightings, tally.habits, found, book, router)
@@ -167,6 +168,7 @@ def _index(
         merges=merges.result(),
         aliases=aliases,
         stand_ins=stand_ins,
+        identities=ix.Identities(identity, hosts) if len(found["hosts"]) else ix.Identities(),
     )
     return index, identity, tally
 

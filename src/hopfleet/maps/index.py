@@ -354,6 +354,14 @@ class Taken:
 
 
 @dataclass(frozen=True)
+class Identities:
+    """By address: what the budget took it for at the round's end. Empty if it saved no hosts."""
+
+    identity: Array = field(default_factory=_no_rows)
+    host: Array = field(default_factory=_no_rows)  # of an identity; itself if it had none
+
+
+@dataclass(frozen=True)
 class Index:
     addresses: Addresses
     prefixes: Prefixes
@@ -370,6 +378,7 @@ class Index:
     aliases: Aliases
     # A map may lack the tables from here on.
     stand_ins: StandIns = field(default_factory=StandIns)
+    identities: Identities = field(default_factory=Identities)
     dead_ends: DeadEnds = field(default_factory=DeadEnds)
     entrances: Entrances = field(default_factory=Entrances)
     nodes: Nodes = field(default_factory=Nodes)

@@ -1,17 +1,26 @@
 """Draws identities from the keeper's evidence. A fleet runs it in a process of its own."""
 
 import math
+import zlib
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
 
 from hopfleet.aliases.identities import Identities
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
+from hopfleet.maps.arrays import packed
 from hopfleet.maps.reader import Map
+from hopfleet.planner.constants import ROTATION
 from hopfleet.planner.probing import Row
 from hopfleet.shard.news import EVIDENCE, read_rows
 from hopfleet.shard.notebook import to_rows
 from hopfleet.shard.reports import News
+
+SMALL_IDENTITY = 4  # addresses; a larger one has links enough to show a false member
+
+_Earlier: TypeAlias = tuple[dict[Address, Address], dict[Address, Address | None]]  # and hosts
 
 
 class Evidence(NamedTuple):
@@ -36,11 +45,9 @@ class Identifier:
         self._identities, self._is_current = Identities(job.inventory), is_current
         hosts: dict[Address, Address | None] = {}
         if last:  # its identities are ties that this round's evidence can undo
-            earlier = Identities(job.inventory)
-            for name in EVIDENCE:
-                _weigh(earlier, name, to_rows(last.findings(name)))
-            self._identities.remember(earlier.settle())
-            hosts = earlier.find_hosts(math.inf)
+            is_recorded = len(last.index.identities.identity)
+            identities, hosts = _recorded(last) if is_recorded else _weighed_anew(last, job)
+            self._identities.remember(identities)
         self.first = self._identities.settle() | saved
         self.first_hosts = {self.first.get(piece, piece): host for piece, host in hosts.items()}
 
@@ -56,6 +63,32 @@ class Identifier:
                 identities.succeed(self.first)
                 self._is_current = True
         return Verdict({}, {}, self._is_current)
+
+
+def _recorded(last: Map) -> _Earlier:
+    """A small identity may never meet evidence against it. So it takes its turn to be formed
+    anew, and is only its pieces' host meanwhile."""
+    table, addresses = last.index.identities, packed(last.index.addresses.address)
+    own, sizes = np.arange(len(addresses)), np.bincount(table.identity)
+    whole = np.flatnonzero((table.host != own) & (table.identity == own))
+    hosts: dict[Address, Address | None] = {addresses[n]: addresses[table.host[n]] for n in whole}
+    identities = {}
+    for piece in np.flatnonzero(table.identity != own).tolist():
+        first = addresses[number := table.identity[piece]]
+        is_due = (zlib.crc32(first) + last.manifest.version) % ROTATION == 0
+        if is_due and sizes[number] <= SMALL_IDENTITY:
+            hosts[addresses[piece]] = first
+        else:
+            identities[addresses[piece]] = first
+    return identities, hosts
+
+
+def _weighed_anew(last: Map, job: Job) -> _Earlier:
+    """For a round that saved no hosts. With a large one, no probe is booked for a minute."""
+    earlier = Identities(job.inventory)
+    for name in EVIDENCE:
+        _weigh(earlier, name, to_rows(last.findings(name)))
+    return earlier.settle(), earlier.find_hosts(math.inf)
 
 
 def _weigh(identities: Identities, table: str, rows: Sequence[Row]) -> None:

@@ -53,6 +53,7 @@ class Keeper:
         self._moved: Feed[Address, Address] = Feed()
         self._heat: Feed[Address, float] = Feed()
         self._limits: list[LimitRow] = []
+        self._hosts: list[tuple[Address, Address]] = []
         self._news: list[tuple[int, News]] = []  # after the shard that saved each
         self._sightings: list[tuple[Address, int]] = []
         self._sighted: set[Address] = set()
@@ -93,13 +94,14 @@ class Keeper:
         feeds = self._moved.cursor, self._heat.cursor, len(self._limits)
         return Advice(
             keeper=self._epoch,
-            cursors=Cursors(cursor, *feeds, had.sightings + len(sightings)),
+            cursors=Cursors(cursor, *feeds, had.sightings + len(sightings), len(self._hosts)),
             news=news,
             moved=self._moved.since(had.identities),
             heated=self._heat.since(had.heat),
             hottest_s=routers.hottest_s,
             limits=self._limits[had.limits :],
             sightings=sightings,
+            hosts=[] if report.shard else self._hosts[had.hosts :],
             loads=None if report.shard else self._meter.hottest(now),
             current=cursor == len(self._history) + len(self._news)
             and len(sightings) < MOST_SIGHTINGS,
@@ -126,6 +128,7 @@ class Keeper:
         routers.now, self.busy = now, not verdict.is_current
         routers.identify(verdict.identities)
         routers.host(verdict.hosts)
+        self._hosts += [(piece, host or piece) for piece, host in verdict.hosts.items()]
 
     def identities(self, now: float) -> list[RouterLoad]:
         return [self._meter.load(each, now) for each in self.calendar.routers.by_identity.values()]

@@ -72,6 +72,8 @@ class Liaison:
         if self._index == 0:
             for row in moved.items():
                 prober.note("identities", *row)
+            for row in advice.hosts:
+                prober.note("hosts", *row)
             for limit in advice.limits:
                 prober.note("limits", *limit)
             self.loads = self.loads if advice.loads is None else advice.loads

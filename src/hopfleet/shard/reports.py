@@ -25,6 +25,7 @@ class Cursors(msgspec.Struct, array_like=True):
     heat: int = 0
     limits: int = 0
     sightings: int = 0
+    hosts: int = 0
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -47,6 +48,7 @@ class Advice(msgspec.Struct, kw_only=True):
     hottest_s: float = 0.0
     limits: list[LimitRow] = []
     sightings: list[tuple[Address, int]] = []  # for the shard that resolves aliases
+    hosts: list[tuple[Address, Address]] = []  # for shard 0 to save
     loads: list[RouterLoad] | None = None  # of the hottest routers, for shard 0 to show
     current: bool = False  # no more news is waiting
     all_traced: bool = False
