@@ -127,3 +127,52 @@ What failed:
 - **Aiming from places whose flows had arrived**, **more flows in large trees**, and **pairing all egresses of one identity** changed nothing that could be told from chance.
 
 `operators` at `medium` with 30,000 prefixes had 98.8% of its links. On `mid`, its largest misses are bundles of 16 that 3% of one vantage's flows take.
+
+## Spreading the flows
+
+Simulated, one run each. `lite` is `mid` with 4,000 prefixes, and `med` is `medium` with 15,000: the same links for half the CPU. Tuning used `small` seeds 1-6, 31013 and 31020,
+`small` `operators` 1-4, and `lite` 1-3.
+
+Each missed link was set against the truth (which share of which pairs' flows cross it), against every probe (had one crossed it?) and against the trees (was its near router in one, and how many flows passed it there?).
+Hardly any was lost by a search that had its flows. They were lost where there were none:
+
+| cause | change |
+|---|---|
+| In the last network, flows toward other last hops had made a hub's links *familiar*, so a tail's stretch got no flow. The largest kind on `operators` | no discount where next hops depend on the last hop |
+| A branch of the base enters the last network elsewhere than any spine, so no tail had a door there | tails are also entered at those routers |
+| A face that was known behind one router was taken to name that router, also when a flow drew it behind another. Some had answered 25 times | the hop before is asked, unless a vantage has seen two of the router's addresses |
+| A sorting test, a stray flow or the census had met the far end, and nobody asked the hop before | `leads.py` |
+| A rare bundle was given up after a few flows | patience grows with the care, below |
+
+### Flows by the logarithm
+
+A stretch had flows in proportion to its worth: 24 at an idle router of a small map, and none at a warm one. But the tenth flow finds a five-hundredth of what the first does.
+So flows now follow the logarithm of worth over cost. These shares of searches found a new interface, and set the starting points:
+
+| search | `lite` `plain` | `lite` `operators` | `small` `operators` |
+|---|--:|--:|--:|
+| of a new arc | | | 6% |
+| of a stretch | 0.23% | 0.77% | 0.3 to 0.6% |
+| of a stretch in a base, outside the last network: unfamiliar, and familiar | 0.17%, 0.08% | 1.25%, 0.33% | 1.2%, 0 |
+
+The rate of finds differs between networks, and the planner can count it. On `lite` `operators` seed 2:
+
+| | links | probes | hot load | seconds |
+|---|--:|--:|--:|--:|
+| before | 98.23% | 618,000 | 5,115 | 193 |
+| all of the above, and effort in proportion to the rate of finds | 98.49% | 628,000 | 4,681 | 188 |
+| effort and patience by its fourth power | 99.42% | 835,000 | 6,014 | 230 |
+
+The fifth power was taken, in place of a product with the map's smallness. It is fitted to a few networks, and a shard sees only 15 to 40 finds, so the care is noisy.
+
+A search now waits up to 3 s for the flows of the router before it, and takes up flows that were last heard at its router. Waiting 6 s saved 7% of the search's probes against 1.5 s, and that round took 13 s longer.
+
+### What failed
+
+| idea | on `lite` `plain` seed 1 |
+|---|---|
+| Two steps for one probe, since an ingress names the router before it | the same probes, and a third more search replies at the ten hottest. Most searches are of single routers, and astray flows were asked twice. It also hid 10 links of a bundle on `small` |
+| A price that rises with the fourth power of heat | the same 99.72% of links, for a hot load of 4,483 against 2,813. Heat is relative, so the hottest makes room for the rest |
+| Familiarity to the fourth power | on `small` `operators`, with a lower start, 99.1 to 99.4% against 99.5 to 99.7% |
+
+Keeping the address of a flow that had passed a rare router was built and removed without a measurement of its own: at a balancer that hashes only addresses, such flows count without telling anything.

@@ -5,8 +5,10 @@ from math import comb
 import pytest
 
 from hopfleet.planner import constants
+from hopfleet.planner.effort import Effort, flows_due, stopping_point
 from hopfleet.planner.graph import Graph
-from hopfleet.planner.search import Aim, flows_due, stopping_point
+from hopfleet.planner.search import Aim
+from hopfleet.planner.tree import Destination, Evidence, Tree
 from hopfleet.topology.rules import flows_needed
 from tests.support.instant import address
 
@@ -44,3 +46,36 @@ def test_a_hot_routers_links_get_fewer_flows_and_least_if_they_cross_a_silence()
     assert flows_due(direct) == flows_due(gap) == stopping_point(1)
     far.node.price = 1 + constants.HEAT_PRICE
     assert flows_due(gap) < 1 < stopping_point(1) / 2 < flows_due(direct) < stopping_point(1)
+
+
+def stretch(networks=()):
+    """One link of a tree, and a function for the flows that it deserves."""
+    graph = Graph(1, ())
+    near, far = (graph.interface(address(name)) for name in "ab")
+    tree = Tree(graph, Destination(0, constants.DOUBT, networks=set(networks)), 0, None)
+    tree.add(link := graph.link(near, far, ()), Evidence.MEASURED)
+    effort = Effort(graph, shards=1)
+    return link, effort, lambda cost=1.0: effort.flows(tree, near.node, cost)
+
+
+def test_twice_the_cost_is_worth_one_flow_less_and_the_hottest_router_gets_none():
+    link, _, flows = stretch()
+    assert flows(2) == pytest.approx(flows() - 1)
+    link.far.node.price = 1 + constants.HEAT_PRICE
+    assert flows() < 1
+
+
+def test_flows_toward_other_prefixes_spare_no_search_in_the_last_network():
+    for networks in (), [address("a")[: constants.NETWORK_BYTES]]:
+        link, _, flows = stretch(networks=networks)
+        before = flows()
+        link.cross(1000)
+        assert flows() == before if networks else flows() < 1
+
+
+def test_searches_get_more_flows_where_they_keep_finding_links():
+    _, effort, flows = stretch()
+    usual, effort.tries = flows(), 5_000
+    assert flows() == usual
+    effort.finds = 100
+    assert flows() > usual + 2

@@ -2,8 +2,10 @@
 
 from random import Random
 
-from hopfleet.planner.tree import Evidence, Tree
+from hopfleet.planner.graph import Graph
+from hopfleet.planner.tree import Destination, Evidence, Tree
 from tests.support.graphs import NamedGraph
+from tests.support.instant import address
 
 
 def test_the_spine_takes_the_best_attested_step():
@@ -75,3 +77,14 @@ def test_a_tail_borrows_its_bases_steps_only_on_the_way_to_its_doors():
     tail = Tree(graph, base.destination, 1, None, base)
     assert tail.onward(graph["a"].node) == base.next[graph["a"].node]
     assert tail.onward(graph["b"].node) is None
+
+
+def test_a_branch_may_enter_the_last_network_where_no_spine_does():
+    graph = Graph(1, ())
+    names = {"fork": "2001:db8::1", "a": "2001:db8::2", "b": "2001:db8::3"}
+    names |= {name: f"2001:db8:1:{n}::1" for n, name in enumerate(["x", "y", "last"])}
+    at = {name: graph.interface(address(text)) for name, text in names.items()}
+    tree = Tree(graph, Destination(0, 0.01, networks={at["x"].address[:6]}), 0, at["last"])
+    for step in "fork a", "a x", "x last", "fork b", "b y", "y last":
+        tree.add(graph.link(*map(at.get, step.split()), ()), Evidence.MEASURED)
+    assert tree.entrances() == [at["a"], at["b"]]

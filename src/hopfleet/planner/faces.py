@@ -159,7 +159,7 @@ class _Faces:
                 is_paired = partial(leads_to, link, face)
                 is_lacking = seeing and not is_paired()
                 if is_lacking and self._claim(key_of(link.near.address), key_of(face.address)):
-                    works.append(self._ask(link, seeing, constants.AIMED_WAVES, is_paired))
+                    works.append(self._ask(link, seeing, constants.PAIRING_WAVES, is_paired))
         await self._tracer.tasks.gather(works)
 
     async def _pair_each(self, ways: list[Interface], face: Interface, places: list[Place]) -> None:

@@ -3,9 +3,10 @@
 from contextlib import suppress
 
 from hopfleet.planner import constants
+from hopfleet.planner.effort import stopping_point
 from hopfleet.planner.graph import Arc, Interface
 from hopfleet.planner.probing import Unsent
-from hopfleet.planner.search import Aim, stopping_point
+from hopfleet.planner.search import Aim
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 

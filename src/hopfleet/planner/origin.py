@@ -13,6 +13,7 @@ from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
 from hopfleet.planner.census import Census, End
 from hopfleet.planner.graph import Interface, Node
+from hopfleet.planner.leads import note_ends
 from hopfleet.planner.route import Route
 from hopfleet.planner.sorting import Divider, Test, Trial
 from hopfleet.planner.spanning import Spanning
@@ -72,6 +73,7 @@ class Origin:
         await group.finish()
         for route in self.routes:
             await route.own.written
+        note_ends(self._tracer, self._ends, self._destination.rank)
 
     async def _count(self) -> None:
         rank = self._tracer.rank(self._destination, Stage.SPAN)

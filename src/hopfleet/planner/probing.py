@@ -1,5 +1,6 @@
 """The seam between the planner and its shard: flows, footprints, and what each side offers."""
 
+import zlib
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
@@ -8,7 +9,7 @@ from typing import Any, NamedTuple, Protocol, TypeAlias
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
-from hopfleet.core.probes import Method, Result
+from hopfleet.core.probes import MAX_FLOW, Method, Result
 from hopfleet.core.tasks import Future, Tasks
 
 Row: TypeAlias = tuple[Any, ...]
@@ -106,6 +107,12 @@ class Flows:
 
     def address(self, prefix: int) -> Address:
         return self._addresses[16 * prefix : 16 * prefix + 16]
+
+    def steady(self, vantage: int, prefix: int, rank: int) -> Flow:
+        """The same flow in every round, so that maps can be compared."""
+        flow = self.draw(vantage, prefix, rank, roam=False)
+        flow.number = zlib.crc32(flow.target) & MAX_FLOW
+        return flow
 
     def draw(self, vantage: int, prefix: int, rank: int, *, roam: bool = True) -> Flow:
         """A new flow. To `roam` among the prefix's addresses also moves balancers that hash only

@@ -53,6 +53,7 @@ class Route:
         self._tracer, self._spines = tracer, spines
         self._border = Border(tree)
         self._trees: dict[int, int] = {}  # that each prefix has last joined
+        self._entrances: list[Interface] = []  # doors lie on spines only
         self._shown: set[Interface] = set()
         searched: Future[None] = Future()
         self.own = Site(tree, searched, tracer.tasks.spawn(self._grow(prefixes, spanned)))
@@ -119,6 +120,7 @@ class Route:
         if prefixes and self._respan and await self._respan(self.tree):
             self._border = Border(self.tree)
             await self._explore(self.tree, prefixes, self.own.searched)
+        self._entrances = self.tree.entrances()
         self._shown |= self._spines.write(self.tree)
         self._note_member(self.tree.prefix, self.tree)
 
@@ -133,6 +135,7 @@ class Route:
             tail.clear()
             return await self._grow_tail(tail, prefixes, searched)
         await graft(self._tracer, tail, border)
+        await Search(self._tracer, tail).enter(self._entrances)
         self._spines.write_tail(tail, self.tree, self._shown)
         if not tail.loops:  # or `join` does, once a successor need not turn back
             self._note_member(tail.prefix, tail)

@@ -5,7 +5,6 @@ by the multipath detection algorithm, and the map's builder compares that with w
 """
 
 import math
-import zlib
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable
 from contextlib import suppress
@@ -18,7 +17,7 @@ import pyarrow.compute as pc
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings, Purpose
 from hopfleet.core.job import Job
-from hopfleet.core.probes import MAX_FLOW, Outcome, Result
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.census.trace import Trace, is_from_host
@@ -68,9 +67,8 @@ class Sample:
 
     async def _trace_pair(self, pair: tuple[int, int, bool]) -> None:
         vantage, prefix, is_watched = pair
-        if is_watched:  # the same flow in every round, so that maps can be compared
-            flow = self._flows.draw(vantage, prefix, rank=0, roam=False)
-            flow.number = zlib.crc32(flow.target) & MAX_FLOW
+        if is_watched:
+            flow = self._flows.steady(vantage, prefix, rank=0)
         else:
             flow = self._draw(vantage, prefix)
             flow.rank = 0  # its hops are asked one after another, and those of the others at once

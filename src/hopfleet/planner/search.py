@@ -1,37 +1,19 @@
 """The MDA's search for further next hops, done once in the fleet for each stretch of routers."""
 
 import math
+from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cache
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
+from hopfleet.planner.effort import flows_due, stopping_point
 from hopfleet.planner.graph import Arc, Interface, Node
-from hopfleet.planner.probing import Unsent
+from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.stepping import step_from
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
-from hopfleet.topology.rules import flows_needed
-
-
-@cache
-def stopping_point(known: int) -> int:
-    """The flows after which one more of equally likely links would have shown."""
-    return flows_needed(max(known, 1), constants.MISS)
-
-
-def flows_due(bundle: list[Arc]) -> float:
-    """The flows that it deserves. Past a silent router there are only branches to find."""
-    price = bundle[0].far.price
-    effort = (
-        1 / price
-        if bundle[0].between
-        else max(math.pow(price, -constants.ARC_THRIFT), constants.LEAST_EFFORT)
-    )
-    links = sum([len(arc.interfaces) for arc in bundle])
-    return effort * stopping_point(links)
 
 
 @dataclass(slots=True, eq=False)
@@ -40,7 +22,7 @@ class Aim:
 
     sent: int = 0
     hits: int = 0
-    promise: int = 1  # links that may still be found, and no fewer than have been
+    promise: float = 1  # links that may still be found, and no fewer than have been
     waste: float = 0.0  # what the others paid for heat
 
     @property
@@ -63,6 +45,7 @@ class _Tally(Aim):
     claimed: list[int] = field(default_factory=list)
     has_new_arc: bool = False
     is_running: bool = False
+    missed: int = 0  # of those that were sent
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
     lacks: set[Node] = field(default_factory=set)  # next hops that it is thought to have
@@ -77,6 +60,8 @@ class Search:
     def __init__(self, tracer: Tracer, tree: Tree) -> None:
         self._tracer, self._tree = tracer, tree
         self._tallies: dict[Node, _Tally] = {}
+        # Flows that were last heard at a router, with that hop.
+        self._resting: defaultdict[Node, list[tuple[Flow, int]]] = defaultdict(list)
         self._judged: set[Arc] = set()
         self._revisions = tree.revisions
         self._group = Group(tracer.tasks)
@@ -89,19 +74,40 @@ class Search:
             await self._group.finish()
             tree.refresh()
             loose, tree.loose = dict.fromkeys(tree.loose), []
-            await tracer.tasks.gather(self._tie(k) for k in loose if k.node not in tree.next)
+            await tracer.tasks.gather(self._tie(each, tree) for each in loose)
             self._pair()
+            for tally in self._tallies.values():  # changes of identity may have widened its arcs
+                if not tally.is_hopeless and self._lacks(tally) > 0:
+                    self._start(tally, is_served=False)
             await self._group.finish()
             if not (tree.fresh or tree.loose):
                 break
         self._settle()
 
+    async def enter(self, entrances: list[Interface]) -> None:
+        """Give a tail the ways from these routers of its base, and search what is new."""
+        tail, base = self._tree, self._tree.base
+        assert base
+
+        def is_idle(node: Node) -> bool:
+            """It seems to lead only into the tail, and is dear to make sure of."""
+            fars = [arc.far for arc in base.next.get(node, ())]
+            return all(far in tail.next and far.price >= constants.DEAR for far in fars)
+
+        tail.refresh()
+        wanted = [each for each in entrances if not (tail.adopted or is_idle(each.node))]
+        await self._tracer.tasks.gather(self._tie(each, base) for each in wanted)
+        if tail.fresh:
+            await self.run()
+
     async def _serve(self, tally: _Tally, is_served: bool) -> None:
         """Flows that pass a router go on to serve those after it, so those wait a little."""
         tracer = self._tracer
-        if is_served:
-            await tracer.prober.sleep(constants.IDENTITY_S)
+        until = tracer.prober.now + constants.SERVED_S * is_served
+        while tracer.prober.now < until and self._expects_flows(tally):
+            await tracer.prober.sleep(constants.REPRICE_S)
         for wave in range(constants.MOST_WAVES):
+            await self._resume(tally)
             # Each wave that finds a link across a silence waits for its proof, so cheap ones grow.
             arcs = self._tree.next.get(tally.at.node, ())
             is_slow = any(arc.between and arc.far.price < constants.DEAR for arc in arcs)
@@ -114,19 +120,32 @@ class Search:
                     places.append(place)
             await tracer.tasks.gather(self._send(tally, place) for place in places)
             self._enrol()
+        self._enrol()
         tally.is_running = False
         # A successor's tree has one flow's way, so it must search a fork again to reach the rest.
         if self._lacks(tally) <= 0 and len(self._tree.next.get(tally.at.node, ())) == 1:
             tracer.finish_searches(self._done(tally))
 
-    async def _tie(self, loose: Interface) -> None:
+    def _expects_flows(self, tally: _Tally) -> bool:
+        before = [self._tallies.get(arc.near) for arc in self._tree.ways_in(tally.at.node)]
+        return self._lacks(tally) + tally.pending > 0 and any(k and k.is_running for k in before)
+
+    async def _resume(self, tally: _Tally) -> None:
+        """Flows that have been followed up to a router cannot miss it."""
+        while (resting := self._resting.get(tally.at.node)) and (lacks := self._lacks(tally)) > 0:
+            flows = [resting.pop() for _ in range(min(math.ceil(lacks), len(resting)))]
+            await self._tracer.tasks.gather(self._follow(tally, *each) for each in flows)
+
+    async def _tie(self, loose: Interface, known_to: Tree) -> None:
+        """Find a way on from a router that one of the two trees leads to."""
         tracer, tree = self._tracer, self._tree
-        for flows in constants.AIMED_WAVES:
+        tally = _Tally(at=loose, promise=tracer.effort.care / 2)
+        for _ in range(constants.MOST_WAVES):
             tree.refresh()
-            if loose.node in tree.next:
+            if loose.node in tree.next or tally.hits >= constants.TRIES:
                 return
-            places = filter(None, [tracer.draw_place(tree, loose.node) for _ in range(flows)])
-            await tracer.tasks.gather(self._send(_Tally(at=loose), place) for place in places)
+            places = [tracer.draw_place(known_to, loose.node) for _ in range(tally.wave(1))]
+            await tracer.tasks.gather(self._send(tally, place) for place in places if place)
 
     def _keys(self, arc: Arc) -> tuple[int, int]:
         """Of the arc with its present links, and of the stretch that it begins."""
@@ -149,6 +168,7 @@ class Search:
             for node in [node for node, tally in tallies.items() if tally.at.node is not node]:
                 tally = tallies.pop(node)
                 tallies.setdefault(tally.at.node, tally)
+        effort = self._tracer.effort
         wanted: dict[Node, None] = {}
         claimed: list[int] = []
         for arc in fresh:
@@ -160,9 +180,12 @@ class Search:
                 continue
             own, stretch = self._keys(arc)
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
-            if is_new or (stretch not in searched and self._worth(node) >= 1):
+            if is_new or (stretch not in searched and effort.flows(tree, node) >= 1):
                 if node not in tallies:
-                    tallies[node] = _Tally(at=arc.links[0].near)
+                    tallies[node] = _Tally(at=arc.links[0].near, promise=math.sqrt(effort.care))
+                    effort.tries += not is_new
+                elif is_new and not tallies[node].has_new_arc and len(tree.next[node]) > 1:
+                    effort.finds += arc.flows <= tallies[node].passed
                 tallies[node].has_new_arc |= is_new
                 keys = [key for key in (own, stretch) if key not in searched]
                 tallies[node].claimed += keys
@@ -170,9 +193,8 @@ class Search:
                 searched.update(keys)
                 wanted[node] = None
         self._tracer.begin_searches(claimed)
-        served = {arc.far for node in wanted for arc in tree.next[node] if not arc.between}
         for node in wanted:
-            self._start(tallies[node], is_served=node in served)
+            self._start(tallies[node], is_served=True)
 
     def _start(self, tally: _Tally, *, is_served: bool) -> None:
         if not tally.is_running:
@@ -221,46 +243,45 @@ class Search:
             named |= dict.fromkeys(names, bundle)
         return bundles
 
-    def _worth(self, node: Node) -> float:
-        """The flows that a new stretch deserves."""
-        if not self._tree.adopted.isdisjoint(node.interfaces):
-            return 0
-        arcs, neighbours = self._tree.next[node], len(node.arcs)
-        width = sum([len(arc.interfaces) for arc in arcs])
-        price = max([node.price / 2, *[arc.far.price for arc in arcs]])
-        crossings = min([arc.flows for arc in arcs]) * math.sqrt(self._tracer.shards)
-        familiarity = 1 + crossings / (constants.FAMILIAR * stopping_point(width))
-        flows = constants.STRETCH_FLOWS * (width + 1) * math.log(2 + neighbours)
-        if len(self._tracer.graph.interfaces) < constants.SMALL_GRAPH:
-            flows *= 2
-        return flows / math.pow(price, constants.STRETCH_THRIFT) / familiarity
-
-    def _lacks(self, tally: _Tally) -> float:
+    def _lacks(self, tally: _Tally, *, at_any_cost: bool = False) -> float:
         self._tree.refresh()
         arcs = self._tree.next.get(tally.at.node)
         if not arcs or self._tallies.get(tally.at.node) is not tally:  # merged into another
             return 0
-        lacking = self._worth(tally.at.node) - tally.passed
+        effort = self._tracer.effort
+        spent = 0 if at_any_cost else tally.missed + tally.waste
+        cost = 1 + spent / (tally.hits + math.sqrt(effort.care))
+        lacking = effort.flows(self._tree, tally.at.node, cost, is_new=tally.has_new_arc)
+        lacking -= tally.passed
         width = sum([len(arc.interfaces) for arc in arcs])
         if tally.has_new_arc and tally.passed < 2 * stopping_point(width):
             for bundle in self._bundles(arcs):
                 links = sum([len(arc.interfaces) for arc in bundle])
                 flows = sum([arc.flows for arc in bundle])
                 lacking = max(lacking, (flows_due(bundle) - flows) * width / links)
-                if flows < 2 * links:
-                    tally.promise = max(tally.promise, 2 * links)
+                if flows < stopping_point(links) / 2:
+                    tally.promise = max(tally.promise, 2 * links * math.sqrt(effort.care))
         if unpaired := sum([(far, ()) not in tally.at.node.arcs for far in tally.lacks]):
             lacking = max(lacking, stopping_point(width + unpaired) - tally.passed)
         return lacking - tally.pending
 
     async def _send(self, aimed: _Tally, place: Place) -> None:
-        """One flow, for as many hops as have a use for it."""
-        tracer, tallies = self._tracer, self._tallies
-        vantage, hop = place
+        """A new flow."""
+        tracer, (vantage, hop) = self._tracer, place
         # Some go to the target's own address, which may be routed unlike the rest of its prefix.
         flow = tracer.flow(self._tree, vantage, roam=bool(tracer.random.getrandbits(3)))
+        if aimed.at.node in await self._follow(aimed, flow, hop):
+            aimed.hits += 1
+        else:
+            aimed.missed += 1
+            replies = [tracer.hear(flow, result) for result in flow.results.values()]
+            aimed.waste += sum([reply.node.price - 1 for reply in replies if reply])
+
+    async def _follow(self, first: _Tally, flow: Flow, hop: int) -> set[Node]:
+        """For as many hops as have a use for it. Returns the routers passed."""
+        tracer, tallies, vantage = self._tracer, self._tallies, flow.vantage
         passed: set[Node] = set()
-        tally: _Tally | None = aimed
+        tally: _Tally | None = first
         with suppress(Unsent):
             while tally:
                 tally.pending += 1
@@ -276,18 +297,17 @@ class Search:
                         tallies[node].vantages |= 1 << vantage
                     passed.add(node)
                 last = tracer.hear(flow, flow.results[hop := max(flow.results)])
-                tally = tallies.get(last.node) if last and last.node not in passed else None
-                if tally and self._lacks(tally) <= 0 and not self._is_unlike(tally, vantage):
+                if not last or last.node in passed:
+                    break
+                tally = tallies.get(last.node)
+                if not tally or (self._lacks(tally) <= 0 and not self._is_unlike(tally, vantage)):
+                    self._resting[last.node].append((flow, hop))
                     break
         # A search that counted on this flow has ended, and the flow may have shown further links.
         for tally in filter(None, map(tallies.get, passed)):
             if tally.has_new_arc and not tally.pending and self._lacks(tally) > 0:
                 self._start(tally, is_served=False)
-        if aimed.at.node in passed:
-            aimed.hits += 1
-        else:
-            replies = [tracer.hear(flow, result) for result in flow.results.values()]
-            aimed.waste += sum([reply.node.price - 1 for reply in replies if reply])
+        return passed
 
     def _is_unlike(self, tally: _Tally, vantage: int) -> bool:
         met = tally.vantages
@@ -296,7 +316,7 @@ class Search:
     def _settle(self) -> None:
         tracer, done = self._tracer, []
         for tally in self._tallies.values():
-            if self._lacks(tally) > tally.passed:  # few flows came this way: let another tree try
+            if self._lacks(tally, at_any_cost=True) > tally.passed:  # let another tree try
                 tracer.searched.difference_update(tally.claimed)
             else:
                 done += self._done(tally)

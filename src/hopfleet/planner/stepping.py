@@ -30,7 +30,7 @@ async def step_from(
     for back in range(at - 1, max(hop - constants.STEPS_BACK, -1), -1):
         if reply and back not in flow.results and (link := _way_in(tree, reply, node, is_dear)):
             return await _take(tracer, tree, flow, link, back + 1, step)
-        if is_dear and back == at - 1 and (not reply or _is_familiar(tree, reply)):
+        if is_dear and back == at - 1 and (not reply or _is_familiar(tree, reply, node)):
             return []  # nothing new, and not worth a reply from the router to place
         if not back:
             reply = tracer.graph.vantages[flow.vantage]
@@ -59,14 +59,24 @@ def _footprint(tracer: Tracer, arcs: list[Arc], length: int, sure: float) -> Foo
     return list(footprint.items())
 
 
-def _is_familiar(tree: Tree, reply: Interface) -> bool:
-    """An egress makes a new link with each router that leads to its own."""
-    return bool(reply.before) and reply.node in tree.next and not reply.node.is_egress
+def _is_familiar(tree: Tree, reply: Interface, expected: Node) -> bool:
+    """An egress or a face makes a new link with each router that leads to its own."""
+    is_known = bool(reply.before) and reply.node in tree.next
+    return is_known and not (reply.node.is_egress or _is_unpaired(reply, expected))
+
+
+def _is_unpaired(reply: Interface, expected: Node) -> bool:
+    """Whether it may be a face of the next router that this way in has not shown yet. An ingress
+    would be told from a face by a vantage that has seen the router's other addresses too."""
+    arc = expected.arcs.get((reply.node, ()))
+    if not arc or reply in arc.interfaces:
+        return False
+    return not any(k.seen_by & reply.seen_by for k in reply.node.interfaces if k is not reply)
 
 
 def _way_in(tree: Tree, reply: Interface, expected: Node, is_dear: bool) -> Link | None:
     """The link by which a flow came, if that can be told without asking the hop before."""
-    if reply.names_link:
+    if reply.names_link and not _is_unpaired(reply, expected):
         link = reply.before[0]
         return link if link.near.node is expected or tree.onward(link.near.node) else None
     for link in reply.before:

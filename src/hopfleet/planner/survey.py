@@ -15,6 +15,7 @@ from hopfleet.planner import constants
 from hopfleet.planner.absentees import Absentees
 from hopfleet.planner.blocks import blocks_of
 from hopfleet.planner.census import Census
+from hopfleet.planner.leads import follow_leads
 from hopfleet.planner.origin import Crew, Origin
 from hopfleet.planner.probing import Prober, Progress, Row
 from hopfleet.planner.sample import Sample
@@ -75,6 +76,7 @@ class Survey:
         tracer, renewal = self._tracer, self._crew.renewal
         replay = tracer.tasks.spawn(renewal.replay()) if renewal else None
         sample, blocks = tracer.tasks.spawn(self._check()), Group(tracer.tasks)
+        leads = tracer.tasks.spawn(follow_leads(tracer, lambda: self._is_mapped))
 
         def start(origins: list[list[int]]) -> None:
             self._count += len(origins)
@@ -87,6 +89,7 @@ class Survey:
         await self._absentees.catch_up(set(self.census.trusted()), self._at_once)
         await self._absentees.prove_ways_out(self.census.vantages.bad)
         await sample
+        await leads
         if replay:
             await replay
         await tracer.pairings.finish()

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from enum import IntEnum
 from random import Random
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.counts import Counts
+from hopfleet.planner.effort import Effort
 from hopfleet.planner.forecast import Forecast
 from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
@@ -29,6 +31,14 @@ class Stage(IntEnum):
     SPAN = 2  # and sorting
 
 
+class Lead(NamedTuple):
+    """Where and when an interface answered, to which no link led."""
+
+    flow: Flow
+    hop: int
+    at_s: float
+
+
 def _pair(link: Link) -> Pair:
     return link.near.address, link.far.address, len(link.between)
 
@@ -42,7 +52,9 @@ class Tracer:
         self.proving = Proving(prober)
         self.pairings = Group(prober.tasks)  # proofs that no walk waits for
         self.tying: dict[Interface, Future[None]] = {}  # new ones, whose link some walk is finding
+        self.leads: dict[Interface, Lead] = {}  # the oldest first
         self.graph = Graph(len(job.vantages), job.inventory)
+        self.effort = Effort(self.graph, self.shards)
         self.counts = Counts(prober, self.graph, shard)
         self.stretches = Stretches(self.graph.end.node)
         self.forecast = Forecast(self.stretches)
@@ -130,6 +142,8 @@ class Tracer:
             return None
         interface = self.graph.interface(address)
         interface.seen_by |= 1 << flow.vantage
+        if not interface.before and result.hop_limit > 1 and interface not in self.leads:
+            self.leads[interface] = Lead(flow, result.hop_limit, self.prober.now)
         self._price(interface.node)
         waited_s = self.prober.now - self._priced_at
         if waited_s > constants.REPRICE_S and waited_s * constants.REPRICED_PER_S > len(self._dear):
@@ -178,7 +192,7 @@ class Tracer:
             place = tree.draw_place(node, self.random)
             if not place or not asked & ~self.unlike[place[0]]:
                 return place
-            first = first or place
+            first = place if not first or asked >> first[0] & 1 else first
         return first
 
     def claim(self, *parts: int) -> int | None:

@@ -128,6 +128,31 @@ class Tree:
             return self.base.next.get(node, [])[:1]
         return arcs
 
+    def is_particular(self, node: Node) -> bool:
+        """Whether a router's next hops depend on the last hop, so that other trees say little."""
+        at, base = node.interfaces[0], self.base
+        if self.destination.owns(at) or (self.goal and network_of(at) == network_of(self.goal)):
+            return True
+        return base is not None and not all(map(base.has, self.next[node]))
+
+    def entrances(self) -> list[Interface]:
+        """The routers that lead into the last network, on a spine or on a branch."""
+        self.refresh()
+        owns = self.destination.owns
+        inner = {
+            node: None
+            for node, arcs in self.next.items()
+            if any(owns(arc.links[0].far) for arc in arcs)
+        }
+        return [
+            node.interfaces[0]
+            for node in inner
+            if any(arc.near not in inner for arc in self.ways_in(node))
+        ]
+
+    def ways_in(self, node: Node) -> list[Arc]:
+        return self._before.get(node, [])
+
     def refresh(self) -> None:
         """Follow the graph's changes of identity. Call after every wait."""
         moves = self._graph.moves

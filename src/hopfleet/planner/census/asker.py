@@ -1,6 +1,5 @@
 """Sending one vantage's probes into one block, with footprints from those that went before."""
 
-import zlib
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass, field, replace
@@ -8,7 +7,7 @@ from random import Random
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
-from hopfleet.core.probes import MAX_FLOW, Outcome, Result
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Tasks, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.census.trace import Trace, is_from_host
@@ -96,10 +95,8 @@ class Asker:
         self._traces += 1
         is_bulk = self._traces > 2 * constants.FIRST_ENDS  # which no other probe waits for
         rank = self._rank + constants.LAST_RANK * is_bulk
-        flow = self.context.flows.draw(self.vantage, prefix, rank, roam=roam)
-        if not roam:  # the same in every round, so that maps can be compared
-            flow.number = zlib.crc32(flow.target) & MAX_FLOW
-        return Trace(flow)
+        flows = self.context.flows
+        return Trace((flows.draw if roam else flows.steady)(self.vantage, prefix, rank))
 
     async def ask(
         self,

@@ -9,10 +9,10 @@ from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.core.tasks import Future, Group, Work
 from hopfleet.maps.arrays import NONE
 from hopfleet.planner import constants
+from hopfleet.planner.effort import stopping_point
 from hopfleet.planner.graph import Node, key_of
 from hopfleet.planner.probing import Flow
 from hopfleet.planner.proving import Pair, router_of
-from hopfleet.planner.search import stopping_point
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.warm.recall import Passage, Recall, Spot
 
@@ -198,6 +198,7 @@ class Replay:
             if is_due or any(recall.node(each.address) == NONE for each in arc.interfaces):
                 continue
             if tracer.searched.isdisjoint(_stir(k.near.address, k.far.address) for k in arc.links):
+                tracer.effort.unchanged.update(link.near for link in arc.links)
                 lacking = constants.CREDIT * stopping_point(len(arc.interfaces)) - arc.flows
                 for link in arc.links if lacking > 0 else ():  # its routers may yet come apart
                     link.cross(math.ceil(lacking / len(arc.links)))

@@ -1,0 +1,74 @@
+"""Replies that no link explains, and that no walk has followed up."""
+
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from dataclasses import replace
+from itertools import takewhile
+
+from hopfleet.core.tasks import Group
+from hopfleet.planner import constants
+from hopfleet.planner.census import End
+from hopfleet.planner.graph import Interface, key_of
+from hopfleet.planner.probing import Flow, Unsent
+from hopfleet.planner.tracer import Lead, Tracer
+
+
+def note_ends(tracer: Tracer, ends: Mapping[int, End], rank: int) -> None:
+    """The census has met each last hop, perhaps by a way that no tree has."""
+    for prefix, end in ends.items():
+        last_hop = tracer.graph.interfaces.get(end.last_hop or b"")
+        if last_hop and not last_hop.before and last_hop not in tracer.leads and end.hop > 1:
+            flow = tracer.flows.steady(end.vantage, prefix, rank)
+            tracer.leads[last_hop] = Lead(flow, end.hop, tracer.prober.now)
+
+
+async def follow_leads(tracer: Tracer, is_mapped: Callable[[], bool]) -> None:
+    """A flow that has met an unknown interface crosses a new link, however few others do.
+    Searches come across most of these anyway, so they get some time first."""
+    leads, group = tracer.leads, Group(tracer.tasks)
+    while leads or not is_mapped():
+        await tracer.prober.sleep(0 if is_mapped() else constants.REPRICE_S)
+        for far in _due(leads, tracer.prober.now - constants.LEAD_S * (not is_mapped())):
+            flow, hop, _ = leads.pop(far)
+            if not far.before and tracer.claim(key_of(far.address)):
+                group.start(_follow(tracer, far, replace(flow, results={**flow.results}), hop))
+        if is_mapped():
+            await group.finish()
+    await group.finish()
+
+
+def _due(leads: dict[Interface, Lead], until_s: float) -> list[Interface]:
+    return [*takewhile(lambda far: leads[far].at_s <= until_s, leads)]
+
+
+async def _follow(tracer: Tracer, far: Interface, flow: Flow, hop: int) -> None:
+    with suppress(Unsent):
+        if not await _link(tracer, flow, hop - 1):
+            return
+        # It may be one of a bundle, and the start of a branch.
+        siblings = [
+            tracer.flows.draw(flow.vantage, flow.prefix, flow.rank)
+            for _ in range(constants.AIMED_TRIES)
+        ]
+        await tracer.tasks.gather(_look(tracer, each, hop, far) for each in siblings)
+        if not far.after:
+            await _link(tracer, flow, hop)
+
+
+async def _look(tracer: Tracer, flow: Flow, hop: int, like: Interface) -> None:
+    with suppress(Unsent):
+        await tracer.ask(flow, hop, [(like.address, constants.PASSING)], "lead")
+
+
+async def _link(tracer: Tracer, flow: Flow, hop: int) -> bool:
+    """Whether this hop and the next make one."""
+    near, far = [
+        tracer.hear(flow, flow.results[at])
+        if at in flow.results
+        else await tracer.ask(flow, at, (), "lead")
+        for at in (hop, hop + 1)
+    ]
+    if not (near and far and await tracer.proving.prove(flow, hop, hop + 1)):
+        return False
+    tracer.graph.link(near, far, ())
+    return True
