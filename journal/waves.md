@@ -61,6 +61,9 @@ On `small` `field`, seed 14, a router that dropped hundreds of requests showed a
 The second row failed because routers that had gone down the whole ladder were excused and flooded, and a doubling could still last for minutes.
 Holding a limit of 1 for each source beside one of 1 in all kept a router from winning any trial, and a drawn round did not end.
 
+**That design wrecked plain rounds** (47b8e24). A per-packet balancer with a silent branch gives the same misses, and a healthy router beside one lost every trial. Two `mid` rounds took over 570 and 860 s, in place of
+190 and 146. No `small` seed had shown it. So the proof's twin and a second descent to 1 for each source went again, and trials and the keener test apply only where 5% of the routers have misses.
+
 Tried and dropped: counting a silence as a miss where another flow to the prefix was refused. An uneven diamond with a silent branch looks the same.
 
 What is left is routers whose drops nothing repeats: past a path's end, and a search's probes at a dear router.

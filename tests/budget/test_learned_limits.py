@@ -26,7 +26,7 @@ def lose_until_noticed(limits, refused=False):
 
 def fast(replies=0):
     limits = Limits(100, replies)
-    limits.is_fast = True
+    limits.is_believed = True
     return limits
 
 
@@ -74,7 +74,7 @@ def test_a_limit_that_no_longer_holds_is_outgrown_only_if_probes_wait_for_it():
     lose_until_noticed(limits)
     answer(limits, 5_000, [])
     assert limits.learned
-    limits.is_fast = True
+    limits.is_believed = True
     answer(limits, 5_000, [Kind.TOTAL])
     assert not limits.in_question
 
@@ -129,12 +129,14 @@ def test_an_excuse_ends_if_most_probes_then_draw_nothing():
     assert [lose_until_noticed(limits) for _ in range(5)] == [{Kind.TOTAL: 10}] * 5
 
 
-def test_a_rung_that_does_not_stop_the_misses_is_left_once_for_the_first():
+def test_a_rung_that_does_not_stop_the_misses_is_left_for_the_first():
     limits = Limits(100)
     for reply in range(20):
         limits.time(reply / 5, vantage=reply)
-    rungs = {Kind.TOTAL: 10}, {Kind.TOTAL: 10, Kind.SOURCE: 1}
-    assert [lose_until_noticed(limits) for _ in range(5)] == [*rungs, *rungs, rungs[1]]
+    assert [lose_until_noticed(limits) for _ in range(3)][1:] == [
+        {Kind.TOTAL: 10, Kind.SOURCE: 1},
+        {Kind.TOTAL: 10},
+    ]
 
 
 def test_a_busy_router_with_few_misses_is_not_kept_at_the_first_rung():

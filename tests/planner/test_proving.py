@@ -183,15 +183,3 @@ def test_a_silence_beside_a_router_that_loses_replies_is_asked_about_for_longer(
     asked = itertools.count()
     paths[0] = lambda: "a * c" if next(asked) < 20 else "a b c"
     assert not bench.see(1, 3, number=1)
-
-
-def test_the_repeat_of_a_silent_hop_has_the_silence_for_its_twin():
-    """The budget learns of a lost reply by comparing the two."""
-    twins = []
-
-    def path(flow):
-        twins.append(flow.results.get(2))
-        return "a * c" if len(twins) <= 3 else "a b c"
-
-    assert not Bench(path).see(1, 3)
-    assert twins[3].outcome is Outcome.UNANSWERED

@@ -5,7 +5,13 @@ from collections.abc import Iterable, Mapping
 
 from hopfleet.budget import pools
 from hopfleet.budget._calendar import Account, Clerk, Client
-from hopfleet.budget.limits import FAILED_PATIENCE, Limit, Limits
+from hopfleet.budget.limits import (
+    COMMON_MISSES,
+    FAILED_PATIENCE,
+    REMEMBERED_PATIENCE,
+    Limit,
+    Limits,
+)
 from hopfleet.budget.pace import BESIDE_PART, slot_rate
 from hopfleet.budget.routers import ROOMY_BURST, Router, Routers
 from hopfleet.core.addresses import Address
@@ -62,6 +68,7 @@ class Calendar:
         self._aliasing, self._paced_for = Account(), -1.0
         self._served_at = self._lead_s = 0.0
         self._loss = self._loss_at = 0.0
+        self._missed: set[Address] = set()  # identities
         self._remembered = 0
         self._clerk = clerk = Clerk()
         clerk.interfaces, clerk.pools = self.routers, self._pools
@@ -95,9 +102,12 @@ class Calendar:
 
     def restore(self, rows: Iterable[LimitRow]) -> None:
         """Limits that were learned before. The last row of an address and kind stands."""
-        for (address, kind), (rate, patience) in {row[:2]: row[2:] for row in rows}.items():
+        standing = {row[:2]: row[2:] for row in rows}
+        self._missed.update(self._router(address).identity for address, _ in standing)
+        for (address, kind), (rate, patience) in standing.items():
             if rate is not None and (limits := self._limits_of(router := self._router(address))):
-                limits.learned[Kind(kind)] = Limit(rate, max(patience, FAILED_PATIENCE))
+                least = REMEMBERED_PATIENCE if limits.is_believed else FAILED_PATIENCE
+                limits.learned[Kind(kind)] = Limit(rate, max(patience, least))
                 self._impose(router)
 
     def excuse(self, address: Address) -> None:
@@ -216,15 +226,21 @@ class Calendar:
         if router.limits is None and router.name is None:
             router.limits, router.limited = Limits(router.pace.budget.rate, router.replies), True
         if router.limits:
-            router.limits.is_fast = router.is_fast
+            router.limits.is_believed = self._believes(router)
         return router.limits
+
+    def _believes(self, router: Router) -> bool:
+        return router.is_fast or len(self._missed) < COMMON_MISSES * len(self.routers.by_identity)
 
     def _miss(self, miss: Miss, now: float) -> None:
         address, refused, at = miss
         replies = self._clerk.replies
         self._loss *= math.exp((self._loss_at - replies) / LOSS_MEMORY)
         self._loss_at = replies
-        limits = self._limits_of(router := self._router(address))
+        router = self._router(address)
+        if refused is not None:
+            self._missed.add(router.identity)
+        limits = self._limits_of(router)
         # Each router counts once, or a tight one would make loss seem usual.
         if refused is not None and not (limits and limits.in_question):
             self._loss += 1 / LOSS_MEMORY
@@ -235,7 +251,7 @@ class Calendar:
         limits = router.limits
         if limits is None:
             return
-        limits.is_fast = router.is_fast
+        limits.is_believed = self._believes(router)
         limits.hear(refused)
         limits.time(self.routers.now, vantage, refused)
         if not limits.in_question:

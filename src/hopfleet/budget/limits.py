@@ -4,6 +4,9 @@ A *miss* is a probe that drew nothing although its twin did. A router with far m
 others goes one rung down a ladder of common limits. Most drops never show as misses, so it leaves a
 rung only if it *outruns* it in a short trial: answers faster than the rung allows. From then on its
 limit is doubled now and then, and ever more seldom if that brings misses back.
+
+Where few routers have misses, a per-packet balancer is the likelier cause, and all are *believed*
+as if they had outrun their rungs.
 """
 
 import math
@@ -28,11 +31,13 @@ UNCONFIRMED_NATS = 0.5
 
 # Replies before a raise: what the limit allows in some seconds, and more after one has failed.
 PATIENT_S, FAILED_PATIENCE, MOST_PATIENCE = 12, 800, 12_800
+REMEMBERED_PATIENCE = 200  # at least, for an earlier round's limit at a believed router
+COMMON_MISSES = 0.05  # of the routers
 LEAST_PATIENCE = 40  # several bursts
 TRIAL_S, TRIAL_GAIN = 6.0, 4  # enough to outrun a rung and its burst, at the default share
 REFUSING_MEMORY = 10  # replies
 REVOKING_MISSES = 12  # more than replies, which a link that loses 30% gives once in 26,000 tries
-DRAINED_MISSES = 0.05  # for each reply, at least, at a fast router that is kept at the first rung
+DRAINED_MISSES = 0.05  # for each reply, at least, at a router that is kept at the first rung
 LARGEST_BURST = 10  # of a bucket that gains 1 token a second
 
 
@@ -51,7 +56,8 @@ class Limits:
     def __init__(self, configured: float, replies: float = 0) -> None:
         self.learned: dict[Kind, Limit] = {}
         self.refusing = 0.0  # the part of its recent replies that were Unreachables
-        self.is_fast = False  # it has outrun FAST_RATE, which its account tells
+        # It has outrun FAST_RATE, or limits are rare in this network. The calendar tells.
+        self.is_believed = False
         self._configured = configured
         self._misses, self._replies = 0, replies
         self._nats = 0.0
@@ -62,7 +68,6 @@ class Limits:
         self._trial_ends: float | None = None  # of that
         self._drawn: dict[Kind | tuple[Kind, int], float] = {}  # until when such a bucket refills
         self._outrun: set[tuple[Kind, float]] = set()  # rungs that it has answered faster than
-        self._has_climbed = False  # back to the first rung, as no lower one stopped the misses
         self._excess: float | None = None  # of misses over replies, since the ladder gave out
         self._excused = 0  # replies for which misses are put down to another cause
 
@@ -81,7 +86,8 @@ class Limits:
         self._excused = max(self._excused - 1, 0)
         self._excess = max(self._excess - 1, 0.0) if self._excess else self._excess
         self.refusing += (refused - self.refusing) / REFUSING_MEMORY
-        weight = 1 / REFUSING_MEMORY if self._refusals_only and not refused else 1
+        is_aside = self._refusals_only and not (refused or self.is_believed)
+        weight = 1 / REFUSING_MEMORY if is_aside else 1
         self._nats = max(self._nats + weight * math.log(1 - self._test[0]), 0.0)
 
     def time(self, now: float, vantage: int, refused: bool = False) -> None:
@@ -143,7 +149,7 @@ class Limits:
         for kind in binding if not self._nats else ():
             if self._clean >= (limit := self.learned[kind]).replies_needed:
                 self._raised, self._clean = (kind, limit), 0
-                self.learned[kind] = Limit(2 * limit.rate)
+                self.learned[kind] = Limit(2 * limit.rate, limit.patience)
                 if not self._has_outrun(kind, limit):
                     self.learned[kind] = Limit(max(TRIAL_GAIN * limit.rate, FAST_RATE))
                     self._trial_ends = booked_until + TRIAL_S
@@ -155,13 +161,13 @@ class Limits:
     @property
     def _test(self) -> tuple[float, float]:
         """The loss that is taken for a limit's, and the nats that decide."""
-        if self._raised or self.learned or self._refusals_only:
+        if self._raised or self.learned or (self._refusals_only and not self.is_believed):
             return LIMITED_LOSS, RELAPSE_NATS
-        is_keen = self._misses > 1 and not self.is_fast
+        is_keen = self._misses > 1 and not self.is_believed
         return (KEEN_LOSS, KEEN_NATS) if is_keen else (LIMITED_LOSS, GUILTY_NATS)
 
     def _has_outrun(self, kind: Kind, limit: Limit) -> bool:
-        return self.is_fast if limit.rate >= FAST_RATE else (kind, 1.0) in self._outrun
+        return self.is_believed or (limit.rate < FAST_RATE and (kind, 1.0) in self._outrun)
 
     def _lower_again(self, least_patience: int) -> None:
         assert self._raised
@@ -185,15 +191,10 @@ class Limits:
     def _stays_limited(self) -> bool:
         """No lower rung has stopped the misses, but they are too many to let it be flooded. A busy
         router beside a per-packet balancer's silent branch has some too, in few of its flows."""
-        are_few = self.is_fast and self._misses <= DRAINED_MISSES * self._replies
-        if are_few or LADDER[-1] not in self._outrun:
+        if self._misses <= DRAINED_MISSES * self._replies or LADDER[-1] not in self._outrun:
             return False
-        # Unforeseen probes cause misses at the right rung too, so a slow router may return to it.
-        if self.is_fast:
-            self._outrun.update(LADDER[1:])
-        if self.is_fast or not self._has_climbed:
-            self.learned.pop(Kind.SOURCE, None)
-        self._has_climbed = True
+        self._outrun.update(LADDER[1:])
+        self.learned.pop(Kind.SOURCE, None)
         return True
 
     def _rate(self, kind: Kind) -> float:
@@ -201,9 +202,9 @@ class Limits:
         return min(held, default=self._configured)
 
     def _step_down(self) -> bool:
-        # A fast router was more likely overrun, or has other callers.
-        ladder = ((Kind.TOTAL, self._configured / 2), *LADDER) if self.is_fast else LADDER
-        unreachables = UNREACHABLES_LADDER[not self.is_fast :] if self._refusals_only else ()
+        # A believed router was more likely overrun, or has other callers.
+        ladder = ((Kind.TOTAL, self._configured / 2), *LADDER) if self.is_believed else LADDER
+        unreachables = UNREACHABLES_LADDER[not self.is_believed :] if self._refusals_only else ()
         for kind, rate in (*unreachables, *ladder):
             if rate < self._rate(kind) and (kind, rate) not in self._outrun:
                 self.learned[kind] = Limit(rate)

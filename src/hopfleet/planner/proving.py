@@ -145,12 +145,7 @@ class Proving:
             between = range(near_hop + 1, far_hop)
             # Where `far` answered for routers that forward expired packets, nothing can be heard.
             hidden = sum(_is_early(flow.results.get(hop), pair[1]) for hop in between)
-            # If a silent hop answers a repeat, the budget learns that its router lost a reply.
-            silent = {hop: flow.results[hop] for hop in between if hop in flow.results}
-            silent = {hop: result for hop, result in silent.items() if not result.responder}
-            sighting = _Sighting(
-                replace(flow, results=silent), near_hop, between[: pair[2] - hidden]
-            )
+            sighting = _Sighting(replace(flow, results={}), near_hop, between[: pair[2] - hidden])
             holds = await self._settle(pair, sighting, flow.results)
         elif router_of(flow.results.get(far_hop + 1)) == pair[1]:
             await self.prove(flow, near_hop, far_hop + 1)
