@@ -4,7 +4,7 @@ from itertools import pairwise
 
 import pytest
 
-from hopfleet.planner.checks import check_steps
+from hopfleet.planner.checks import _has_rival, check_steps
 from hopfleet.planner.tree import Evidence
 from tests.planner.test_chains import VANTAGES, bench
 from tests.support.instant import address
@@ -58,6 +58,15 @@ def test_one_flow_crosses_a_rivalled_silence_for_many_vantages():
 @pytest.mark.parametrize(("vantages", "heat"), [(2, 0), (VANTAGES, 30)])
 def test_few_vantages_or_those_of_hot_routers_ask_only_the_silence(vantages, heat):
     assert checked("a * z", "a * z", "c z", vantages, heat) == ([3] * vantages, "* z")
+
+
+def test_a_rival_on_another_branch_behind_the_silence_counts():
+    graph = bench(lambda _: "", "z")[1].graph
+    [own], [twin] = links(graph, "a * z"), links(graph, "a * y")
+    links(graph, "c y")
+    assert not _has_rival(own.arc)
+    own.arc.twins = frozenset([twin.arc])
+    assert _has_rival(own.arc)
 
 
 @pytest.mark.parametrize("vantages", [2, VANTAGES])

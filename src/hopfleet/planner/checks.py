@@ -36,10 +36,11 @@ def _chance(tracer: Tracer, arc: Arc) -> float:
 
 def _has_rival(arc: Arc) -> bool:
     """Whether it crosses a silence, to an address that answering routers lead to as well. The map
-    shows such a silence only where it was measured."""
-    return None in arc.between and any(
-        len(link.between) < len(arc.between) for far in arc.interfaces for link in far.before
-    )
+    shows such a silence only where it was measured, and lists other branches after it too."""
+    if None not in arc.between:
+        return False
+    fars = [far for k in (arc, *arc.twins) if k.between == arc.between for far in k.interfaces]
+    return any(len(link.between) < len(arc.between) for far in fars for link in far.before)
 
 
 def _is_settled(tree: Tree, near: Interface) -> bool:
