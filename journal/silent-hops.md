@@ -34,6 +34,11 @@ The first needs the index's table of dead ends, which has 4.8M rows on `meridian
 An address that only silent routers lead to cannot be right after an untrue silence, unless a link was missed. So meeting one now bears a silence out, and so does meeting a
 router from which the tree's measured steps lead into it. Following those steps beyond the first gained 0.2 points on eight maps, with no more untrue silences. Stray answers alone tell little: of the silences that they put in doubt on eleven maps, 98.7% were in right paths.
 
+A `small` round then had a false one: a prefix in the wrong class, whose own reply after the silence was right. The base's probes had excused the doubt.
+They no longer do, and a pair's own replies now yield only to its own results.
+
+Pairs that skip a router which forwards expired packets first counted as ways in. That made 6.6% of one `rough` map's paths `unknown`.
+
 **Dropped:** a silence must have been crossed from *every* router of the hop before. That is aimed at the one random case above, where a true branch vouched for a false one's silence.
 It cost 0.25 points on `meridian`, where paths are within a point of their gate. So that case remains.
 

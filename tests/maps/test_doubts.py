@@ -1,9 +1,12 @@
 """Vantage 0's path has a silence before 6. Prefix 0 leads its tree, and prefix 1 is a member."""
 
+import numpy as np
 import pytest
 
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome
+from hopfleet.maps import index as ix
+from hopfleet.maps.branching.arcs import find_entrances
 from tests.support.maps import Sketch, path_of
 
 
@@ -111,3 +114,18 @@ def test_measured_steps_carry_a_sighting_on_to_the_silence(sketch, tmp_path):
     assert silence(sketch, tmp_path / "one inferred") == "?"
     sketch.hop(1, 0, 5, 4)
     assert silence(sketch, tmp_path / "all measured") == "*"
+
+
+def test_the_trees_probes_do_not_outweigh_the_pairs_own_replies(sketch, tmp_path):
+    sketch.probe(0, 0, [1, 2, 4, None, 6])
+    sketch.link([5, 60])
+    sketch.hop(0, 1, 5, 60)
+    assert silence(sketch, tmp_path / "the tree's") == "?"
+    sketch.probe(0, 1, [1, 2, 4, None, 6], flow=1)
+    assert silence(sketch, tmp_path / "its own") == "*"
+
+
+def test_a_pair_that_skips_a_router_is_no_way_in():
+    doubts = [ix.DOUBTS.index(why) for why in ("expired", None)]
+    links = ix.Links(*np.array([[0, 0], [1, 1], [0, 1], doubts]))
+    assert find_entrances(links, 2).least_gap[1] == 1

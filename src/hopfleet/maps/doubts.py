@@ -33,16 +33,19 @@ def doubted_silences(index: ix.Index, paths: Listing) -> Array:
 
     doubted = _beside_strays(index, flat, paths.expected, sighted)[silent]
     doubted |= np.isin(rows, paths.disputed)
-    is_shown = np.zeros(len(silent), bool)
+    is_shown = is_belied = np.zeros(len(silent), bool)
     if len(index.entrances.least_gap):
         silences = _Silences(index, paths, silent)
         doubted |= silences.are_rivalled(sighted)
         doubted[doubted] = ~silences.are_reached(doubted, sighted)
         is_shown = silences.are_shown(sighted)
+        # The prefix may be in the wrong tree, so only its own results outweigh its own replies.
+        is_belied = silences.are_belied(paths.own) & ~silences.are_shown(distinct(paths.own))
+        is_belied &= ~was_missed(index, vantages, prefixes, hops)
     doubted &= ~was_met(index, vantages, prefixes, hops)
     own = ix.reply_key(prefixes, vantages, hops, Outcome.UNANSWERED)
     doubted |= find(index.dead_ends.key, own) != NONE
-    return silent[doubted & ~is_shown | (hops > _ends(index, paths)[rows])]
+    return silent[doubted & ~is_shown | is_belied | (hops > _ends(index, paths)[rows])]
 
 
 class _Silences:
@@ -65,9 +68,14 @@ class _Silences:
         expected = self._paths.expected
         rivalled = self._is_followed(expected, by_rival=True) & self._is_inner
         rivalled[rivalled] = ~self._were_crossed(rivalled)
-        unexpected = sighted[find(expected, sighted) == NONE]
-        rivalled |= self._is_followed(unexpected, by_rival=True) & self._is_inner
+        rivalled |= self.are_belied(sighted)
         return rivalled
+
+    def are_belied(self, sighted: Array) -> Array:
+        """Whether the vantage met a rival after it, which the path does not expect there."""
+        unexpected = distinct(sighted[find(self._paths.expected, sighted) == NONE])
+        belied: Array = self._is_followed(unexpected, by_rival=True) & self._is_inner
+        return belied
 
     def are_reached(self, chosen: Array, sighted: Array) -> Array:
         """Whether the tree's measured steps lead into it from a router that the vantage met."""

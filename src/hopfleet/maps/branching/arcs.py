@@ -33,6 +33,8 @@ def find_arcs(links: ix.Links, node: Array) -> tuple[ix.Arcs, ix.Bundles]:
 
 
 def find_entrances(links: ix.Links, addresses: int) -> ix.Entrances:
+    """A pair that skips a router which forwards expired packets is no way in."""
+    links = links.take(links.doubt != ix.DOUBTS.index("expired"))
     least_gap = np.zeros(addresses, links.gap.dtype)
     least_gap[links.far] = links.gap
     np.minimum.at(least_gap, links.far, links.gap)
