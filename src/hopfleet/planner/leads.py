@@ -26,19 +26,19 @@ async def follow_leads(tracer: Tracer, is_mapped: Callable[[], bool]) -> None:
     """A flow that has met an unknown interface crosses a new link, however few others do.
     Searches come across most of these anyway, so they get some time first."""
     leads, group = tracer.leads, Group(tracer.tasks)
-    while leads or not is_mapped():
-        await tracer.prober.sleep(0 if is_mapped() else constants.REPRICE_S)
-        for far in _due(leads, tracer.prober.now - constants.LEAD_S * (not is_mapped())):
+
+    def start(until_s: float) -> None:
+        for far in [*takewhile(lambda each: leads[each].at_s <= until_s, leads)]:
             flow, hop, _ = leads.pop(far)
             if not far.before and tracer.claim(key_of(far.address)):
                 group.start(_follow(tracer, far, replace(flow, results={**flow.results}), hop))
-        if is_mapped():
-            await group.finish()
-    await group.finish()
 
-
-def _due(leads: dict[Interface, Lead], until_s: float) -> list[Interface]:
-    return [*takewhile(lambda far: leads[far].at_s <= until_s, leads)]
+    while not is_mapped():
+        await tracer.prober.sleep(constants.REPRICE_S)
+        start(tracer.prober.now - constants.LEAD_S)
+    for _ in range(constants.TRIES):  # one lead brings others, and the round waits for them
+        start(tracer.prober.now)
+        await group.finish()
 
 
 async def _follow(tracer: Tracer, far: Interface, flow: Flow, hop: int) -> None:

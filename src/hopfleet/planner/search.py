@@ -77,7 +77,7 @@ class Search:
             await tracer.tasks.gather(self._tie(each, tree) for each in loose)
             self._pair()
             for tally in self._tallies.values():  # changes of identity may have widened its arcs
-                if not tally.is_hopeless and self._lacks(tally) > 0:
+                if not tally.sent and self._lacks(tally) > 0:
                     self._start(tally, is_served=False)
             await self._group.finish()
             if not (tree.fresh or tree.loose):
@@ -140,11 +140,11 @@ class Search:
         """Find a way on from a router that one of the two trees leads to."""
         tracer, tree = self._tracer, self._tree
         tally = _Tally(at=loose, promise=tracer.effort.care / 2)
-        for _ in range(constants.MOST_WAVES):
+        for wanted in range(1, len(constants.AIMED_WAVES) + 1):  # each may wait out silences
             tree.refresh()
             if loose.node in tree.next or tally.hits >= constants.TRIES:
                 return
-            places = [tracer.draw_place(known_to, loose.node) for _ in range(tally.wave(1))]
+            places = [tracer.draw_place(known_to, loose.node) for _ in range(tally.wave(wanted))]
             await tracer.tasks.gather(self._send(tally, place) for place in places if place)
 
     def _keys(self, arc: Arc) -> tuple[int, int]:
