@@ -1,5 +1,5 @@
 /* One question to a forecast, and the candidate paths that answer it. */
-#include "_stretches.h"
+#include "_precedents.h"
 
 enum { MOST_HOPS = 256, MOST_RANKED = 64 };
 
@@ -24,6 +24,7 @@ typedef struct {
 typedef struct {
     Stretches *stretches;
     PyObject *next, *onward; /* the tree's; `onward` is None unless it has a base */
+    Precedents precedents;
     double bearable;         /* the doubt that is worth a probe at an idle router */
     int first;               /* the start's hop */
     Node *back;              /* before the start */
@@ -39,13 +40,15 @@ static Table places; /* in a layer */
 
 /* For PyArg_ParseTuple, from the tuple that Forecast._question makes. */
 static int read_question(PyObject *args, Question *q) {
-    PyObject *asked, *hop, *shown;
+    PyObject *columns, *asked, *hop, *shown;
     Step start = {.weight = 1, .parent = NONE, .rivals = NONE};
-    if (!PyArg_ParseTuple(args, "O!O!OdO!iO&O&OO!", &StretchesType, &q->stretches, &PyDict_Type,
-                          &q->next, &q->onward, &q->bearable, NodeType, &start.node, &q->first,
-                          optional_arc, &start.arc, optional_arc, &start.earlier, &q->back,
-                          &PyDict_Type, &asked))
+    if (!PyArg_ParseTuple(args, "O!O!OSdO!iO&O&OO!", &StretchesType, &q->stretches, &PyDict_Type,
+                          &q->next, &q->onward, &columns, &q->bearable, NodeType, &start.node,
+                          &q->first, optional_arc, &start.arc, optional_arc, &start.earlier,
+                          &q->back, &PyDict_Type, &asked))
         return 0;
+    q->precedents = (Precedents){(const uint16_t *)PyBytes_AS_STRING(columns),
+                                 PyBytes_GET_SIZE(columns) / sizeof(uint16_t)};
     memset(q->asked, 0, sizeof q->asked);
     for (Py_ssize_t at = 0; PyDict_Next(asked, &at, &hop, &shown);) {
         long later = PyLong_AsLong(hop) - q->first;
@@ -90,7 +93,8 @@ static int heaviest(const Question *q, int hop, int most, int best[MOST_RANKED +
 }
 
 static const Outlook *outlook_of(const Question *q, const Step *step) {
-    return outlook_at(q->stretches, step->node, step->arc, step->earlier);
+    const Outlook *usual = outlook_at(q->stretches, step->node, step->arc, step->earlier);
+    return with_votes(usual, step->node, q->precedents);
 }
 
 /* Ask memory for these steps' outlooks all at once, one pointer deeper in each pass. */
@@ -149,7 +153,7 @@ static int strays(Arcs known, Arc *arc) {
 }
 
 static Way way_of(Arc *arc, double chance) {
-    return (Way){arc, OF(arc, Arc_far), WHOLE(arc, Arc_length), 0, chance};
+    return (Way){arc, OF(arc, Arc_far), WHOLE(arc, Arc_length), .chance = chance};
 }
 
 /* The answers, as Advice has them but with arcs for steps. */

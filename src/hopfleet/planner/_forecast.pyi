@@ -9,6 +9,7 @@ Question: TypeAlias = tuple[
     Outlooks,
     dict[Node, list[Arc]],  # the tree's next hops
     Callable[[Node], list[Arc] | None] | None,  # where to ask for those that it lacks
+    bytes,  # its precedents
     float,  # the doubt that is worth a probe
     Node,  # the start
     int,  # its hop

@@ -7,10 +7,11 @@ typedef PyObject Node, Arc;
 #define FIELDS(F)                                                                                  \
     F(Node, arcs) F(Node, ways_in) F(Node, interfaces) F(Node, price) F(Node, trees)               \
     F(Node, version) F(Arc, between) F(Arc, far) F(Arc, length) F(Arc, near) F(Arc, twins)         \
-    F(Link, arc) F(Interface, address) F(Interface, before) F(Interface, node)
+    F(Node, taken) F(Arc, number) F(Link, arc) F(Interface, address) F(Interface, before)          \
+    F(Interface, node)
 #define CONSTANTS(F)                                                                               \
     F(BEAM) F(CALM_HOPS) F(DOUBTS) F(FADE) F(FOOTPRINT) F(HORIZON) F(HUB_ARCS) F(LEAST_WEIGHT)     \
-    F(MOST_LIKELIER) F(NOVELTY) F(OFF_TREE) F(UNLIKELY)
+    F(MOST_LIKELIER) F(NOVELTY) F(OFF_TREE) F(UNLIKELY) F(USUAL_VOTES) F(VOTERS)
 
 #define DECLARE_FIELD(type, name) static Py_ssize_t type##_##name;
 #define DECLARE_CONSTANT(name) static double name;

@@ -9,7 +9,8 @@ typedef struct {
 typedef struct {
     Arc *arc;
     Node *far; /* copies of the arc's, which is seldom in the cache */
-    int length, order;
+    short length, number;
+    int order;
     double chance;
 } Way;
 
@@ -83,7 +84,8 @@ static void weigh(Stretches *self, Node *node, Outlook **levels, int depth) {
     clear(&orders);
     for (Py_ssize_t at = 0; PyDict_Next(arcs, &at, NULL, &arc);)
         if (OF(arc, Arc_far) != self->end) {
-            ways[width] = (Way){Py_NewRef(arc), OF(arc, Arc_far), WHOLE(arc, Arc_length), width, 1};
+            ways[width] = (Way){Py_NewRef(arc), OF(arc, Arc_far), WHOLE(arc, Arc_length),
+                                WHOLE(arc, Arc_number), width, 1};
             *place(&orders, arc, NULL) = width++;
         }
     double novelty = NOVELTY, total = 0;

@@ -75,13 +75,20 @@ UNLIKELY = 0.03  # a lost reply, or a flow that leaves the way that its tree has
 # By the hops from a fork to a reply: the chance that a way that nobody has seen ends there too.
 CONVERGING = 0, 0.002, 0.02, 0.08, 0.12, 0.17
 OFF_TREE = 0.35  # times that, where the reply is not yet in the tree and so at no funnel
+# To choose precedents from. Among fewer the nearest are not near; a shard seldom spans more.
+FEWEST_TREES, KEPT_TREES = 150, 1_024
+PRECEDENTS, VOTERS = 32, 8  # of a tree, and the nearest of those that have passed a router
+USUAL_VOTES = 3.0  # over the voters: the weight of where all trees go, against theirs
+LIKENESS = 0.8  # the share of its turns that a tree has from its precedent, not by chance
 FOOTPRINT = 6  # routers; the budget learns the rest
 LOOK = 6  # silent hops that end a walk where the census has found no last hop
 PAIRINGS = 3  # links from an interface, after which its router's speak for it
 TRIES, AIMED_TRIES = 3, 12  # flows: where most will do, and where they must pass one router
 AIMED_WAVES = 1, 1, 2, 8  # of those, as each may wait out silences
 FIRST_WALKS, MOST_WALKS = 64, 4_000  # at once in a shard; more would only wait for its CPU
-WALK_GROWTH = 3  # walks that each finished one starts in its tree
+# Walks that each of a tree's first ones starts, and then each later one. Those that are under way
+# together cannot spare one another's probes.
+WALK_GROWTH, FIRST_DOORS, LATER_GROWTH = 3, 20, (1, 2)
 PAIRS_AT_ONCE = 100_000  # of vantage and block, so that timeouts are hidden and trees fit in memory
 SHARED_BY = 4  # vantages, from which on a step is written for the tree and not for each
 # Vantages that share an inferred step, times the chance of another, over its price. Halving this

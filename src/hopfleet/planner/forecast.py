@@ -67,6 +67,7 @@ class Forecast:
             self._stretches,
             tree.next,
             tree.onward if tree.base else None,
+            tree.precedents,
             tree.destination.doubt,
             start.node,
             start.hop,

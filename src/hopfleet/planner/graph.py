@@ -17,6 +17,7 @@ Between: TypeAlias = tuple[Address | None, ...]
 
 THE_TARGET: Address = b"target"  # among those: whichever address was probed
 _NO_ARCS: frozenset["Arc"] = frozenset()  # most have none, and an empty set takes 216 bytes
+_NONE_TAKEN = bytearray()
 
 
 class Node:
@@ -31,6 +32,7 @@ class Node:
         "is_tentative",
         "key",
         "price",
+        "taken",
         "trees",
         "version",
         "ways_in",
@@ -47,6 +49,7 @@ class Node:
         self.version = 0  # of `arcs` and their twins
         self.price = 1.0  # of a reply
         self.trees = 0  # routing classes that pass it
+        self.taken = _NONE_TAKEN  # by earlier tree: the number of its arc from here
         self._is_shared: bool | None = None  # until a link to it changes; a hub has thousands
 
     @property
@@ -109,7 +112,17 @@ class Link:
 class Arc:
     """All links from one router to another. It has none once it has been derived again."""
 
-    __slots__ = ("between", "far", "flows", "interfaces", "length", "links", "near", "twins")
+    __slots__ = (
+        "between",
+        "far",
+        "flows",
+        "interfaces",
+        "length",
+        "links",
+        "near",
+        "number",
+        "twins",
+    )
 
     def __init__(self, near: Node, far: Node, between: Between) -> None:
         self.near, self.far, self.between = near, far, between
@@ -118,6 +131,7 @@ class Arc:
         self.interfaces: set[Interface] = set()  # of the far router
         self.twins = _NO_ARCS  # over which some tree is balanced along with this one
         self.flows = 0
+        self.number = 0  # among its router's, once an earlier tree has taken it
 
 
 class Graph:

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from hopfleet.core.tasks import Future, Group, Turnstile, Work
 from hopfleet.planner import constants
+from hopfleet.planner.precedents import Precedents
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.proving import router_of
 from hopfleet.planner.tracer import Stage, Tracer
@@ -16,7 +17,7 @@ class Spanning:
     """Each walk spares later ones, so few go at first: in each tree, and in the whole shard."""
 
     def __init__(self, tracer: Tracer) -> None:
-        self._tracer = tracer
+        self._tracer, self._precedents = tracer, Precedents()
         self.blind: set[tuple[int, int]] = set()  # trees, and vantages that meet no router at all
         self._walks = Turnstile(
             tracer.tasks, max(len(tracer.graph.vantages), constants.FIRST_WALKS)
@@ -38,9 +39,15 @@ class Spanning:
         waiting.sort(key=set(tracer.prober.alive).__contains__)
 
         failed: list[int] = []
+        matched_at = ended = 0
 
-        async def reach(vantage: int) -> None:
+        async def reach(vantage: int) -> int:
+            """Returns how many walks to start next."""
+            nonlocal matched_at, ended
             await walks.enter(tree.destination.rank)
+            if len(tree.doors) > 2 * matched_at:
+                matched_at = len(tree.doors)
+                self._precedents.match(tree)
             with suppress(Unsent):
                 if not await self._reach(tree, vantage, begun.get(vantage) if begun else None):
                     failed.append(vantage)
@@ -48,6 +55,9 @@ class Spanning:
             walks.leave()
             if mostly and len(tree.doors) >= (1 - constants.STRAGGLERS) * len(vantages):
                 tracer.tasks.resolve(mostly, None)
+            ended += 1
+            later = constants.LATER_GROWTH[ended % len(constants.LATER_GROWTH)]
+            return constants.WALK_GROWTH if ended <= constants.FIRST_DOORS else later
 
         async def insist(vantage: int) -> None:
             with suppress(Unsent):
@@ -57,6 +67,7 @@ class Spanning:
         await group.finish()
         # By now the others have shown where paths may end.
         await tracer.tasks.gather(map(insist, failed))
+        self._precedents.add(tree)
         if mostly:
             tracer.tasks.resolve(mostly, None)
 
@@ -92,13 +103,12 @@ class Spanning:
 
 
 def _fan_out(
-    group: Group, waiting: list[int], reach: Callable[[int], Work[None]], count: int
+    group: Group, waiting: list[int], reach: Callable[[int], Work[int]], count: int
 ) -> None:
     """As a closure that calls itself, this would be a cycle and keep the tree for good."""
 
     async def lead(vantage: int) -> None:
-        await reach(vantage)
-        _fan_out(group, waiting, reach, constants.WALK_GROWTH)
+        _fan_out(group, waiting, reach, await reach(vantage))
 
     for _ in range(min(count, len(waiting))):
         group.start(lead(waiting.pop()))

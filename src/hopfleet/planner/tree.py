@@ -72,6 +72,7 @@ class Tree:
         self.fresh: list[Arc] = []  # that no search has looked at
         self.early_ends: Counter[Interface] = Counter()  # flows that went no further
         self.answered: set[Interface] = set()
+        self.precedents = b""  # the earlier trees that are most like it; see precedents.py
         self.revisions = 0  # of its spines
         self.mendings = 0  # walks that have gone on along its doubted steps
         self.is_kept = False  # from the last map, which has its branches
@@ -120,6 +121,9 @@ class Tree:
 
     def is_measured(self, arc: Arc) -> bool:
         return self._steps[arc][1] is Evidence.MEASURED
+
+    def is_guessed(self, arc: Arc) -> bool:
+        return self._steps[arc][1] is Evidence.GUESSED
 
     def onward(self, node: Node) -> list[Arc] | None:
         """Its own next hops, or the base's on the way to a door."""
