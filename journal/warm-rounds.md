@@ -115,6 +115,21 @@ had lost its first router, which had come apart into four nodes.
 | round 4 | 82 | 294k | 1,289 | 99.61 | 98.0 | 91.7 | 16 of 16 |
 | round 5 | 84 | 314k | 1,308 | 99.71 | 98.7 | 91.5 | 16 of 16 |
 
+With all of these, on the `medium` seed that they were tuned on and on two fresh ones:
+
+| network | round | seconds | probes | hot load | links, % | paths, % | branches, % | links that came up |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `medium` 7001 | 1, by an earlier commit | 261 | 2,179k | 9,067 | 99.26 | 96.6 | 91.1 | |
+| | 2 | 143 | 1,011k | 5,563 | 99.47 | 96.7 | 90.2 | 37 of 38 |
+| | 3 | 167 | 1,054k | 7,050 | 99.50 | 97.0 | 91.2 | 40 of 41 |
+| `mid` 11 | 1 | 128 | 649k | 1,940 | 99.13 | 97.1 | 87.0 | |
+| | 2 | 73 | 334k | 1,354 | 99.26 | 98.5 | 90.2 | 14 of 14 |
+| | 3 | 85 | 328k | 1,178 | 99.43 | 98.4 | 89.8 | 13 of 13 |
+| `mid` 12, real graphs | 1 | 195 | 860k | 3,851 | **97.79** | 96.9 | 93.3 | |
+| | 2 | 117 | 353k | 2,261 | **97.78** | 95.0 | 92.3 | 21 of 22 |
+
+A warm round does not make up for the links that its first round missed. That `medium` seed is bound by one unlisted hub that answers from its egress, and in a round that was broken down half of its load was search.
+
 The census stays at 2.5 probes a prefix. One probe would show only that the old last hop still answers, not that it is the last, and the second costs no budget.
 
 ## Starting from a `meridian` map
