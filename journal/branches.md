@@ -207,3 +207,16 @@ Believing diamonds more readily buys recall with lumps. Counting only trees with
 one round 1.1 of paths; with 3 nats another lost 3.4. Tripling the support of short diamonds gave 0.9 for 0.07. None was taken, since paths are a gate.
 
 Faces whose own link was left unproved, and last hops behind the same two routers, are now paired too: 0.2 to 0.55 of paths on three rounds of twelve.
+
+## Two routers that pass for parallel links
+
+One `mid` round had 93.2% of its paths right. Two routers behind one gateway had become one node, so both were listed for every path of that gateway's two vantages. One had answered 318 times and the
+other 19, which no balancer does. An address that only one node leads to is now parted from its node if a parallel one drew three times its flows, with 4 added for chance.
+
+| factor, and flows added | parted on that map; rightly | parted on a `meridian` map; rightly |
+|---|--:|--:|
+| 2, 6 | 7; 1 | 99; 0 |
+| 3, 4; taken | 1; 1 | 30; 0 |
+| 8, 3 | 1; 1 | 0; 0 |
+
+A link that is parted in error is still listed by the trees that took it. These are counts on the saved maps, which were not built again.

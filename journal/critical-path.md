@@ -64,9 +64,14 @@ one weight (60 agents, lifted, 8 seeds):
 
 The weight now stops at 8.
 
+## Loops, and a faster start
+
+A loop was followed back only once its tail was written, which waits for the whole base's search. It now starts when the tail's own search ends. `mid` 1 went from 137 to 129 s.
+Starting 256 walks at once, with six more for each, took it from 127 to 147 s: they queue at routers that have not yet earned their rate.
+
+Of that 137 s chain, about 105 s were spent in queues, at some 0.7 s a probe. A probe that must wait is booked 0.3 s ahead at least, whatever its rank, and unlikely probes of any rank pass it.
+
 ## Not done
 
-- Spanning takes about 2.3 probes for each vantage and tree with 300 vantages, and was 17M of `meridian`'s 51M. Halving that needs trees that are predicted from
-  another origin's of the same provider.
 - Without `asn`, `mid` spends 150k probes on spanning where it spends 60k with it.
 - Tails still wait for their block's whole division, and a search's waves each for their slowest flow.

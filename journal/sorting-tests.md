@@ -37,3 +37,14 @@ Voting alone did not help where most tests of a block were such. Now:
 | and 16 trials before the others | | | | 7,900 |
 
 All that are left in a wrong class belong to classes that were missed.
+
+## A class that nobody sees
+
+One `meridian` round spent its last 13 minutes dividing an origin through three routers. Its largest origins had one class each. With 2,600 trials for 125,000 prefixes, one
+chance stranger is likely. Its tree then differs for a single vantage, one test survives, and every prefix is sent through it.
+
+- Trials now grow with the root of a large block's size.
+- A verdict is worth the share of the vantages that see a difference. Division stops where its routers' price is above that, but never at idle ones, since a rare door's links count too.
+- A probe goes to the test with the shortest queue for its price. Drawn by price alone, the slowest router's test comes to hold all 512.
+
+The first two have a test, but that round was not run again. The third took `mid` 1 from 129 to 127 s (virtual time, one run each), which is within chance.
