@@ -63,10 +63,17 @@ Holding a limit of 1 for each source beside one of 1 in all kept a router from w
 
 **That design wrecked plain rounds** (47b8e24). A per-packet balancer with a silent branch gives the same misses, and a healthy router beside one lost every trial. Two `mid` rounds took over 570 and 860 s, in place of
 190 and 146. No `small` seed had shown it. So the proof's twin and a second descent to 1 for each source went again, and trials and the keener test apply only where 5% of the routers have misses.
+The two then took 155 and 147 s. On `small` `field`, seed 15, tight routers dropped 9.8% and 2.9%; it had been 5.4% and 2.9%.
 
 Tried and dropped: counting a silence as a miss where another flow to the prefix was refused. An uneven diamond with a silent branch looks the same.
 
 What is left is routers whose drops nothing repeats: past a path's end, and a search's probes at a dear router.
+
+## On new seeds
+
+At a2147c1, 36 cold `small` rounds on `plain`, `narrow`, `operators` and `crowded` (seeds 601 to 612, virtual time) had no overrun. The greatest draw was 6.3 and the highest peak 77.
+Three real rounds with 8 shards on a busy machine had none either: `mid` `plain` peaked at 78, `small` `operators` at 60 and `small` `narrow` at 57. Before these changes `small` rounds seldom
+overran too, so the evidence for the cures is their tests. No `meridian` round has been run with them.
 
 ## Not done
 
