@@ -65,3 +65,11 @@ Silences with a rival are always checked. Crossing one takes a reply from each e
 
 One vantage had a silent gateway, and a balancer after it with one silent branch. An answer on the other branch made all its paths `unknown`: 2.2 points of a map with 40 agents.
 Such an answer now refutes the silence only if a link leads to the address after it, or none leads on from the router that answered.
+
+## What is left
+
+Fresh `small` seeds, in virtual time. At ee59860, 1 of 44 `plain` rounds and none of 10 on `operators` had a false silent hop. With the final reader, 47 of those maps had none in 711,960 pairs.
+But at 9b80c3a, `plain` seed 9203 had 25 and `operators` seed 9204 had 14, of 33 rounds without loss.
+
+In both, sorting had missed a class with about a quarter of a block's prefixes. The vantage truly met the silence toward the tree's prefix, so all branches were listed after it, and the other class's own were among them.
+Listing them only after a silence that the pair itself met cut the false ones from 22 and 11 in 10,000 paths to 4 and 2, for 0.07 of branch recall. It left as many silences untrue, and was not taken. The cure is to find that class.
