@@ -176,3 +176,28 @@ A search now waits up to 3 s for the flows of the router before it, and takes up
 | Familiarity to the fourth power | on `small` `operators`, with a lower start, 99.1 to 99.4% against 99.5 to 99.7% |
 
 Keeping the address of a flow that had passed a rare router was built and removed without a measurement of its own: at a balancer that hashes only addresses, such flows count without telling anything.
+
+### Result
+
+On seeds that were not tuned on, with the last few versions of the search:
+
+| network | seeds | links | before |
+|---|---|---|---|
+| `small` | 41-48, 55-58 | mean 99.71%; one has 98.80, the others 99.38 or more | |
+| `small`, two shard crashes | 11-13, 51-54 | 99.15 to 99.92% | |
+| `small` `narrow` | 21, 22, 51, 52 | 99.38 to 99.91% | |
+| `small` `crowded` | 21, 22, 51, 52 | 98.92 to 100% | |
+| `small` `operators` | 21-23, 51-54 | 99.32 to 99.77% | 97.29 to 98.74% on four of them |
+| `lite` `operators` | 11-13 | 99.12 to 99.31% | |
+| `med` | 6 | 99.71% | |
+
+`med` seed 5 was looked at while tuning. It went from 99.31% to 99.55-99.61% in three runs, with the same probes (1.56M), hot load (about 5,000) and branch recall (90.5 to 90.9%).
+Without the extra flows at known forks and for the rate of finds, it had 99.60% for 7% fewer probes, but only 88.0% of the branches.
+
+**The cost is time.** Those three rounds took 213, 278 and 300 s against 188 s. In the two slow ones three shards ended at about 190 s. Where that was logged, the fourth spent its last 80 s on proofs toward three prefixes.
+Why those proofs are slow was not found. On `small`, six seeds took 12 to 42% longer, and `operators` seed 54 took 283 s against 127, with three times the hot load.
+
+Path accuracy did not improve. On four `small` `operators` seeds it went from 94.6, 89.2, 91.5 and 97.0% to 91.9, 90.4, 92.3 and 94.2%, and on `small` seed 57 from 94.0 to 92.6%.
+Without the entrances at branches, three of those had 93.8, 90.4 and 94.1%.
+
+What is still missed is mostly bundles that under 1% of one vantage's flows take, beside the hottest router, and faces that few vantages see.
