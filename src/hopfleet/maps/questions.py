@@ -115,7 +115,8 @@ def _unmeasured(map_: Map, vantage: int, prefix: int, route: Route) -> list[int]
     if len(rows) and map_.texts(replies.address[rows[-1:]])[0] in route.hops[-1].addresses:
         hops = hops[: replies.hop(rows[-1])]
     silences = ix.reply_key(np.array([prefix]), vantage, hops, Outcome.UNANSWERED)
-    unmet = hops[find(map_.index.misses.key, silences) == NONE]
+    is_met = find(map_.index.misses.key, silences) != NONE
+    unmet = hops[~is_met & (find(map_.index.dead_ends.key, silences) == NONE)]
     return [int(hop) for hop in np.setdiff1d(unmet, replies.hop(rows))]
 
 
