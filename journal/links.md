@@ -201,3 +201,14 @@ Path accuracy did not improve. On four `small` `operators` seeds it went from 94
 Without the entrances at branches, three of those had 93.8, 90.4 and 94.1%.
 
 What is still missed is mostly bundles that under 1% of one vantage's flows take, beside the hottest router, and faces that few vantages see.
+
+## Care at hot routers
+
+Care also makes a search more patient with flows that go astray at hot routers, and `small` `operators` 54 then spent 6,000 probes at one hub. We tried counting that waste as before:
+
+| seed (virtual time, one run each) | 21 | 52 | 53 | 54 | 7602 | 9204 |
+|---|--:|--:|--:|--:|--:|--:|
+| patient: seconds; links, % | 131; 99.56 | 152; 99.55 | 159; 99.92 | 308; 99.83 | 164; 99.22 | 126; 99.53 |
+| as before | 118; 99.11 | 133; 99.17 | 118; 98.57 | 183; 99.07 | 125; 99.07 | 120; 99.53 |
+
+The missing links lie behind those hubs. A round that fails a gate does not count, so patience stays.

@@ -37,6 +37,8 @@ One shard on 544 small origins of that network, with 600 vantages. Virtual time,
 | 8 voters, 3 votes | 509k | 1.13 | 89.9% |
 | 6 voters, 1.5 votes, and each walk starts 1.6 more, not 3 | 457k | 0.84 | 88.4% |
 
+As built, with 8 voters and slower growth after a tree's 20th walk, and on a later search: 559k probes and 86.4% without precedents, 501k and 87.8% with them; late walks take 1.30 and 0.99.
+
 Walks that are under way together cannot spare one another, and with three for one, two thirds of a tree's are. Slower growth also spreads the shard's walks over more trees, and so over
 more routers: the last row took 207 s, and the others 312 to 330.
 

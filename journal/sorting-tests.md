@@ -48,3 +48,8 @@ chance stranger is likely. Its tree then differs for a single vantage, one test 
 - A probe goes to the test with the shortest queue for its price. Drawn by price alone, the slowest router's test comes to hold all 512.
 
 The first two have a test, but that round was not run again. The third took `mid` 1 from 129 to 127 s (virtual time, one run each), which is within chance.
+
+## Still missed: a class that parts at a silent door
+
+On `small` 9203 two classes share their way up to the provider's last router, and one then enters through a silent router. All 14 trials of true strangers asked a hop before the parting,
+since the router before the last hop counts as inside. A quarter of that block got the other class's silent hop, which fails the gate. A trial at the silent hop itself would show it.
