@@ -74,4 +74,6 @@ Of that 137 s chain, about 105 s were spent in queues, at some 0.7 s a probe. A 
 ## Not done
 
 - Without `asn`, `mid` spends 150k probes on spanning where it spends 60k with it.
+- Behind a per-packet balancer with a silent branch, a proof's ends answer half the time and never waver. It then takes all ten turns, 22 s. Two of those in a row were the last 50 s of a 238 s round
+  (`medium` 5 with 15,000 prefixes). Giving up sooner would also give up on tight routers, whose limit those turns teach the budget.
 - Tails still wait for their block's whole division, and a search's waves each for their slowest flow.
