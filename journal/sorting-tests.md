@@ -47,7 +47,19 @@ chance stranger is likely. Its tree then differs for a single vantage, one test 
 - A verdict is worth the share of the vantages that see a difference. Division stops where its routers' price is above that, but never at idle ones, since a rare door's links count too.
 - A probe goes to the test with the shortest queue for its price. Drawn by price alone, the slowest router's test comes to hold all 512.
 
-The first two have a test, but that round was not run again. The third took `mid` 1 from 129 to 127 s (virtual time, one run each), which is within chance.
+That round was not run again. The third took `mid` 1 from 129 to 127 s (virtual time, one run each), which is within chance.
+
+## A large block's division
+
+Two more `meridian` rounds (099cb4a) sent 99% of their probes in 24 and 22 minutes, and then ran for 6 more or longer at about 500 a second or less. A block of 125,000 prefixes had got the 48 tests
+of a small one, of which few survive calibration, and 512 prefixes at once. Tests now grow with the root of the block's size, and a 32nd of it goes at once.
+
+| that origin alone, cut to 60,000 prefixes (virtual time, one run each) | tests kept | divided by | trees for 2 classes |
+|---|--:|--:|--:|
+| before | 3, then 7 | 336 s | 3 |
+| after | 24 | 184 s | 2 |
+
+The third tree came from the rule above: with three tests the first division stopped at their heat, after a tenth of its prefixes. No whole round has run with this.
 
 ## Still missed: a class that parts at a silent door
 

@@ -120,3 +120,18 @@ def test_a_difference_that_few_vantages_see_is_not_worth_hot_routers(others, pri
     sent.clear()
     moved = origin.prober.run(origin.tracer.tasks.gather(map(tests.moves, range(60))))
     assert (len(sent), sum(moved)) == (probes, probes // 3)
+
+
+def test_a_huge_block_is_divided_in_no_more_turns_than_a_large_one():
+    origin, widths = Origin(by_prefix), []
+
+    async def each(items, do, width):
+        widths.append(width)
+        raise LookupError
+
+    tests = divider(origin)
+    origin.tracer.tasks.each = each
+    for size in 20_000, 200_000:
+        with pytest.raises(LookupError):
+            tests.divide(list(range(size))).send(None)
+    assert widths[1] == 10 * widths[0]

@@ -138,7 +138,8 @@ SUSPECT_AFTER = 3  # turns, which most branches of a balancer do not survive
 CALIBRATION = 2, 4
 TEST_DRAWS = 4  # of which the cheapest is taken; always the very cheapest would soon be hot
 VOTES = 3  # on a prefix at most, each from other vantages
-DIVIDED_AT_ONCE = 512  # prefixes; the tests are spread over enough routers for that
+# Prefixes, which the tests spread over enough routers; or more, for a turn takes a second or two.
+DIVIDED_AT_ONCE, DIVIDING_TURNS = 512, 32
 MOST_ROUTES = 8  # in a block; few origins have more providers
 
 # Warm rounds

@@ -248,7 +248,8 @@ class Origin:
         """Move those of a class's `prefixes` that follow the new tree."""
         leaders = {each.tree.prefix for each in self.routes}
         divider = Divider(self._tracer, route.tree, new.tree)
-        await divider.calibrate(min(4 + len(prefixes) // 4, constants.SORTING_TESTS), witness)
+        most = max(constants.SORTING_TESTS, math.isqrt(len(prefixes)))
+        await divider.calibrate(min(4 + len(prefixes) // 4, most), witness)
         led = [prefix for prefix in prefixes if prefix not in leaders]
         route.give([new.tree.prefix, *(await divider.divide(led) if divider.tests else ())], new)
 

@@ -191,7 +191,8 @@ class Divider:
     async def divide(self, prefixes: list[int]) -> list[int]:
         """Those that follow the new tree. A test can hold for both trees' own prefixes and fail for
         others. So some get a second opinion, and all do if one of those differs."""
-        tasks, width = self._tracer.tasks, min(len(prefixes), constants.DIVIDED_AT_ONCE)
+        most = max(constants.DIVIDED_AT_ONCE, len(prefixes) // constants.DIVIDING_TURNS)
+        tasks, width = self._tracer.tasks, min(len(prefixes), most)
         votes: dict[int, list[bool]] = {prefix: [] for prefix in prefixes}
         count = min(len(prefixes) // constants.VOTES, constants.SORTING_TESTS)
         sample = set(self._tracer.random.sample(prefixes, count))
