@@ -121,3 +121,15 @@ Over the last five rounds each agent grew by 0.06 MB, and each replica by 0.6 MB
 | mypyc | not tried. It checks types at run time, so a wrong annotation on a rare path would end a shard |
 
 Agents were left alone. At `meridian`'s rates `bench.agent` gives 182 µs a probe and 43 MB, and most of it is for each wake-up, so it falls as the rate rises.
+
+## A whole round after these changes
+
+`meridian` seed 8202 at 099cb4a, with 20 shards on 32 cores, of which one to three ran other work. It took 1,863 s, 51 of them to publish.
+
+| seconds | probes a second | bound |
+|---|--:|---|
+| 0 to 1,050 | 54,000 falling to 30,000 | the machine's CPU, nine tenths busy |
+| 1,050 to 1,450 | 18,000 falling to 2,000 | a listed hub of 152 interfaces, at 22 to 35 replies a second |
+| 1,450 to 1,810 | 500 | probably [the largest origin's division](sorting-tests.md#a-large-blocks-division), and then its tails |
+
+Of 45.3M probes, spanning took 14.6M, searches 10.0M and the census 7.8M. CPU seconds: shards 18,634, agents 10,094, emulator 2,547, replicas 2,539, keeper and helper 1,572. The shards' peaks add up to 44.6 GB.

@@ -155,3 +155,9 @@ other interfaces. So it went down to 1 a second, then excused the router, and th
 A router beside a per-packet balancer's silent branch has misses too. Never excusing one that had outrun 1 a second held it at 1 for each source, and a
 `plain` round took 437 s. Always excusing it once left 12 of 20 tight rounds incomplete. So a router whose misses go on at the lowest rung left returns to
 10 a second, and stays there only while it has a miss for every twenty replies. With three tight routers in a row, 2 of 10 rounds then keep a few unknown hops.
+
+## Two false links on `meridian`
+
+Seed 8202 at 099cb4a published two, both proved by one vantage whose fourth router balances each packet between an answering branch and a silent one. Such a flow loses replies but never wavers,
+so the vantage was not marked unsteady. One pair passed as unsuspected, with six repeats. The other was tried by 15 flows, and an end that answers half the time at last gave a long enough run.
+Not fixed: a pair's failed tries should count against it, and patchy ends should taint their vantage's later hops as wavering ones do.
