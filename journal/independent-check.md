@@ -4,6 +4,9 @@ The checkers in `lab/faults` were written with the system, and may share its bli
 and checkers were written apart from it, as black boxes around `hopfleet map`. They use only the
 emulator, its counters and its truth. 43ca9d0, 9a5cee1, fc8f64b and 686c17c each got a new one. None is in the repository.
 
+**At 099cb4a all five promises held in 16 rounds on one machine (280 faults), and 2 maps missed a gate.** They also held in one `meridian` round
+[on separate machines](separate-machines.md#meridian-at-099cb4a), which had to be cancelled in its tail and missed two gates.
+
 **At 8b0a37e all five promises held in 18 rounds on one machine (498 faults), and 11 of 15 `small` maps missed a gate.** That batch did not rerun seed 21007, which failed at 7131dfb.
 
 **At 7131dfb, with the one calendar, the new planner and the relays, promise 2 was broken on one network of seven.** The batches before it tested the earlier design.
@@ -12,6 +15,41 @@ emulator, its counters and its truth. 43ca9d0, 9a5cee1, fc8f64b and 686c17c each
 At 686c17c they held in 74 rounds on one machine (1,532 faults) and 12 [on separate machines](separate-machines.md#the-batch-at-686c17c) (154 faults).
 Only one of those networks was `small`. The promises also held at 88fb2f6 (179 rounds, 5,931 faults) and at fc8f64b (163 rounds, 5,256 faults), where 14 and 22 `small` maps missed a gate.
 At df61c2d, promise 2 had been broken in 1 of 76 rounds, which [hosts](hosts.md) answer. At 9a5cee1, all five had held in 102 rounds.
+
+## The batch at 099cb4a
+
+**All five promises held in 16 rounds under 280 faults. 14 maps passed every gate; both of seed 51008 missed one.** A model that had written none of the code ran the recorder and checker of
+[the batch at 8b0a37e](#the-batch-at-8b0a37e), and added the embedded store and faults of the keeper's `helper` and the API. A fleet had five replicas on etcd or three on the embedded store, and 2 shards.
+Eight fleets ran at once in real time on 14 cores, so times are rough. Each `small` network ran cold, and then warm after `network evolve`. No round was run again.
+
+From the first receipt to the end, a fault came 4 to 12 s after the last had ended, and one more in 14 rounds when the builder appeared. They were 124 kills, 114 pauses of 0.5 to 9 s and 42 wipes, of a fixed minority of the replicas or of the embedded store.
+60 struck whole replicas, 47 the helper, 30 coordinators, 30 agents, 27 shards, 26 the keeper, 19 the embedded store, 17 etcd members, 14 the API, 6 the builder and 4 the whole command.
+
+| promise | result |
+|---|---|
+| 1 | Each of 1,619,626 receipts is a row of its map, as many times. |
+| 2 | No overrun or drop at any router in 1,757,833 probes. The highest peak was 90%, and no run was void. |
+| 3 | Each of 44,000 targets is listed once and traced, and its last hop answered its vantage in `hops.parquet`. Eight of those routers are not truly the last. |
+| 4 | Three readers got 22,919 manifests, none older than an earlier one or unlike the delivered map's. So too 740 files. Every link is in its own round's hops, and no row of the round before is. |
+| 5 | At 50/10, both rounds ended with every target traced and a peak of at most 60%. |
+
+The checker noticed all 232 doctored records. No map had a false link or silent hop. Pairs are cold, warm; a missed gate is bold.
+
+| seed | network | store | faults | seconds | peak, % | wrong last hops | link recall, % | paths, % |
+|---|---|---|--:|--:|--:|--:|--:|--:|
+| 51001 | `plain` | etcd | 22, 13 | 230, 111 | 60, 62 | 0, 0 | 99.61, 99.76 | 97.8, 98.5 |
+| 51002 | `plain` | embedded | 23, 10 | 207, 94 | 90, 70 | 0, 0 | 99.76, 99.92 | 99.5, 98.9 |
+| 51003 | `narrow` | etcd | 22, 6 | 197, 61 | 60, 70 | 0, 0 | 99.74, 99.82 | 99.6, 99.5 |
+| 51004 | `operators` | embedded | 26, 13 | 247, 112 | 67, 63 | 2, 0 | 99.59, 99.66 | 99.1, 99.3 |
+| 51005 | `plain`, no inventory | embedded | 31, 10 | 290, 94 | 55, 66 | 0, 0 | 100.00, 100.00 | 99.4, 99.5 |
+| 51006 | `operators` | etcd | 26, 8 | 211, 84 | 65, 64 | 0, 0 | 99.44, 99.68 | 98.5, 97.1 |
+| 51007 | `narrow` | embedded | 20, 6 | 195, 58 | 62, 64 | 0, 0 | 100.00, 100.00 | 98.8, 98.9 |
+| 51008 | 50/10, 1,000 prefixes | etcd | 34, 10 | 330, 94 | 58, 60 | **6**, 0 | 99.27, **98.95** | 98.2, 99.6 |
+
+**The six wrong last hops of 51008** all name one router, and the map calls them `traced`. In the two that were examined, two silent routers lie behind it on that flow, and the hop after them was never probed.
+The warm round found the last hop there. The seed was not run without faults, so their part is unknown. The two of 51004 are in loops.
+
+Not covered: partitions, old or full disks, clock faults, packet loss, `crowded`, `field`, `rough`, `medium`, and a rate below 50. `hopfleet map` stops right after it publishes, so readers saw each new version at most 10 times, and one not at all.
 
 ## The batch at 8b0a37e
 

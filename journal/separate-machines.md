@@ -296,6 +296,62 @@ It ran at 8b0a37e from the second round's map, on the evolved network. **It has 
 - The 8 GB disks then filled, and the leaders stepped down in turn. Each replica's API keeps its own copy of the map, 2.1 GB here.
 - The emulator counted **3 overruns**: a listed hub with 380 interfaces peaked at 101% at 293 s, an unlisted one with 84 dropped 1 request at 370 s, and a listed one with 96 dropped 3 at 571 s.
 
+## `meridian` at 099cb4a
+
+**The round did not finish. It was cancelled after 2,231 s for lack of time, in a tail of `divide` probes, and its map missed two gates. No promise was broken.**
+
+It was one cold round on seed 8301, with faults and no twin. The layout was [as before](#meridian-with-the-calendar), with 20 shards, twelve 2-core emulator hosts, and 3 cores for each 30 agents.
+A trial of the recorder had probed the same network for 26 s; its state was deleted.
+
+| | |
+|---|--:|
+| until the seal, by `round cancel`; then until a reader got the map | 2,235 s; 83 s |
+| probes | 45.3M, 99% of them in the first 23 minutes |
+| hot load | 69,642; the hottest hub had 32,666 requests |
+| overruns; highest peak | 0; 85% |
+| targets accounted for; wrong last hops | all, as traced; 43 |
+| link recall | **98.76%**, below the map's own 99.25 to 100% |
+| path accuracy | **88.64%** |
+| branch recall; traceroutes held | 82.0%; 74.9% |
+| false links; false silent hops | 0; 0 |
+| 99th percentile of a shard's wait for slots | under 500 ms (99.05% were); under 1 s in the worst two minutes |
+| and of a result's wait to be saved | under 1 s |
+| the emulator's greatest lag | 406 ms |
+| a replica's disk at the seal; with the map; with the API's copy too | 1.6 GB; 4.0 GB; 6.3 GB |
+
+Of 10,000 sampled paths, 703 had an unknown hop. The largest origin has 6.2% of the prefixes and was probably still undivided, so the misses say little about a finished round.
+
+Each of 44,123,575 receipts, from all 600 agents, is a row of the map by its hash. Each target is listed once, and its last hop answered its vantage in `hops.parquet`. Two readers on each replica got 49,095 answers of
+404 and 904 manifests, never in the wrong order, and 46 refusals with a 503. The manifests and 84 files, from all five replicas, equal the fetched map's. With one map and no tight budget, promises 4 and 5 were hardly tried.
+
+### What bounded it
+
+CPU is in percent of a core, averaged over two minutes. An agent used at most 2% and 43 MB on the two machines that were examined, the helper at most 34%, and a shard at most 2.1 GB.
+
+| minutes | probes a second | keeper | shards | the hottest routers' replies a second, of 50 | bound |
+|---|--:|--:|--:|--:|---|
+| 0 to 4 | 31,000 to 52,000 | 81 to 85 | 28 to 83 | 22 to 35 | probably the keeper, with over 130,000 probes waiting |
+| 4 to 8 | 50,000 to 64,000 | 89 to 94 | 80 to 99 | 23 to 33 | the keeper and the shards |
+| 8 to 16 | 29,000 to 37,000 | 72 to 86 | mostly 74 to 99 | 14 to 34 | the shards, five on each of four replicas after the faults |
+| 16 to 26 | 20,000, falling to 1,400 | 58, falling to 21 | the busiest 98, the idlest 11 | hubs falling from 36 to 2 | the busiest shards |
+| 26 to 37 | 400, then 170 | 18 | 10 to 20 in the end | 45 to 48, at a router with 3 interfaces | **that router. From minute 28, all but a few probes were `divide`** |
+
+That router had been at its whole share since minute 20. Of its 35,000 rows in the map, 34,802 are toward the largest origin (124,937 prefixes), and 29,893 are from one vantage at hop 7. This is
+[the second round's tail](#what-bounded-the-second) again. Meanwhile `status` showed a progress of 0.9999, and an end within seconds, for at least 7 minutes. 1ec6c2f has since changed the division, and was not run here.
+
+### Its faults
+
+Each lasted 60 s. The rate is that of probes at one emulator host, against the 30 s before.
+
+| at | fault | probing stopped for | afterwards |
+|--:|---|--:|---|
+| 405 s | the leader, with four shards, lost power, and nothing answered in its place | 0 s; the worst second had 61% | a new leader after 5 s, its shards' successors after 7 to 8 s, and 90% of the rate after 66 s |
+| 565 s | 30 agents were killed, and came back | 0 s | no dip |
+| 666 s | the replica with the keeper and five shards, by then the leader too, was cut off from replicas and agents, but not from readers | 11 s, and **23 s under a tenth of the rate** | the new keeper was ready after 11 s, and 90% of the rate was back after 30 s |
+
+At 490 s, 20 s after the first replica had returned, the rate halved and bookings took up to a second, for over a minute. The keeper's machine was then about 90% busy, with five shards and the lead, and the keeper got 68 to 80% of a core.
+The cause is not known. A replica that returns gets no shard back.
+
 ## 600 machines
 
 600 one-core machines each ran one agent and one emulator host, 30 to 60 ms from five 4-core replicas on etcd. The code was 4445619, with 6 shards. The network was `medium`, seed 8103, with
@@ -318,6 +374,6 @@ and is one router in the map. So it was a burst of probes that were not foreseen
 
 ## Not run
 
-- A whole, audited warm `meridian` round.
+- A whole, audited warm `meridian` round, and a finished cold one at 099cb4a.
 - Agents that stay dead, a rolling upgrade, and a replica that moves to another host name.
 - The systemd units.
