@@ -100,3 +100,8 @@ What did not help:
   the wrong tree on one seed. I did not separate the two.
 - **Sorting prefixes against a block's bases, before their own trees are grown,** was not built. With no sorting at all, `mid` still
   took 70 to 81 s against 90 to 120, so it could not gain much.
+
+## Against the first release, at 8b0a37e
+
+`medium` seeds 7101 to 7103, real processes, in turn: 270 and 203 s, 219 and 329, 212 and 193. The new planner used 29% less CPU, and had 99.29, 99.45 and 98.89% of the links. The third also had a false silent hop.
+Searches then got [more care](links.md), and the budget [wider margins](waves.md), which passed every gate on three new seeds and cost that CPU gain in part.
