@@ -51,7 +51,7 @@ That round was not run again. The third took `mid` 1 from 129 to 127 s (virtual 
 
 ## A large block's division
 
-Two more `meridian` rounds (099cb4a) sent 99% of their probes in 24 and 22 minutes, and then ran for 6 more or longer at about 500 a second or less. A block of 125,000 prefixes had got the 48 tests
+Two more `meridian` rounds (099cb4a) sent 99% of their probes in 24 and 23 minutes. One then ran for 6 more at 500 a second, and the other was cancelled after 14, at 170. A block of 125,000 prefixes had got the 48 tests
 of a small one, of which few survive calibration, and 512 prefixes at once. Tests now grow with the root of the block's size, and a 32nd of it goes at once.
 
 | that origin alone, cut to 60,000 prefixes (virtual time, one run each) | tests kept | divided by | trees for 2 classes |
