@@ -160,5 +160,5 @@ Real `medium` rounds did not follow: 3.8 to 7.3% on four seeds, on a slow machin
 | A successor planned while other shards' news was still arriving, so its paths were cut short. The smaller simulated networks have little news | Its trees wait for the news, which it asks for without a pause. It is no longer sent its own | 2.3 to 4.5% on those four |
 | A tree has up to 32 traces under way, and reviews wait long at hot routers. All were begun again | Traces go on along their saved flows. Unsettled doubts are a tally. A loose end is retraced once in a round | 2.2% and 0.7% on two of them |
 
-Six fresh seeds then had [-1.5 to 1.0%](../docs/promises.md#what-faults-cost). That is a balance, and not a takeover without loss: about 0.8% is probes that were not saved or not yet tallied,
+Six fresh seeds then had [-1.5 to 1.0%](../docs/promises.md#figures). That is a balance, and not a takeover without loss: about 0.8% is probes that were not saved or not yet tallied,
 0.2% is counters read again, and dropped checks and sortings give back about 1%.
