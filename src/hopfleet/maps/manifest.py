@@ -1,6 +1,7 @@
 """The manifest: what a map is, readable without opening anything else."""
 
 from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
@@ -67,6 +68,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     def is_empty(self) -> bool:
         """Whether an outage left it without a traced target. It then replaces no other map."""
         return not self.traced and not self.cancelled and self.missing.by_outage
+
+
+def latest_of(manifests: Iterable[Manifest]) -> Manifest | None:
+    """The one that readers get as the latest: an empty map only while there is no other."""
+    return max(manifests, key=lambda each: (not each.is_empty, each.version), default=None)
 
 
 class _Stamp(msgspec.Struct):
