@@ -1,4 +1,4 @@
-"""Rounds that start from the last map: they lean on it, and publish only what still holds."""
+"""Rounds that start from the last map: they publish only what they have proved themselves."""
 
 from dataclasses import replace
 
@@ -13,10 +13,7 @@ from hopfleet.maps.arrays import texts
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
-from hopfleet.planner.census import Census
-from hopfleet.planner.warm.recall import Recall
 from hopfleet.shard.keeper import Keeper
-from hopfleet.shard.shard import SPARE_SHARD_FROM
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -30,24 +27,12 @@ def two_rounds(tmp_path, network, later, **settings):
 
 
 @pytest.mark.parametrize("shards", [1, 2])
-def test_an_unchanged_network_is_mapped_as_well_for_fewer_probes(tmp_path, shards):
+def test_an_unchanged_network_is_mapped_as_well(tmp_path, shards):
     network = tiny(1, **GRAFTING)
     cold, warm = two_rounds(tmp_path, network, network, shards=shards)
     warm.check_promises()
-    assert warm.score.load.probes < 0.7 * cold.score.load.probes
     assert warm.score.links.recall.share > cold.score.links.recall.share - 0.01
     assert warm.score.paths.accuracy.share > cold.score.paths.accuracy.share - 0.02
-
-
-def test_the_spare_shard_takes_no_links_for_its_own(tmp_path, monkeypatch):
-    shares, passages = [], Recall.passages
-    monkeypatch.setattr(
-        Recall, "passages", lambda self, *share: shares.append(share) or passages(self, *share)
-    )
-    network = tiny(1, **GRAFTING)
-    _, warm = two_rounds(tmp_path, network, network, shards=SPARE_SHARD_FROM)
-    warm.check_promises()
-    assert sorted(shares) == [(n, SPARE_SHARD_FROM - 1) for n in range(SPARE_SHARD_FROM - 1)]
 
 
 @pytest.mark.parametrize("seed", [2, 3])
@@ -112,7 +97,7 @@ def test_targets_and_vantages_may_be_new(tmp_path):
     assert warm.score.paths.accuracy.share > 0.93
 
 
-def test_links_are_seen_again_by_their_old_flows_without_a_new_proof(tmp_path):
+def test_links_are_seen_again_by_their_old_flows_and_proved_anew(tmp_path):
     script = Script("v a b c d", vantages="v v v", prefixes={"d": 20})
     network = script.network
     cold = Round(network, network.job(), tmp_path / "cold", script.names)
@@ -131,7 +116,7 @@ def test_links_are_seen_again_by_their_old_flows_without_a_new_proof(tmp_path):
     assert set(replayed) <= probes(warm)
     assert warm.check_promises().links() == cold.links()
     assert cold.run.shards[0].prober.counters["prove"] > 0
-    assert warm.run.shards[0].prober.counters["prove"] == 0
+    assert warm.run.shards[0].prober.counters["prove"] > 0
 
 
 def test_a_shortcut_that_appears_replaces_a_path_whose_links_all_remain(tmp_path):
@@ -154,37 +139,27 @@ def test_branches_and_aliases_last_through_a_whole_rotation(tmp_path):
     assert warm.links.recall.share > cold.links.recall.share - 0.01
     assert warm.paths.branch_recall.share > cold.paths.branch_recall.share - 0.03
     assert warm.aliases.recall_with_signal.share > cold.aliases.recall_with_signal.share - 0.03
-    alias_probes = [round.run.shards[0].prober.counters["alias"] for round in rounds]
-    assert sum(alias_probes[1:]) < 0.5 * alias_probes[0] * len(rounds[1:])
 
 
-def test_targets_without_an_origin_are_grouped_before_their_census(tmp_path, monkeypatch):
+def test_targets_need_no_origin(tmp_path):
     network = tiny(1, **GRAFTING)
     job = network.job(asn=False)
-    cold, waiting, regroup = simulate(network, job, tmp_path / "cold"), [], Census.regroup
-    monkeypatch.setattr(
-        Census, "regroup", lambda self, *given: waiting.extend(given[0]) or regroup(self, *given)
-    )
+    cold = simulate(network, job, tmp_path / "cold")
     warm = Round(network, job, tmp_path / "warm", previous_map=cold.map_dir).check_promises()
-    assert waiting == []
     assert warm.score.paths.accuracy.share > 0.95
 
 
-def test_a_kept_tail_has_its_steps_from_before_the_doors(tmp_path, monkeypatch):
+def test_a_tail_has_its_steps_from_before_the_doors(tmp_path, monkeypatch):
     monkeypatch.setattr(constants, "MOST_ROUTES", 1)
     # Toward y, paths leave x's at b, further out than any guess puts the door.
     chains = "v a b", "b c d e f g x", "b h i j k l y"
     script = Script(*chains, vantages="v v v", prefixes={"x": 30, "y": 10})
     network = script.network
     cold = Round(network, network.job(), tmp_path / "cold", script.names)
-    last = Recall(Map(cold.run.map_dir), network.job())
-    ways = [way for prefix in (0, 39) for way in last.tail(prefix).values()]
-    assert max(map(len, ways)) > constants.USUAL_TAIL
     warm = Round(
         network, network.job(), tmp_path / "warm", script.names, previous_map=cold.run.map_dir
     )
     assert [warm.path(0, prefix) for prefix in (0, 39)] == [cold.path(0, 0), cold.path(0, 39)]
-    assert warm.run.shards[0].prober.counters["graft"] == 0
 
 
 def test_a_new_way_out_of_a_router_leaves_the_branches_before_it(tmp_path):

@@ -47,14 +47,13 @@ async def publish(config: Config, replica: str, epoch: int, state: State) -> Man
     assert round
     began = time.monotonic()
     batches, job = await asyncio.gather(store.seal(round.number), saved_job(store, round.number))
-    async with AsyncExitStack() as held:
-        previous, times = await last_map(store, state.version, held), (round.started, time.time())
+    times = round.started, time.time()
 
-        def make(directory: Path, drafted: Callable[[], None]) -> None:
-            build(job, batches, directory, round.number, *times, round.cancelled, previous, drafted)
-            log.info("map %d was built in %.1f s", round.number, time.monotonic() - began)
+    def make(directory: Path, drafted: Callable[[], None]) -> None:
+        build(job, batches, directory, round.number, *times, round.cancelled, drafted)
+        log.info("map %d was built in %.1f s", round.number, time.monotonic() - began)
 
-        await build_and_copy(store, round.number, epoch, config.data / replica / "building", make)
+    await build_and_copy(store, round.number, epoch, config.data / replica / "building", make)
     async with store.open_map(round.number) as published:  # an earlier builder's may stand
         return read_manifest(published)
 

@@ -136,11 +136,6 @@ SCHEMAS: dict[str, pa.Schema] = {
         target=ADDRESS,
         flow=_U16,
     ),
-    # A tree that checks found unchanged, and which keeps the branches of the one that the last
-    # map had for prefix `like`.
-    "kept": _schema(tree=_U32, like=_U32),
-    # Except for those that leave this router, whose step no check has borne out.
-    "lapsed": _schema(tree=_U32, address=ADDRESS),
     # Hashes that name searches for links which some shard has finished.
     "searched": _schema(keys=pa.list_(pa.int64())),
     # And those that a shard has begun.

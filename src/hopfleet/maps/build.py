@@ -13,7 +13,6 @@ from hopfleet.core.job import Job
 from hopfleet.maps import compact, spines
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, gather, strings
-from hopfleet.maps.branching.inheritance import Inheritance
 from hopfleet.maps.branching.learning import with_branches
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.compact import AddressBook
@@ -25,7 +24,6 @@ from hopfleet.maps.links import judge
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
 from hopfleet.maps.merges import find_merges
 from hopfleet.maps.omissions import find_missing, withdraw_unheard_ends
-from hopfleet.maps.reader import Map
 from hopfleet.maps.selection import Selection, select
 from hopfleet.maps.spelling import prefix_column
 
@@ -44,14 +42,13 @@ def build(
     started: float,
     finished: float,
     cancelled: bool = False,
-    previous: Path | None = None,
     drafted: Callable[[], None] = lambda: None,
 ) -> Manifest:
     """Write the map into the empty or absent `out_dir`, the manifest last.
 
-    Each shard's batches must come in the order in which they were saved. `previous` is the map
-    that a warm round started from. Some thread calls `drafted` once most files are written. None
-    is being written during that call, and later ones replace them without altering them.
+    Each shard's batches must come in the order in which they were saved. Some thread calls
+    `drafted` once most files are written. None is being written during that call, and later ones
+    replace them without altering them.
     """
     out_dir = out_dir.absolute()  # Arrow takes `a:b` for a URI
     out_dir.mkdir(parents=True, exist_ok=True)
@@ -79,8 +76,7 @@ def build(
             return write_checksums(out_dir, pool)
 
         drafting = aside.submit(write_draft)
-        inheritance = Inheritance(Map(previous), job, bare, found, book) if previous else None
-        index = with_branches(bare, identity, pool, inheritance)
+        index = with_branches(bare, identity, pool)
         writing = aside.submit(write_rest)
         missing = find_missing(index, job.vantages, tally.probes, tally.answers, cancelled)
         quality = estimate(

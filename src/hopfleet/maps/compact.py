@@ -15,6 +15,7 @@ from hopfleet.maps.arrays import (
     NONE,
     Array,
     components,
+    distinct,
     find,
     first_rows,
     last_rows,
@@ -38,7 +39,7 @@ def collect(batches: Iterable[Findings]) -> Findings:
     joined = {name: [schema.empty_table()] for name, schema in SCHEMAS.items()}
     loose: dict[str, list[pa.Table]] = {name: [] for name in SCHEMAS}
     for batch in batches:
-        for name in batch.keys() & SCHEMAS:  # the first release's planner saved further notes
+        for name in batch.keys() & SCHEMAS:  # earlier releases saved further notes
             loose[name].append(batch[name])
             if len(loose[name]) == MAX_LOOSE_BATCHES:
                 whole = pa.concat_tables(loose[name])
@@ -161,6 +162,9 @@ def routers(
     gained = np.bincount(router, minlength=len(book)) - own
     is_swollen = (gained > np.maximum(own // 2, MOST_UNLISTED))[router[a]]
     is_probed = np.arange(len(a)) >= same.sum()
+    # So has one that would be joined to another listed router.
+    names = np.bincount(ix.high(distinct(ix.pair_key(router[listed], owner))), minlength=len(book))
+    is_swollen |= names[router[a]] > 1
     usable &= ~(is_swollen & is_probed & (np.isin(a, listed) | np.isin(b, listed)))
     router = components(len(book), a[usable], b[usable])
     place = np.full(len(book), NONE, np.int32)

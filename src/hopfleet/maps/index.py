@@ -338,16 +338,8 @@ class Company:
 
 
 @dataclass(frozen=True)
-class Views:
-    """Which vantages saw each address. This table and the next are for the next round's map."""
-
-    key: Array = field(default_factory=_no_rows)  # address, vantage
-    age: Array = field(default_factory=_no_rows)  # in rounds
-
-
-@dataclass(frozen=True)
 class Taken:
-    """The links that replies toward each tree came by."""
+    """The links that replies toward each tree came by. Only the builder has this table."""
 
     key: Array = field(default_factory=_no_rows)  # tree, row of `Bundles`
     flows: Array = field(default_factory=_no_rows)  # how many did
@@ -388,8 +380,6 @@ class Index:
     forks: Forks = field(default_factory=Forks)
     leads: Leads = field(default_factory=Leads)
     company: Company = field(default_factory=Company)
-    views: Views = field(default_factory=Views)
-    taken: Taken = field(default_factory=Taken)
 
 
 _OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is not MISSING)

@@ -1,4 +1,4 @@
-"""From the index back to findings, which is what a warm round aims with."""
+"""From the index back to findings, from which the next round's budget starts."""
 
 import numpy as np
 import pyarrow as pa

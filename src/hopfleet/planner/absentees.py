@@ -82,7 +82,7 @@ class Absentees:
         await self._spanning.span(tree, sorted(lack.vantages))
         if tree.doors:
             destination.learn_networks()
-            route = Route(tracer, self._spines, tree, 0, None)
+            route = Route(tracer, self._spines, tree, 0)
             for site in [route.own, *(route.add_site(tail, 0) for tail in tails)]:
                 await site.written
 

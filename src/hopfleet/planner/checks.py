@@ -22,7 +22,7 @@ async def check_steps(tracer: Tracer, tree: Tree) -> None:
             continue
         if _has_rival(arc):
             checks.append(_check_silence(tracer, tree, arc.links[0]))
-        elif not (tree.base or tree.is_kept or arc.far is tracer.graph.end.node):
+        elif not (tree.base or arc.far is tracer.graph.end.node):
             worth = tree.passing(near, known).bit_count() / arc.far.price / constants.CHECKED_FROM
             if worth > 1 and worth * (1 - _chance(tracer, arc)) > 1:
                 checks.append(_check_step(tracer, tree, arc.links[0]))

@@ -144,11 +144,4 @@ MOST_ROUTES = 8  # in a block; few origins have more providers
 
 # Warm rounds
 
-ROTATION = 8  # rounds, in which each block is traced anew once and each arc searched once
-CHECKS = 16  # vantages for a class, and one more for each of its prefixes
-REROUTED = 0.3  # of a class's checks, above which those that pass do so by chance
-SEEKING_WAVES = 2, 4, 10  # new flows for a link whose old flow has gone elsewhere
-RARE_FLOWS = 32  # more of those at idle routers; nearly always enough for one way in ten
-LATE_FLOWS, LATE_SEEKS = 0.02, 0.25  # shares that nothing waits for: they queue at a few routers
-SAMPLE_SPREAD_S = 5.0  # or all shards' pairs would reach the core, and branch out there, at once
-CREDIT = 8  # times the flows that an arc needs, for all that earlier rounds have sent over it
+ROTATION = 8  # rounds, in which each small identity of the budget is formed anew once

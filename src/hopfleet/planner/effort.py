@@ -4,7 +4,7 @@ import math
 from functools import cache
 
 from hopfleet.planner import constants
-from hopfleet.planner.graph import Arc, Graph, Interface, Node
+from hopfleet.planner.graph import Arc, Graph, Node
 from hopfleet.planner.tree import Tree
 from hopfleet.topology.rules import flows_needed
 
@@ -34,7 +34,6 @@ class Effort:
     def __init__(self, graph: Graph, shards: int) -> None:
         self.tries = 0  # searches along known links
         self.finds = 0  # those that turned up another
-        self.unchanged: set[Interface] = set()  # their links are as earlier rounds found them
         self._graph, self._shards = graph, shards
 
     @property
@@ -50,16 +49,13 @@ class Effort:
     def flows(self, tree: Tree, node: Node, cost: float = 1.0, *, is_new: bool = False) -> float:
         """For a router that begins a new stretch, or even a new arc. `cost` is what a flow that
         passes it takes, with those that go astray."""
-        if not tree.adopted.isdisjoint(node.interfaces):
-            return 0
         arcs = tree.next[node]
         width = sum([len(arc.interfaces) for arc in arcs])
         cost *= max(max([arc.far.price for arc in arcs]) ** 2, node.price)
-        is_old = not is_new and not self.unchanged.isdisjoint(node.interfaces)
-        if is_old or not tree.is_particular(node):
+        if not tree.is_particular(node):
             crossings = min([arc.flows for arc in arcs]) * math.sqrt(self._shards)
             cost *= (1 + crossings / (constants.FAMILIAR * stopping_point(width))) ** 2
-        flows = constants.ZEAL * math.log2(1 if is_old else self.care) - math.log2(cost)
+        flows = constants.ZEAL * math.log2(self.care) - math.log2(cost)
         flows += constants.NEW_ARC_FLOWS if is_new else constants.STRETCH_FLOWS
         flows += constants.FORK_FLOWS * any(arc.twins for arc in arcs) * (not is_new)
         # A branch beside a bundle is often a bundle too, and so draws more than one link's share.

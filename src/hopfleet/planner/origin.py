@@ -4,7 +4,6 @@ import math
 from collections import defaultdict
 from collections.abc import Container
 from dataclasses import dataclass
-from functools import partial
 from itertools import compress, cycle, islice
 
 from hopfleet.core.addresses import is_identity
@@ -20,7 +19,6 @@ from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.spines import Spines
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Destination, Tree
-from hopfleet.planner.warm.renewal import OldClass, Renewal
 
 # Which prefix a tree should be traced toward. Probes past the end of the first two cost no budget.
 _FITNESS = (Ending.REACHED, Ending.DARK, Ending.UNREACHABLE, Ending.PACKET_TOO_BIG, Ending.LOOP)
@@ -35,7 +33,6 @@ class Crew:
     spanning: Spanning
     spines: Spines
     placed: Container[int]  # prefixes that a predecessor has put in a tree
-    renewal: Renewal | None  # in a warm round
 
 
 class Origin:
@@ -54,11 +51,8 @@ class Origin:
     async def sort(self) -> None:
         """Span a tree for each routing class, as soon as the census has a few ends."""
         await self._has_ends
-        renewal = self._crew.renewal
-        if renewal and (classes := await renewal.classes(self.prefixes)):
-            await self._renew(renewal, classes)
-        if self._ends and not self.routes:
-            first = await self._span(min(self._ends, key=self._unfitness))
+        if self._ends:
+            first = await self._span(min(sorted(self._ends), key=self._unfitness))
             first.members = [prefix for prefix in self.prefixes if prefix not in self._crew.placed]
             await self._split_all()
 
@@ -103,57 +97,16 @@ class Origin:
         goal, loops = self._goal(prefix), self._loops(prefix)
         return Tree(self._tracer.graph, self._destination, prefix, goal, base, loops=loops)
 
-    async def _renew(self, renewal: Renewal, classes: list[OldClass]) -> None:
-        """Keep the last map's classes, and sort only the prefixes that are new or have moved."""
-        if is_due := renewal.is_due(self.prefixes):
-            # A copy of another class lost its members at the last turn, and goes at this one.
-            classes = [old for old in classes if len(old.members) > 1]
-
-        def is_steady(prefix: int) -> bool:
-            return renewal.ends_as_before(prefix, self._ends[prefix].last_hop)
-
-        async def renew(old: OldClass) -> None:
-            def leaders() -> list[int]:
-                return [prefix for prefix in old.own if prefix in self._ends and is_steady(prefix)]
-
-            while not self._census.done and min(map(self._unfitness, leaders()), default=2) > 1:
-                await self._tracer.prober.sleep(constants.REPRICE_S)
-            if ended := (own := leaders()) or [p for p in old.members if p in self._ends]:
-                route = await self._span(
-                    min(ended, key=self._unfitness), old if own and not is_due else None
-                )
-                route.members = [p for p in old.members if p not in self._crew.placed]
-
-        await self._tracer.tasks.gather(map(renew, classes))
-        if not self.routes:
-            return
-        first, *others = sorted(self.routes, key=lambda route: -len(route.members))
-        known = {prefix for route in self.routes for prefix in route.members}
-        moved = {*self.prefixes} if is_due else {p for p in self._ends if not is_steady(p)}
-        moved -= {route.tree.prefix for route in self.routes}
-        for route in self.routes:
-            route.members = [prefix for prefix in route.members if prefix not in moved]
-        unsure = [p for p in self.prefixes if p in moved or p not in known]
-        first.members += [prefix for prefix in unsure if prefix not in self._crew.placed]
-        for other in others if unsure else ():
-            await self._divide(first, other, sorted({*unsure}.intersection(first.members)))
-        await self._split_all()
-
-    async def _span(self, prefix: int, old: OldClass | None = None) -> Route:
+    async def _span(self, prefix: int) -> Route:
         crew, destination, tree = self._crew, self._destination, self._tree(prefix)
         bad = crew.census.vantages.bad
-        vantages, recall = [v for v in range(len(crew.tracer.unlike)) if v not in bad], None
+        vantages = [v for v in range(len(crew.tracer.unlike)) if v not in bad]
         mostly: Future[None] = Future()
-        if crew.renewal and old:
-            work = crew.renewal.span(tree, vantages, old, mostly)
-            recall = partial(crew.renewal.graft, old=old)
-        else:
-            work = crew.spanning.span(tree, vantages, None, mostly)
-        spanned = self._tracer.tasks.spawn(work)
+        spanned = self._tracer.tasks.spawn(crew.spanning.span(tree, vantages, mostly))
         await mostly
         destination.learn_networks()
         size = len(self.prefixes)
-        route = Route(self._tracer, crew.spines, tree, size, recall, self._respan, spanned)
+        route = Route(self._tracer, crew.spines, tree, size, self._respan, spanned)
         self.routes.append(route)
         return route
 
@@ -215,7 +168,6 @@ class Origin:
         tracer.random.shuffle(vantages)
         size = len(route.members)
         most = constants.SORTING_TESTS + min(size // constants.SORTING_TESTS, math.isqrt(size))
-        most //= constants.ROTATION if route.tree.is_kept else 1
         most = min(2 * constants.TRIES * len(known), most) * (self._classes < constants.MOST_ROUTES)
         return list(islice(zip(cycle(known), cycle(vantages)), most))
 

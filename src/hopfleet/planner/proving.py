@@ -106,13 +106,6 @@ class Proving:
         self._running[pair] = running
         return await running
 
-    def renew(self, pair: Pair, flow: Flow, near_hop: int) -> None:
-        """Take a pair that the last map proved, and that this flow has met again. The repeats
-        would only show once more that no balancer made it up."""
-        if pair not in self.proven:
-            self._note(pair, flow, near_hop, per_packet=False)
-            self._add_proven(pair)
-
     def follow(self, rows: Sequence[Row]) -> None:
         """Take `links` rows that another shard or a predecessor has saved."""
         for near, far, gap, per_packet in rows:

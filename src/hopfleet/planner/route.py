@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from typing import TypeAlias
 
 from hopfleet.core.tasks import Future, Task, Work
 from hopfleet.planner import constants
@@ -14,9 +13,7 @@ from hopfleet.planner.loops import turn_back
 from hopfleet.planner.search import Search
 from hopfleet.planner.spines import Spines
 from hopfleet.planner.tracer import Tracer
-from hopfleet.planner.tree import Place, Tree
-
-Recaller: TypeAlias = Callable[[Tree, dict[Interface, list[Place]]], Work[None]]
+from hopfleet.planner.tree import Tree
 
 
 @dataclass(eq=False)
@@ -33,8 +30,7 @@ class Site:
 class Route:
     """Searches `tree` once its last walks, `spanned`, are done. It serves about `prefixes`.
 
-    `recall` fills a tail with what still holds of the last map's, from the given doors. `respan`
-    spans a tree afresh if its route has changed meanwhile, and says whether it did.
+    `respan` spans a tree afresh if its route has changed meanwhile, and says whether it did.
     """
 
     def __init__(
@@ -43,11 +39,10 @@ class Route:
         spines: Spines,
         tree: Tree,
         prefixes: int,
-        recall: Recaller | None,
         respan: Callable[[Tree], Work[bool]] | None = None,
         spanned: Task[None] | None = None,
     ) -> None:
-        self._recall, self._respan = recall, respan
+        self._respan = respan
         self.tree = tree
         self.members: list[int] = []
         self._tracer, self._spines = tracer, spines
@@ -89,7 +84,7 @@ class Route:
     async def join(self, site: Site, prefixes: list[int], looping: int | None) -> None:
         self._trees |= dict.fromkeys(prefixes, site.tree.prefix)
         await site.searched
-        if looping is not None and not site.has_loop and not site.tree.is_kept:
+        if looping is not None and not site.has_loop:
             site.has_loop = True
             await turn_back(self._tracer, site.tree, looping)
         await site.written
@@ -126,8 +121,6 @@ class Route:
 
     async def _grow_tail(self, tail: Tree, prefixes: int, searched: Future[None]) -> None:
         border = self._border
-        if self._recall and not tail.next:
-            await self._recall(tail, border.doors())
         await graft(self._tracer, tail, border)
         await self._explore(tail, prefixes, searched)
         await self.own.written  # its search may have moved the doors

@@ -95,7 +95,7 @@ class Search:
             return all(far in tail.next and far.price >= constants.DEAR for far in fars)
 
         tail.refresh()
-        wanted = [each for each in entrances if not (tail.adopted or is_idle(each.node))]
+        wanted = [each for each in entrances if not is_idle(each.node)]
         await self._tracer.tasks.gather(self._tie(each, base) for each in wanted)
         if tail.fresh:
             await self.run()
@@ -216,8 +216,6 @@ class Search:
                 for arc in bundle:
                     beside.setdefault(arc.far, {}).update({each.far: None for each in bundle})
         for near, bundles in egresses.items():
-            if not tree.adopted.isdisjoint(near.interfaces):
-                continue  # an earlier round has tried
             ways_out = {far: None for arcs in bundles for k in arcs for far in beside[k.far]}
             unpaired = [far for far in ways_out if (far, ()) not in near.arcs]
             if keys := [key for far in unpaired if (key := tracer.claim(far.key, near.own_key))]:

@@ -1,8 +1,10 @@
 """Reach a tree from every vantage."""
 
+import zlib
 from collections.abc import Callable
 from contextlib import suppress
 
+from hopfleet.core.probes import MAX_FLOW
 from hopfleet.core.tasks import Future, Group, Turnstile, Work
 from hopfleet.planner import constants
 from hopfleet.planner.precedents import Precedents
@@ -24,16 +26,12 @@ class Spanning:
         )
 
     async def span(
-        self,
-        tree: Tree,
-        vantages: list[int],
-        begun: dict[int, Flow] | None = None,
-        mostly: Future[None] | None = None,
+        self, tree: Tree, vantages: list[int], mostly: Future[None] | None = None
     ) -> None:
-        """Each vantage that gets through becomes one of the tree's doors. Those in `begun` go on
-        with a flow that has results already. `mostly` is resolved when only stragglers are left."""
+        """Each vantage that gets through becomes one of the tree's doors. `mostly` is resolved when
+        only stragglers are left."""
         tracer, walks = self._tracer, self._walks
-        tracer.forecast.trees += not (tree.doors or tree.is_kept)
+        tracer.forecast.trees += not tree.doors
         waiting, group = tracer.random.sample(vantages, len(vantages)), Group(tracer.tasks)
         # Those without an agent go last, so that nobody waits for them.
         waiting.sort(key=set(tracer.prober.alive).__contains__)
@@ -49,7 +47,7 @@ class Spanning:
                 matched_at = len(tree.doors)
                 self._precedents.match(tree)
             with suppress(Unsent):
-                if not await self._reach(tree, vantage, begun.get(vantage) if begun else None):
+                if not await self._reach(tree, vantage):
                     failed.append(vantage)
             walks.width = min(walks.width + 1, constants.MOST_WALKS)
             walks.leave()
@@ -71,10 +69,11 @@ class Spanning:
         if mostly:
             tracer.tasks.resolve(mostly, None)
 
-    async def _reach(self, tree: Tree, vantage: int, begun: Flow | None) -> bool:
+    async def _reach(self, tree: Tree, vantage: int) -> bool:
         """False if it is worth one more try. Raises Unsent."""
         tracer = self._tracer
-        first = begun or tracer.flow(tree, vantage, roam=False, stage=Stage.SPAN)
+        first = tracer.flow(tree, vantage, roam=False, stage=Stage.SPAN)
+        first.number = zlib.crc32(first.target, vantage) & MAX_FLOW  # so that maps compare
         if await self._walk(tree, first):
             return True
         others = [tracer.flow(tree, vantage, stage=Stage.SPAN) for _ in range(constants.TRIES - 1)]

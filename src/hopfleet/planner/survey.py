@@ -15,6 +15,7 @@ from hopfleet.planner import constants
 from hopfleet.planner.absentees import Absentees
 from hopfleet.planner.blocks import blocks_of
 from hopfleet.planner.census import Census
+from hopfleet.planner.encore import Encore
 from hopfleet.planner.leads import follow_leads
 from hopfleet.planner.origin import Crew, Origin
 from hopfleet.planner.probing import Prober, Progress, Row
@@ -23,8 +24,6 @@ from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.spines import Spines
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Destination
-from hopfleet.planner.warm.recall import Recall
-from hopfleet.planner.warm.renewal import Renewal
 
 # The findings that other shards, and a successor, follow.
 SHARED = ("links", "crossed", "claimed", "searched")
@@ -51,21 +50,15 @@ class Survey:
         ):
             if is_terminal:  # no link leads on from a last hop to tie its interfaces again
                 tracer.graph.join_leaves(tracer.graph.interface(a), tracer.graph.interface(b))
-        placed = _placed(saved)
-        spanning, renewal = Spanning(tracer), None
-        # The spare shard has no targets, and so no share of the links. Older maps lack `taken`.
-        if previous and len(job.targets) and len((last := Map(previous)).index.taken.key):
-            renewal = Renewal(tracer, spanning, Recall(last, job), index, job.settings.shards)
-        self._crew = Crew(tracer, self.census, spanning, Spines(tracer), placed, renewal)
+        spanning = Spanning(tracer)
+        self._crew = Crew(tracer, self.census, spanning, Spines(tracer), _placed(saved))
         self._absentees = Absentees(tracer, spanning, self._crew.spines, saved)
         blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
         self._blocks = [block for block in blocks if job.targets.asn[block[0]]]
         self._mixed = [block for block in blocks if not job.targets.asn[block[0]]]
-        if renewal:
-            origins, self._mixed = renewal.regroup(self._mixed)
-            self._blocks = sorted(self._blocks + origins, key=len, reverse=True)
         prefixes = [prefix for block in blocks for prefix in block]
         self._sample = Sample(prober, job, tracer.flows, random, prefixes, saved)
+        self._encore = Encore(tracer, Map(previous), job, prefixes) if previous else None
         self._targets = len(prefixes)
         self._count = self._sorted = self._done = 0  # blocks
         self._is_mapped = False
@@ -73,8 +66,7 @@ class Survey:
         self._sorting = Turnstile(tracer.tasks, self._at_once)
 
     async def run(self) -> None:
-        tracer, renewal = self._tracer, self._crew.renewal
-        replay = tracer.tasks.spawn(renewal.replay()) if renewal else None
+        tracer = self._tracer
         sample, blocks = tracer.tasks.spawn(self._check()), Group(tracer.tasks)
         leads = tracer.tasks.spawn(follow_leads(tracer, lambda: self._is_mapped))
 
@@ -85,23 +77,19 @@ class Survey:
         start(self._blocks)
         await self.census.regroup(self._mixed, self._at_once, start)
         await blocks.finish()
+        if self._encore:
+            await self._encore.run()
         self._is_mapped = True
         await self._absentees.catch_up(set(self.census.trusted()), self._at_once)
         await self._absentees.prove_ways_out(self.census.vantages.bad)
         await sample
         await leads
-        if replay:
-            await replay
         await tracer.pairings.finish()
         await tracer.proving.finish()
 
     async def _check(self) -> None:
-        tracer = self._tracer
-        if renewal := self._crew.renewal:  # the last map has tied the hot routers' pieces
-            await renewal.replayed
-            await tracer.prober.sleep(constants.SAMPLE_SPREAD_S * tracer.shard / tracer.shards)
-        while not (renewal or self._is_mapped) and self.progress().done < constants.SAMPLE_FROM:
-            await tracer.prober.sleep(constants.REPRICE_S)
+        while not self._is_mapped and self.progress().done < constants.SAMPLE_FROM:
+            await self._tracer.prober.sleep(constants.REPRICE_S)
         await self._sample.run()
 
     async def _start(self, blocks: list[list[int]], group: Group) -> None:

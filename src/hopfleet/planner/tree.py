@@ -75,8 +75,6 @@ class Tree:
         self.precedents = b""  # the earlier trees that are most like it; see precedents.py
         self.revisions = 0  # of its spines
         self.mendings = 0  # walks that have gone on along its doubted steps
-        self.is_kept = False  # from the last map, which has its branches
-        self.adopted: set[Interface] = set()  # whose steps come from there
         self._graph = graph
         self._moves = len(graph.moves)
         self._before: dict[Node, list[Arc]] = {}

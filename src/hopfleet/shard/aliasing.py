@@ -1,8 +1,6 @@
 """Runs the round's one alias resolver on a shard's prober."""
 
 from collections.abc import Iterable
-from itertools import takewhile
-from pathlib import Path
 from random import Random
 
 from hopfleet.aliases.resolver import Resolver
@@ -10,31 +8,21 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Result
-from hopfleet.maps.reader import Map
 from hopfleet.planner.probing import Flow, Row
 from hopfleet.shard.dispatcher import Dispatcher
-from hopfleet.shard.known_aliases import KnownAliases
-from hopfleet.shard.news import read_rows
 from hopfleet.shard.reports import Advice
 
 SPREAD_S = 1.0  # the interfaces of a bundle of links come to light together, and share a budget
-AWAIT_S = 8.0  # for the link of an address that the last map had, before it is probed anew
 
 
 class Aliasing:
-    def __init__(
-        self, prober: Dispatcher, random: Random, saved: Iterable[Row], previous: Path | None
-    ) -> None:
-        self._known = KnownAliases(Map(previous)) if previous else None
-        self._awaited: dict[Address, float] = {}  # known addresses, and when they were sighted
+    def __init__(self, prober: Dispatcher, random: Random, saved: Iterable[Row]) -> None:
         self.stopped = False
         self._prober, self._random = prober, random
         self._seen_by: dict[Address, int] = {}
         self._resolver = Resolver(prober.tasks, self, self._emit)
         for row in saved:
             self._resolver.restore(*row)
-            if self._known:
-                self._known.forget(row[0])
 
     @property
     def now(self) -> float:
@@ -42,32 +30,16 @@ class Aliasing:
 
     @property
     def idle(self) -> bool:
-        return self.stopped or (self._resolver.idle and not self._awaited)
+        return self.stopped or self._resolver.idle
 
     def follow(self, advice: Advice) -> None:
         self._seen_by.update(advice.sightings)
-        for news in advice.news if self._known else ():
-            if news.table == "links":
-                self.take_links(read_rows(news.rows))
-        overdue = list(takewhile(lambda a: self._awaited[a] < self.now - AWAIT_S, self._awaited))
-        for address in overdue:
-            assert self._known
-            self._known.forget(address)
-            del self._awaited[address]
-        for address in *(address for address, _ in advice.sightings), *advice.heat, *overdue:
-            if self._known and address in self._known:
-                self._awaited.setdefault(address, self.now)
-            elif address in self._seen_by:
+        for address in *(address for address, _ in advice.sightings), *advice.heat:
+            if address in self._seen_by:
                 self._resolver.add(address, self._load_s(address))
         for address, identity in advice.identities.items():
             if address != identity:
                 self._resolver.hint(address, identity)
-
-    def take_links(self, links: Iterable[Row]) -> None:
-        for row in self._known.take(links) if self._known else ():
-            self._awaited.pop(row[0], None)
-            self._resolver.restore(*row)
-            self._emit(*row)
 
     def vantage_for(self, address: Address) -> int:
         vantage, desk = self._seen_by.get(address), self._prober.desk

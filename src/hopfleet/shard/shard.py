@@ -85,7 +85,7 @@ class Shard:
             self._liaison.announce({n: to_rows(t) for n, t in batch.items() if n in TABLES})
         resolves = index == job.settings.shards - 1
         aliases = to_rows(tables["aliases"])
-        self._aliasing = Aliasing(prober, random, aliases, previous) if resolves else None
+        self._aliasing = Aliasing(prober, random, aliases) if resolves else None
         self._tracing = prober.tasks.spawn(self._run())
 
     async def _run(self) -> None:
@@ -142,8 +142,6 @@ class Shard:
     def mark_saved(self) -> None:
         self._desk.mark_saved()
         self._liaison.announce(self._saving or {}, self._noted_at)
-        if self._aliasing and self._saving:
-            self._aliasing.take_links(self._saving.get("links", []))
         self._saving = None
 
     def report(self, now: float) -> Report:

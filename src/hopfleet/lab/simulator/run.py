@@ -100,9 +100,7 @@ def simulate(
         job=job,
         map_dir=out_dir,
         previous_map=previous_map,
-        manifest=build(
-            job, batches, out_dir, round, began, began + world.now, cancelled, previous_map
-        ),
+        manifest=build(job, batches, out_dir, round, began, began + world.now, cancelled),
         round_s=world.now,
         finished=not cancelled,
         cpu_s=cpu_s,

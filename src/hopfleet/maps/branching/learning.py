@@ -3,39 +3,29 @@
 from concurrent.futures import Executor
 from dataclasses import replace
 
-import numpy as np
-
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.branching.arcs import find_arcs, find_entrances
 from hopfleet.maps.branching.crowding import find_company
 from hopfleet.maps.branching.diamonds import find_diamonds
 from hopfleet.maps.branching.faces import find_faces
-from hopfleet.maps.branching.inheritance import Inheritance
 from hopfleet.maps.branching.mending import mend
 from hopfleet.maps.branching.nodes import find_nodes
 from hopfleet.maps.branching.steps import find_steps, find_taken, last_hops
 
 
-def with_branches(
-    index: ix.Index, identity: Array, pool: Executor, inheritance: Inheritance | None = None
-) -> ix.Index:
+def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     """`identity` is equal for the addresses that the budget took for one router."""
     ends = last_hops(index)
     views = index.replies.views(pool)
-    aged = ix.Views(views, np.zeros(len(views), np.uint8))
-    aged = inheritance.views(aged) if inheritance else aged
-    views = aged.key
     node = find_nodes(index, identity, ends, views)
-    node = inheritance.nodes(index, node, identity) if inheritance else node
     arcs, bundles = find_arcs(index.links, node)
     faces, has_faces = find_faces(node, index.links, views)
     index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)
     index = replace(index, entrances=find_entrances(index.links, len(node)))
     taken = find_taken(index, pool)
-    taken = inheritance.taken(index, taken, pool) if inheritance else taken
     steps, flows = find_steps(index, taken, ends, pool)
-    index = mend(replace(index, steps=steps, views=aged, taken=taken), flows)
+    index = mend(replace(index, steps=steps), flows)
     company = pool.submit(find_company, index, taken)
     forks, leads = find_diamonds(index, flows, pool)
     return replace(index, forks=forks, leads=leads, company=company.result())
