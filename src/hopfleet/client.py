@@ -5,9 +5,9 @@ for hop in client.path("oslo", "2001:db8::1").hops:
     print(hop.hop, hop.addresses, hop.evidence)
 """
 
-import shutil
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
+from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
 from typing import TypeVar
@@ -22,9 +22,12 @@ from hopfleet.core.status import FleetStatus
 from hopfleet.maps import answers
 from hopfleet.maps.manifest import Manifest
 from hopfleet.net.identity import operator_file, token_file
-from hopfleet.net.network import tls_context
+from hopfleet.net.network import is_loopback, tls_context
 
 T = TypeVar("T")
+
+_CHUNK_BYTES = 1 << 20
+_TRY_LATER = 408, 429  # from a proxy
 
 
 class NotFound(HopfleetError):
@@ -47,12 +50,13 @@ class Client:
     ) -> None:
         self.newest = 0  # the highest version seen
         self._urls = [urls] if isinstance(urls, str) else list(urls)
+        if not self._urls:
+            raise InputError("give the address of at least one API")
         self._credentials = credentials
         self._timeout_s = timeout_s
         self._headers = {"Content-Type": "application/json"}
         if credentials:
-            token = token_file(credentials).read_text("ascii").strip()
-            self._headers["Authorization"] = f"Bearer {token}"
+            self._headers["Authorization"] = f"Bearer {_token(credentials)}"
 
     def status(self) -> FleetStatus:
         return self._call(FleetStatus, "/v1/status")
@@ -130,10 +134,7 @@ class Client:
                     raise Unavailable(f"the server names a file outside the map: {file.name!r}")
                 path.parent.mkdir(parents=True, exist_ok=True)
                 route = f"/v1/maps/{listing.version}/files/{quote(file.name)}"
-                with self._open(route) as response, path.open("wb") as copy:
-                    shutil.copyfileobj(response, copy)
-                if path.stat().st_size != file.bytes:
-                    raise Unavailable(f"the download of {file.name} was cut short")
+                self._exchange(route, partial(_save, path, file.bytes), is_known=True)
         return listing.version
 
     def _ask(self, kind: type[T], version: int | None, question: str, **query: object) -> T:
@@ -141,37 +142,48 @@ class Client:
         return self._call(kind, f"/v1/maps/{name}{question}?{urlencode(query)}")
 
     def _call(self, kind: type[T], route: str, body: object = None) -> T:
-        with self._open(route, body) as response:
-            try:
-                return msgspec.json.decode(response.read(), type=kind)
-            except (OSError, HTTPException, msgspec.DecodeError) as error:
-                raise Unavailable(f"{self._urls[0]}: unreadable answer: {error}") from None
+        return self._exchange(route, partial(_decode, kind), body)
 
-    @contextmanager
-    def _open(self, route: str, body: object = None) -> Iterator[HTTPResponse]:
+    def _exchange(
+        self,
+        route: str,
+        take: Callable[[HTTPResponse], T],
+        body: object = None,
+        *,
+        is_known: bool = False,
+    ) -> T:
+        """Ask until `take` has read a whole answer. What `is_known` to exist, another may have."""
         method, data = ("POST", msgspec.json.encode(body)) if body else ("GET", None)
-        failures = []
+        failures: dict[str, HopfleetError] = {}
         for url in list(self._urls):
             with closing(self._connect(url)) as connection:
                 try:
-                    connection.request(method, route, data, self._headers)
-                    response = connection.getresponse()
-                    self._accept(response, latest=route.startswith("/v1/maps/latest"))
-                except (OSError, HTTPException, Unavailable) as error:
-                    failures.append(f"{url}: {error}")
+                    with _on_the_wire():
+                        connection.request(method, route, data, self._headers)
+                        response = connection.getresponse()
+                    with response:
+                        self._accept(response, latest=route.startswith("/v1/maps/latest"))
+                        return take(response)
+                except (Unavailable, NotFound) as error:
+                    if isinstance(error, NotFound) and not is_known:
+                        raise
+                    failures[url] = error
                     self._urls.append(self._urls.pop(0))
-                    continue
-                yield response
-                return
-        raise Unavailable("; ".join(failures))
+        is_gone = all(isinstance(error, NotFound) for error in failures.values())
+        said = "; ".join(f"{url}: {error}" for url, error in failures.items())
+        raise (NotFound if is_gone else Unavailable)(said)
 
     def _connect(self, url: str) -> HTTPConnection:
+        """The token goes only to loopback, or to a server with the fleet's certificate."""
         try:
-            parts = urlsplit(url if "://" in url else f"http://{url}")
-            if parts.scheme == "http" and parts.hostname:
-                return HTTPConnection(parts.hostname, parts.port or 80, self._timeout_s)
-            if parts.scheme != "https" or not parts.hostname:
+            parts = urlsplit(url if "://" in url else f"//{url}")
+            if parts.scheme not in ("", "http", "https") or not parts.hostname:
                 raise ValueError("it needs http or https, and a host")
+            needs_tls = self._credentials and not is_loopback(parts.hostname)
+            if parts.scheme == "http" and needs_tls:
+                raise InputError(f"{url} would get the token in clear; write https://")
+            if parts.scheme != "https" and not needs_tls:
+                return HTTPConnection(parts.hostname, parts.port or 80, self._timeout_s)
             context = None
             if self._credentials:
                 # The fleet's authority lets only coordinators serve, whatever their host names.
@@ -183,16 +195,51 @@ class Client:
             raise InputError(f"{url!r} is not an API's address: {error}") from None
 
     def _accept(self, response: HTTPResponse, latest: bool) -> None:
-        version = int(response.headers.get(VERSION_HEADER, 0))
-        if latest and response.status in (200, 404) and version < self.newest:
+        with _on_the_wire():
+            version = int(response.headers.get(VERSION_HEADER, 0))
+        # Without the header, a 404 says that there is no map yet, and a 400 concerns no map.
+        if latest and (version or response.status in (200, 404)) and version < self.newest:
             raise Unavailable(f"offered map {version} as the latest, after map {self.newest}")
         if response.status == 200:
             self.newest = max(self.newest, version)
             return
         try:
-            problem = msgspec.json.decode(response.read(), type=Problem).error
-        except msgspec.DecodeError:
+            problem = _decode(Problem, response).error
+        except Unavailable:
             problem = f"{response.status} {response.reason}"
         if response.status == 404:
             raise NotFound(problem)
-        raise (InputError if 400 <= response.status < 500 else Unavailable)(problem)
+        is_mistake = 400 <= response.status < 500 and response.status not in _TRY_LATER
+        raise (InputError if is_mistake else Unavailable)(problem)
+
+
+def _token(credentials: Path) -> str:
+    try:
+        return token_file(credentials).read_text("ascii").strip()
+    except (OSError, ValueError) as error:
+        raise InputError(f"cannot read the token in {credentials}: {error}") from None
+
+
+@contextmanager
+def _on_the_wire() -> Iterator[None]:
+    """Keeps the server's failures apart from those of this machine's disk."""
+    try:
+        yield
+    except (OSError, HTTPException, ValueError, msgspec.DecodeError) as error:
+        raise Unavailable(str(error) or type(error).__name__) from None
+
+
+def _decode(kind: type[T], response: HTTPResponse) -> T:
+    with _on_the_wire():
+        return msgspec.json.decode(response.read(), type=kind)
+
+
+def _save(path: Path, size: int, response: HTTPResponse) -> None:
+    def read() -> bytes:
+        with _on_the_wire():
+            return response.read(_CHUNK_BYTES)
+
+    with path.open("wb") as copy:
+        copy.writelines(iter(read, b""))
+        if copy.tell() != size:
+            raise Unavailable(f"sent {copy.tell():,} bytes of {path.name}, which has {size:,}")

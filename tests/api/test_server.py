@@ -112,9 +112,9 @@ def test_files_come_from_a_numbered_map_and_in_ranges(url, maps):
 def test_a_map_stays_pinned_during_a_download(serve, new_fleet, maps, tmp_path):
     fleet, copy = new_fleet(), shutil.copytree(maps[1], tmp_path / "copy")
     SavedMaps.__init__(fleet, [copy])
-    (copy / "large").write_bytes(bytes(64 << 20))  # more than the sockets' buffers hold
+    (copy / "links.parquet").write_bytes(bytes(64 << 20))  # more than the sockets' buffers hold
     with closing(HTTPConnection(serve(fleet).removeprefix("http://"))) as connection:
-        connection.request("GET", "/v1/maps/2/files/large")
+        connection.request("GET", "/v1/maps/2/files/links.parquet")
         response = connection.getresponse()
         assert fleet.pins == 1
         assert len(response.read()) == 64 << 20

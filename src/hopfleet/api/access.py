@@ -1,7 +1,6 @@
 """Who may ask what. Reading on loopback is free; everything else needs the fleet's token."""
 
 import hmac
-import ipaddress
 import ssl
 from base64 import b64decode
 from contextlib import suppress
@@ -11,14 +10,7 @@ from aiohttp import web
 
 from hopfleet.core.errors import InputError
 from hopfleet.net.identity import coordinator_file, token_file
-from hopfleet.net.network import join_address, split_address, tls_context
-
-
-def is_loopback(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
+from hopfleet.net.network import is_loopback, join_address, split_address, tls_context
 
 
 def api_url(listen: str, replica: str | None = None) -> str:
@@ -48,13 +40,20 @@ class Access:
     def check(self, request: web.Request) -> None:
         reading = request.method in ("GET", "HEAD")
         # The Host test keeps out a web page that points its own name at loopback.
-        if reading and not self.tls and is_loopback(request.url.host or ""):
+        if reading and not self.tls and is_loopback(_named_host(request)):
             return
         if not (self._token and hmac.compare_digest(_offered(request, reading), self._token)):
             raise web.HTTPUnauthorized(
                 reason="this needs the token in the credentials' api.token",
                 headers={"WWW-Authenticate": 'Basic realm="hopfleet"' if reading else "Bearer"},
             )
+
+
+def _named_host(request: web.Request) -> str:
+    try:
+        return request.url.host or ""
+    except ValueError:
+        raise InputError("the Host header is not HOST or HOST:PORT") from None
 
 
 def _offered(request: web.Request, reading: bool) -> bytes:

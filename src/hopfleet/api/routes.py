@@ -34,6 +34,7 @@ from hopfleet.maps.answers import (
 )
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.changes.scope import Only
+from hopfleet.maps.contents import map_files
 from hopfleet.maps.diff import diff
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.listing import matching_names, matching_prefixes
@@ -82,7 +83,7 @@ async def files(call: Call) -> answers.Files:
     version = await call.version()
     async with call.backend.open_map(version) as directory:
         found = [
-            answers.File(name, path.stat().st_size) for name, path in _files(directory).items()
+            answers.File(name, path.stat().st_size) for name, path in map_files(directory).items()
         ]
     return answers.Files(version, found)
 
@@ -96,14 +97,9 @@ async def file(call: Call) -> web.StreamResponse:
         raise web.HTTPTemporaryRedirect(url)
     async with AsyncExitStack() as stack:
         directory = await stack.enter_async_context(call.backend.open_map(version))
-        if (path := _files(directory).get(name)) is None:
+        if (path := map_files(directory).get(name)) is None:
             raise web.HTTPNotFound(reason=f"map {version} has no such file")
         return _PinnedFile(path, stack.pop_all())
-
-
-def _files(directory: Path) -> dict[str, Path]:
-    paths = sorted(path for path in directory.rglob("*") if path.is_file())
-    return {path.relative_to(directory).as_posix(): path for path in paths}
 
 
 class _PinnedFile(web.FileResponse):
@@ -203,8 +199,7 @@ async def changes(
     library, version = call.library, await call.version()
     since = since or max((v for v in await library.versions() if v < version), default=0)
     if not since:
-        reason = f"no map before map {version} is kept"
-        raise web.HTTPNotFound(reason=reason, headers={answers.VERSION_HEADER: str(version)})
+        raise web.HTTPNotFound(reason=f"no map before map {version} is kept")
     since = await library.resolve(str(since))
     return await library.study(diff, [since, version], limit, offset, Only(vantage, target, router))
 

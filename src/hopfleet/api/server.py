@@ -33,6 +33,7 @@ _HEADERS = {
     "Content-Security-Policy": "default-src 'self'; frame-ancestors 'none'",
     "X-Content-Type-Options": "nosniff",
 }
+_PROBLEMS = web.HTTPError, HopfleetError, OSError  # TimeoutError is an OSError
 
 log = logging.getLogger(__name__)
 
@@ -102,22 +103,29 @@ class _Server:
         try:
             self.access.check(request)
             return await handler(request)
-        except web.HTTPError as error:
-            kept = {name: text for name, text in error.headers.items() if name != "Content-Type"}
-            return _json(Problem(error.reason), error.status, kept)
-        except InputError as error:
-            return _json(Problem(str(error)), 400)
-        except (HopfleetError, OSError) as error:  # TimeoutError is an OSError
-            return _json(Problem(str(error) or "no answer in time"), 503, {"Retry-After": "1"})
+        except _PROBLEMS as error:
+            return _problem(error)
 
     async def _answer(self, route: Route, request: web.Request) -> web.StreamResponse:
         call = Call(request, self.backend, self.library, self.recorder)
-        async with asyncio.timeout(route.timeout_s):
-            answer = await route.handler(call, **await route.arguments(request))
-        response = answer if isinstance(answer, web.StreamResponse) else _json(answer)
-        if call.answered_from is not None:
+        try:
+            async with asyncio.timeout(route.timeout_s):
+                answer = await route.handler(call, **await route.arguments(request))
+            response = answer if isinstance(answer, web.StreamResponse) else _json(answer)
+        except _PROBLEMS as error:
+            response = _problem(error)
+        if call.answered_from is not None:  # a refusal, too, holds for that map alone
             response.headers[VERSION_HEADER] = str(call.answered_from)
         return response
+
+
+def _problem(error: Exception) -> web.Response:
+    if isinstance(error, web.HTTPError):
+        kept = {name: text for name, text in error.headers.items() if name != "Content-Type"}
+        return _json(Problem(error.reason), error.status, kept)
+    if isinstance(error, InputError):
+        return _json(Problem(str(error)), 400)
+    return _json(Problem(str(error) or "no answer in time"), 503, {"Retry-After": "1"})
 
 
 def _json(answer: object, status: int = 200, headers: dict[str, str] | None = None) -> web.Response:

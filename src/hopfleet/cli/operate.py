@@ -169,13 +169,16 @@ def fetch(
     from hopfleet.client import Client
     from hopfleet.coordinator.config import kept_maps
     from hopfleet.core.staging import new_directory
+    from hopfleet.maps.contents import map_files
 
     if state and not api:
         kept = kept_maps(state)
         if not (version := version or max(kept.versions(), default=None)):
             raise InputError(f"{state} has no map yet")
         with new_directory(out) as copy:
-            shutil.copytree(kept.directory(version), copy, copy_function=shutil.copyfile)
+            for name, path in map_files(kept.directory(version)).items():
+                (copy / name).parent.mkdir(parents=True, exist_ok=True)
+                shutil.copyfile(path, copy / name)
     else:
         if not api:
             fleet = _find(config, None, "--api")

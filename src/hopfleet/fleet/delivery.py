@@ -10,6 +10,7 @@ import msgspec
 
 from hopfleet.core.errors import InputError
 from hopfleet.maps.checksums import CHECKSUMS, MapFiles
+from hopfleet.maps.contents import PATTERNS, matching
 from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
 from hopfleet.store import files
 from hopfleet.store.shelf import FILES_AT_ONCE
@@ -18,13 +19,6 @@ _STAGING = ".hopfleet-staging"
 _JOURNAL = ".hopfleet-journal"
 _TABLES = "destinations", "interfaces", "links", "doubtful_links", "limits", "hops"
 _ENTRIES = CHECKSUMS, "index", *(f"{table}.parquet" for table in _TABLES)
-# What a map consists of, if it has no list of its files.
-_PATTERNS = (
-    *(f"{table}.parquet" for table in ("destinations", "interfaces", "links", "uncertain_links")),
-    "hops.parquet/part-*.parquet",
-    "index/*.arrow",
-    "index/fleet.msgpack",
-)
 
 
 class Held(msgspec.Struct):
@@ -48,8 +42,8 @@ def held_map(out: Path) -> Held | None:
     try:
         names = set(MapFiles(out, manifest.checksum).listed)
     except (InputError, FileNotFoundError):  # the list is damaged
-        names = {name for pattern in _ENTRIES + _PATTERNS for name in _files(out, pattern)}
-    names = names or {name for pattern in _PATTERNS for name in _files(out, pattern)}
+        names = matching(out, *_ENTRIES, *PATTERNS)
+    names = names or matching(out, *PATTERNS)
     own = {name for name in names if (out / name).resolve().is_relative_to(out.resolve())}
     return Held(manifest, own | {MANIFEST, CHECKSUMS})
 
@@ -84,7 +78,7 @@ def _stage(source: Path, staged: Path) -> None:
 
 
 def _replace(staged: Path, out: Path) -> None:
-    manifest, new, held = read_manifest(staged), _files(staged, "**/*"), held_map(out)
+    manifest, new, held = read_manifest(staged), matching(staged, "**/*"), held_map(out)
     if held and held.manifest.version >= manifest.version and held.manifest != manifest:
         raise InputError(f"another map {held.manifest.version} has appeared in {out}")
     old = held.files if held else set()
@@ -101,11 +95,6 @@ def _replace(staged: Path, out: Path) -> None:
     (staged / MANIFEST).replace(out / MANIFEST)
     (out / _JOURNAL).unlink()
     files.sync(out)
-
-
-def _files(directory: Path, pattern: str) -> set[str]:
-    found = (path for path in directory.glob(pattern) if path.is_file())
-    return {path.relative_to(directory).as_posix() for path in found}
 
 
 def _refuse_any(out: Path, names: set[str]) -> None:

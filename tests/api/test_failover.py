@@ -1,0 +1,105 @@
+"""The client, when a server fails in the middle of an answer."""
+
+import errno
+import socket
+import threading
+from contextlib import suppress
+from pathlib import Path
+from socketserver import BaseRequestHandler, ThreadingTCPServer
+
+import pytest
+
+from hopfleet.api.backend import SavedMaps
+from hopfleet.client import Client, NotFound, Unavailable
+from hopfleet.core.errors import InputError
+from hopfleet.maps.reader import Map
+from tests.support.maps import prefix
+
+
+@pytest.fixture
+def faulty(url):
+    """A way to `url` that spoils the answers to the requests that hold `route`."""
+    servers, over = [], threading.Event()
+    host, _, port = url.removeprefix("http://").partition(":")
+
+    def start(route, how):
+        class Handler(BaseRequestHandler):
+            def handle(self):
+                asked = self.request.recv(1 << 16).replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
+                with socket.create_connection((host, port)) as far:
+                    far.sendall(asked)
+                    answer = far.makefile("rb").read()
+                if route.encode() in asked:
+                    start.spoiled += 1
+                    answer = {
+                        "version": answer.replace(b"Map-Version: ", b"Map-Version: x"),
+                        "busy": answer.replace(b" 200 ", b" 429 ", 1),
+                    }.get(how, answer[:-5])
+                with suppress(OSError):
+                    self.request.sendall(answer)
+                if route.encode() in asked and how == "stall":
+                    over.wait()
+
+        servers.append(server := ThreadingTCPServer(("127.0.0.1", 0), Handler))
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        return f"127.0.0.1:{server.server_address[1]}"
+
+    start.spoiled = 0
+    yield start
+    over.set()
+    for server in servers:
+        server.shutdown()
+        server.server_close()
+
+
+@pytest.mark.parametrize("how", ["close", "stall", "version", "busy"])
+@pytest.mark.parametrize("route", ["/files?", "/files/links.parquet"])
+def test_the_next_server_finishes_what_one_broke_off(faulty, url, maps, tmp_path, route, how):
+    client = Client([faulty(route, how), url], timeout_s=5)
+    for name in "first", "second":
+        assert client.download(tmp_path / name) == 2
+        copied, original = (each / "links.parquet" for each in (tmp_path / name, maps[1]))
+        assert copied.read_bytes() == original.read_bytes()
+    assert faulty.spoiled == 1
+
+
+def test_a_server_that_lacks_the_map_is_passed_over(faulty, serve, new_fleet, url, tmp_path):
+    broken, behind = faulty("/files/links.parquet", "close"), serve(new_fleet(1))
+    with pytest.raises(Unavailable):
+        Client([broken, behind]).download(tmp_path / "copy")
+    assert Client([broken, behind, url]).download(tmp_path / "copy") == 2
+    assert Map(tmp_path / "copy").manifest.version == 2
+
+
+def test_a_full_disk_is_not_blamed_on_the_server(url, tmp_path, monkeypatch):
+    monkeypatch.setattr(
+        Path,
+        "open",
+        lambda path, *how, open=Path.open, **more: open(
+            Path("/dev/full") if how == ("wb",) else path, *how, **more
+        ),
+    )
+    with pytest.raises(OSError) as caught:
+        Client(url).download(tmp_path / "copy")
+    assert caught.value.errno == errno.ENOSPC
+
+
+def test_a_diff_since_a_pruned_map_is_not_found(serve, maps):
+    client = Client(serve(SavedMaps(maps[1:])))
+    assert client.manifest().version == 2
+    with pytest.raises(NotFound, match="map 1"):
+        client.diff(since=1)
+
+
+def test_an_older_latest_cannot_refuse_a_question(serve, new_fleet):
+    ahead = new_fleet(2)
+    client = Client([serve(ahead), serve(new_fleet(1))])
+    client.manifest()
+    ahead.failure = OSError("cut off")
+    with pytest.raises(Unavailable, match="offered map 1"):
+        client.path("added-in-round-2", prefix(0))
+
+
+def test_missing_credentials_are_a_mistake(url, tmp_path):
+    with pytest.raises(InputError, match="token"):
+        Client(url, tmp_path)
