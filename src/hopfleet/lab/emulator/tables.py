@@ -73,6 +73,7 @@ class Filter(IntFlag):
     RESETS_HOP_LIMIT = 4  # to 64
     LISTED_ONLY = 8  # drops probes to any address of a prefix but the listed one
     REJECTS = 16  # sends an Unreachable for each probe that it drops
+    GUARDS = 32  # drops packets to the addresses of the routers behind it
     BLINDS = DROPS_PROBES | DROPS_TIME_EXCEEDED | RESETS_HOP_LIMIT  # no trace sees past it
 
 
