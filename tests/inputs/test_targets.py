@@ -83,7 +83,7 @@ def test_no_part_of_a_blocklist_is_dropped_as_a_remark(saved, line, cause):
 
 
 def test_a_network_that_lost_its_length_is_reported(saved, caplog):
-    read_blocklist(saved("network,bits\n2001:db8:1::,48\n2001:db8:2::1,\n"))
+    read_targets(saved("network,bits\n2001:db8:1::,48\n2001:db8:2::1,\n"))
     assert "taken as single addresses: 1" in caplog.text
 
 

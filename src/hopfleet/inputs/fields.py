@@ -15,6 +15,12 @@ MAX_ASN = 0xFFFFFFFF
 
 LENGTHS = {str(length): length for length in range(129)}
 IPV6 = re.compile(r"[0-9a-f:]{0,37}::|[0-9a-f]{1,4}(:[0-9a-f]{1,4}){7}", re.IGNORECASE)
+# Within free text, where `std::map` and 12:30:05 are none.
+_GROUPS = r"[0-9a-f]{1,4}(?::[0-9a-f]{1,4})"
+MENTION = re.compile(
+    rf"(?<![0-9a-z])(?:{_GROUPS}{{0,6}}::(?:{_GROUPS}{{0,6}})?|{_GROUPS}{{7}})(?:/\d+)?",
+    re.IGNORECASE,
+)
 _NOTHING = {"", "-", "na", "n/a", "nan", "none", "null", "unknown"}
 _NUMBER = re.compile(r"\d+([.,]\d+)?(e[+-]?\d{1,2})?", re.IGNORECASE)
 _THOUSANDS = re.compile(r"[1-9]\d{0,2}[.,]\d{3}")
@@ -50,7 +56,7 @@ def _not_ipv6(text: str) -> ValueError:
 
 
 def skip_ipv4(source: Source, cells: Sequence[str]) -> None:
-    if any(IPV6.match(cell.strip()) for cell in cells):
+    if any(IPV6.match(cell.strip()) or MENTION.search(cell) for cell in cells):
         raise ValueError("IPv4 lines are skipped, but this one holds IPv6 too; give that a line")
     source.notes["IPv4 lines skipped"] += 1
 

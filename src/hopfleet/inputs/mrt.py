@@ -18,6 +18,8 @@ _OLD_IPV6 = (_TABLE_DUMP, 2)
 _IPV6 = (_TABLE_DUMP_V2, 4)
 _IPV6_ADD_PATH = (_TABLE_DUMP_V2, 10)
 _IPV4 = {(_TABLE_DUMP, 1), (_TABLE_DUMP_V2, 2), (_TABLE_DUMP_V2, 8)}
+_OTHER_ROUTES = {(_TABLE_DUMP_V2, subtype) for subtype in (3, 5, 6, 9, 11, 12)}
+_PEERS = {(_TABLE_DUMP_V2, 1), (_TABLE_DUMP_V2, 7)}
 _EXTENDED_LENGTH = 0x10
 _AS_PATH, _AS4_PATH = 2, 17
 _AS_SET, _AS_SEQUENCE = 1, 2
@@ -49,6 +51,10 @@ def routes(source: Source) -> Iterator[tuple[Address, int, int]]:
                 yield body[4:20], _length(body[20]), _origin(body[46:], as_bytes=2)
             elif (kind, subtype) in _IPV4:
                 source.notes["IPv4 routes skipped"] += 1
+            elif (kind, subtype) in _OTHER_ROUTES:
+                source.notes["multicast or generic routes skipped"] += 1
+            elif (kind, subtype) not in _PEERS:
+                raise ValueError(f"no routing table has a record of type {kind}, subtype {subtype}")
         except (IndexError, struct.error):
             raise ValueError("the record is shorter than its contents") from None
 

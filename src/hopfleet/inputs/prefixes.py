@@ -3,6 +3,7 @@
 import re
 from array import array
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
 from itertools import chain, islice
@@ -14,7 +15,16 @@ from numpy.typing import NDArray
 from hopfleet.core.addresses import Address
 from hopfleet.core.prefix_table import MASKS
 from hopfleet.inputs import mrt
-from hopfleet.inputs.fields import LENGTHS, IPv4Error, parse_asn, quote, skip_ipv4, split_prefix
+from hopfleet.inputs.fields import (
+    LENGTHS,
+    MENTION,
+    IPv4Error,
+    parse_asn,
+    parse_prefix,
+    quote,
+    skip_ipv4,
+    split_prefix,
+)
 from hopfleet.inputs.source import Source
 from hopfleet.inputs.table import Table
 
@@ -64,6 +74,10 @@ class _Entries:
         self.addresses += address
         self.asns.append(asn)
         self.positions.append(position)
+
+    @property
+    def last(self) -> tuple[Address, int]:
+        return bytes(self.networks[-16:]), self.lengths[-1]
 
     def add_row(self, cells: Sequence[str], position: int) -> None:
         prefix, bits, address, asn = map(str.strip, cells)
@@ -116,17 +130,24 @@ class _Entries:
         return True
 
 
-def read_listing(source: Source) -> Listing:
+def read_listing(source: Source, *, blocks: bool = False) -> Listing:
+    """A file that `blocks` is held to more, since what is misread in it gets probed."""
     entries = _Entries()
     if mrt.is_mrt(source.stream.peek()):
         for network, length, origin in mrt.routes(source):
             entries.add(network, length, _NO_ADDRESS, origin, source.position)
     else:
-        for cells, rest in _rows(source, entries):
+        rows = _rows(source, entries)
+        if blocks:
+            source.shortcut = None
+        for cells, whole in rows:
             try:
                 entries.add_row(cells, source.position)
             except IPv4Error:
-                skip_ipv4(source, rest)
+                skip_ipv4(source, whole)
+                continue
+            if blocks:
+                _check_block(entries.last, cells, whole)
 
     written = np.frombuffer(entries.networks, np.uint8).reshape(-1, 16)
     lengths = np.frombuffer(entries.lengths, np.uint8)
@@ -139,9 +160,33 @@ def read_listing(source: Source) -> Listing:
         raise ValueError("the address lies outside its prefix")
     if sloppy := int(nonzero(written ^ listing.network).sum()):
         source.notes["prefixes whose host bits were cleared"] = sloppy
-    if bare := int(((lengths == 128) & (written.view(np.uint64)[:, 1] == 0)).sum()):
+    bare = int(((lengths == 128) & (written.view(np.uint64)[:, 1] == 0)).sum())
+    if bare and not blocks:
         source.notes["networks without a length, taken as single addresses"] = bare
     return listing
+
+
+def _check_block(entry: tuple[Address, int], cells: Sequence[str], whole: Sequence[str]) -> None:
+    _refuse_others(entry, whole)
+    (network, _), (prefix, bits, address, _) = entry, map(str.strip, cells)
+    if not (bits or "/" in (prefix or address) or any(network[8:])):
+        raise ValueError(
+            f"{quote(prefix or address)} looks like a network; give its length, "
+            "or /128 for that one address"
+        )
+
+
+def _refuse_others(entry: tuple[Address, int], words: Sequence[str]) -> None:
+    """An address beside an entry may end a range, or be meant as a further one."""
+    network, length = entry
+    for text in MENTION.findall(" ".join(words)):
+        other = parse_prefix(text)
+        differing = int.from_bytes(other.network) ^ int.from_bytes(network)
+        if other.length < length or differing >> 128 - length:
+            raise ValueError(
+                f"{quote(text)} is not understood; write a range as prefixes, "
+                "give each a line, or put # before a remark"
+            )
 
 
 def nonzero(addresses: NDArray[np.uint8]) -> NDArray[np.bool_]:
@@ -182,14 +227,23 @@ def _list_cells(prefix: str, *rest: str) -> tuple[str, str, str, str]:
     if len(rest) > 1 and rest[0] in _RANGE_MARKS and "::" in rest[1]:
         raise ValueError("this is a range; write it as prefixes")
     if "/" not in prefix and (length := _LENGTH.fullmatch(rest[0])) and int(length[1]) <= 128:
+        _check_remarks(f"{prefix}/{int(length[1])}", rest)
         # A comma within the first origin makes it an AS set, which names no single origin.
         is_set = len(rest) > 2 and "_" not in rest[1]
         return prefix, length[1], "", rest[1] if len(rest) > 1 and not is_set else ""
     address, rest = (rest[0], rest[1:]) if rest[0].count(":") > 1 else ("", rest)
-    if any(map(_PREFIX.search, rest)):
-        raise ValueError("there are several prefixes; give each a line, or put # before a remark")
+    _check_remarks(prefix, rest)
     is_asn = rest and rest[0].upper().removeprefix("AS").isdecimal()
     return prefix, "", address, rest[0] if is_asn else ""
+
+
+def _check_remarks(prefix: str, remarks: Sequence[str]) -> None:
+    if not any(":" in word for word in remarks):
+        return
+    if any(map(_PREFIX.search, remarks)):
+        raise ValueError("there are several prefixes; give each a line, or put # before a remark")
+    with suppress(IPv4Error):  # `skip_ipv4` sees to that line
+        _refuse_others(split_prefix(prefix), remarks)
 
 
 def _bgpdump(lines: Iterable[str]) -> Iterator[tuple[str, str, str, str]]:

@@ -8,9 +8,8 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from xopen import xopen
-
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.inputs.archives import unpacked
 
 BLOCK = 1 << 15  # characters read at a time, and then the rest of the line
 MAX_LINE = 1 << 16  # characters; bgpdump lines with many communities reach a few thousand
@@ -41,6 +40,9 @@ class Source:
                     self.position = done + block.count("\n") + 1
                     raise ValueError(f"the line is longer than {MAX_LINE:,} characters")
                 block = (block + tail).removesuffix("\n") + "\n"
+                if "\0" in block:
+                    self.position = done + block.count("\n", 0, block.index("\0")) + 1
+                    raise ValueError("the file holds zero bytes, so it is damaged or is not text")
                 if not (self.shortcut and self.shortcut(block, done + 1)):
                     for self.position, line in enumerate(io.StringIO(block), done + 1):
                         if line.strip(' \t\n\xa0,;|"'):
@@ -56,8 +58,8 @@ class Source:
 def opened(path: Path) -> Iterator[Source]:
     """Open a plain or compressed file. A ValueError is blamed on the current position."""
     try:
-        with xopen(path, "rb", threads=0) as stream:
-            source = Source(path, io.BufferedReader(stream))  # type: ignore[arg-type]
+        with unpacked(path) as stream:
+            source = Source(path, stream)
             try:
                 yield source
             except ValueError as error:

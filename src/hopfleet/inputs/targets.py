@@ -27,7 +27,7 @@ _Value = TypeVar("_Value", np.uint8, np.uint32)
 
 def read_blocklist(path: Path) -> tuple[Prefix, ...]:
     with opened(path) as source:
-        listing = read_listing(source)
+        listing = read_listing(source, blocks=True)
         if not len(listing.length):
             source.notes["IPv6 prefixes blocked"] = 0
     pairs = zip(map(bytes, listing.network), listing.length.tolist(), strict=True)
@@ -103,8 +103,7 @@ def _aim(targets: Listing, blocklist: Sequence[Prefix]) -> Targets:
         np.concatenate((blocked.network, targets.network)),
         np.concatenate((blocked.length, targets.length)),
     )
-    is_crowded = taken.crowded()[len(blocklist) :]
-    crowded = np.flatnonzero(is_crowded & ~named)
+    crowded = np.flatnonzero(taken.crowded(MAX_FREE_BITS)[len(blocklist) :] & ~named)
     starts, sizes = bytearray(), bytearray()
     for key in _keys(block[crowded], targets.length[crowded]):
         start, bits = taken.free_block(key)
@@ -118,7 +117,7 @@ def _aim(targets: Listing, blocklist: Sequence[Prefix]) -> Targets:
 
     block[:, 15] |= free_bits > 0  # address 0 is the routers' anycast address
     np.copyto(block, targets.address, where=named[:, None])
-    free_bits[named & is_crowded] = 0
+    free_bits[named & taken.crowded(128)[len(blocklist) :]] = 0
     return Targets(targets.network, targets.length, block, free_bits, targets.asn)
 
 
@@ -134,10 +133,10 @@ class _Space:
         self.network, self.length = network, length
         self._order = _address_order(network, length)
 
-    def crowded(self) -> NDArray[np.bool_]:
-        """Which prefixes have another within their first block."""
+    def crowded(self, bits: int) -> NDArray[np.bool_]:
+        """Which prefixes have another within their first 2**bits addresses."""
         network, length = self.network.take(self._order, axis=0), self.length[self._order]
-        block_mask = MASKS.take(np.maximum(length[:-1], 128 - MAX_FREE_BITS), axis=0)
+        block_mask = MASKS.take(np.maximum(length[:-1], 128 - bits), axis=0)
         crowded = np.zeros(len(length), bool)
         crowded[self._order[:-1]] = ~nonzero(network[1:] & block_mask ^ network[:-1])
         return crowded
