@@ -13,7 +13,7 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.emulator import evolve
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps import traffic, usage
+from hopfleet.maps import passing, traffic, usage
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.diff import diff
 from hopfleet.maps.paths import routes
@@ -92,16 +92,16 @@ def test_a_drain_of_a_router_is_close_to_the_truth(changing):
             truth[router][:, prefix] += [1, {router} in layers]
     true, found, right = np.zeros((3, 2))
     for router in [router for router in truth if not network.mute[router]][::3]:
-        own = usage.mask(np.isin(map_.index.addresses.address, network.addresses_of(router)))
-        counts = usage.count(map_.index, 3, lambda a, b, own=own: own[a] | own[b], exact=True)
+        own = passing.mask(np.isin(map_.index.addresses.address, network.addresses_of(router)))
+        counts = usage.count(map_.index, 3, passing.Subject(own), exact=True)
         true += truth[router].sum(axis=1)
         found += counts.by_prefix.sum(axis=1)
         right += np.minimum(truth[router], counts.by_prefix).sum(axis=1)
     assert true.min() > 100
     assert (right / true).min() > 0.95
-    assert right[usage.ANY] / found[usage.ANY] > 0.97
+    assert right[passing.ANY] / found[passing.ANY] > 0.97
     assert (
-        right[usage.SOLE] / found[usage.SOLE] > 0.85
+        right[passing.SOLE] / found[passing.SOLE] > 0.85
     )  # the others have a branch that is not known
 
 

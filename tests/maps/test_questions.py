@@ -7,7 +7,7 @@ import pytest
 
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
-from hopfleet.maps import traffic, usage
+from hopfleet.maps import sampled_usage, traffic, usage
 from hopfleet.maps.paths import routes
 from hopfleet.maps.questions import neighbourhood, unfinished, unseen, watched
 from tests.support.maps import Sketch, ip, prefix, short
@@ -161,8 +161,9 @@ def test_traffic_counts_both_faces_of_a_router(tmp_path):
 
 def test_a_busy_router_is_sampled_and_says_so(tangle, monkeypatch):
     map_, _ = tangle
-    monkeypatch.setattr(usage, "MAX_WALKS", 40)
-    monkeypatch.setattr(usage, "MAX_WIDENED", 20)
+    monkeypatch.setattr(usage, "MAX_PATHS", 100)
+    monkeypatch.setattr(sampled_usage, "MAX_WALKS", 40)
+    monkeypatch.setattr(sampled_usage, "MAX_WIDENED", 20)
     sampled, whole = (traffic.through_router(map_, ip(61), exact=e) for e in (False, True))
     assert (sampled.exact, whole.exact) == (False, True)
     assert sampled.pairs == pytest.approx(whole.pairs, rel=0.25)

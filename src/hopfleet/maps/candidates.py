@@ -13,7 +13,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, find, spans
 from hopfleet.maps.walk import PAIRS_PER_CHUNK
 
-Subject: TypeAlias = Callable[[Array, Array], Array]  # whether each step (near, far) touches it
+Touches: TypeAlias = Callable[[Array, Array], Array]  # whether each step (near, far) does
 
 
 class Candidates:
@@ -24,7 +24,7 @@ class Candidates:
     """
 
     def __init__(
-        self, index: ix.Index, subject: Subject, members: Array, vantages: int, with_crossed: bool
+        self, index: ix.Index, subject: Touches, members: Array, vantages: int, with_crossed: bool
     ) -> None:
         approaches, onward, self._crossings = index.approaches, index.onward, index.crossings
         back = _spread(subject(approaches.near, ix.low(approaches.key)), approaches.previous)

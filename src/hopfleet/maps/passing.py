@@ -1,31 +1,93 @@
 """Whether a pair's branches pass a router or a link, and whether they all do."""
 
+from dataclasses import dataclass
+
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array
-from hopfleet.maps.branching.arcs import near_of, rows_at
+from hopfleet.maps.arrays import NONE, Array, distinct, search, spans
+from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.branching.layers import lay_out
 from hopfleet.maps.branching.widening import Graphs, widen
-from hopfleet.maps.candidates import Subject
-from hopfleet.maps.paths import infer
-from hopfleet.maps.walk import END, SILENT, answering_before, chunks, unmask, walk_masked
+from hopfleet.maps.listed import listed, steps
+from hopfleet.maps.paths import Paths, infer
+from hopfleet.maps.walk import (
+    END,
+    SILENT,
+    UNKNOWN,
+    WIDTH,
+    answering_before,
+    chunks,
+    unmask,
+    walk_masked,
+)
+
+ANY, SOLE = 0, 1  # the rows of what is counted: pairs with a branch across, and with no other
 
 
-def uses(
-    index: ix.Index, vantages: Array, prefixes: Array, subject: Subject
-) -> tuple[Array, Array]:
-    """By pair: whether a branch crosses the subject, and whether all do."""
+def mask(chosen: Array) -> Array:
+    """Addresses, padded so that a path's negative markers index False."""
+    return np.pad(chosen, (0, -UNKNOWN))
+
+
+@dataclass(frozen=True)
+class Subject:
+    """The router with the addresses `far`, or the links to those from `near`. Both are masks."""
+
+    far: Array
+    near: Array | None = None
+
+    def __call__(self, near: Array, far: Array) -> Array:
+        """Whether each step touches it."""
+        touches: Array = (
+            self.far[near] | self.far[far] if self.near is None else self.near[near] & self.far[far]
+        )
+        return touches
+
+
+def uses(index: ix.Index, vantages: Array, prefixes: Array, subject: Subject) -> Array:
+    """By pair: whether its path lists the subject, and whether no branch avoids it."""
     found = np.zeros((2, len(prefixes)), bool)
+    gaps = distinct(index.links.gap[subject(index.links.near, index.links.far)])
     for chunk in chunks(len(prefixes)):
         vantage, prefix, verdicts = vantages[chunk], prefixes[chunk], found[:, chunk]
-        rest = np.ones(len(prefix), bool)
-        if len(index.arcs.key):
-            graphs = widen(index, walk_masked(index, vantage, prefix), vantage, prefix)
-            verdicts[:] = _by_graph(index, graphs, prefix, subject)
-            rest[lay_out(graphs, len(prefix)).paths] = False
-        verdicts[:, rest] = _by_hop(index, vantage[rest], prefix[rest], subject)
-    return found[0], found[1]
+        paths = infer(index, vantage, prefix)
+        rows = _listing(paths, subject, gaps[:0])
+        verdicts[ANY, rows], verdicts[SOLE, rows] = True, _sole_by_hop(paths, subject)[rows]
+        # Another branch's router hides a silent hop, so only the graph shows a link across it.
+        if len(index.arcs.key) and len(rows := distinct(_listing(paths, subject, gaps))):
+            pairs = vantage[rows], prefix[rows]
+            graphs = widen(index, walk_masked(index, *pairs), *pairs)
+            whole = lay_out(graphs, len(rows)).paths
+            some, sole = _by_graph(index, graphs, pairs[1], subject)[:, whole]
+            verdicts[ANY, rows[whole]] |= some
+            verdicts[SOLE, rows[whole]] = sole
+    return found
+
+
+def seen_crossing(index: ix.Index, subject: Subject) -> Array:
+    """The sorted (prefix, vantage) keys of the pairs whose own replies show the subject."""
+    replies, passages = index.replies, index.passages
+    rows = np.flatnonzero(subject.far[replies.address])
+    if subject.near is not None:
+        stop = replies.key[rows] & ~0xFF
+        owners, before = spans(search(replies.key, stop - 0x100), search(replies.key, stop))
+        rows = rows[owners]
+        same_flow = replies.flow[before] == replies.flow[rows] if len(replies.flow) else False
+        rows = rows[same_flow & subject.near[replies.address[before]]]
+    answered = ix.pair_key(ix.high(replies.key[rows]), replies.vantage(rows))
+    rows = np.flatnonzero(subject(passages.near, passages.far))
+    rows = rows[passages.prefix[rows] < len(index.prefixes.key)]
+    return distinct(np.append(answered, ix.pair_key(passages.prefix[rows], passages.vantage[rows])))
+
+
+def _listing(paths: Paths, subject: Subject, gaps: Array) -> Array:
+    """The paths that list it, with repeats."""
+    if subject.near is None:
+        places, addresses = listed(paths)
+        return np.compress(subject.far[addresses], places // WIDTH)
+    rows, near, _ = steps(paths, gaps, subject.far)
+    return np.compress(subject.near[near], rows)
 
 
 def _by_graph(index: ix.Index, graphs: Graphs, prefixes: Array, subject: Subject) -> Array:
@@ -45,38 +107,16 @@ def _by_graph(index: ix.Index, graphs: Graphs, prefixes: Array, subject: Subject
     is_open = np.bincount(graphs.near, minlength=len(reached)) == 0  # where it rejoins is unknown
     found = np.zeros((2, len(prefixes)), bool)
     found[:, graphs.path[graphs.far[crossing]]] = True
-    found[1, graphs.path[reached & (graphs.is_end | is_open)]] = False
+    found[SOLE, graphs.path[reached & (graphs.is_end | is_open)]] = False
     return found
 
 
-def _by_hop(index: ix.Index, vantages: Array, prefixes: Array, subject: Subject) -> Array:
-    """For paths that have no graph: each branch is taken to follow the hop before's first."""
-    paths = infer(index, vantages, prefixes)
-    paths.cells.flat[paths.doubted] = SILENT  # either way, its two ends follow one another
-    before = answering_before(paths.cells).ravel()
-    some = subject(before, paths.cells.ravel())
-    every, across = some.copy(), subject(before[paths.branch_cells], paths.branches)
-    some[paths.branch_cells[across]] = True
-    every[paths.branch_cells[~across]] = False
+def _sole_by_hop(paths: Paths, subject: Subject) -> Array:
+    """For paths that have no graph: the subject is all that a hop lists."""
+    cells = paths.cells.copy()
+    cells.flat[paths.doubted] = SILENT  # either way, its two ends follow one another
+    before = answering_before(cells).ravel()
+    every = subject(before, cells.ravel())
+    every[paths.branch_cells[~subject(before[paths.branch_cells], paths.branches)]] = False
     every &= ~np.isin(np.arange(len(every)) - 1, paths.branch_cells)
-    return np.asarray(np.reshape([some, every], (2, *paths.cells.shape)).any(axis=2))
-
-
-def forks(index: ix.Index, subject: Subject) -> Array:
-    """The addresses at which a branch may leave a spine for the subject."""
-    links, steps, leads = index.links, index.steps, index.leads
-    near = np.zeros(len(index.addresses.router), bool)
-    near[links.near[subject(links.near, links.far)]] = True
-    if not len(index.arcs.key):
-        return near
-    node = index.nodes.node
-    goals = np.zeros(len(node), bool)
-    goals[node[near]] = True
-    is_branch = np.zeros(len(index.arcs.key) + 1, bool)  # the last is for NONE
-    forked = np.flatnonzero(steps.key[1:] == steps.key[:-1])
-    is_branch[index.forks.arc] = is_branch[steps.arc[forked]] = True
-    is_branch[steps.arc[forked + 1]] = True
-    toward = leads.arc[goals[ix.low(leads.key)]]
-    goals[near_of(index.arcs.key[toward[is_branch[toward]]])] = True
-    forking: Array = goals[node]
-    return forking
+    return np.asarray(every.reshape(cells.shape).any(axis=1))

@@ -7,10 +7,10 @@ from hopfleet.core.errors import InputError
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Share, Traffic, Users
 from hopfleet.maps.arrays import Array
-from hopfleet.maps.candidates import Subject
 from hopfleet.maps.listing import matching_names, matching_prefixes
+from hopfleet.maps.passing import ANY, Subject, mask
 from hopfleet.maps.reader import Map
-from hopfleet.maps.usage import ANY, Counts, count, mask
+from hopfleet.maps.usage import Counts, count
 
 
 def through_router(
@@ -25,7 +25,7 @@ def through_link(map_: Map, near: str, far: str, limit: int = 100, exact: bool =
 
 
 def count_router(map_: Map, name_or_address: str, exact: bool = False) -> Counts:
-    return count(map_.index, len(map_.vantages), _through(_router(map_, name_or_address)), exact)
+    return count(map_.index, len(map_.vantages), Subject(_router(map_, name_or_address)), exact)
 
 
 def count_link(map_: Map, near: str, far: str, exact: bool = False) -> Counts:
@@ -36,12 +36,12 @@ def count_link(map_: Map, near: str, far: str, exact: bool = False) -> Counts:
         after = mask(np.arange(len(map_.index.addresses.router)) == map_.address_id(far))
     if not (before[links.near] & after[links.far]).any():
         raise InputError(f"map {map_.manifest.version} has no link from {near} to {far}")
-    return count(map_.index, len(map_.vantages), lambda a, b: before[a] & after[b], exact)
+    return count(map_.index, len(map_.vantages), Subject(after, before), exact)
 
 
 def users(map_: Map, addresses: Array) -> tuple[Array, Array]:
     """The vantages and the prefixes of the pairs that cross any of the chosen addresses."""
-    counts = count(map_.index, len(map_.vantages), _through(mask(addresses)), exact=False)
+    counts = count(map_.index, len(map_.vantages), Subject(mask(addresses)), exact=False)
     return np.flatnonzero(counts.by_vantage[ANY]), np.flatnonzero(counts.by_prefix[ANY])
 
 
@@ -66,10 +66,6 @@ def listed(
 
     some, sole = map(part, counts.by_vantage, counts.by_prefix)
     return Traffic(**asdict(some), subject=subject, exact=counts.exact, sole=sole)
-
-
-def _through(own: Array) -> Subject:
-    return lambda near, far: own[near] | own[far]
 
 
 def _router(map_: Map, name_or_address: str) -> Array:

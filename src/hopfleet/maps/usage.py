@@ -1,27 +1,16 @@
-"""How many pairs have a branch across a router or a link, without working out every path.
-
-A tree's members share their paths, so the unit of work is a vantage and a tree. All branches are
-worked out for those whose spine comes near the subject. If they are too many, that is done for a
-sample, which only corrects a count of the spines: those are far quicker to count. Last, a
-pair that was probed itself can have branches that its tree's other members lack.
-"""
+"""How many pairs' paths list a router or a link, or whose own replies show it."""
 
 from dataclasses import dataclass
 
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
-from hopfleet.maps.candidates import Candidates, Subject
-from hopfleet.maps.passing import forks, uses
-from hopfleet.maps.walk import END, UNKNOWN, answering_before, chunks, walk
+from hopfleet.maps.arrays import Array
+from hopfleet.maps.deputies import Deputies
+from hopfleet.maps.passing import ANY, Subject, seen_crossing, uses
+from hopfleet.maps.sampled_usage import estimate
 
-# Each is a second or two of work.
-MAX_WALKS = 200_000
-MAX_WIDENED = 15_000
-MAX_PROBED = 5_000
-
-ANY, SOLE = 0, 1  # the rows of Counts
+MAX_PATHS = 50_000  # to work out unasked, which takes some seconds
 
 
 @dataclass(frozen=True)
@@ -33,159 +22,22 @@ class Counts:
     exact: bool
 
 
-def mask(chosen: Array) -> Array:
-    """Addresses for a Subject: padded, so that the negative markers index False."""
-    return np.pad(chosen, (0, -UNKNOWN))
-
-
 def count(index: ix.Index, vantages: int, subject: Subject, exact: bool) -> Counts:
-    """With `exact`, no pass takes a sample."""
-    tally = _Tally(index, vantages, subject, exact)
-    tally.add_trees()
-    tally.add_probed()
-    by_prefix = tally.by_prefix + np.where(tally.trees == NONE, 0, tally.by_tree[:, tally.trees])
-    return Counts(
-        _tidy(tally.by_vantage, len(tally.trees)).astype(np.int64),
-        _tidy(by_prefix, vantages).astype(np.uint16),
-        not tally.sampled,
+    """A count over all paths, unless the map is large and `exact` is not asked for."""
+    prefixes = np.arange(len(index.prefixes.key))
+    if exact or len(prefixes) <= MAX_PATHS:  # each prefix was probed, so it has a deputy of its own
+        deputies = Deputies(index, np.arange(vantages), prefixes)
+        exact |= len(deputies) <= MAX_PATHS
+    if not exact:
+        by_vantage, by_prefix = estimate(index, vantages, subject)
+        return Counts(by_vantage.astype(np.int64), by_prefix.astype(np.uint16), exact=False)
+    counts = Counts(
+        np.zeros((2, vantages), np.int64), np.zeros((2, len(prefixes)), np.uint16), exact=True
     )
-
-
-def _tidy(estimates: Array, most: int) -> Array:
-    """Samples can stray past what is possible."""
-    return np.minimum.accumulate(estimates.round().clip(0, most))
-
-
-class _Tally:
-    def __init__(self, index: ix.Index, vantages: int, subject: Subject, exact: bool) -> None:
-        self._index, self._vantages, self._subject, self._exact = index, vantages, subject, exact
-        self.trees = trees = np.asarray(index.prefixes.tree)
-        joined = np.flatnonzero(trees != NONE)
-        self._members = np.bincount(trees[joined], minlength=len(trees))
-        # The member that stands for each tree: its own prefix, whose branches all members share.
-        self._deputy = np.zeros(len(trees), np.int64)
-        self._deputy[trees[joined]] = joined
-        founders = joined[trees[joined] == joined]
-        self._deputy[founders] = founders
-        self._hit = [np.zeros(0, np.int64)]  # (tree, vantage) keys that have a branch across
-        self.by_vantage = np.zeros((2, vantages))
-        self.by_tree, self.by_prefix = np.zeros((2, 2, len(trees)))
-        self.sampled = False
-
-    def add_trees(self) -> None:
-        near = self._surroundings()
-        nearby = self._candidates(lambda a, b: self._subject(a, b) | near[a] | near[b], True)
-        self.sampled = not self._exact and len(nearby) > MAX_WIDENED
-        if not self.sampled:
-            for vantages, trees, _ in nearby.draw(None):
-                for row, found in enumerate(self._uses(vantages, trees)):
-                    self._add(row, vantages, trees, found)
-            return
-        spines = self._spines()
-        self._add(ANY, *spines)
-        self._estimate_sole(*spines)
-        for vantages, trees, weights in nearby.draw(MAX_WIDENED // 2):
-            aside = self._uses(vantages, trees)[ANY] & ~self._on_spine(vantages, trees)
-            self._add(ANY, vantages, trees, weights * aside)
-
-    def add_probed(self) -> None:
-        index, seen = self._index, self._seen_crossing()
-        hit = np.sort(np.concatenate(self._hit))
-        members = np.flatnonzero(np.isin(self.trees, ix.high(hit)))
-        bounds = (index.replies.key.searchsorted(members + n << 32) for n in (0, 1))
-        _, rows = spans(*bounds)
-        prefixes, vantages = ix.high(index.replies.key[rows]), index.replies.vantage(rows)
-        shares = find(hit, ix.pair_key(self.trees[prefixes], vantages)) != NONE
-        pairs = distinct(np.concatenate([seen, ix.pair_key(prefixes, vantages)[shares]]))
-        stride = 1 if self._exact else -(-len(pairs) // MAX_PROBED) or 1
-        self.sampled |= stride > 1
-        for chunk in chunks(len(pairs := pairs[::stride])):
-            prefixes, vantages = ix.high(pairs[chunk]), ix.low(pairs[chunk])
-            own = np.array(uses(index, vantages, prefixes, self._subject), int)
-            own[ANY] |= find(seen, pairs[chunk]) != NONE
-            trees = self.trees[prefixes]
-            own -= np.array(uses(index, vantages, self._deputy[trees], self._subject)) & (
-                trees >= 0
-            )
-            for row, changes in enumerate(own):
-                np.add.at(self.by_vantage[row], vantages, changes * stride)
-                np.add.at(self.by_prefix[row], prefixes, changes)
-
-    def _seen_crossing(self) -> Array:
-        """The sorted (prefix, vantage) keys of the pairs whose own replies show a crossing."""
-        index, subject = self._index, self._subject
-        links, passages, addresses = index.links, index.passages, len(index.addresses.router)
-        touched = subject(links.near, links.far)
-        behind = np.zeros(addresses, bool)  # every known link to it touches the subject
-        behind[links.far[touched]] = True
-        behind[links.far[~touched]] = False
-        behind |= subject(np.full(addresses, END), np.arange(addresses))
-        unclear = np.zeros(addresses, bool)
-        unclear[links.far[touched & ~behind[links.near] & ~behind[links.far]]] = True
-        rows = np.append(np.flatnonzero(behind[index.replies.address]), self._came_across(unclear))
-        answered = ix.pair_key(ix.high(index.replies.key[rows]), index.replies.vantage(rows))
-        rows = np.flatnonzero(subject(passages.near, passages.far))
-        rows = rows[passages.prefix[rows] < len(self.trees)]
-        passed = ix.pair_key(passages.prefix[rows], passages.vantage[rows])
-        return distinct(np.concatenate([answered, passed]))
-
-    def _came_across(self, addresses: Array) -> Array:
-        """The chosen addresses' replies whose flow crossed the subject from the hop before."""
-        replies = self._index.replies
-        if not (addresses.any() and len(replies.flow)):
-            return np.zeros(0, np.int64)
-        rows = np.flatnonzero(addresses[replies.address])
-        stop = replies.key[rows] & ~0xFF
-        owners, before = spans(search(replies.key, stop - 0x100), search(replies.key, stop))
-        rows = rows[owners]
-        same_flow = replies.flow[before] == replies.flow[rows]
-        crossed = same_flow & self._subject(replies.address[before], replies.address[rows])
-        return np.compress(crossed, rows)
-
-    def _surroundings(self) -> Array:
-        """The addresses by which a spine that misses the subject may yet lead to it."""
-        index, links = self._index, self._index.links
-        near = forks(index, self._subject)
-        ends = self._subject(np.full(len(near), END), np.arange(len(near)))
-        touched = self._subject(links.near, links.far)
-        ends[links.near[touched]] = ends[links.far[touched]] = True
-        # The steps hold one address for a router that shows each vantage, or target, another.
-        known = mask(ends | near)
-        near[ix.low(index.faces.key)[known[index.faces.face]]] = True
-        near[index.stand_ins.address[known[index.stand_ins.shown]]] = True
-        return mask(near)
-
-    def _spines(self) -> list[Array]:
-        """The vantages, trees and weights of the spines that cross the subject."""
-        grafts = self._candidates(self._subject, False)
-        found = [(ix.low(grafts.crossed), ix.high(grafts.crossed), np.ones(len(grafts.crossed)))]
-        for vantages, trees, weights in grafts.draw(MAX_WALKS):
-            hit = self._on_spine(vantages, trees)
-            found.append((vantages[hit], trees[hit], weights[hit]))
-        return list(map(np.concatenate, zip(*found, strict=True)))
-
-    def _estimate_sole(self, vantages: Array, trees: Array, weights: Array) -> None:
-        """Each vantage's and tree's spines, times the share of its sampled ones that are sole."""
-        most = min(len(trees), MAX_WIDENED // 2)
-        rows = np.sort(np.random.default_rng(0).choice(len(trees), most, replace=False))
-        vantages, trees, weights = vantages[rows], trees[rows], weights[rows]
-        pairs, sole = weights * self._members[trees], self._uses(vantages, trees)[SOLE]
-        for counts, ids in (self.by_vantage, vantages), (self.by_tree, trees):
-            drawn, alone = (np.bincount(ids, n, counts.shape[1]) for n in (pairs, pairs * sole))
-            counts[SOLE] = counts[ANY] * alone / np.maximum(drawn, 1)
-
-    def _uses(self, vantages: Array, trees: Array) -> tuple[Array, Array]:
-        some, every = uses(self._index, vantages, self._deputy[trees], self._subject)
-        self._hit.append(ix.pair_key(trees, vantages)[some])
-        return some, every
-
-    def _candidates(self, subject: Subject, with_crossed: bool) -> Candidates:
-        return Candidates(self._index, subject, self._members, self._vantages, with_crossed)
-
-    def _add(self, row: int, vantages: Array, trees: Array, weights: Array) -> None:
-        np.add.at(self.by_vantage[row], vantages, weights * self._members[trees])
-        np.add.at(self.by_tree[row], trees, weights)
-
-    def _on_spine(self, vantages: Array, trees: Array) -> Array:
-        cells = walk(self._index, vantages, self._deputy[trees])
-        return np.asarray(self._subject(answering_before(cells), cells).any(axis=1))
+    seen = seen_crossing(index, subject)
+    for vantage, chosen, places in deputies:
+        found = uses(index, np.full_like(chosen, vantage), chosen, subject)[:, places]
+        found[ANY, ix.high(seen[ix.low(seen) == vantage])] = True
+        counts.by_vantage[:, vantage] = found.sum(axis=1)
+        counts.by_prefix[:] += found
+    return counts

@@ -9,9 +9,11 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, components, distinct, find, packed
+from hopfleet.maps.deputies import Deputies
+from hopfleet.maps.listed import listed, steps
 from hopfleet.maps.paths import infer
 from hopfleet.maps.reader import Map
-from hopfleet.maps.walk import WIDTH, answering, chunks, is_complete, walk
+from hopfleet.maps.walk import WIDTH, chunks, is_complete, walk
 
 NETWORK_BYTES = 6  # a /48 stands for its AS, which the targets rarely give for a router's address
 
@@ -50,11 +52,22 @@ class Side:
         """The routers on all branches of each path."""
         for chunk in chunks(len(prefixes)):
             paths = infer(self.index, vantages[chunk], prefixes[chunk])
-            rows, _, addresses = answering(paths.cells)
-            rows = np.append(rows, paths.branch_cells // WIDTH)
-            keys = distinct(ix.pair_key(rows, self.router[np.append(addresses, paths.branches)]))
+            places, addresses = listed(paths)
+            keys = distinct(ix.pair_key(places // WIDTH, self.router[addresses]))
             bounds = ix.high(keys).searchsorted(np.arange(len(paths.cells) + 1)).tolist()
             yield from (set(ix.low(keys[a:b]).tolist()) for a, b in pairwise(bounds))
+
+    def on_paths(self, rows: Array, vantages: Array, prefixes: Array) -> Array:
+        """Which of these links a path from those vantages to those prefixes lists."""
+        links, found = self.index.links, np.zeros(len(rows), bool)
+        chosen = np.zeros(len(self.router), bool)
+        chosen[links.far[rows]] = True
+        for vantage, deputies, _ in Deputies(self.index, vantages, prefixes) if len(rows) else ():
+            for chunk in chunks(len(deputies)):
+                paths = infer(self.index, np.full_like(deputies[chunk], vantage), deputies[chunk])
+                _, near, far = steps(paths, distinct(links.gap[rows]), chosen)
+                found |= np.isin(self.links[rows], ix.pair_key(self.router[near], self.shared[far]))
+        return found
 
     def vantages_in(self, other: "Side", vantages: Array) -> Array:
         """The other map's ids for these, or NONE."""

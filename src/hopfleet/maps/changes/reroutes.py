@@ -50,9 +50,9 @@ def partings(both: Alignment, pairs: Sequence[Pair]) -> list[Parting]:
     """The pairs whose paths part other than at a balancer."""
     differing = [p for p in pairs if p.was.routers != p.now.routers and both.parting(p.was, p.now)]
     parted = [
-        (pair, places, shared)
-        for pair, shared in zip(differing, _shared_routers(both, differing), strict=True)
-        if (places := both.parting(pair.was, pair.now, shared))
+        (pair, places, was & now)
+        for pair, (was, now) in zip(differing, routers_listed(both, differing), strict=True)
+        if (places := both.parting(pair.was, pair.now, was & now))
     ]
     if not parted:
         return []
@@ -60,13 +60,13 @@ def partings(both: Alignment, pairs: Sequence[Pair]) -> list[Parting]:
     return [Parting(pair, *places, proofs.of(pair, shared)) for pair, places, shared in parted]
 
 
-def _shared_routers(both: Alignment, pairs: Sequence[Pair]) -> Iterator[set[int]]:
-    """For each pair, the routers that both maps list on some branch of its path."""
+def routers_listed(both: Alignment, pairs: Sequence[Pair]) -> Iterator[tuple[set[int], set[int]]]:
+    """For each pair, the routers on all branches of its old path, and of its new one."""
     old, new = both.old, both.new
     vantages, prefixes = np.array([pair[:2] for pair in pairs], np.int64).reshape(-1, 2).T
     before = old.listed(new.vantages_in(old, vantages), new.prefixes_in(old, prefixes))
     for pair, was, now in zip(pairs, before, new.listed(vantages, prefixes), strict=True):
-        yield was.union(pair.was.routers) & now.union(pair.now.routers)
+        yield was.union(pair.was.routers), now.union(pair.now.routers)
 
 
 def contradiction(both: Alignment, proof: tuple[int, int]) -> Contradiction:

@@ -1,6 +1,6 @@
 """The part of two maps that a comparison is about."""
 
-from itertools import pairwise
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -9,7 +9,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.maps import traffic
 from hopfleet.maps.arrays import NONE, Array
 from hopfleet.maps.changes.alignment import Alignment, Side
-from hopfleet.maps.changes.reroutes import Pair, pairs_of
+from hopfleet.maps.changes.reroutes import Pair, pairs_of, routers_listed
 from hopfleet.maps.labels import is_traced
 
 PAIRS_COMPARED = 20_000
@@ -48,16 +48,19 @@ class Scope:
         return found
 
     def links(self, side: Side, rows: Array) -> Array:
-        """Those at the router. For a vantage or a target, those on the paths compared."""
+        """Those at the router. For a vantage or a target, those on any branch of its paths."""
         near, far = (side.router[e[rows]] for e in (side.index.links.near, side.index.links.far))
         kept = self._has_router(near, far)
-        if self._only.vantage or self._only.target:
-            paths = [pair.was if side is self._both.old else pair.now for pair in self.pairs]
-            steps = {step for path in paths for step in pairwise(path.routers)}
-            ends = zip(near.tolist(), far.tolist(), strict=True)
-            kept &= np.array([step in steps for step in ends], bool)
+        targets = self.old_targets if side is self._both.old else self.new_targets
+        if self._only.vantage or not targets.all():
+            kept[kept] = side.on_paths(rows[kept], self._vantages(side), np.flatnonzero(targets))
         chosen: Array = rows[kept]
         return chosen
+
+    def _vantages(self, side: Side) -> Array:
+        if self._only.vantage:
+            return np.array([side.map.vantage_id(self._only.vantage)])
+        return np.arange(len(side.map.vantages))
 
     def _targets(self, side: Side) -> Array:
         chosen = np.full(len(side.index.prefixes.key), not self._only.target)
@@ -76,10 +79,7 @@ class Scope:
     def _draw_pairs(self) -> list[Pair]:
         """All of them, or a random sample."""
         old, new = self._both.old, self._both.new
-        vantages = np.arange(len(new.map.vantages))
-        if self._only.vantage:
-            old.map.vantage_id(self._only.vantage)
-            vantages = np.array([new.map.vantage_id(self._only.vantage)])
+        _, vantages = map(self._vantages, (old, new))  # both maps must know it
         prefixes = np.flatnonzero(self.new_targets & is_traced(new.index.prefixes.ending))
         if self._router != NONE:
             (was_from, was_to), (now_from, now_to) = (
@@ -96,4 +96,5 @@ class Scope:
         pairs = pairs_of(self._both, vantages[columns[kept]], prefixes[rows[kept]])
         if self._router == NONE:
             return pairs
-        return [pair for pair in pairs if self._router in pair.was.routers + pair.now.routers]
+        crossing = (was | now for was, now in routers_listed(self._both, pairs))
+        return list(compress(pairs, (self._router in routers for routers in crossing)))
