@@ -20,6 +20,7 @@ from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.staging import new_directory
 from hopfleet.core.status import FleetStatus
 from hopfleet.maps import answers
+from hopfleet.maps.contents import check_files
 from hopfleet.maps.manifest import Manifest
 from hopfleet.net.identity import operator_file, token_file
 from hopfleet.net.network import is_loopback, tls_context
@@ -135,6 +136,10 @@ class Client:
                 path.parent.mkdir(parents=True, exist_ok=True)
                 route = f"/v1/maps/{listing.version}/files/{quote(file.name)}"
                 self._exchange(route, partial(_save, path, file.bytes), is_known=True)
+            try:
+                check_files(root)
+            except InputError as error:
+                raise Unavailable(f"map {listing.version} did not arrive whole: {error}") from None
         return listing.version
 
     def _ask(self, kind: type[T], version: int | None, question: str, **query: object) -> T:

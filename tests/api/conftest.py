@@ -1,8 +1,10 @@
 import asyncio
+import shutil
 import threading
 from contextlib import ExitStack, asynccontextmanager
 
 import pytest
+from playwright.sync_api import expect, sync_playwright
 
 from hopfleet.api.backend import SavedMaps
 from hopfleet.api.server import serving
@@ -13,6 +15,8 @@ from hopfleet.core.reports import RouterLoad
 from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus
 from hopfleet.net.authority import make_credentials
 from tests.support.maps import Sketch, ip
+
+CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
 
 
 class Fleet(SavedMaps):
@@ -129,3 +133,21 @@ def fleet(new_fleet):
 @pytest.fixture
 def url(serve, fleet):
     return serve(fleet)
+
+
+@pytest.fixture
+def page():
+    """Not shared: while Playwright runs, its thread cannot start another event loop."""
+    if not CHROMIUM:
+        pytest.skip("needs chromium")
+    expect.set_options(timeout=30_000)
+    with sync_playwright() as playwright:
+        arguments = ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
+        browser = playwright.chromium.launch(executable_path=CHROMIUM, args=arguments)
+        page = browser.new_context().new_page()
+        errors, requests = [], []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("request", lambda request: requests.append(request.url))
+        yield page
+    assert not errors
+    assert all(url.startswith("http://127.0.0.1:") for url in requests)

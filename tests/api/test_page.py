@@ -1,32 +1,10 @@
 """The web page in Chromium."""
 
-import shutil
-
-import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from hopfleet.api.backend import SavedMaps
 from hopfleet.core.status import FleetStatus, RoundStatus
 from tests.support.maps import Sketch, ip, prefix
-
-CHROMIUM = shutil.which("chromium") or shutil.which("chromium-browser")
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="needs chromium")
-expect.set_options(timeout=30_000)
-
-
-@pytest.fixture
-def page():
-    """Not shared: while Playwright runs, its thread cannot start another event loop."""
-    with sync_playwright() as playwright:
-        arguments = ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
-        browser = playwright.chromium.launch(executable_path=CHROMIUM, args=arguments)
-        page = browser.new_context().new_page()
-        errors, requests = [], []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("request", lambda request: requests.append(request.url))
-        yield page
-    assert not errors
-    assert all(url.startswith("http://127.0.0.1:") for url in requests)
 
 
 def test_a_running_fleet(page, url, fleet):

@@ -11,6 +11,7 @@ from urllib.parse import urlencode
 
 import jsonschema
 import pytest
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from hopfleet.api import access, routes
@@ -19,6 +20,7 @@ from hopfleet.api.history import MAX_SAMPLES, Recorder
 from hopfleet.api.library import Lane
 from hopfleet.client import Client
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.maps.manifest import read_manifest, write_manifest
 from hopfleet.net import Unavailable
 from hopfleet.net.identity import token_file
 from tests.support.maps import ip, prefix
@@ -111,8 +113,9 @@ def test_files_come_from_a_numbered_map_and_in_ranges(url, maps):
 
 def test_a_map_stays_pinned_during_a_download(serve, new_fleet, maps, tmp_path):
     fleet, copy = new_fleet(), shutil.copytree(maps[1], tmp_path / "copy")
-    SavedMaps.__init__(fleet, [copy])
     (copy / "links.parquet").write_bytes(bytes(64 << 20))  # more than the sockets' buffers hold
+    write_manifest(copy, replace(read_manifest(copy), checksum=None))  # or it would be damage
+    SavedMaps.__init__(fleet, [copy])
     with closing(HTTPConnection(serve(fleet).removeprefix("http://"))) as connection:
         connection.request("GET", "/v1/maps/2/files/links.parquet")
         response = connection.getresponse()

@@ -169,3 +169,9 @@ def test_a_busy_router_is_sampled_and_says_so(tangle, monkeypatch):
     assert sampled.pairs == pytest.approx(whole.pairs, rel=0.25)
     assert (sampled.sole.pairs > 0, sampled.sole.pairs <= sampled.pairs) == (True, True)
     assert sampled.prefix_count <= whole.prefix_count
+
+
+def test_a_router_is_seen_at_its_listed_unique_local_address(tmp_path):
+    sketch = Sketch(inventory={"inner": ["fd00::7"], "spare": ["fd00::8"]})
+    sketch.probe(0, 0, [1, "fd00::7", 3])
+    assert [router.name for router in unseen(sketch.build(tmp_path))] == ["spare"]

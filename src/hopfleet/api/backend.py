@@ -10,7 +10,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.errors import InputError
 from hopfleet.core.probes import Result
 from hopfleet.core.status import FleetStatus
-from hopfleet.maps.manifest import Manifest, read_manifest
+from hopfleet.maps.manifest import Manifest, latest_of, read_manifest
 from hopfleet.store import KeptMaps
 
 
@@ -56,8 +56,8 @@ class SavedMaps(_NoFleet):
                 raise InputError(f"{other} and {directory} are both version {manifest.version}")
             self._maps[manifest.version] = manifest, directory
 
-    async def latest(self) -> Manifest:
-        return self._maps[max(self._maps)][0]
+    async def latest(self) -> Manifest | None:
+        return latest_of(manifest for manifest, _ in self._maps.values())
 
     async def versions(self) -> list[int]:
         return sorted(self._maps)
@@ -71,6 +71,16 @@ class SavedMaps(_NoFleet):
         yield directory
 
 
+def latest_kept(kept: KeptMaps) -> Manifest | None:
+    """Reading a manifest checks its whole map, so this goes no further back than it must."""
+    manifests: list[Manifest] = []
+    for version in reversed(kept.versions()):
+        manifests.append(read_manifest(kept.directory(version)))
+        if not manifests[-1].is_empty:
+            break
+    return latest_of(manifests)
+
+
 class SavedState(_NoFleet):
     """All the maps in a state directory, and those that later rounds add to it."""
 
@@ -78,10 +88,7 @@ class SavedState(_NoFleet):
         self._kept = kept
 
     async def latest(self) -> Manifest | None:
-        if not (versions := await self.versions()):
-            return None
-        async with self.open_map(versions[-1]) as directory:
-            return read_manifest(directory)
+        return await asyncio.to_thread(latest_kept, self._kept)
 
     async def versions(self) -> list[int]:
         return await asyncio.to_thread(self._kept.versions)

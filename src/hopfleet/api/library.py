@@ -12,12 +12,16 @@ from aiohttp import web
 
 from hopfleet.api.backend import Backend
 from hopfleet.core.errors import HopfleetError
+from hopfleet.maps.checksums import stamp
+from hopfleet.maps.contents import check_files
+from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.maps.reader import Map
 
 T = TypeVar("T")
 
 OPEN_MAPS = 3  # an open map keeps its files on disk even after pruning
 KEPT_ANSWERS = 32
+CHECKED_FILES = 1024
 LOOKUP_TIMEOUT_S = 3.0
 NO_MAP_YET = "no map has been published yet"
 
@@ -46,26 +50,49 @@ class Library:
         self._backend = backend
         self._load = lru_cache(OPEN_MAPS)(Map)
         self._kept = lru_cache(KEPT_ANSWERS)(self._work_out)
+        self._checked = lru_cache(CHECKED_FILES)(lambda at, name, _stamp: check_files(at, [name]))
 
     async def versions(self) -> list[int]:
         async with asyncio.timeout(LOOKUP_TIMEOUT_S):
             return list(await self._backend.versions())
 
+    async def latest(self) -> Manifest:
+        async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+            latest = await self._backend.latest()
+        if latest is None:
+            raise web.HTTPNotFound(reason=NO_MAP_YET)
+        return latest
+
     async def resolve(self, version: str) -> int:
         """The number of a published map, from a number or `latest`."""
-        versions = await self.versions()
-        if not versions:
-            raise web.HTTPNotFound(reason=NO_MAP_YET)
         if version == "latest":
-            return versions[-1]
+            return (await self.latest()).version
+        if not (versions := await self.versions()):
+            raise web.HTTPNotFound(reason=NO_MAP_YET)
         if int(version) not in versions:
             raise web.HTTPNotFound(reason=f"map {version} is not published, or no longer kept")
         return int(version)
 
+    async def manifest(self, version: int) -> Manifest:
+        async with self._backend.open_map(version) as directory:
+            return read_manifest(directory)
+
+    async def before(self, version: int) -> int:
+        """The map to compare one with. Beside an outage's empty map nothing would differ."""
+        for earlier in reversed(await self.versions()):
+            if earlier < version and not (await self.manifest(earlier)).is_empty:
+                return earlier
+        raise web.HTTPNotFound(reason=f"no map before map {version} is kept")
+
+    async def check(self, directory: Path, name: str) -> None:
+        """Of a file that is about to be handed out."""
+        await self._quick.run(lambda: self._checked(directory, name, stamp(directory / name)))
+
     async def ask(self, question: Callable[..., T], version: int, *arguments: object) -> T:
         """`question(map, *arguments)`, for one that takes milliseconds."""
         async with self._backend.open_map(version) as directory:
-            return await self._quick.run(lambda: question(self._load(directory), *arguments))
+            answer = await self._quick.run(lambda: self._work_out(question, [directory], arguments))
+        return cast(T, answer)
 
     async def study(
         self, question: Callable[..., T], versions: Sequence[int], *arguments: Hashable
@@ -92,7 +119,14 @@ class Library:
     def _work_out(
         self, question: Callable[..., object], maps: Sequence[Path], arguments: Sequence[object]
     ) -> object:
-        return question(*map(self._load, maps), *arguments)
+        """A map that was written to since it was checked is opened, and checked, again."""
+        while True:
+            opened = list(map(self._load, maps))
+            if not any(each.files.have_changed() for each in opened):
+                answer = question(*opened, *arguments)
+                if not any(each.files.have_changed() for each in opened):
+                    return answer
+            self._load.cache_clear()
 
     def close(self) -> None:
         self._quick.close()

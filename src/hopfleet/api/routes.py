@@ -14,7 +14,7 @@ from msgspec import Meta
 
 from hopfleet.api import answers, metrics
 from hopfleet.api.calls import Call, Routes
-from hopfleet.api.library import LOOKUP_TIMEOUT_S, NO_MAP_YET
+from hopfleet.api.library import LOOKUP_TIMEOUT_S
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Router, Vantage
@@ -38,7 +38,7 @@ from hopfleet.maps.contents import map_files
 from hopfleet.maps.diff import diff
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.listing import matching_names, matching_prefixes
-from hopfleet.maps.manifest import Manifest, read_manifest
+from hopfleet.maps.manifest import Manifest
 from hopfleet.maps.reader import Map
 
 MAX_ROWS = 10_000
@@ -67,12 +67,8 @@ async def versions(call: Call) -> answers.Versions:
 async def manifest(call: Call) -> Manifest:
     """A map's manifest."""
     if call.request.match_info["version"] != "latest":
-        async with call.backend.open_map(await call.version()) as directory:
-            return read_manifest(directory)
-    async with asyncio.timeout(LOOKUP_TIMEOUT_S):
-        latest = await call.backend.latest()
-    if latest is None:
-        raise web.HTTPNotFound(reason=NO_MAP_YET)
+        return await call.library.manifest(await call.version())
+    latest = await call.library.latest()
     call.answered_from = latest.version
     return latest
 
@@ -99,6 +95,7 @@ async def file(call: Call) -> web.StreamResponse:
         directory = await stack.enter_async_context(call.backend.open_map(version))
         if (path := map_files(directory).get(name)) is None:
             raise web.HTTPNotFound(reason=f"map {version} has no such file")
+        await call.library.check(directory, name)
         return _PinnedFile(path, stack.pop_all())
 
 
@@ -197,10 +194,7 @@ async def changes(
 ) -> Diff:
     """What changed since an earlier map."""
     library, version = call.library, await call.version()
-    since = since or max((v for v in await library.versions() if v < version), default=0)
-    if not since:
-        raise web.HTTPNotFound(reason=f"no map before map {version} is kept")
-    since = await library.resolve(str(since))
+    since = await (library.resolve(str(since)) if since else library.before(version))
     return await library.study(diff, [since, version], limit, offset, Only(vantage, target, router))
 
 

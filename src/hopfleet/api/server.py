@@ -21,6 +21,7 @@ from hopfleet.api.history import SAMPLE_S, Recorder
 from hopfleet.api.library import LOOKUP_TIMEOUT_S, Library
 from hopfleet.api.routes import ROUTES
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.maps.checksums import Damaged
 from hopfleet.net import join_address, split_address
 from hopfleet.net.network import listen_host
 
@@ -123,7 +124,7 @@ def _problem(error: Exception) -> web.Response:
     if isinstance(error, web.HTTPError):
         kept = {name: text for name, text in error.headers.items() if name != "Content-Type"}
         return _json(Problem(error.reason), error.status, kept)
-    if isinstance(error, InputError):
+    if isinstance(error, InputError) and not isinstance(error, Damaged):  # another copy may do
         return _json(Problem(str(error)), 400)
     return _json(Problem(str(error) or "no answer in time"), 503, {"Retry-After": "1"})
 

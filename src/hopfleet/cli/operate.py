@@ -166,19 +166,23 @@ def fetch(
     """Copy one of a fleet's kept maps: from its API, or from its state directory."""
     import shutil
 
+    from hopfleet.api.backend import latest_kept
     from hopfleet.client import Client
     from hopfleet.coordinator.config import kept_maps
     from hopfleet.core.staging import new_directory
-    from hopfleet.maps.contents import map_files
+    from hopfleet.maps.contents import check_files, map_files
 
     if state and not api:
         kept = kept_maps(state)
-        if not (version := version or max(kept.versions(), default=None)):
+        if not version and (latest := latest_kept(kept)):
+            version = latest.version
+        if not version:
             raise InputError(f"{state} has no map yet")
         with new_directory(out) as copy:
             for name, path in map_files(kept.directory(version)).items():
                 (copy / name).parent.mkdir(parents=True, exist_ok=True)
                 shutil.copyfile(path, copy / name)
+            check_files(copy)
     else:
         if not api:
             fleet = _find(config, None, "--api")

@@ -76,7 +76,8 @@ def _round(round: RoundStatus) -> Iterator[tuple[str, str]]:
     if round.targets:
         yield (
             "progress",
-            f"{round.progress:.0%}; {round.targets_done:,} of {round.targets:,} targets",
+            f"{int(100 * round.progress)}%; "
+            f"{round.targets_done:,} of {round.targets:,} targets have their last hop",
         )
         yield "probes", f"{round.probes:,}; {round.probes_per_s:,.0f} a second"
         yield "deferred", f"{round.waiting:,} probes wait for budget"

@@ -20,6 +20,9 @@ MAX_HOTTEST = 50
 STATUS_TIMEOUT_S = 2.0
 LISTING_TIMEOUT_S = 20.0
 MIN_PROGRESS = 0.02  # below this, the pace so far says little about the end
+# A round's last work waits for a few routers' budgets, for as long as they take. The pace so far
+# says nothing of that, so no end is given once it would rest on the last tenth, or minute.
+MAX_PROGRESS, MIN_LEFT_S = 0.9, 60.0
 
 _DOWN = calls.Health("down")
 
@@ -107,12 +110,15 @@ def round_status(
         phase = "paused" if state.paused else "probing"
         progress = sum(tally.progress for tally in done) / round.shards
     end = round.started + (now - round.started) / progress if progress >= MIN_PROGRESS else None
+    is_foreseen = (
+        end and phase == "probing" and progress <= MAX_PROGRESS and end - now >= MIN_LEFT_S
+    )
     due = state.next_start(every_s)
     return RoundStatus(
         number=round.number,
         phase=phase,
         started=round.started,
-        expected_end=end,
+        expected_end=end if is_foreseen else None,
         late_s=max(0.0, (end or now) - due) if due else 0.0,
         progress=progress,
         targets=sum(tally.targets for tally in done),

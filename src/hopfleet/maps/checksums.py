@@ -5,7 +5,7 @@ import zlib
 from concurrent.futures import Executor
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 import msgspec
 import numpy as np
@@ -42,12 +42,25 @@ def write_checksums(map_dir: Path, pool: Executor) -> int:
 
 def _sums(path: Path) -> _Sums:
     with path.open("rb") as file:
-        blocks = [
-            zlib.crc32(memoryview(piece)[at : at + BLOCK])
-            for piece in iter(partial(file.read, 64 * BLOCK), b"")
-            for at in range(0, len(piece), BLOCK)
-        ]
-        return _Sums(file.tell(), np.array(blocks, "<u4").tobytes())
+        return _sums_in(file)
+
+
+def _sums_in(file: IO[bytes]) -> _Sums:
+    blocks = [
+        zlib.crc32(memoryview(piece)[at : at + BLOCK])
+        for piece in iter(partial(file.read, 64 * BLOCK), b"")
+        for at in range(0, len(piece), BLOCK)
+    ]
+    return _Sums(file.tell(), np.array(blocks, "<u4").tobytes())
+
+
+def stamp(path: Path) -> tuple[int, ...]:
+    """Changes whenever the file is written, replaced or removed."""
+    try:
+        found = path.stat()
+    except FileNotFoundError:
+        return ()
+    return found.st_ino, found.st_size, found.st_ctime_ns
 
 
 class MapFiles:
@@ -55,6 +68,7 @@ class MapFiles:
 
     def __init__(self, directory: Path, checksum: int | None) -> None:
         self._directory = directory
+        self._opened: dict[Path, tuple[int, ...]] = {}
         self.listed: dict[str, _Sums] = {}
         if checksum is not None:
             content = (path := directory / CHECKSUMS).read_bytes()
@@ -63,17 +77,25 @@ class MapFiles:
             self.listed = msgspec.msgpack.decode(content, type=dict[str, _Sums])
 
     def open(self, name: str) -> "MappedFile":
-        return MappedFile(self._directory / name, self.listed.get(name))
+        path = self._directory / name
+        self._opened[path] = stamp(path)
+        return MappedFile(path, self.listed.get(name))
 
-    def table(self, name: str) -> list[Path]:
-        """The checked files of a Parquet table, which is one file or a folder of them."""
-        directory = self._directory.absolute()  # Arrow takes `a:b` for a URI
-        if not self.listed:
-            return sorted(directory.glob(f"{name}/*.parquet")) or [directory / name]
-        parts = [each for each in self.listed if each.partition("/")[0] == name]
-        for part in parts:
-            self.open(part).check()
-        return [directory / part for part in parts]
+    def have_changed(self) -> bool:
+        """Since they were opened. A mapped file shows what is written into it, unchecked."""
+        return any(stamp(path) != before for path, before in self._opened.items())
+
+    def check(self, name: str, file: IO[bytes]) -> None:
+        """Read it to its end."""
+        if name in self.listed and _sums_in(file) != self.listed[name]:
+            raise Damaged(self._directory / name, "wrong checksum")
+
+    def parts(self, table: str) -> list[str]:
+        """The names of a Parquet table's files: it is one, or a folder of them."""
+        if self.listed:
+            return [each for each in self.listed if each.partition("/")[0] == table]
+        found = sorted(self._directory.glob(f"{table}/*.parquet"))
+        return [f"{table}/{path.name}" for path in found] or [table]
 
 
 class MappedFile:

@@ -1,5 +1,6 @@
 """Which files of a directory are its map's. The user's own may lie beside them."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
 from hopfleet.maps.checksums import CHECKSUMS, Damaged, MapFiles
@@ -24,6 +25,17 @@ def map_files(directory: Path) -> dict[str, Path]:
     listed = MapFiles(directory, read_manifest(directory).checksum).listed
     names = {*listed, CHECKSUMS} if listed else matching(directory, *PATTERNS)
     return {name: _within(directory, name) for name in sorted(names | {MANIFEST})}
+
+
+def check_files(directory: Path, names: Iterable[str] | None = None) -> None:
+    """Raise Damaged unless these files, or all, are as the map's checksums have them."""
+    try:
+        files = MapFiles(directory, read_manifest(directory).checksum)
+        for name in files.listed if names is None else names:
+            with (directory / name).open("rb") as file:
+                files.check(name, file)
+    except FileNotFoundError as error:
+        raise Damaged(Path(error.filename), "it is missing") from None
 
 
 def _within(directory: Path, name: str) -> Path:

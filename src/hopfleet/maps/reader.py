@@ -1,7 +1,9 @@
 """An open map, and the translation between users' names and its ids."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property
+from io import BytesIO
 from pathlib import Path
 
 import numpy as np
@@ -38,17 +40,41 @@ class Map:
     def __init__(self, directory: Path, *, lazy: bool = False) -> None:
         self.directory = directory
         self.manifest = read_manifest(directory)
-        try:
+        with self._opening():
             self.files = MapFiles(directory, self.manifest.checksum)
             self.index, fleet = read_index(self.files, lazy)
-        except (OSError, pa.ArrowException, ValueError, TypeError) as error:
-            raise Damaged(directory, error) from None
         self.vantages, self.inventory = fleet.vantages, fleet.inventory
         self.settings, self.watched = fleet.settings, fleet.watched
         self._targets = PrefixTable(self.index.prefixes.key, self.index.prefixes.order)
         routes = PrefixTable(np.frombuffer(fleet.origins.keys, KEY))
         self._routes = routes, np.frombuffer(fleet.origins.asns, ">u4")
         self.vantage_ids = {vantage.name: n for n, vantage in enumerate(self.vantages)}
+
+    @contextmanager
+    def _opening(self) -> Iterator[None]:
+        """The files that the block opens are this map's, as its manifest outlasts the block."""
+        try:
+            yield
+        except (OSError, pa.ArrowException, ValueError, TypeError) as error:
+            raise Damaged(self.directory, error) from None
+        finally:
+            if not self._is_in_place():
+                raise InputError(f"{self.directory} was replaced while it was read; ask again")
+
+    def _is_in_place(self) -> bool:
+        with suppress(InputError):
+            return read_manifest(self.directory) == self.manifest
+        return False
+
+    def parts(self, table: str) -> Iterator[pa.BufferReader]:
+        """A Parquet table's files, checked. All are opened first, so a new round changes none."""
+        with ExitStack() as held:
+            with self._opening():
+                names = self.files.parts(table)
+                files = [held.enter_context((self.directory / name).open("rb")) for name in names]
+            for name, file in zip(names, files, strict=True):
+                self.files.check(name, BytesIO(content := file.read()))
+                yield pa.BufferReader(content)
 
     def findings(self, name: str) -> pa.Table:
         """The standing rows of a findings table, with this map's vantage and prefix ids.

@@ -153,11 +153,16 @@ def _forks(index: ix.Index, subject: Subject) -> Array:
     forked = np.flatnonzero(steps.key[1:] == steps.key[:-1])
     is_branch[index.forks.arc] = is_branch[steps.arc[forked]] = True
     is_branch[steps.arc[forked + 1]] = True
-    # Leads reach back a few hops only, and a branch may be of any length.
-    only_way = ~is_branch[:-1] & (tails != NONE) & (np.bincount(heads)[heads] == 1)
-    while (back := only_way & goals[heads] & ~goals[tails]).any():
-        goals[tails[back]] = True
+    # Leads reach back a few hops only, and a branch may be of any length. So start from all the
+    # nodes that lead nowhere else.
+    inner = tails != NONE
+    ways = np.bincount(tails[inner], minlength=len(node))
+    while True:
+        to_goals = np.bincount(tails[inner & goals[heads]], minlength=len(node))
+        if not (bound := (ways > 0) & (to_goals == ways) & ~goals).any():
+            break
+        goals |= bound
     toward = leads.arc[goals[ix.low(leads.key)]]
-    goals[tails[toward[is_branch[toward]]]] = True
+    goals[tails[np.append(toward[is_branch[toward]], np.flatnonzero(inner & goals[heads]))]] = True
     forking: Array = goals[node]
     return forking

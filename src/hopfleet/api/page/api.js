@@ -1,52 +1,74 @@
-import { html, put } from "./dom.js";
+import { html, note, put } from "./dom.js";
+import { place, remember } from "./place.js";
 
 /** The JSON answer, or null for a 404. */
 export async function get(route, query = {}, signal = undefined) {
   const url = `${location.origin}/v1/${route}?${new URLSearchParams(query)}`;
   const response = await fetch(url, { signal });
   if (response.status === 404) return null;
-  const answer = await response.json();
-  if (!response.ok) throw new Error(answer.error);
-  return answer;
+  if (response.ok) return response.json();
+  const { error = `${response.status} ${response.statusText}` } = await response.json().catch(() => ({}));
+  throw Object.assign(new Error(error), { isMistake: response.status === 400 });
 }
 
-/** Questions about one map. Each names it, so the page never mixes two rounds. */
-export const about = (version) => (question, query) => get(`maps/${version}/${question}`, query);
+export const isSame = (one, other) => JSON.stringify(one) === JSON.stringify(other);
+
+/** Questions about the map with this manifest. Another server may have another map by its number. */
+export const about = (manifest) => async (question, query, signal) => {
+  const answer = await get(`maps/${manifest.version}/${question}`, query, signal);
+  if (isSame(manifest, await get(`maps/${manifest.version}`, {}, signal))) return answer;
+  throw new Error(`This map ${manifest.version} is no longer served.`);
+};
 
 /** `fetch` throws this when no connection can be made. */
 export const isRefusal = (error) => error instanceof TypeError;
 
-/** A part of the page that shows the answer to the last question put to it. */
+/** A part of the page that shows the answer to the last question put to it, and nothing else. */
 export class Panel {
   #question = null;
+  #asking = new AbortController();
 
   constructor(element, render) {
     this.element = element;
     this.render = render;
   }
 
-  /** `render` gets the question and then the result of `ask`, which a repeat does not call. */
+  /** `render` gets the question and then the result of `ask(signal)`, which a repeat does not call. */
   async show(question, ask) {
     const key = JSON.stringify(question);
     if (key === this.#question) return;
+    this.clear();
     this.#question = key;
-    this.element.setAttribute("aria-busy", "true");
-    const [{ value, reason }] = await Promise.allSettled([ask()]);
-    if (key !== this.#question) return;
+    const { signal } = this.#asking;
+    put(this.element, note("Loading…")).setAttribute("aria-busy", "true");
+    const [{ value, reason }] = await Promise.allSettled([ask(signal)]);
+    if (signal.aborted) return;
     if (reason) this.#question = null;
     put(this.element, reason ? complaint(reason) : this.render(question, value));
     this.element.removeAttribute("aria-busy");
   }
+
+  /** Also gives up its question: a browser has few connections, and polls need one. */
+  clear() {
+    this.#asking.abort();
+    this.#asking = new AbortController();
+    this.#question = null;
+    put(this.element).removeAttribute("aria-busy");
+  }
 }
 
-const complaint = (error) =>
+export const complaint = (error) =>
   html("p", { class: "note error" }, isRefusal(error) ? "The server is not there." : error.message);
 
-/** A fold that asks its question when it is first opened. */
-export function fold(summary, ask, render, open = false) {
+/** A fold that asks its question when it is first opened. `id` is its name in the URL. */
+export function fold(id, summary, ask, render, open = false) {
   const panel = new Panel(html("div"), (_, answer) => render(answer));
-  const ontoggle = () => panel.show({}, ask);
+  function ontoggle() {
+    if (!details.isConnected) return;
+    remember({ [id]: details.open ? "open" : open && "shut" });
+    if (details.open) panel.show({}, ask);
+  }
   const details = html("details", { ontoggle }, html("summary", {}, summary), panel.element);
-  details.open = open;
+  details.open = place()[id] ? place()[id] === "open" : open;
   return details;
 }

@@ -44,20 +44,20 @@ const LISTS = [
 export const proofText = ({ vantage, prefix, hop, before, after }) =>
   `${vantage}'s probe to hop ${hop} toward ${prefix} was answered by ${before}, and now by ${after}.`;
 
-export function drawChanges({ version, only }, diff) {
+export function drawChanges({ manifest, only }, diff) {
   if (!diff) return note("There is no earlier map to compare with.");
   const lists = LISTS.map(({ pick, row, pairs, ...list }) => ({
     ...list,
     fixed: true, // the form above filters them all
     total: diff[pairs] ?? pick(diff)[0],
-    async load({ limit, offset }) {
+    async load({ limit, offset }, signal) {
       const query = { ...only, since: diff.old, limit, offset };
-      const [total, items] = pick(offset ? await about(version)("diff", query) : diff);
+      const [total, items] = pick(offset ? await about(manifest)("diff", query, signal) : diff);
       return { total, rows: items.map(row) };
     },
   }));
   return [
-    tabs(lists),
+    tabs("changes", lists),
     note(
       `Since map ${diff.old}, with ${plural(diff.pairs_compared, "path")} compared. Targets: `,
       `${count(diff.targets_added)} added, ${count(diff.targets_removed)} removed, `,

@@ -6,31 +6,36 @@ import { count, exact, milliseconds, plural } from "./format.js";
 import { among, paged, tabs } from "./lists.js";
 import { interfaceLink, pathLink, routerLink } from "./place.js";
 
-export function drawContents({ version, manifest }, [watched, unfinished, unseen]) {
-  const ask = about(version);
+export function drawContents({ manifest }, [watched, unfinished, unseen]) {
+  const ask = about(manifest);
   const missing = Object.entries(manifest.missing.vantages);
   const reasons = Object.entries(unfinished.reasons).map(([why, n]) => `${why}: ${count(n)}`);
-  const asked = (question, total, items, row) => async (page) => {
-    const answer = await ask(question, page);
+  const asked = (question, total, items, row) => async (page, signal) => {
+    const answer = await ask(question, page, signal);
     return { total: answer[total], rows: answer[items].map(row) };
   };
+  const untraced = asked("unfinished", "count", "targets", ({ prefix, reason, last_hop: last }) => [
+    pathLink(prefix),
+    reason,
+    last && routerLink(last),
+  ]);
+  const byReason = (page) =>
+    Object.hasOwn(unfinished.reasons, page.match) ? { ...page, match: "", reason: page.match } : page;
   return [
-    tabs([
+    tabs("contents", [
       {
         label: watched.in_doubt ? `watched, ${count(watched.in_doubt)} in doubt` : "paths watched",
         total: watched.count,
         headings: ["Vantage", "Prefix", "Last hop", ">time", ""],
+        filter: "a vantage or a prefix",
         load: asked("watched", "count", "paths", watchedRow),
       },
       {
         label: "targets unfinished",
         total: unfinished.count,
         headings: ["Prefix", "Reason", "Last hop"],
-        load: asked("unfinished", "count", "targets", ({ prefix, reason, last_hop: last }) => [
-          pathLink(prefix),
-          reason,
-          last && routerLink(last),
-        ]),
+        filter: "a prefix, or a whole reason",
+        load: (page, signal) => untraced(byReason(page), signal),
       },
       {
         label: "vantages missing",
@@ -56,7 +61,7 @@ export function drawContents({ version, manifest }, [watched, unfinished, unseen
       },
     ]),
     reasons.length > 0 && note(`Unfinished targets by reason. ${reasons.join("; ")}.`),
-    fold("Download this map", () => ask("files"), drawFiles),
+    fold("contents.files", "Download this map", (signal) => ask("files", {}, signal), drawFiles),
   ];
 }
 
@@ -79,6 +84,6 @@ function drawFiles({ version, files }) {
   ];
   return [
     note("All of it: ", html("code", {}, `hopfleet fetch ${version} --api ${location.origin} --out DIR`)),
-    paged({ headings: ["File", ">bytes"], load: among(files, ({ name }) => [name], row) }),
+    paged("contents.files", { headings: ["File", ">bytes"], load: among(files, ({ name }) => [name], row) }),
   ];
 }

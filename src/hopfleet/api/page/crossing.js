@@ -10,15 +10,15 @@ const SIDES = [
   ["prefixes", "prefix_count", "Prefix", pathLink],
 ];
 
-/** `ask(page)` gives another page of the same answer. */
+/** `ask(page, signal)` gives another page of the same answer. */
 export function drawCrossing(traffic, ask) {
   const lists = (suffix, part) =>
     SIDES.map(([items, total, heading, link]) => ({
       label: items + suffix,
       total: part(traffic)[total],
       headings: [heading, ">paths"],
-      async load(page) {
-        const answer = part(await ask(page));
+      async load(page, signal) {
+        const answer = part(await ask(page, signal));
         const rows = answer[items].map(({ name, pairs }) => [link(name), count(pairs)]);
         return { total: answer[total], rows };
       },
@@ -31,7 +31,7 @@ export function drawCrossing(traffic, ask) {
       stat(percent(traffic.share), "of all"),
       stat(count(traffic.sole.pairs), "have no other known branch"),
     ),
-    tabs([...lists("", (answer) => answer), ...lists(", no way round", (answer) => answer.sole)]),
+    tabs("router.drain", [...lists("", (answer) => answer), ...lists(", no way round", (answer) => answer.sole)]),
     !traffic.exact && note("From a sample: paths are estimated, and there may be more in each list."),
   ];
 }

@@ -48,7 +48,7 @@ const figures = (round) =>
   html(
     "div",
     { class: "stats" },
-    stat(count(round.targets_done), `of ${count(round.targets)} targets`),
+    stat(count(round.targets_done), `of ${count(round.targets)} last hops`),
     stat(count(round.probes), "probes"),
     stat(count(round.probes_per_s), "a second"),
     stat(count(round.waiting), "deferred"),

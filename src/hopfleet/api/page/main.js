@@ -1,4 +1,4 @@
-import { about, get, isRefusal, Panel } from "./api.js";
+import { about, get, isRefusal, isSame, Panel } from "./api.js";
 import { drawChanges } from "./changes.js";
 import { drawContents } from "./contents.js";
 import { byId, html, put, stat } from "./dom.js";
@@ -7,7 +7,7 @@ import { count, duration, moment, percent } from "./format.js";
 import { PAGE } from "./lists.js";
 import { drawChart, drawHottest } from "./load.js";
 import { drawPath } from "./path.js";
-import { followsLatest, go, place, settleOn } from "./place.js";
+import { followsLatest, go, place, remember } from "./place.js";
 import { drawRouter } from "./router.js";
 import { drawTrouble } from "./trouble.js";
 
@@ -19,50 +19,68 @@ const router = new Panel(byId("router"), drawRouter);
 const changes = new Panel(byId("changes"), drawChanges);
 const contents = new Panel(byId("contents"), drawContents);
 
+const panels = [path, router, changes, contents];
+
 let versions = [];
+let latest = null; // its number
 let shown = null; // the map on the page: its manifest and names
 let turn = 0; // of showMap, so that an overtaken call stops
 let heard = null; // when a poll last went well
 let hasFleet = false;
+let suggesting = new AbortController();
+
+/** A map's data goes with its heading, before the next map's is asked for. */
+function putAway(why) {
+  shown = null;
+  for (const panel of panels) panel.clear();
+  put(byId("summary"));
+  byId("map").hidden = true;
+  put(byId("no-map"), why).hidden = false;
+}
 
 async function showMap() {
   const mine = ++turn;
   if (!versions.length) return;
-  const version = followsLatest() ? versions.at(-1) : Number(place().map);
-  const isKept = versions.includes(version);
-  put(byId("no-map"), `Map ${place().map} is not kept here. Choose another above.`).hidden = isKept;
+  const version = followsLatest() ? latest : Number(place().map);
   byId("version").value = followsLatest() ? "" : version;
-  byId("map").hidden = byId("summary").hidden = !isKept;
-  if (!isKept) return;
-  settleOn(version);
-  const ask = about(version);
+  if (!versions.includes(version)) return putAway(`Map ${place().map} is not kept here. Choose another above.`);
+  remember({ map: version });
   if (shown?.manifest.version !== version) {
-    const [manifest, names] = await Promise.all([get(`maps/${version}`), ask("names")]);
+    putAway(`Loading map ${version}…`);
+    const manifest = await get(`maps/${version}`);
+    if (!manifest) throw new Error(`map ${version} is no longer kept`);
+    const names = await about(manifest)("names");
     if (mine !== turn) return;
     shown = { manifest, names };
     drawMap(shown);
   }
-  const { vantage = shown.names.vantages[0], target = shown.names.prefixes[0] } = place();
+  byId("map").hidden = false;
+  byId("no-map").hidden = true;
+  const { manifest, names } = shown;
+  const ask = about(manifest);
+  const { vantage = names.vantages[0], target = names.prefixes[0], router: named, far } = place();
   preset("path-form", { vantage, target });
   const route = ask("path", { vantage, target, explain: true });
-  path.show({ version, vantage, target }, () => route);
-  contents.show({ version, manifest: shown.manifest }, () =>
-    Promise.all([ask("watched", { limit: 0 }), ask("unfinished", { limit: 0 }), ask("unseen")]),
+  path.show({ manifest, vantage, target }, () => route.catch((error) => (error.isMistake ? error : route)));
+  contents.show({ manifest }, (signal) =>
+    Promise.all(["watched", "unfinished", "unseen"].map((list) => ask(list, { limit: 0 }, signal))),
   );
-  showChanges(version);
+  showChanges(manifest);
 
-  const hops = (await route.catch(() => null))?.hops.filter((hop) => hop.addresses.length) ?? [];
-  const name = place().router ?? hops[hops.length >> 1]?.interfaces[0].router;
-  if (mine !== turn || !name) return;
-  preset("router-form", { router: name });
-  router.show({ version, name, far: place().far }, () => ask("neighbourhood", { router: name }));
+  const found = route.catch(() => null);
+  const hops = (named ? null : await found)?.hops.filter((hop) => hop.addresses.length) ?? [];
+  const name = named ?? hops[hops.length >> 1]?.interfaces[0].router;
+  if (mine !== turn) return;
+  preset("router-form", { router: name ?? "" });
+  if (!name) return router.clear();
+  router.show({ manifest, name, far }, (signal) => ask("neighbourhood", { router: name }, signal));
 }
 
-function showChanges(version) {
+function showChanges(manifest) {
   const { only_vantage = "", only_target = "", only_router = "" } = place();
   preset("changes-form", { only_vantage, only_target, only_router });
   const only = { vantage: only_vantage, target: only_target, router: only_router };
-  changes.show({ version, only }, () => about(version)("diff", { ...only, limit: PAGE }));
+  changes.show({ manifest, only }, (signal) => about(manifest)("diff", { ...only, limit: PAGE }, signal));
 }
 
 function drawMap({ manifest, names }) {
@@ -85,7 +103,9 @@ const suggest = (list, values) => put(byId(list), values.map((value) => html("op
 /** There are too many targets to offer all, so the offer follows what is typed. */
 async function suggestPrefixes({ target: input }) {
   const match = input.value;
-  const names = await about(shown.manifest.version)("names", { match }).catch(() => null);
+  suggesting.abort();
+  suggesting = new AbortController();
+  const names = await about(shown.manifest)("names", { match }, suggesting.signal).catch(() => null);
   if (names && input.value === match) suggest("prefixes", names.prefixes);
 }
 
@@ -95,13 +115,19 @@ function preset(form, values) {
 }
 
 async function followMaps(signal) {
-  const found = (await get("maps", {}, signal)).versions;
-  if (!found.length) put(byId("no-map"), "The first map appears here when its round ends.").hidden = false;
-  if (String(found) === String(versions)) return;
-  versions = found;
+  // In this order, so that the list holds the latest.
+  const newest = (await get("maps/latest", {}, signal))?.version;
+  const found = newest ? (await get("maps", {}, signal)).versions : [];
+  const before = shown?.manifest;
+  const now = before && (await get(`maps/${before.version}`, {}, signal));
+  const isReplaced = shown && shown.manifest === before && !isSame(before, now);
+  if (isReplaced) putAway("");
+  if (!found.length) putAway("The first map appears here when its round ends.");
+  if (!isReplaced && newest === latest && isSame(found, versions)) return;
+  [versions, latest] = [found, newest];
   put(
     byId("version"),
-    html("option", { value: "" }, `Map ${found.at(-1)}, latest`),
+    html("option", { value: "" }, `Map ${latest}, latest`),
     found.map((value) => html("option", { value }, `Map ${value}`)).reverse(),
   ).hidden = !found.length;
   showMapOrRetry();
@@ -153,7 +179,12 @@ for (const input of document.querySelectorAll("[list=prefixes]")) {
   input.addEventListener("input", suggestPrefixes);
 }
 byId("version").addEventListener("change", (event) => go({ map: event.target.value }));
-addEventListener("popstate", () => {
+addEventListener("popstate", ({ isTrusted: isBrowsers }) => {
+  if (isBrowsers) {
+    // An earlier entry keeps its map, and has its own folds and pages open.
+    if (place().map && Number(place().map) !== latest) remember({}, false);
+    for (const panel of panels) panel.clear();
+  }
   for (const form of document.forms) form.reset();
   showMapOrRetry();
 });

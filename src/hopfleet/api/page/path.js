@@ -1,7 +1,7 @@
 // A path, one row for each hop. Branches part and meet between rows, because a map's path says
 // which addresses lie at a hop and not which of them lead to which at the next.
 
-import { about, fold } from "./api.js";
+import { about, complaint, fold } from "./api.js";
 import { bar, elastic, html, note, svg } from "./dom.js";
 import { milliseconds, plural } from "./format.js";
 import { drawHistory } from "./history.js";
@@ -32,7 +32,18 @@ const MEANINGS = {
 
 const classOf = (word) => word.replace(",", "");
 
-export function drawPath({ version, vantage, target }, route) {
+/** A target that this map lacks has a history all the same. */
+export const drawPath = ({ manifest, vantage, target }, route) => [
+  route instanceof Error ? complaint(route) : drawRoute(route),
+  fold(
+    "path.history",
+    "When did it change?",
+    (signal) => about(manifest)("path/history", { vantage, target }, signal),
+    drawHistory,
+  ),
+];
+
+function drawRoute(route) {
   const slowest = Math.max(...route.hops.map((hop) => hop.rtt_ms ?? 0));
   const mood = route.status === "traced" ? "" : "warn";
   const why = route.code !== null && ` (${UNREACHABLE[route.code] ?? `code ${route.code}`})`;
@@ -51,7 +62,6 @@ export function drawPath({ version, vantage, target }, route) {
     ),
     html("div", { class: "legend" }, Object.keys(MEANINGS).map(key), key("likely")),
     route.like && note("Inferred hops rest on traces toward ", pathLink(route.like), "."),
-    fold("When did it change?", () => about(version)("path/history", { vantage, target }), drawHistory),
   ];
 }
 

@@ -1,7 +1,8 @@
 // What is being looked at lives in the URL's fragment, so a view can be bookmarked or sent on.
 //
 // The fragment always names the map. That a tab follows the latest one is kept in its history
-// entry, which a reload keeps and a copied link does not.
+// entry, which a reload keeps and a copied link does not. Names with a dot, such as `router.drain`,
+// say which folds, tabs and pages of a panel are open.
 
 import { html } from "./dom.js";
 
@@ -9,8 +10,22 @@ export const place = () => Object.fromEntries(new URLSearchParams(location.hash.
 
 export const followsLatest = () => history.state?.follows ?? !place().map;
 
+const PANELS = {
+  vantage: "path",
+  target: "path",
+  router: "router",
+  far: "router",
+  only_vantage: "changes",
+  only_target: "changes",
+  only_router: "changes",
+};
+
+/** A panel that gets another question starts with nothing open. */
 function fragment(changes) {
-  const kept = Object.entries({ ...place(), ...changes }).filter(([, value]) => value);
+  const now = place();
+  const asked = Object.keys(changes).filter((name) => (changes[name] || "") !== (now[name] ?? ""));
+  const isLeft = (name) => asked.some((each) => name.startsWith(`${PANELS[each]}.`));
+  const kept = Object.entries({ ...now, ...changes }).filter(([name, value]) => value && !isLeft(name));
   return `#${new URLSearchParams(kept)}`;
 }
 
@@ -21,9 +36,9 @@ export function go(changes) {
   dispatchEvent(new PopStateEvent("popstate"));
 }
 
-/** Put the map's number into the address bar, and the whole place into every link. */
-export function settleOn(map) {
-  history.replaceState({ follows: followsLatest() }, "", fragment({ map }));
+/** Put what is on the page already into the address bar, and the whole place into every link. */
+export function remember(changes, follows = followsLatest()) {
+  history.replaceState({ follows }, "", fragment(changes));
   for (const link of document.querySelectorAll("[data-changes]")) {
     link.setAttribute("href", fragment(JSON.parse(link.dataset.changes)));
   }

@@ -9,11 +9,11 @@ import { interfaceLink, toRouter } from "./place.js";
 
 const MAX_DRAWN = 12; // on each side
 
-export function drawRouter({ version, name, far }, router) {
+export function drawRouter({ manifest, name, far }, router) {
   const upstream = neighbours(router.incoming, "near");
   const downstream = neighbours(router.outgoing, "far");
   const [question, subject] = far ? ["link", { near: name, far }] : ["router", { router: name }];
-  const ask = (page) => about(version)(`crossing/${question}`, { ...subject, ...page });
+  const ask = (page, signal) => about(manifest)(`crossing/${question}`, { ...subject, ...page }, signal);
   return [
     html(
       "div",
@@ -26,10 +26,11 @@ export function drawRouter({ version, name, far }, router) {
     ),
     html("div", { class: "centre address" }, router.router),
     html("div", { class: "neighbours" }, names(upstream), fans(upstream, downstream), names(downstream)),
-    html("details", {}, html("summary", {}, "Interfaces and links"), listing(router)),
+    fold("router.links", "Interfaces and links", () => router, listing),
     fold(
+      "router.drain",
       `What draining ${far ? `its link to ${far}` : "it"} would touch`,
-      () => ask({ limit: PAGE }),
+      (signal) => ask({ limit: PAGE }, signal),
       (traffic) => drawCrossing(traffic, ask),
       Boolean(far),
     ),
@@ -52,7 +53,7 @@ const isDirect = (links) => links.some((link) => !link.gap && !link.doubt);
 function names(routers) {
   const more = routers.length - MAX_DRAWN;
   const name = ({ address, router, asn, links }) => {
-    const doubt = !isDirect(links) && "uncertain or across silent hops";
+    const doubt = !isDirect(links) && "doubtful or across silent hops";
     const title = [asn && `AS${asn}`, plural(links.length, "link"), doubt].filter(Boolean).join(", ");
     return html("a", { class: "address", title, ...toRouter(address) }, router);
   };
@@ -112,5 +113,5 @@ function listing({ interfaces, incoming, outgoing }) {
       ({ address, asn }) => [html("span", { class: "address" }, address), asn && `AS${asn}`],
     ),
   };
-  return tabs([own, links("links in", incoming), links("links out", outgoing)]);
+  return tabs("router.links", [own, links("links in", incoming), links("links out", outgoing)]);
 }

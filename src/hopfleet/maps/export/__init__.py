@@ -1,7 +1,8 @@
 """A map in other tools' formats. Every writer streams, and compresses by the file's suffix."""
 
 import os
-from collections.abc import Iterable
+import shutil
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import pyarrow as pa
@@ -30,34 +31,46 @@ def export(map_: Map, format: str, out: Path, table: str = "links") -> None:
 def _export(map_: Map, format: str, out: Path, table: str) -> None:
     match format:
         case "atlas":
-            _write(out, traces.atlas(map_))
+            _write({out: traces.atlas(map_)})
         case "scamper":
-            _write(out, traces.scamper(map_))
+            _write({out: traces.scamper(map_)})
         case "graphml":
-            _write(out, map(str.encode, graphs.graphml(map_)))
+            _write({out: map(str.encode, graphs.graphml(map_))})
         case "csv":
-            _write(out, tables.csv(map_, table))
+            _write({out: tables.csv(map_, table)})
         case "itdk":
             out.mkdir(exist_ok=True)
-            for name, lines in graphs.itdk(map_).items():
-                _write(out / f"hopfleet.{name}", map(str.encode, lines))
+            files = graphs.itdk(map_).items()
+            _write({out / f"hopfleet.{name}": map(str.encode, lines) for name, lines in files})
         case _:
             raise InputError(f"{format!r} is not a format")
 
 
-def _write(path: Path, pieces: Iterable[bytes | memoryview]) -> None:
-    """A failure leaves an earlier file as it was. Devices and pipes are written in place."""
-    in_place = path == STDOUT or path.is_symlink() or (path.exists() and not path.is_file())
-    partial = path if in_place else path.with_name(f".{os.getpid()}.{path.name}")
+def _write(files: Mapping[Path, Iterable[bytes | memoryview]]) -> None:
+    """A failure leaves all earlier files as they were. Devices and pipes are written in place."""
+    partials = {
+        path: path.resolve().with_name(f".{os.getpid()}.{path.name}")
+        for path in files
+        if not _is_stream(path)
+    }
     try:
-        with xopen(str(partial), "wb", threads=0) as file:  # as text, "-" is standard output
-            file.writelines(pieces)
-        if not in_place:
-            partial.replace(path)
+        for path, pieces in files.items():
+            # As text, "-" is standard output.
+            with xopen(str(partials.get(path, path)), "wb", threads=0) as file:
+                file.writelines(pieces)
+        for path, partial in partials.items():
+            if path.exists():
+                shutil.copymode(path, partial)
+            partial.replace(path.resolve())
     except OSError as error:
-        if error.filename == str(partial):
+        if error.filename == str(partials.get(path)):
             error.filename = str(path)
         raise
     finally:
-        if not in_place:
+        for partial in partials.values():
             partial.unlink(missing_ok=True)
+
+
+def _is_stream(path: Path) -> bool:
+    is_descriptor = path.parent.resolve().is_relative_to("/proc") or path.parent == Path("/dev")
+    return path == STDOUT or is_descriptor or (path.exists() and not path.is_file())

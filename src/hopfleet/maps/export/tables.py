@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
-import pyarrow.dataset
+import pyarrow.parquet as pq
 
 from hopfleet.maps.export.pieces import spaced
 from hopfleet.maps.reader import Map
@@ -17,14 +17,15 @@ _DOUBTS = ("doubtful_links", "uncertain_links")  # one table, which older maps c
 def csv(map_: Map, table: str) -> Iterator[bytes]:
     if table in _DOUBTS:
         table = _DOUBTS[(map_.directory / "uncertain_links.parquet").exists()]
-    dataset = pa.dataset.dataset(map_.files.table(f"{table}.parquet"))
-    yield (",".join(dataset.schema.names) + "\n").encode()
     options = pa.csv.WriteOptions(include_header=False)
-    for batch in dataset.to_batches(fragment_readahead=1):
-        sink = pa.BufferOutputStream()
-        cells = {name: _cells(name, batch[name]) for name in batch.schema.names}
-        pa.csv.write_csv(pa.table(cells), sink, options)
-        yield sink.getvalue().to_pybytes()
+    for number, part in enumerate(map(pq.ParquetFile, map_.parts(f"{table}.parquet"))):
+        if not number:
+            yield (",".join(part.schema_arrow.names) + "\n").encode()
+        for batch in part.iter_batches():
+            sink = pa.BufferOutputStream()
+            cells = {name: _cells(name, batch[name]) for name in batch.schema.names}
+            pa.csv.write_csv(pa.table(cells), sink, options)
+            yield sink.getvalue().to_pybytes()
 
 
 def _cells(name: str, column: pa.Array) -> pa.Array:

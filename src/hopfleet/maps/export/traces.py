@@ -9,8 +9,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from functools import partial
-from itertools import chain, pairwise
-from pathlib import Path
+from itertools import chain, islice, pairwise
 
 import numpy as np
 import pyarrow as pa
@@ -169,16 +168,16 @@ def _in_parts(
 ) -> Iterator[memoryview]:
     """A prefix's results are all in one part, and so are a flow's."""
 
-    def text(part: Path) -> list[memoryview]:
+    def text(part: pa.BufferReader) -> list[memoryview]:
         return [records(map_, rows, opens) for rows, opens in _flows(part)]
 
-    parts = map_.files.table(HOPS)
+    parts = map_.parts(HOPS)
     with ThreadPoolExecutor(PARTS_AT_ONCE) as pool:
-        for start in range(0, len(parts), PARTS_AT_ONCE):
-            yield from chain.from_iterable(pool.map(text, parts[start : start + PARTS_AT_ONCE]))
+        while some := list(islice(parts, PARTS_AT_ONCE)):
+            yield from chain.from_iterable(pool.map(text, some))
 
 
-def _flows(part: Path) -> Iterator[tuple[pa.RecordBatch, Array]]:
+def _flows(part: pa.BufferReader) -> Iterator[tuple[pa.RecordBatch, Array]]:
     """Results by flow and hop limit, silence first, and which of them open a flow."""
     table = pq.read_table(part, columns=[*_FLOW, *_RESULT], filters=pc.field("purpose") != "alias")
     columns = {name: table[name].combine_chunks() for name in table.column_names}
