@@ -117,3 +117,9 @@ def test_a_named_address_is_not_varied_into_anothers_space(saved, inner):
     named = f"prefix,address\n{A},2001:db8:a:5::1\n{B},2001:db8:b:5::1\n"
     assert read_targets(saved(f"{named}{inner},")).free_bits[[0, 2]].tolist() == [0, 16]
     assert read_targets(saved(named), [parse_prefix(inner)]).free_bits.tolist() == [0, 16]
+
+
+@pytest.mark.parametrize("length", ["", "NaN", "about 48", "129"])
+def test_a_network_whose_length_is_spoiled_is_refused(saved, length):
+    with pytest.raises(InputError, match="line 2: "):
+        read_targets(saved(f"2001:db8:a::\t48\t64500\n2001:db8:b::\t{length}\t64501"))

@@ -233,6 +233,8 @@ def _list_cells(prefix: str, *rest: str) -> tuple[str, str, str, str]:
         return prefix, length[1], "", rest[1] if len(rest) > 1 and not is_set else ""
     address, rest = (rest[0], rest[1:]) if rest[0].count(":") > 1 else ("", rest)
     _check_remarks(prefix, rest)
+    if prefix.endswith("::") and not address:
+        raise ValueError(f"{quote(prefix)} looks like a network, but {quote(rest[0])} is no length")
     is_asn = rest and rest[0].upper().removeprefix("AS").isdecimal()
     return prefix, "", address, rest[0] if is_asn else ""
 
