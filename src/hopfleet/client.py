@@ -144,7 +144,11 @@ class Client:
 
     def _ask(self, kind: type[T], version: int | None, question: str, **query: object) -> T:
         name = "latest" if version is None else version
-        return self._call(kind, f"/v1/maps/{name}{question}?{urlencode(query)}")
+        answer = self._call(kind, f"/v1/maps/{name}{question}?{urlencode(query)}")
+        # An outage's empty map has a number above the latest.
+        if (version or 0) > self.newest and not self._call(Manifest, f"/v1/maps/{name}").is_empty:
+            self.newest = version or 0
+        return answer
 
     def _call(self, kind: type[T], route: str, body: object = None) -> T:
         return self._exchange(route, partial(_decode, kind), body)
@@ -206,7 +210,7 @@ class Client:
         if latest and (version or response.status in (200, 404)) and version < self.newest:
             raise Unavailable(f"offered map {version} as the latest, after map {self.newest}")
         if response.status == 200:
-            self.newest = max(self.newest, version)
+            self.newest = version if latest else self.newest
             return
         try:
             problem = _decode(Problem, response).error

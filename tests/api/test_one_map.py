@@ -43,6 +43,7 @@ def outage(tmp_path):
 
 def test_an_empty_map_is_neither_the_latest_nor_the_one_before(serve, outage):
     client = Client(serve(SavedMaps(outage[:2])))
+    assert client.manifest(2).is_empty
     assert (client.manifest().version, client.path("v0", prefix(0)).status) == (1, "traced")
     answer = Client(serve(SavedMaps(outage))).diff()
     assert (answer.old, answer.gone.count > 0) == (1, True)

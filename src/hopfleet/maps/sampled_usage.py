@@ -57,7 +57,12 @@ class _Tally:
 
     def add_trees(self) -> None:
         near = self._surroundings()
-        nearby = self._candidates(lambda a, b: self._subject(a, b) | near[a] | near[b], True)
+
+        def comes_near(a: Array, b: Array) -> Array:
+            return np.asarray(self._subject(a, b) | near[a] | near[b])
+
+        self._add_lent(comes_near)
+        nearby = self._candidates(comes_near, True)
         if len(nearby) <= MAX_WIDENED:
             for vantages, trees, _ in nearby.draw(None):
                 for row, found in enumerate(self._uses(vantages, trees)):
@@ -67,8 +72,17 @@ class _Tally:
         self._add(ANY, *spines)
         self._estimate_sole(*spines)
         for vantages, trees, weights in nearby.draw(MAX_WIDENED // 2):
-            aside = self._uses(vantages, trees)[ANY] & ~self._on_spine(vantages, trees)
+            aside = self._uses(vantages, trees)[ANY] & ~self._on_spine(vantages, trees, self._subject)
             self._add(ANY, vantages, trees, weights * aside)
+
+    def _add_lent(self, comes_near: Touches) -> None:
+        """A tree's own prefix lends its replies to the members, wherever their spine runs."""
+        lenders = self.seen[self.trees[ix.high(self.seen)] == ix.high(self.seen)]
+        stride = -(-len(lenders) // MAX_PROBED) or 1
+        vantages, trees = ix.low(lenders[::stride]), ix.high(lenders[::stride])
+        if (afar := ~self._on_spine(vantages, trees, comes_near)).any():
+            for row, found in enumerate(self._uses(vantages[afar], trees[afar])):
+                self._add(row, vantages[afar], trees[afar], found * stride)
 
     def add_probed(self) -> None:
         index, seen = self._index, self.seen
@@ -108,7 +122,7 @@ class _Tally:
         grafts = self._candidates(self._subject, False)
         found = [(ix.low(grafts.crossed), ix.high(grafts.crossed), np.ones(len(grafts.crossed)))]
         for vantages, trees, weights in grafts.draw(MAX_WALKS):
-            hit = self._on_spine(vantages, trees)
+            hit = self._on_spine(vantages, trees, self._subject)
             found.append((vantages[hit], trees[hit], weights[hit]))
         return list(map(np.concatenate, zip(*found, strict=True)))
 
@@ -134,9 +148,9 @@ class _Tally:
         np.add.at(self.by_vantage[row], vantages, weights * self._members[trees])
         np.add.at(self.by_tree[row], trees, weights)
 
-    def _on_spine(self, vantages: Array, trees: Array) -> Array:
+    def _on_spine(self, vantages: Array, trees: Array, touches: Touches) -> Array:
         cells = walk(self._index, vantages, self._deputy[trees])
-        return np.asarray(self._subject(answering_before(cells), cells).any(axis=1))
+        return np.asarray(touches(answering_before(cells), cells).any(axis=1))
 
 
 def _forks(index: ix.Index, subject: Subject) -> Array:
