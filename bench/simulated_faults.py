@@ -34,8 +34,8 @@ def stormy_round(seed, out_dir):
     return simulate(network, job, out_dir, seed=seed, conditions=conditions, limit_s=1800)
 
 
-def broken_promises(run, promises_only):
-    score = audit(run.network, run.map_dir, run.counters, pairs=200)
+def broken_promises(run):
+    score = audit(run.network, run.map_dir, run.counters, pairs=2000)
     reasons = set(pq.read_table(run.map_dir / "destinations.parquet")["reason"].to_pylist())
 
     def shown(word):
@@ -45,24 +45,26 @@ def broken_promises(run, promises_only):
         "the round did not end": run.finished,
         "saved results were lost": run.lost_results == 0,
         f"overruns {shown('overrun')}": score.load.overruns == 0,
+        "too many Echo Requests": score.load.echo_overruns == 0,
         "targets are missing": score.targets.accounted.share == 1,
-        f"targets were given up {reasons - {None}}": reasons <= {None, "no_reply"},
+        f"targets were given up {reasons - {None}}": reasons == {None},
+        f"false last hops {shown('last hops')}": score.targets.false_last_hops == 0,
+        f"wrong hops or endings {shown('endings')}": score.targets.wrong_ends == 0,
         f"false links {shown('false')}": score.links.false == 0,
+        f"false silent hops {shown('false')}": score.false_silent_hops == 0,
+        f"false aliases {shown('aliases')}": score.aliases.precision.share == 1,
     }
-    if not promises_only:
-        kept["some target drew no reply"] = "no_reply" not in reasons
-        kept[f"false silent hops {shown('false')}"] = score.false_silent_hops == 0
     return [promise for promise, held in kept.items() if not held]
 
 
-def check(seed, maps, promises_only):
+def check(seed, maps):
     with tempfile.TemporaryDirectory() as scratch:
         try:
             run = stormy_round(seed, (maps or Path(scratch)) / str(seed))
         except Exception as error:
             error.add_note(f"with seed {seed}")
             raise
-        return seed, broken_promises(run, promises_only), run.failovers, run.round_s
+        return seed, broken_promises(run), run.failovers, run.round_s
 
 
 def main():
@@ -71,17 +73,12 @@ def main():
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--keep", type=Path, metavar="DIR", help="for the maps")
-    parser.add_argument(
-        "--promises-only",
-        action="store_true",
-        help="allow a wrongly inferred silence, and a target that draws no reply",
-    )
     options = parser.parse_args()
     # The order of a set of addresses is part of a run, so the workers' hashes are seeded too.
     os.environ.update(PYTHONHASHSEED="0", OPENBLAS_NUM_THREADS="1")
     seeds = range(options.first, options.first + options.seeds)
     failed = failovers = longest_s = 0
-    one = partial(check, maps=options.keep, promises_only=options.promises_only)
+    one = partial(check, maps=options.keep)
     with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
         for seed, broken, count, round_s in pool.map(one, seeds):
             failed += bool(broken)

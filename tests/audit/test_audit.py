@@ -15,7 +15,9 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Method
 from hopfleet.lab.audit import audit
+from hopfleet.lab.audit.endings import Endings
 from hopfleet.lab.audit.paths import judge
+from hopfleet.lab.audit.score import Ratio
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.routers import TOKEN
@@ -47,7 +49,7 @@ def addresses(network, vantage, prefix, flow=1):
 
 def trace_everything(network, directory, flows=1):
     sketch = Sketch()
-    sketch.job = network.job()
+    sketch.job, endings = network.job(), Endings(Flows(network), Method.UDP)
     for prefix in range(len(network.prefixes)):
         for vantage in range(len(network.vantages)):
             for flow in range(flows, 0, -1):
@@ -61,7 +63,8 @@ def trace_everything(network, directory, flows=1):
             sketch.add("crossings", prefix, vantage, first + 1, path[first])
         sketch.add("trees", prefix, None)
         sketch.add("members", prefix, prefix)
-        sketch.add("ends", prefix, Ending.DARK, 0, vantage, len(path), path[-1])
+        ending = Ending[endings.ending(vantage, prefix).upper()]
+        sketch.add("ends", prefix, ending, 0, vantage, len(path), path[-1])
     sketch.build(directory)
     return directory
 
@@ -142,9 +145,35 @@ def test_a_last_hop_must_be_the_last_router_and_have_answered(map_dir):
     assert result.targets.last_hops.part == result.links.recall.part == 0
 
 
+@pytest.mark.parametrize("column", ["hop", "ending"])
+def test_one_wrong_distance_or_ending_fails_the_round(map_dir, column):
+    def change(rows):
+        row = next(row for row in rows if row["ending"] == "reached")
+        row[column] = {"hop": row["hop"] + 9, "ending": "dark"}[column]
+        return rows
+
+    edit(map_dir, "destinations", change)
+    assert score(map_dir).failures() == ["wrong hops or endings"]
+
+
+def test_one_false_last_hop_fails_a_round_of_any_size(perfect):
+    result = score(perfect)
+    result.targets.last_hops, result.targets.false_last_hops = Ratio.of(999_999, 1_000_000), 1
+    assert result.failures() == ["false last hops"]
+
+
+def test_true_endings_follow_the_targets_fates():
+    fates = Fate.ANSWERS, Fate.DARK, Fate.LATE_UNREACHABLE, Fate.LOOP, Fate.PACKET_TOO_BIG
+    network = Drawing(loss=0.9).sites("core edge#", targets=5, fates=fates).network()
+    endings = Endings(Flows(network), Method.UDP)
+    found = [endings.ending(0, prefix) for prefix in range(5)]
+    assert found == ["reached", "dark", "unreachable", "loop", "packet_too_big"]
+
+
 def test_false_aliases_lower_precision(map_dir):
     edit(map_dir, "interfaces", lambda rows: [row | {"router": "one"} for row in rows])
     aliases = score(map_dir).aliases
+    assert "false aliases" in score(map_dir).failures()
     assert aliases.precision.share < 0.1
     assert aliases.recall.share == 1
 

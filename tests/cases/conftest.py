@@ -18,6 +18,8 @@ def nothing_false(result, also):
     assert result.run.lost_results == 0
     assert score.targets.accounted.share == 1
     assert score.targets.false_last_hops == score.links.false == score.false_silent_hops == 0
+    assert score.targets.wrong_ends == 0
+    assert score.aliases.precision.share == 1
     assert score.paths.accuracy.part + score.paths.unknown == score.paths.accuracy.whole
 
 

@@ -106,7 +106,7 @@ class Fleet:
         assert self.finish(process) == {}
         score = audit(self.network, self.maps[-1], self.counters)
         assert score.targets.last_hops.share == 1
-        assert score.links.false == score.paths.false_silent == 0
+        assert score.links.false == score.false_silent_hops == score.targets.wrong_ends == 0
 
 
 @pytest.fixture

@@ -90,7 +90,10 @@ def test_missing_evidence_proves_nothing(evidence):
         (lambda row: [row | {"last_hop": None}], {TARGETS}),
         (lambda row: [row | {"status": "unfinished"}], {TARGETS, OVERLOAD}),
         (lambda row: [row | {"status": "unfinished", "reason": "no_result"}], {OVERLOAD}),
-        (lambda row: [row | {"status": "unfinished", "reason": "no_reply"}], set()),
+        (lambda row: [row | {"status": "unfinished", "reason": "no_reply"}], {OVERLOAD}),
+        (lambda row: [row | {"status": "unfinished", "reason": "no_vantage"}], {OVERLOAD}),
+        (lambda row: [row | {"status": "unfinished", "reason": "inconclusive"}], {OVERLOAD}),
+        (lambda row: [row | {"status": "unfinished", "reason": "hop_limit"}], set()),
     ],
 )
 def test_a_falsified_destination(evidence, falsify, promises):

@@ -43,7 +43,8 @@ def test_one_table_holds_every_run():
     tiny = [f"--set={each}" for each in ("agents=3", "prefixes=100", "routers=100", "origins=10")]
     profiles = "--profile=plain", "--profile=narrow"
     done = hopfleet("panel", *profiles, *tiny, "--seed=4", "--rounds=2", "--", "--limit=2")
-    rows = done.stdout.splitlines()[2:]
+    *rows, intervals = done.stdout.splitlines()[2:]
+    assert intervals.startswith("intervals that hold")
     assert [row.split()[:3] for row in rows] == [
         [profile, "4", round] for profile in ("plain", "narrow") for round in "12"
     ]

@@ -119,7 +119,8 @@ class Round:
         score, report = self.score, self.score.render(examples=3)
         assert self.run.finished, "the round did not end"
         assert self.run.lost_results == 0
-        assert score.load.overruns == 0, report
+        assert score.load.overruns == score.load.echo_overruns == 0, report
+        assert score.targets.false_last_hops == score.targets.wrong_ends == 0, report
         assert score.targets.accounted.share == 1, report
         assert score.links.false == score.false_silent_hops == 0, report
         return self

@@ -35,7 +35,7 @@ def panel(
     """
     import msgspec
 
-    from hopfleet.lab.panel import render, run_panel
+    from hopfleet.lab.panel import LEAST_HELD, intervals_held, render, run_panel
 
     names = profiles or get_args(ProfileName)
     for name in names:  # refuse bad options before the first run
@@ -52,4 +52,6 @@ def panel(
             print(f"{len(entries)} of {len(names) * seeds * rounds}", end="\r", file=sys.stderr)
     if not as_json:
         print(f"Size {size}, in {'real' if real else 'virtual'} time.", *render(entries), sep="\n")
-    raise typer.Exit(1 if any(entry.failures for entry in entries) else 0)
+    held = intervals_held(entries)
+    is_dishonest = held.whole >= 10 and held.share < LEAST_HELD
+    raise typer.Exit(1 if is_dishonest or any(entry.failures for entry in entries) else 0)

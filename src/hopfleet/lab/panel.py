@@ -13,6 +13,8 @@ from hopfleet.lab.audit import Score
 from hopfleet.lab.audit.score import Claim, Ratio
 from hopfleet.maps.render import table
 
+LEAST_HELD = 0.9  # of ten or more rounds' intervals
+
 
 class _Report(msgspec.Struct):
     """What `simulate` and `demo` both print for a round."""
@@ -87,4 +89,13 @@ def render(entries: Sequence[Entry]) -> Iterator[str]:
     for entry in entries:
         figures = [figure(entry.score) if entry.score else "" for figure in _COLUMNS.values()]
         rows.append((entry.profile, entry.seed, entry.round, *figures, ", ".join(entry.failures)))
-    return table(rows, indent="")
+    yield from table(rows, indent="")
+    yield f"intervals that hold: {intervals_held(entries)}"
+
+
+def intervals_held(entries: Sequence[Entry]) -> Ratio:
+    """Of the worse kind, links or paths. Each is a 95% interval, so one round proves nothing."""
+    honesties = [msgspec.structs.astuple(entry.score.honesty) for entry in entries if entry.score]
+    given = [[c.holds for c in kind if c.low is not None] for kind in zip(*honesties, strict=True)]
+    held = (Ratio.of(sum(holds), len(holds)) for holds in given)
+    return min(held, key=lambda ratio: ratio.share, default=Ratio.of(0, 0))

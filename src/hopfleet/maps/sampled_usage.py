@@ -72,7 +72,9 @@ class _Tally:
         self._add(ANY, *spines)
         self._estimate_sole(*spines)
         for vantages, trees, weights in nearby.draw(MAX_WIDENED // 2):
-            aside = self._uses(vantages, trees)[ANY] & ~self._on_spine(vantages, trees, self._subject)
+            aside = self._uses(vantages, trees)[ANY] & ~self._on_spine(
+                vantages, trees, self._subject
+            )
             self._add(ANY, vantages, trees, weights * aside)
 
     def _add_lent(self, comes_near: Touches) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from hopfleet.core.errors import InputError
+from hopfleet.core.probes import Method
 from hopfleet.lab.audit.links import audit_links
 from hopfleet.lab.audit.load import audit_load
 from hopfleet.lab.audit.paths import Pair, audit_paths
@@ -60,7 +61,7 @@ def audit(
     vantages = rng.choice([map_.vantages[each.name] for each in reader.vantages], pairs).tolist()
     drawn = list(zip(vantages, rng.integers(0, len(network.prefixes), pairs).tolist(), strict=True))
     load = audit_load(network, counters, listed, known, previous is None, examples)
-    targets = audit_targets(map_, states, examples)
+    targets = audit_targets(map_, states, Method[reader.settings.protocol.upper()], examples)
     links = audit_links(map_, states, examples)
     paths = audit_paths(map_, states, drawn, paths_of, examples)
     return Score(

@@ -2,7 +2,6 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Sequence
-from itertools import islice
 from random import Random
 from typing import NamedTuple, TypeAlias
 
@@ -18,11 +17,7 @@ from hopfleet.packets.wire import UDP
 Pair: TypeAlias = tuple[int, int]  # a vantage and a prefix
 
 UNKNOWN = "unknown hop"  # the one mistake that says nothing false
-MOST_SUSPECTS = 100_000  # pairs with a probe unanswered by a router that answers
-_UNANSWERED = """
-    SELECT vantage, target, hop_limit FROM hops WHERE responder IS NULL
-    ORDER BY hash(vantage, target) LIMIT 2000000
-"""
+_UNANSWERED = "SELECT DISTINCT vantage, target, hop_limit FROM hops WHERE responder IS NULL"
 
 
 class Verdict(NamedTuple):
@@ -55,7 +50,7 @@ def audit_paths(
             examples.add("false silent hops in paths", _example(route, verdict))
         return verdict
 
-    suspects = list(islice(unanswered, MOST_SUSPECTS))
+    suspects = sorted(unanswered)
     for pair, route in zip(suspects, paths_of(suspects), strict=True):
         if any(hop.evidence == "silent" and hop.hop in unanswered[pair] for hop in route.hops):
             examine(pair, route)
@@ -67,6 +62,8 @@ def audit_paths(
             engineered.append(verdict)
         if verdict.mistake:
             examples.add("wrong paths", _example(route, verdict))
+        if verdict.misplaced_silent:
+            examples.add("untrue silences in wrong paths", _example(route, verdict))
         flow = random.getrandbits(20), random.getrandbits(32)
         held += any(_holds(state.network, pair, flow, route.hops) for state in states)
     for mistake, count in Counter(v.mistake for v in verdicts if v.mistake).most_common():
@@ -148,7 +145,8 @@ def judge(
         if hop.evidence == "silent" and (n >= len(true) or None not in true[n])
     ]
     false_silent = sum(
-        (n < len(true) and n + 1 in unanswered) or _is_flanked(n, hops, placed) for n in untrue
+        hops[n].met or (n < len(true) and n + 1 in unanswered) or _is_flanked(n, hops, placed)
+        for n in untrue
     )
     found = sum(len(ours & theirs) for ours, theirs in zip(listed, true, strict=False))
     branches = sum(len(addresses - {None}) for addresses in true)

@@ -51,6 +51,7 @@ class Targets(msgspec.Struct):
     accounted: Ratio
     last_hops: Ratio
     false_last_hops: int  # of targets that are called traced
+    wrong_ends: int  # of those too: the ending, or the last hop's distance
 
 
 class Paths(msgspec.Struct):
@@ -120,10 +121,13 @@ class Score(msgspec.Struct):
             "Echo Requests": self.load.echo_overruns == 0,
             "targets accounted for": self.targets.accounted.share == 1,
             "last hops": self.targets.last_hops.share >= LEAST_LAST_HOPS,
+            "false last hops": self.targets.false_last_hops == 0,
+            "wrong hops or endings": self.targets.wrong_ends == 0,
             "link recall": self.links.recall.share >= LEAST_LINK_RECALL,
             "false links": self.links.false == 0,
             "false silent hops": self.false_silent_hops == 0,
             "path accuracy": self.paths.accuracy.share >= least_accuracy,
+            "false aliases": self.aliases.precision.share == 1,
         }
         return [gate for gate, passed in gates.items() if not passed]
 
@@ -143,6 +147,7 @@ class Score(msgspec.Struct):
             "targets accounted for": self.targets.accounted,
             "last hops": self.targets.last_hops,
             "  false": f"{self.targets.false_last_hops:,}",
+            "  wrong hop or ending": f"{self.targets.wrong_ends:,}",
             "link recall": links.recall,
             **({"  by egress address": links.recall_by_address} if self.real_graphs else {}),
             "  the map's coverage": self.honesty.link_coverage,

@@ -4,6 +4,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from hopfleet.core.probes import Method
+from hopfleet.lab.audit.endings import Endings
 from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import Examples, Ratio, Targets
 from hopfleet.lab.emulator.tables import Fate
@@ -13,9 +15,15 @@ _LAST_REPLIES = """
     SELECT DISTINCT target, responder FROM hops
     WHERE responder IN (SELECT last_hop FROM destinations)
 """
+_ENDS = """
+    SELECT prefix, vantage, last_hop, hop, ending FROM destinations
+    WHERE status = 'traced' AND last_hop IS NOT NULL
+"""
 
 
-def audit_targets(map_: Published, states: Sequence[Flows], examples: Examples) -> Targets:
+def audit_targets(
+    map_: Published, states: Sequence[Flows], method: Method, examples: Examples
+) -> Targets:
     network = map_.network
     count = len(network.prefixes)
     rows, explained = [0] * count, [False] * count
@@ -60,7 +68,29 @@ def audit_targets(map_: Published, states: Sequence[Flows], examples: Examples) 
         false += 1
         claim = f"{last_hop} (router {map_.router(last_hop)}) from {vantage}"
         examples.add("wrong last hops", f"{network.prefix_text(prefix)}: {claim}, but {why}")
-    return Targets(Ratio.of(accounted.sum(), count), Ratio.of(right, count), false)
+    wrong_ends = _wrong_ends(map_, [Endings(state, method) for state in states], examples)
+    return Targets(Ratio.of(accounted.sum(), count), Ratio.of(right, count), false, wrong_ends)
+
+
+def _wrong_ends(map_: Published, states: Sequence[Endings], examples: Examples) -> int:
+    """The traced targets whose `ending`, or whose last hop's distance, was never so."""
+    kinds = map_.network.prefixes[["route", "router"]].tolist()  # prefixes that are routed alike
+    distances: dict[tuple[object, ...], set[int]] = {}
+    wrong = 0
+    for name, vantage_name, last_hop, hop, ending in map_.rows(_ENDS):
+        prefix, vantage = map_.exact_prefix(name), map_.vantages.get(vantage_name)
+        if prefix < 0 or vantage is None:
+            continue
+        if (key := (vantage, kinds[prefix], last_hop)) not in distances:
+            routers = map_.senders(last_hop)
+            distances[key] = set().union(*(s.distances(vantage, prefix, routers) for s in states))
+        endings = {state.ending(vantage, prefix) for state in states}
+        if ending not in endings or hop not in distances[key]:
+            wrong += 1
+            truth = f"{' or '.join(sorted(endings))} at {sorted(distances[key])}"
+            claim = f"{ending} at hop {hop} from {vantage_name}"
+            examples.add("wrong hops or endings", f"{name}: {claim}, truly {truth}")
+    return wrong
 
 
 def _ends_at(map_: Published, state: Flows, vantage: int, prefix: int, address: str) -> bool:

@@ -21,8 +21,8 @@ from hopfleet.lab.faults.readers import Reading
 
 MAX_EXAMPLES = 5
 
-# Why a target may stay unfinished however much time there is.
-LASTING_REASONS = {"no_reply", "hop_limit", "blocked", "no_vantage", "inconclusive"}
+# Why a target may stay unfinished however much time there is. Overload can cause all the others.
+LASTING_REASONS = {"hop_limit", "blocked"}
 
 _RECEIPT = pa.schema(
     {
