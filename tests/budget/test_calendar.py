@@ -11,7 +11,7 @@ import pytest
 from hopfleet.budget import pools
 from hopfleet.budget._calendar import pack, pack_answers
 from hopfleet.budget.calendar import Calendar
-from hopfleet.core.bookings import ALIAS, LIVE, Booking, Slots
+from hopfleet.core.bookings import ALIAS, ECHO, LIVE, Booking, Slots
 from hopfleet.core.job import Budget, Job, Router, Settings
 from hopfleet.lab.simulator.faults import Conditions, Mishap
 from hopfleet.lab.simulator.world import Process, World
@@ -230,7 +230,7 @@ def test_chances_that_come_true_too_often_cost_more():
 
 def test_echoes_are_paced_and_take_no_slot_from_errors():
     counter = Counter()
-    counter.book(claim(n, [(HUB[n % 40], 1.0)], ALIAS * (n % 2)) for n in range(1_000))
+    counter.book(claim(n, [(HUB[n % 40], 1.0)], (ALIAS | ECHO) * (n % 2)) for n in range(1_000))
     counter.run(5)
     for kind in 0, 1:
         times = [at for n, at in counter.slots.items() if n % 2 == kind]

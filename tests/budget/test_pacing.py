@@ -9,7 +9,7 @@ import pytest
 
 from hopfleet.budget import pace as pacing
 from hopfleet.budget.pace import TIMING_SPREAD_S, pace, slot_rate
-from hopfleet.budget.routers import ROOMY_BURST
+from hopfleet.budget.routers import LEAST_ROOM
 from hopfleet.core.job import Budget
 from hopfleet.lab.emulator.buckets import Bucket
 
@@ -50,14 +50,14 @@ def test_the_slot_rate_is_close_to_the_limit(budget):
     assert overruns(budget, bunched(1.25 * slot_rate(budget), TIMING_SPREAD_S, slots=3000))
 
 
-@pytest.mark.parametrize("budget", [b for b in BUDGETS if b.burst < ROOMY_BURST], ids=str)
+@pytest.mark.parametrize("budget", [b for b in BUDGETS if b.burst <= LEAST_ROOM], ids=str)
 def test_where_no_random_rate_is_safe_a_small_chance_costs_most_of_a_slot(budget):
     safe, rng = pace(budget, 0.5), random.Random(0)
     cost_s = math.log1p(0.04 * math.expm1(safe.theta)) / safe.theta * safe.token_s
     assert not overruns(budget, [n * cost_s + rng.uniform(0, 0.02) for n in range(5000)])
 
 
-@pytest.mark.parametrize("budget", [b for b in BUDGETS if b.burst >= ROOMY_BURST], ids=str)
+@pytest.mark.parametrize("budget", [b for b in BUDGETS if b.burst > LEAST_ROOM], ids=str)
 def test_independent_arrivals_at_the_reserve_rate_overrun_nothing(budget):
     rate, rng = pace(budget, 1.0).reserve, random.Random(0)
     assert not overruns(budget, accumulate(rng.expovariate(rate) for _ in range(50_000)))

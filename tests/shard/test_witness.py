@@ -1,9 +1,11 @@
 """What a shard tells the calendar about a flow's neighbouring hops."""
 
 from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.booker import Booker
 from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request
 from hopfleet.shard.witness import Witness
 
@@ -13,7 +15,8 @@ A, B, NEXT, TARGET = (bytes([0x20, n]) + bytes(14) for n in range(4))
 def told(*traces):
     """Each trace is another vantage's (hop, responder, quoted hop limit)."""
     booker = Booker(0, 1)
-    witness = Witness(booker, Gauges(len(traces)), 0.0)
+    gauges = Gauges(len(traces))
+    witness = Witness(booker, gauges, Outlook(Drawing().sites("core edge").network().job(), gauges), 0.0)
     for vantage, trace in enumerate(traces):
         flow = Flow(vantage, Method.UDP, TARGET, 0)
         for hop, responder, quoted in trace:

@@ -7,17 +7,15 @@
 #define GRAIN_S 0.01 /* a booking's time may begin this much early, and end this much late */
 #define WINDOW_S 0.1 /* how far beyond its earliest slot a claim may book */
 #define MOST_DEBT_S 3.0
-#define UNLIKELY 0.25 /* such claims cost a router little, and so go first there */
-#define LIKELY_TOKENS 1.15 /* that the planner's other claims cost at least, should all come true */
+#define UNLIKELY 0.25 /* such claims cost a router less than a slot, and go first there */
 #define REMOTE 0.15
 #define SLIGHT_S 0.002 /* a booking that costs less passes an account's queue */
-#define LEAST_TRUE 0.6 /* of chances, however few replies they draw */
 #define CALIBRATING_REPLIES 30
 #define ROUNDING_S 1e-7
 enum {
     MOST_NAMED = 16,
-    MOST_POOLS = 5,
-    WIDE_POOLS = 3,
+    MOST_POOLS = 6,
+    WIDE_POOLS = 4, /* of an origin, a vantage and hop, a step and hop, and the fleet */
     MOST_LIKELY = 6,
     FEW = 2, /* spans, or likely routers, which lie in the account and so cost no further fetch */
     MOST_ENTRIES = 384,
@@ -26,8 +24,8 @@ enum {
     BOUNCES_PER_TURN = 4,
     MOST_BOUNCES = 64
 };
-enum { MOST_SENT = 1 << 18 };
-enum { LIVE = 1, ALIAS = 2 };
+enum { MOST_SENT = 1 << 18, MOST_SILENT = 1 << 15 };
+enum { LIVE = 1, ALIAS = 2, ECHO = 8 };
 
 typedef struct {
     double start, end;
@@ -37,7 +35,7 @@ typedef struct Counts Counts;
 typedef struct Interface Interface;
 typedef struct {
     Interface *interface;
-    double chance;
+    double chance; /* below 0 in a footprint: a precaution, which foresees nothing */
 } Chance;
 typedef struct {
     int tier;
@@ -52,19 +50,22 @@ typedef struct {
     PyObject_HEAD Counts *counts;                      /* of a pool */
     Chance *likely;                                    /* of a pool, in counts */
     double trials, passed, recent, tried_at, left_out; /* of a pool */
+    double unspent, alarm_until;                       /* of a pool */
+    Interface *alarm;                                  /* of a pool */
     Chance few_likely[FEW];
     Span *spans; /* taken time: disjoint and in order */
     Span few_spans[FEW];
     Waiter *queue;                                     /* a heap */
     int taken, waiting, span_room, queue_room;
-    char likely_count, limited, crawls, frail, listed_to_serve;
+    char likely_count, limited, crawls, frail, is_shadow, listed_to_serve;
     double turn_at, free_at; /* its queue's next turn, and the end of its last span */
     double slot_s, allowance_s, theta, opens_at;
     double token_s, growth, booked, heard; /* of a router, like all that follows */
-    double caution, surest_s;
+    double caution;
     PyObject *family, *block;
     unsigned long long bits; /* see `bloom` */
     double replies, queued, review_replies, review_load, reserve;
+    double room, rush, rush_at;
     Interface *face;
 } Account;
 
@@ -75,7 +76,7 @@ struct Interface {
 };
 typedef struct {
     PyObject_HEAD PyObject *slots;
-    Claim **sent;
+    Claim **sent, **silent; /* by id: until their answers, and then until any late ones */
     double lead_s, queue_lead_s;
     char gone;
 } Client;
@@ -107,7 +108,7 @@ struct Claim {
     Client *client;
     long long serial, id, bunch;
     unsigned long long booked_at; /* a Bloom filter of routers */
-    double rank, not_before, delay_s;
+    double rank, not_before, delay_s, arrival;
     int vantage, flags, moves, passes;
     unsigned char hop_limit;
     Outlook outlook;
@@ -115,7 +116,7 @@ struct Claim {
 
 typedef struct {
     Account *account;
-    double chance, named, level_chance, cost_s;
+    double chance, precaution, level_chance, cost_s;
     int tier;
 } Entry;
 typedef struct {

@@ -15,7 +15,8 @@ static int commit(Claim *claim, const Entries *entries, double arrival, double n
         }
     }
     int failed = add_slot(claim->client, (Slot){claim->id, arrival - claim->delay_s});
-    keep_sent(claim->client, claim->id, claim);
+    claim->arrival = arrival;
+    keep(&claim->client->sent, MOST_SENT, claim);
     stop_waiting(claim);
     return failed;
 }
@@ -159,10 +160,11 @@ static void learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries 
     for (int i = 0; i < o->pooled; i++) {
         Account *pool = o->pools[i];
         /* A narrow one also corrects a chance that may be far too low. */
-        if (answered && (answered->chance <= (is_narrow(o, i) ? UNLIKELY : 0) ||
-                         (is_place(o, i) && answered->account->frail)))
-            note_stray((Stray){pool, responder, !i, is_place(o, i)});
-        double rest = foresee_by_pool(entries, pool, doubt);
+        int is_stray = answered && answered->chance <= (is_narrow(o, i) ? UNLIKELY : 0);
+        if (is_stray || (answered && is_place(o, i)))
+            note_stray((Stray){pool, responder, is_stray ? 1 : doubt, !i});
+        double rest = foresee_by_pool(entries, o, i, doubt);
+        pool->unspent += answered ? 0 : doubt;
         pool->heard++;
         pool->trials += doubt;
         pool->passed += answered && !answered->chance;
@@ -173,17 +175,22 @@ static void learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries 
     }
 }
 
-static int hear(Clerk *clerk, Interface *responder, int was_booked, const Answer *answer,
-                double now) {
+/* `claim` is NULL if it has been forgotten. */
+static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries *entries,
+                const Answer *answer, double now) {
     Account *router = responder->router;
+    const Entry *entry = entry_of(entries, router);
+    /* A pool may have learned of the router only after this booking. */
+    int was_booked = claim && is_booked_at(claim, router) && (entry->chance || entry->precaution);
     if (was_booked) {
-        tally(router, 0, 1);
+        tally(router, 0, entry->chance > entry->precaution);
     } else { /* a surprise, for which the router's booked probes make way */
-        owe(router, cost_s(router, 1, 1), now);
-        if (router->family)
-            owe((Account *)router->family, cost_s((Account *)router->family, 1, 1), now);
+        owe(router, cost_s(router, 1), now);
+        if (router->family) owe((Account *)router->family, cost_s((Account *)router->family, 1), now);
         router->recent = recent_trials(clerk, router, now) + 1, router->tried_at = now;
     }
+    if (router->is_shadow) return 0;
+    if (claim && !was_booked) sound_alarm(claim, router, now);
     clerk->answering += !responder->replies++;
     router->replies++;
     clerk->replies++;
@@ -208,23 +215,23 @@ static void settle(Clerk *clerk, Client *client, const Answer *answer, const Ans
             if (DEPTHS - depth < end - answer)
                 fetch_answer(clerk, client, answer + DEPTHS - depth, depth);
         if (answer->is_answered && !(interface = interface_at(clerk, answer->responder))) return;
-        Claim *claim = client->sent ? client->sent[answer->id & (MOST_SENT - 1)] : NULL;
-        if (claim && claim->id != answer->id) claim = NULL;
+        Claim *claim = take_kept(client->sent, MOST_SENT, answer->id);
+        if (!claim) claim = take_kept(client->silent, MOST_SILENT, answer->id);
         learn(clerk, claim ? &claim->outlook : &forgotten, interface, &entries, now);
-        for (int j = 0; claim && j < entries.count; j++)
-            if (is_booked_at(claim, entries.at[j].account))
-                tally(entries.at[j].account, entries.at[j].chance, 0);
-        if (interface) { /* a pool may have learned of the router only after this booking */
-            int was_booked = claim && is_booked_at(claim, interface->router);
-            was_booked = was_booked && entry_of(&entries, interface->router)->chance;
-            if (hear(clerk, interface, was_booked, answer, now)) return;
-        }
+        for (Entry *entry = entries.at; claim && entry < entries.at + entries.count; entry++)
+            if (is_booked_at(claim, entry->account) && entry->chance > entry->precaution)
+                tally(entry->account, entry->chance, 0);
+        int failed = interface && hear(clerk, interface, claim, &entries, answer, now);
         if (claim) {
             Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
             hop->heard++, hop->frail |= interface && interface->router->frail;
-            keep_sent(client, answer->id, NULL);
         }
+        if (claim && interface && interface->router->is_shadow)
+            keep(&client->silent, MOST_SILENT, claim);
+        else
+            free_claim(claim);
         Py_XDECREF(interface);
+        if (failed) return;
     }
 }
 
@@ -288,7 +295,9 @@ static void clerk_free(Clerk *clerk) {
 
 static void client_free(Client *client) {
     for (int i = 0; client->sent && i < MOST_SENT; i++) free_claim(client->sent[i]);
+    for (int i = 0; client->silent && i < MOST_SILENT; i++) free_claim(client->silent[i]);
     PyMem_Free(client->sent);
+    PyMem_Free(client->silent);
     Py_XDECREF(client->slots);
     Py_TYPE(client)->tp_free(client);
 }
@@ -321,7 +330,7 @@ static PyMethodDef clerk_methods[] = {
 };
 
 TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, allowance_s),
-     NUMBER(Account, caution), NUMBER(Account, surest_s),
+     NUMBER(Account, caution), NUMBER(Account, room), FLAG(Account, is_shadow),
      NUMBER(Account, token_s), NUMBER(Account, theta), NUMBER(Account, growth),
      NUMBER(Account, opens_at), NUMBER(Account, reserve), OBJECT(Account, face),
      NUMBER(Account, replies), NUMBER(Account, queued), NUMBER(Account, review_replies),

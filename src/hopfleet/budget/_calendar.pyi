@@ -17,9 +17,7 @@ class Account:
     token_s: float  # with `theta`, what a less sure one takes of the bucket; see `pace.Pace`
     theta: float
     growth: float  # e^theta - 1
-    # Were its chances `caution` times too low, its replies would still be `surest_s` apart.
-    caution: float
-    surest_s: float
+    caution: float  # its chances are taken to be so many times too low
     opens_at: float
     @property
     def waiting(self) -> int: ...
@@ -33,6 +31,8 @@ class Account:
     # Of a router.
     face: Interface  # names it in pools
     reserve: float  # its pace's
+    room: float  # likewise
+    is_shadow: bool  # see `core.bookings.shadow`
     replies: float
     queued: float  # the chances of claims that have no slot yet
     review_replies: float  # at which it is put in `Clerk.to_review`
@@ -42,10 +42,10 @@ class Account:
     family: Account  # shared with all that may be the same router. Delete it for none.
     block: Account  # shared with the other newcomers of its address block. Likewise.
     crawls: bool  # it has so low a learned limit that remote chances are not booked there
-    frail: bool  # the pool of a vantage and hop learns all its replies, even if foreseen
+    frail: bool  # it has no room for surprises, so pools name it from its first reply on
     limited: bool  # it has `Clerk.gates`, and its answers go to `Clerk.watched`
 
-    # Of a pool. A probe counts by its doubt: the chance that its likeliest router does not answer.
+    # Of a pool. A probe counts by its doubt: the chance that no router of its footprint answers.
     trials: float
     # `heard` counts its results.
     passed: float  # replies that it did not foresee either, and so passed on to wider pools
@@ -74,8 +74,8 @@ class Clerk:
     hops: list[Account]  # by hop limit; charged for routers that are unknown or on an allowance
     replies: float
     answering: float  # interfaces
-    # Further accounts to charge beside a router, by a claim's vantage, flags and number of pools.
-    gates: Callable[[Any, int, int, int], list[Account]]
+    # Further accounts to charge beside a router, by a claim's vantage and flags.
+    gates: Callable[[Any, int, int], list[Account]]
     unseen: float
     narrow_unseen: float
     unseen_price: float

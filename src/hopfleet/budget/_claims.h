@@ -13,22 +13,15 @@ static void release(Outlook *o) {
 }
 
 static int read_outlook(Clerk *clerk, const Wish *wish, Outlook *o) {
-    double surest = 0, chance;
+    double foreseen = 0;
     for (o->pooled = 0; o->pooled < wish->pooled; o->pooled++)
         if (!(o->pools[o->pooled] = pool_at(clerk, pools_of(wish)[o->pooled]))) return -1;
     for (o->named = 0; o->named < wish->named; o->named++) {
         const Guess *guess = guesses_of(wish) + o->named;
         if (!(o->footprint[o->named].interface = interface_at(clerk, guess->address))) return -1;
-        o->footprint[o->named].chance = smaller(guess->chance, 1);
+        foreseen += larger(o->footprint[o->named].chance = smaller(guess->chance, 1), 0);
     }
-    for (int i = 0; i < o->named; i++) {
-        chance = 0;
-        for (int j = i; j < o->named; j++)
-            if (o->footprint[j].interface->router == o->footprint[i].interface->router)
-                chance += o->footprint[j].chance;
-        surest = larger(surest, chance);
-    }
-    o->doubt = larger(1 - surest, clerk->least_doubt);
+    o->doubt = larger(1 - foreseen, clerk->least_doubt);
     return 0;
 }
 
@@ -43,6 +36,7 @@ static int review_if_due(Clerk *clerk, Account *router) {
 static int count_queued(Clerk *clerk, const Outlook *o, int sign) {
     for (int i = 0; i < o->named; i++) {
         Interface *interface = o->footprint[i].interface;
+        if (o->footprint[i].chance < 0) continue;
         interface->queued += sign * o->footprint[i].chance;
         interface->router->queued += sign * o->footprint[i].chance;
         if (sign > 0 && review_if_due(clerk, interface->router)) return -1;
@@ -65,28 +59,30 @@ static void discard(Claim *claim) {
     free_claim(claim);
 }
 
-/* A booked claim is kept for its answer, unless a later one needs its place first. */
-static void keep_sent(Client *client, long long id, Claim *claim) {
-    if (!client->sent && !(client->sent = PyMem_Calloc(MOST_SENT, sizeof(Claim *))))
-        Py_FatalError("out of memory");
-    Claim **place = &client->sent[id & (MOST_SENT - 1)], *before = *place;
+/* A claim is kept for its answer, unless a later one needs its place first. */
+static void keep(Claim ***kept, int room, Claim *claim) {
+    if (!*kept && !(*kept = PyMem_Calloc(room, sizeof(Claim *)))) Py_FatalError("out of memory");
+    Claim **place = &(*kept)[claim->id & (room - 1)], *before = *place;
     *place = claim;
     free_claim(before);
 }
 
+static Claim *take_kept(Claim **kept, int room, long long id) {
+    Claim *claim = kept ? kept[id & (room - 1)] : NULL;
+    if (!claim || claim->id != id) return NULL;
+    kept[id & (room - 1)] = NULL;
+    return claim;
+}
+
 /* Prices */
 
-/* A router's replies for each that was booked. */
-static double came_true(const Account *a) { return a->booked ? a->heard / a->booked : 1; }
+/* A router's replies for each that was booked, if they are more. */
+static double came_true(const Account *a) { return a->booked ? larger(a->heard / a->booked, 1) : 1; }
 
-static double cost_s(const Account *a, double chance, double named) {
+static double cost_s(const Account *a, double chance) {
     if (!a->theta) return chance * a->slot_s;
-    double expected = chance * larger(came_true(a), LEAST_TRUE), root = sqrt(named);
-    /* Its part of the share. A wave of the planner's chances may all be too low, so those are
-     * marked up. A pool's were counted. */
-    double cost = larger(a->slot_s * larger(expected, root * sqrt(root)), expected * a->allowance_s);
-    if (named >= UNLIKELY) cost = larger(cost, smaller(LIKELY_TOKENS * a->token_s, a->slot_s));
-    cost = larger(cost, smaller(a->caution * chance, 1) * a->surest_s);
+    double expected = smaller(chance * came_true(a), 1);
+    double cost = larger(smaller(a->caution * expected, 1) * a->slot_s, expected * a->allowance_s);
     if (cost < a->token_s) /* its effective bandwidth at the bucket */
         cost = larger(cost, log1p(expected * a->growth) / a->theta * a->token_s);
     return cost;
@@ -108,27 +104,42 @@ static void foresee(Entries *entries, Interface *interface, double chance) {
     entry->chance = larger(entry->chance, smaller(entry->level_chance, 1));
 }
 
-/* Return the doubt that is left for the wider pools. */
-static double foresee_by_pool(Entries *entries, const Account *pool, double doubt) {
-    for (int i = 0; i < entries->count; i++) entries->at[i].level_chance = 0;
-    for (const Chance *each = pool->likely; each < pool->likely + pool->likely_count; each++)
-        foresee(entries, each->interface, doubt * (each->chance / pool->trials));
-    return smaller(doubt * (pool->passed + 1) / (pool->trials + 1), 1);
+static void beware(Entries *entries, Interface *interface, double chance) {
+    Entry *entry = entry_of(entries, interface->router);
+    entry->precaution = larger(entry->precaution, chance);
 }
 
-static void foresee_by_planner(Entries *entries, const Outlook *o) {
-    entries->count = 0;
-    for (int i = 0; i < o->named; i++)
-        foresee(entries, o->footprint[i].interface, o->footprint[i].chance);
-    for (int i = 0; i < entries->count; i++) entries->at[i].named = entries->at[i].chance;
-}
-
-static int is_place(const Outlook *o, int pool) { return pool == o->pooled - 2; }
+static int is_place(const Outlook *o, int pool) { return pool == o->pooled - 3; }
+static int is_blind(const Outlook *o) { return o->doubt > 1 - UNLIKELY; }
 
 /* The planner's own pool, and that of its likeliest router if there is one. Without a likely router,
  * that of its vantage and hop: a queue may have gathered such probes from many seasoned pools. */
 static int is_narrow(const Outlook *o, int pool) {
-    return !pool || pool < o->pooled - WIDE_POOLS || (is_place(o, pool) && o->doubt > 1 - UNLIKELY);
+    return !pool || pool < o->pooled - WIDE_POOLS || (is_place(o, pool) && is_blind(o));
+}
+
+/* Return the doubt that is left for the wider pools. The planner's own pool may show that there was
+ * less. Others mix unlike probes, and so take away only what they can place. */
+static double foresee_by_pool(Entries *entries, const Outlook *o, int level, double doubt) {
+    const Account *pool = o->pools[level];
+    double placed = pool->unspent, left = pool->passed;
+    for (int i = 0; i < entries->count; i++) entries->at[i].level_chance = 0;
+    for (const Chance *each = pool->likely; each < pool->likely + pool->likely_count; each++) {
+        foresee(entries, each->interface, doubt * (each->chance / pool->trials));
+        placed += each->chance;
+    }
+    if (is_place(o, level) && !is_blind(o)) placed = 0; /* it counts what the planner foresaw too */
+    if (level) left = larger(left, pool->trials - placed);
+    return smaller(doubt * (left + 1) / (pool->trials + 1), 1);
+}
+
+static void foresee_by_planner(Entries *entries, const Outlook *o) {
+    entries->count = 0;
+    for (const Chance *each = o->footprint; each < o->footprint + o->named; each++)
+        if (each->chance < 0)
+            beware(entries, each->interface, -each->chance);
+        else
+            foresee(entries, each->interface, each->chance);
 }
 
 /* What a probe counts for there. Like probes may all be wrong at once, however sure each is. */
@@ -144,6 +155,19 @@ static Account *bunch(const Clerk *clerk, unsigned long long hash) {
     return (Account *)PyList_GET_ITEM(clerk->bunches, hash % PyList_GET_SIZE(clerk->bunches));
 }
 
+static int add_gates(Clerk *clerk, const Claim *claim, const Entry *entry, int flags,
+                     Entries *entries) {
+    PyObject *gates =
+        PyObject_CallFunction(clerk->gates, "Oii", entry->account, claim->vantage, flags);
+    if (!gates) return -1;
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(gates); i++) {
+        Entry *gate = entry_of(entries, (Account *)PyList_GET_ITEM(gates, i));
+        gate->chance = entry->chance, gate->tier = entry->tier;
+    }
+    Py_DECREF(gates);
+    return 0;
+}
+
 /* Every account that a claim needs now, and what it costs there. The routers keep them alive. */
 static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries) {
     const Outlook *o = &claim->outlook;
@@ -152,38 +176,31 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     FETCH_FIELDS(at_any_hop, spans, token_s), FETCH_FIELDS(at_hop, spans, token_s);
     foresee_by_planner(entries, o);
     double doubts[MOST_POOLS + 1] = {o->doubt};
-    for (int i = 0; i < o->pooled; i++)
-        doubts[i + 1] = foresee_by_pool(entries, o->pools[i], doubts[i]);
+    for (int i = 0; i < o->pooled; i++) {
+        doubts[i + 1] = foresee_by_pool(entries, o, i, doubts[i]);
+        if (o->pools[i]->alarm_until > now) beware(entries, o->pools[i]->alarm, 1);
+    }
     int routers = entries->count;
     double unproven = doubts[o->pooled];
     for (int i = 0; i < routers; i++) {
         Entry *entry = &entries->at[i], *other;
         Account *router = entry->account;
+        if (router->allowance_s > router->slot_s) unproven += entry->chance * came_true(router);
+        entry->chance = larger(entry->chance, entry->precaution);
         /* A learned limit is no promise, and must not hold up probes that will hardly go there. */
-        if (router->crawls && entry->chance < REMOTE && !(claim->flags & ALIAS)) {
-            entry->chance = entry->named = 0;
+        if (router->crawls && entry->chance < REMOTE) {
+            entry->chance = 0;
             continue;
         }
         entry->tier = entry->chance < UNLIKELY ? 1 : 2;
-        if (router->allowance_s > router->slot_s)
-            unproven += entry->chance * larger(came_true(router), 1);
-        if (router->limited || claim->flags & ALIAS) {
-            PyObject *gates = PyObject_CallFunction(clerk->gates, "Oiii", router, claim->vantage,
-                                                    claim->flags, o->pooled);
-            if (!gates) return -1;
-            for (Py_ssize_t j = 0; j < PyList_GET_SIZE(gates); j++) {
-                other = entry_of(entries, (Account *)PyList_GET_ITEM(gates, j));
-                other->chance = entry->chance, other->named = entry->named;
-                other->tier = entry->tier;
-            }
-            Py_DECREF(gates);
-            if (claim->flags & ALIAS && !o->pooled) /* it draws no error */
-                entry->chance = entry->named = 0;
-        }
+        int flags = i ? claim->flags & ~(ALIAS | ECHO) : claim->flags; /* the target's is first */
+        if ((router->limited || flags & (ALIAS | ECHO)) &&
+            add_gates(clerk, claim, entry, flags, entries))
+            return -1;
+        if (flags & ALIAS && flags & ECHO) entry->chance = 0; /* it draws no error there */
         if (router->family && entry->chance) {
             other = entry_of(entries, (Account *)router->family);
             other->chance = smaller(other->chance + entry->chance, 1);
-            other->named = smaller(other->named + entry->named, 1);
             other->tier = other->chance < UNLIKELY ? 1 : 2;
         }
     }
@@ -208,14 +225,14 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         entry_of(entries, at_hop)->chance = 1;
         /* The first probes of a hop go alone, and where a frail router lies, each vantage's. */
         Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
-        double tried = 1 + (hop->frail && o->pooled > 2 ? o->pools[o->pooled - 2] : hop)->heard;
+        double tried = 1 + (hop->frail && o->pooled > 3 ? o->pools[o->pooled - 3] : hop)->heard;
         unproven = smaller(unproven, 1) + clerk->scouting * o->doubt / (tried * tried * tried);
         entry_of(entries, hop)->chance = unproven;
     }
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
         fetch_timeline(entry->account, now);
-        entry->cost_s = cost_s(entry->account, entry->chance, entry->named);
+        entry->cost_s = cost_s(entry->account, entry->chance);
         if (claim->flags & LIVE) entry->tier = 0;
     }
     return 0;

@@ -4,6 +4,11 @@
 #define LEAST_TRIALS 30.0 /* that a pool remembers, however long ago */
 #define LEAST_SHARE 0.04  /* rarer routers are left out of footprints */
 #define LEAST_COUNT 3     /* and so are those that a wide pool has met less often */
+#define RUSH_S 0.15       /* in which a router's count of surprises fades */
+#define RUSH_PART 0.35    /* of its room */
+#define WIDE_RUSH 7       /* at least, or a few tight routers would keep stopping a whole fleet */
+#define ALARM_S 3.0
+#define WIDE_ALARM_S 1.0
 enum { MOST_COUNTED = 64 };
 
 typedef struct {
@@ -22,7 +27,8 @@ struct Counts {
 typedef struct {
     Account *pool;
     Interface *responder;
-    char is_narrowest, is_place;
+    double weight;
+    char is_narrowest;
 } Stray;
 
 static Count *count_of(Counts *counts, const Interface *face) {
@@ -57,6 +63,7 @@ static void free_counts(Account *pool) {
         Py_XDECREF(pool->counts->at[i].face);
     PyMem_Free(pool->counts);
     forget_likely(pool);
+    Py_XDECREF(pool->alarm);
 }
 
 static int is_likely(const Account *pool, const Interface *face) {
@@ -98,7 +105,7 @@ static void fade(Account *pool, double part) {
     for (int i = 0; i < kept; i++) counts->at[i].count *= part, counts->at[i].order = i;
     while (room < 2 * kept + 2) room *= 2;
     rehash(pool, kept, room);
-    pool->trials *= part, pool->passed *= part, pool->left_out *= part;
+    pool->trials *= part, pool->passed *= part, pool->unspent *= part, pool->left_out *= part;
     choose(pool, NULL);
 }
 
@@ -113,10 +120,7 @@ static double surprise_price(const Clerk *clerk, const Account *router, double n
 static void count_stray(const Clerk *clerk, Stray stray, double now) {
     Account *pool = stray.pool, *router = stray.responder->router;
     Interface *face = router->face;
-    /* How often it must have come before it is named. At a frail router any chance costs a whole
-     * slot, which only a narrow pool can afford. */
-    double least = stray.is_narrowest ? 0 : LEAST_COUNT;
-    if (least && router->frail) least = stray.is_place ? 0 : INFINITY;
+    double least = stray.is_narrowest || router->frail ? 0 : LEAST_COUNT; /* before it is named */
     double remembered = larger(pool->recent, LEAST_TRIALS);
     if (!pool->counts) rehash(pool, 0, 4);
     if (pool->trials > 2 * remembered) fade(pool, remembered / pool->trials);
@@ -124,13 +128,29 @@ static void count_stray(const Clerk *clerk, Stray stray, double now) {
     if (4 * pool->counts->used >= 3 * room) rehash(pool, room, 2 * room);
     Count *count = count_of(pool->counts, face);
     if (!count->face) *count = (Count){(Interface *)Py_NewRef(face), 0, pool->counts->used++};
-    if (++count->count < larger(LEAST_SHARE * pool->trials, least)) {
+    if ((count->count += stray.weight) < larger(LEAST_SHARE * pool->trials, least)) {
         double price = surprise_price(clerk, router, now);
-        pool->left_out = larger(pool->left_out, 1 + (count->count - 1) * price);
+        pool->left_out = larger(pool->left_out, smaller(count->count, 1) + larger(count->count - 1, 0) * price);
     } else if (!is_likely(pool, face))
         choose(pool, face);
     else if (pool->trials >= pool->counts->stale_at)
         choose(pool, NULL);
+}
+
+/* Surprises that come in a rush show that something has changed. So for a while, all probes of this
+ * one's pools are booked at the router: of the narrower pools, or if it may be overrun, of all. */
+static void sound_alarm(const Claim *claim, Account *router, double now) {
+    double since_s = claim->arrival - router->rush_at, kept = exp(-fabs(since_s) / RUSH_S);
+    router->rush = since_s < 0 ? router->rush + kept : router->rush * kept + 1;
+    router->rush_at = larger(router->rush_at, claim->arrival);
+    const Outlook *o = &claim->outlook;
+    for (int i = 0; i < o->pooled; i++) {
+        int is_wide = i && i >= o->pooled - 2;
+        if (router->rush < (is_wide ? larger(router->room, WIDE_RUSH) : router->room * RUSH_PART))
+            break;
+        Py_XSETREF(o->pools[i]->alarm, (Interface *)Py_NewRef(router->face));
+        o->pools[i]->alarm_until = now + (is_wide ? WIDE_ALARM_S : ALARM_S);
+    }
 }
 
 /* These wait for the end of a Booking, so that its answers are all judged by what the pools knew

@@ -66,7 +66,7 @@ static int write_wish(PyObject *claim, Wish *wish) {
         Guess *guess = (Guess *)guesses_of(wish) + wish->named;
         if (!(address = PyTuple_GetItem(pair, 0)) || !(chance = PyTuple_GetItem(pair, 1)))
             return -1;
-        if (address == Py_None || !((guess->chance = PyFloat_AsDouble(chance)) > 0)) continue;
+        if (address == Py_None || !(fabs(guess->chance = PyFloat_AsDouble(chance)) > 0)) continue;
         if (read_address(address, &guess->address)) return -1;
         wish->named++;
     }

@@ -12,12 +12,13 @@ from hopfleet.budget.limits import (
     Limit,
     Limits,
 )
-from hopfleet.budget.pace import BESIDE_PART, slot_rate
-from hopfleet.budget.routers import ROOMY_BURST, Router, Routers
+from hopfleet.budget.pace import BESIDE_PART, pace
+from hopfleet.budget.routers import LEAST_ROOM, Router, Routers
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import (
     ALIAS,
     BEYOND,
+    ECHO,
     LONGEST_DELAY_S,
     Booking,
     Miss,
@@ -190,10 +191,9 @@ class Calendar:
         price = min(usual.budget.rate / tightest, pools.MOST_UNSEEN_PRICE)
         self._clerk.unseen_price, self._clerk.reserve = price, usual.reserve
         # A frail router may lie anywhere, so the first probe of each hop limit goes alone.
-        frail = [each.budget for each in job.inventory if each.budget.burst < ROOMY_BURST]
-        self._clerk.scouting = max(
-            [1 / slot_rate(each) / usual.slot_s for each in frail], default=0
-        )
+        paces = {pace(each.budget, job.settings.share) for each in job.inventory}
+        frail = [each.slot_s / usual.slot_s for each in paces if each.room < LEAST_ROOM]
+        self._clerk.scouting = max(frail, default=0)
         self._clerk.most_unforeseen = price * usual.reserve * usual.slot_s / pools.EVEN_PART
         slot_s = usual.slot_s / BESIDE_PART
         self._clerk.least_narrow_doubt = usual.reserve * slot_s
@@ -203,15 +203,15 @@ class Calendar:
     def _router(self, address: Address) -> Router:
         return self.routers[address].router
 
-    def _gates(self, router: Router, vantage: int, flags: int, in_pools: int) -> list[Account]:
+    def _gates(self, router: Router, vantage: int, flags: int) -> list[Account]:
         gates = [self._aliasing] if flags & ALIAS else []
-        if not in_pools:
-            router = router.whole
-            echoes = router.gates.get(None) or router.gates.setdefault(None, Account())
-            part = min(ECHO_PART * (len(router.addresses) + len(router.hosted)), MOST_ECHO_PART)
-            echoes.slot_s = router.pace.slot_s / (1.0 if router.name else part)
-            return [*gates, echoes]
-        if (limits := router.limits) is None:
+        if flags & ECHO:
+            whole = router.whole
+            echoes = whole.gates.get(None) or whole.gates.setdefault(None, Account())
+            part = min(ECHO_PART * (len(whole.addresses) + len(whole.hosted)), MOST_ECHO_PART)
+            echoes.slot_s = whole.pace.slot_s / (1.0 if whole.name else part)
+            gates.append(echoes)
+        if (limits := router.limits) is None or (flags & ECHO and flags & ALIAS):
             return gates
         may_be_refused = flags & BEYOND or limits.refusing > REFUSING
         for kind, limit in limits.learned.items():

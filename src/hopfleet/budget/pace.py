@@ -29,6 +29,7 @@ class Pace(NamedTuple):
     token_s: float
     theta: float
     reserve: float  # replies a second that one pool may leave unforeseen
+    room: float  # for surprises that come at once
 
 
 def slot_rate(budget: Budget, spread_s: float = TIMING_SPREAD_S) -> float:
@@ -55,7 +56,7 @@ def pace(budget: Budget, share: float, nats: float = NATS) -> Pace:
     theta = nats / room
     token_s = 1 / budget.rate if theta <= MOST_THETA else slot_s
     random_s = math.expm1(bounded := min(theta, MOST_THETA)) / bounded * token_s
-    return Pace(budget, slot_s, token_s, theta, RESERVE_PART / max(random_s, 2 * slot_s))
+    return Pace(budget, slot_s, token_s, theta, RESERVE_PART / max(random_s, 2 * slot_s), room)
 
 
 def usual_pace(budget: Budget, share: float, targets: int) -> Pace:

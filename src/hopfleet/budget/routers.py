@@ -8,6 +8,7 @@ from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import FAST_RATE, Limits
 from hopfleet.budget.pace import BESIDE_PART, Pace, pace, usual_pace
 from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import SHADOW
 from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.core.job import Budget, Job
 
@@ -34,12 +35,11 @@ FEW_INTERFACES = 100  # so small a network gives too little evidence, and cautio
 # addresses there.
 NEW_REPLIES, BLOCK_BYTES, BLOCK_ADDRESSES = 10, 6, 400
 
-# One tree's probes can fill a router's queue, with chances that are all too low, and a busy fleet
-# takes a second to notice. So a router with time to spare stays within a part of its budget even if
-# they are that many times too low. The hottest cannot afford that, and mix many trees.
-MOST_CAUTION, CAUTIOUS_PART = 4.0, 0.75
+# A wave of probes may all come true, however unlikely each was. So a chance of a quarter pays a
+# whole slot, and at a router with time to spare, one of a sixteenth does.
+LEAST_CAUTION, MOST_CAUTION = 4.0, 16.0
 
-ROOMY_BURST = 4  # a listed router with a smaller one is frail: it has no room for surprises
+LEAST_ROOM = 3  # for surprises; a listed router with less is frail
 
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
 
@@ -69,7 +69,7 @@ class Router(Account):
         self.identity = identity
         self.addresses: list[Address] = []
         self.name: str | None = None  # in the inventory, which lists all its interfaces
-        self.pace, self.reserve = usual, usual.reserve
+        self.pace, self.reserve, self.room = usual, usual.reserve, usual.room
         self.known_since = now
         self.passed_at = math.inf
         self.remembered = 0.0  # the last round's replies, as far as they still count as evidence
@@ -99,7 +99,7 @@ class Router(Account):
     def rate(self) -> float:
         """Of its budget, as configured or learned."""
         total = self.limits.learned.get(Kind.TOTAL) if self.limits else None
-        return total.rate if total else self.pace.budget.rate
+        return min(total.rate if total else math.inf, self.pace.budget.rate)
 
 
 class Routers(dict[Address, Interface]):
@@ -121,9 +121,12 @@ class Routers(dict[Address, Interface]):
         self.heated: dict[Address, float] = {}  # and identities' new loads, in seconds
         self.signalling: set[Address] = set()  # whose routers' pieces alias probes soon tie
         self._listed: dict[Address, Address] = {}
+        self._shadows: dict[Address, Interface] = {}
         self.revise(job)
 
     def __missing__(self, address: Address) -> Interface:
+        if address.startswith(SHADOW):
+            return self._shadows.get(address) or self._new_shadow(address)
         interface = self[address] = Interface()
         interface.address = address
         self._join(interface, self._router(address))
@@ -131,6 +134,13 @@ class Routers(dict[Address, Interface]):
         self.review(interface.router)
         if address in self._hosts:
             self._rehost(interface.router)
+        return interface
+
+    def _new_shadow(self, address: Address) -> Interface:
+        interface = self._shadows[address] = Interface()
+        router = interface.router = Router(address, self.usual, self.now)
+        interface.address, router.face, router.is_shadow = address, interface, True
+        self.set_pace(router, self.usual)
         return interface
 
     def revise(self, job: Job) -> None:
@@ -144,6 +154,9 @@ class Routers(dict[Address, Interface]):
         for each in job.inventory:
             router = self[each.addresses[0]].router
             router.pace, router.name = pace(each.budget, self._share), each.name
+            router.limits, router.limited = None, False  # the inventory is believed
+        for shadow in self._shadows.values():
+            self.set_pace(shadow.router, self.usual)
         self.hottest_s = 0.0
         for router in self.by_identity.values():
             self.review(router)
@@ -224,8 +237,6 @@ class Routers(dict[Address, Interface]):
         router.review_load = load * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
         full = router.pace if router.rate == router.pace.budget.rate else self.learned(router.rate)
         load_s = self._heat(router, full.slot_s) if load or router.hosted else 0.0
-        router.caution = min(self.hottest_s / load_s, MOST_CAUTION) if load_s > 0 else MOST_CAUTION
-        router.surest_s = min(full.token_s / CAUTIOUS_PART, full.slot_s)
         replies = router.replies + router.remembered
         if replies > self._most_replies or router is self._busiest:
             self._most_replies, self._busiest = replies, router
@@ -241,9 +252,11 @@ class Routers(dict[Address, Interface]):
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
         learned = router.limits.learned.values() if router.limits else ()
         router.crawls = any(limit.rate <= CRAWLING_RATE for limit in learned)
-        router.frail = bool(router.name) and full.budget.burst < ROOMY_BURST
-        router.reserve = router.pace.reserve
+        router.frail = bool(router.name) and full.room < LEAST_ROOM
+        router.reserve, router.room = router.pace.reserve, router.pace.room
         self.set_pace(router, full)
+        spare = self.hottest_s / load_s if load_s > 0 else math.inf
+        router.caution = min(LEAST_CAUTION * max(spare, 1), MOST_CAUTION)
         if router.name is None and replies < NEW_REPLIES:
             router.block = self._blocks[block := router.identity[:BLOCK_BYTES]]
             size = max(self._block_sizes[block], BLOCK_ADDRESSES)
@@ -257,7 +270,7 @@ class Routers(dict[Address, Interface]):
         return pace(Budget(rate, LEARNED_BURST), self._share, LEARNED_NATS)
 
     def set_pace(self, account: Account, full: Pace) -> None:
-        account.slot_s = full.slot_s
+        account.slot_s, account.caution = full.slot_s, LEAST_CAUTION
         account.token_s, account.theta = full.token_s, full.theta
         account.growth = math.expm1(full.theta)
         account.opens_at = self._born + full.slot_s  # an earlier calendar may have taken that

@@ -1,6 +1,7 @@
 """The exchange in which a shard gets slots from the calendar. Its bulk is packed, for speed."""
 
 import struct
+import zlib
 from typing import TypeAlias
 
 import msgspec
@@ -9,12 +10,14 @@ from hopfleet.core.addresses import Address
 
 # A claim's flags. All but BEYOND are also the booking loop's.
 LIVE = 1  # it goes ahead of the round's work
-ALIAS = 2  # it is sent to the router itself; without pools, it draws no error
+ALIAS = 2  # it is sent to the first router of its footprint
 BEYOND = 4  # it is expected to pass the last router, which may refuse it
+ECHO = 8  # it is an Echo Request to the first router of its footprint; with ALIAS, no error there
 
 LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it took this
 
-Pools: TypeAlias = tuple[bytes | int, ...]  # the narrowest first; a vantage and hop's last but one
+Pools: TypeAlias = tuple[bytes | int, ...]  # the narrowest first; see `shard.outlook`
+# A chance below 0 is a precaution: it is booked like any other, but foresees nothing.
 Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
 
 # id, vantage, hop limit, flags, a hash of its vantage and prefix, rank,
@@ -25,6 +28,13 @@ Answer: TypeAlias = tuple[int, Address | None, int, bool]
 # who answered the twin of a probe that drew nothing, whether with an Unreachable, and its slot.
 # Or who was sure to answer such a probe, and None.
 Miss: TypeAlias = tuple[Address, bool | None, float]
+
+SHADOW, SHADOWS = b"\xff" * 14, 1 << 15  # multicast, from which no reply comes
+
+
+def shadow(place: bytes, hops: int) -> Address:
+    """A name for whoever may stand so many hops past a place, and is never heard."""
+    return SHADOW + ((zlib.crc32(place) + hops) % SHADOWS).to_bytes(2)
 
 
 class Booking(msgspec.Struct, array_like=True):

@@ -4,8 +4,8 @@ from collections.abc import Iterable
 from random import Random
 
 from hopfleet.aliases.resolver import Resolver
+from hopfleet.budget.routers import BLOCK_BYTES
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import ALIAS
 from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Result
 from hopfleet.planner.probing import Flow, Row
@@ -13,6 +13,7 @@ from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.reports import Advice
 
 SPREAD_S = 1.0  # the interfaces of a bundle of links come to light together, and share a budget
+ANSWERING = 0.2  # of the routers send a Port Unreachable
 
 
 class Aliasing:
@@ -57,9 +58,10 @@ class Aliasing:
         source = self.vantage_for(address) if vantage is None else vantage
         rank = -round(10 * self._load_s(address)).bit_length() - 1
         flow = Flow(source, method, address, 0, purpose=Purpose.ALIAS, rank=rank)
-        prober.counters["alias"] += 1
-        pools = (b"alias",) if is_error else ()
-        return await prober.request(flow, MAX_HOP_LIMIT, ((address, 1.0),), pools, ALIAS)
+        # A router on the way may reject it, and then does so for a whole network.
+        footprint = [(address, ANSWERING)] * is_error
+        like = "alias", method, address[:BLOCK_BYTES]
+        return await prober.probe(flow, MAX_HOP_LIMIT, footprint, like)
 
     def _load_s(self, address: Address) -> float:
         gauges = self._prober.gauges

@@ -5,19 +5,8 @@ import itertools
 from collections import defaultdict, deque
 from collections.abc import Hashable, Iterable, Sequence
 
-import msgspec
-
 from hopfleet.core.blocklist import Blocklist
-from hopfleet.core.bookings import (
-    ALIAS,
-    BEYOND,
-    LIVE,
-    Booking,
-    Chances,
-    Claim,
-    Pools,
-    Slots,
-)
+from hopfleet.core.bookings import ALIAS, LIVE, Booking, Claim, Slots
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe, Result
@@ -27,10 +16,10 @@ from hopfleet.shard.booker import MOST_CLAIMS, Booker
 from hopfleet.shard.desk import Desk
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.notebook import Notebook
+from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request, bunch
-from hopfleet.shard.witness import SURE, Witness
+from hopfleet.shard.witness import Witness
 
-LIKELY_BEYOND = 0.25
 GRACE_S = 10.0  # that a probe waits for an absent agent
 
 _NO_HOP = {  # and their counters
@@ -38,8 +27,6 @@ _NO_HOP = {  # and their counters
     Outcome.NOT_SENT: "missed_slots",
     Outcome.UNSENDABLE: "unsendable",
 }
-
-_encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
 
 
 class Dispatcher:
@@ -51,20 +38,21 @@ class Dispatcher:
         self.heat, self.note = self.gauges.heat, notebook.note
         self.sent = 0
         self.counters: defaultdict[str, int] = defaultdict(int)  # of probes, by step
+        self._notebook, self._outlook = notebook, Outlook(job, self.gauges)
         self.revise(job)
-        self._notebook, self._origins = notebook, job.targets.asn.data
         self._ids = itertools.count((desk.epoch % (1 << 20) << 8 | index) << 34)
         self._order = itertools.count()
         self._unclaimed: deque[Request] = deque()
         self._claimed: dict[int, Request] = {}
         self._leased: dict[int, Request] = {}
-        self._witness = Witness(self.booker, self.gauges, now)
+        self._witness = Witness(self.booker, self.gauges, self._outlook, now)
         self._absent_since = dict.fromkeys(range(len(job.vantages)), now)
         self._held: defaultdict[int, list[Request]] = defaultdict(list)
         self._sleepers: list[tuple[float, int, Future[None]]] = []
 
     def revise(self, job: Job) -> None:
         self.blocklist = Blocklist(job.blocklist)
+        self._outlook.revise(job)
         self._barred = () if job.settings.packet_too_big else (Method.TOO_BIG, Method.BIG_ECHO)
 
     @property
@@ -79,29 +67,12 @@ class Dispatcher:
         self, flow: Flow, hop_limit: int, footprint: Footprint, like: Hashable, wait_s: float = 0.0
     ) -> Future[Result | None]:
         assert isinstance(like, tuple)
-        origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
-        flags, beyond, guess, surest = LIVE if flow.purpose is None else 0, 0.0, None, 0.0
-        for address, chance in footprint:
-            if address is None:
-                beyond += chance
-            elif chance > surest:
-                guess, surest = address, chance
-        if beyond > LIKELY_BEYOND:
-            flags |= BEYOND
-        # Whatever the planner says, paths converge near their destination and near their vantage,
-        # and probes with one guess go wrong in one way.
-        wide = -origin or flow.target[:4], flow.vantage << 8 | hop_limit, like[0].encode()
-        pools = (_encode(like), guess, *wide) if guess and surest < SURE else (_encode(like), *wide)
         self.counters[like[0]] += 1
-        return self.request(flow, hop_limit, tuple(footprint), pools, flags, wait_s)
-
-    def request(
-        self, flow: Flow, hop: int, footprint: Chances, pools: Pools, flags: int, wait_s: float = 0
-    ) -> Request:
         request = Request()
-        request.flow, request.hop_limit, request.wait_s = flow, hop, wait_s
-        request.footprint, request.pools, request.flags = footprint, pools, flags
-        if flags & LIVE:
+        request.flow, request.hop_limit, request.wait_s = flow, hop_limit, wait_s
+        request.footprint = tuple(footprint)
+        request.pools, request.flags = self._outlook.sort(flow, hop_limit, footprint, like)
+        if request.flags & LIVE:
             self._unclaimed.appendleft(request)
         else:
             self._unclaimed.append(request)
@@ -158,7 +129,7 @@ class Dispatcher:
     def deliver(self, vantage: int, results: Iterable[Result]) -> None:
         for result in results:
             if result.outcome in _NO_HOP:
-                self._take_failure(result)
+                self._take_failure(vantage, result)
                 continue
             self.sent += 1
             if request := self._leased.pop(result.id, None):
@@ -172,10 +143,10 @@ class Dispatcher:
                 # Leased by an earlier owner, or given up on. The agent will be told it is saved.
                 self._notebook.hops.add(vantage, NO_PREFIX, Purpose.MAP, result)
 
-    def _take_failure(self, result: Result) -> None:
+    def _take_failure(self, vantage: int, result: Result) -> None:
         self.desk.counters[_NO_HOP[result.outcome]] += 1
         if result.outcome is Outcome.LATE:
-            self._witness.take_late(result)
+            self._witness.take_late(vantage, result)
         elif request := self._leased.pop(result.id, None):
             if result.outcome is Outcome.NOT_SENT:
                 self._unclaimed.append(request)
@@ -197,19 +168,19 @@ class Dispatcher:
             elif desk.is_alive(vantage):
                 request.claim = claim = next(self._order)
                 self._claimed[claim] = request
-                hop = request.hop_limit
+                hop, (chances, flags) = request.hop_limit, self._outlook.chances(request)
                 claims.append(
                     (
                         claim,
                         vantage,
                         hop,
-                        request.flags,
+                        flags,
                         bunch(flow),
                         flow.rank,
                         desk.notice_s(vantage),
                         delay_s(flow, hop, footprint),
                         request.pools,
-                        footprint,
+                        chances,
                     )
                 )
             elif request.flags & ALIAS or self._is_lost(vantage):

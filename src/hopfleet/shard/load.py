@@ -1,6 +1,7 @@
 """Routers' recent rates, for operators."""
 
 import heapq
+import math
 from collections.abc import Iterable
 
 from hopfleet.budget.calendar import Calendar
@@ -49,7 +50,7 @@ class Meter:
             identity=addresses.text(router.identity),
             name=router.name,
             interfaces=len(router.addresses),
-            rate=rates.get(Kind.TOTAL, router.pace.budget.rate),
+            rate=min(rates.get(Kind.TOTAL, math.inf), router.pace.budget.rate),
             replies=round(router.replies),
             replies_per_s=self._rates.get(router, 0.0),
             waiting=sum(account.waiting for account in accounts),

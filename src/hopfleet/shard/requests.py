@@ -2,7 +2,7 @@
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Chances, Pools
-from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
 from hopfleet.planner.probing import Flow
@@ -31,10 +31,11 @@ def bunch(flow: Flow) -> int:
     return hash((flow.vantage, toward))
 
 
-def spender(flow: Flow, result: Result) -> Address | None:
-    """The router that spent an error. An Unreachable from a traced address itself is a host's."""
+def spender(result: Result, is_to_router: bool) -> Address | None:
+    """The router that spent an error. An Unreachable from the target itself is a host's, unless
+    that is known as a router's address."""
     if result.outcome not in _ERRORS:
         return None
-    if result.responder != result.target or flow.purpose is Purpose.ALIAS:
+    if result.responder != result.target or is_to_router:
         return result.responder
     return NAMELESS if result.outcome is Outcome.TIME_EXCEEDED else None

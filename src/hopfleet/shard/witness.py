@@ -1,6 +1,6 @@
 """What results tell the calendar: who answered, who may be one router, and who lost a reply."""
 
-from collections import deque
+import heapq
 
 from hopfleet.budget.routers import BLOCK_BYTES
 from hopfleet.core.addresses import Address
@@ -8,23 +8,25 @@ from hopfleet.core.bookings import ALIAS
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.shard.booker import Booker
 from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.outlook import SURE, Outlook
 from hopfleet.shard.requests import Request, bunch, spender
 
 # A router that cannot reach a neighbour says so after 3 s (RFC 4861). Until then, silence does not
 # show that a probe cost nothing.
 LATE_S = 3.3
+LONGEST_S = 15.0  # that a silence waits for its flow to show the router before it
 MEMORY_S = 20.0
 # To one shard, up to which an interface may not have been tied to its router. Two that are numbered
 # from one block are likelier to be one router's, and are suspected for longer.
 NEW_REPLIES, YOUNG_REPLIES = 10, 100
-SURE = 0.85  # the silence of such a probe is a sign of a limit, if probes like it were answered
+NO_CLAIM = -1
 
 
 class Witness:
-    def __init__(self, booker: Booker, gauges: Gauges, now: float) -> None:
-        self._booker, self._gauges = booker, gauges
+    def __init__(self, booker: Booker, gauges: Gauges, outlook: Outlook, now: float) -> None:
+        self._booker, self._gauges, self._outlook = booker, gauges, outlook
         self._forget_at = now
-        self._silent: deque[tuple[int, Request]] = deque()  # until LATE_S has passed
+        self._silent: list[tuple[float, int, Request]] = []  # a heap, by when each is judged
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
         self._answered_late: set[int] = set()
         self._last_met: dict[bytes | int, Address] = {}  # by `like`
@@ -32,14 +34,14 @@ class Witness:
         self._before: dict[Address, Address] = {}  # the first interface that led to each
 
     def tick(self, now: float) -> None:
-        while self._silent and self._silent[0][1].slot < now - LATE_S:
-            probe_id, request = self._silent.popleft()
-            if probe_id not in self._answered_late:
-                self._tell_silence(request)
+        while self._silent and self._silent[0][0] < now:
+            _, probe_id, request = heapq.heappop(self._silent)
+            if probe_id not in self._answered_late and not self._tell_silence(request, now):
+                heapq.heappush(self._silent, (now + 1, probe_id, request))
         if now >= self._forget_at:
             self._forget_at = now + MEMORY_S
             self._unanswered = ({}, self._unanswered[0])
-            self._answered_late.intersection_update(each for each, _ in self._silent)
+            self._answered_late.intersection_update(each for _, each, _ in self._silent)
             self._first_met.clear()
             self._last_met.clear()
             self._gauges.fade()
@@ -47,13 +49,11 @@ class Witness:
     def take(self, request: Request, result: Result, now: float) -> None:
         """Call before the result goes into its flow."""
         flow, twin = request.flow, request.flow.results.get(result.hop_limit)
-        router = spender(flow, result)
+        router = self._outlook.spender(flow, result)
         self._gauges.take(flow, result, router, now)
-        if not request.pools:
-            return
         if result.outcome is Outcome.UNANSWERED:
             self._unanswered[0][result.id] = request
-            self._silent.append((result.id, request))
+            heapq.heappush(self._silent, (request.slot + LATE_S, result.id, request))
             if twin:
                 self._miss(request, twin)
             return
@@ -65,14 +65,18 @@ class Witness:
         if twin and (earlier := self._forget(twin)):
             self._miss(earlier, result)
         elif twin and twin.responder and twin.responder != result.responder:
-            self._booker.wavering += filter(None, (router, spender(flow, twin)))
+            self._booker.wavering += filter(None, (router, self._outlook.spender(flow, twin)))
 
-    def take_late(self, result: Result) -> None:
+    def take_late(self, vantage: int, result: Result) -> None:
         self._gauges.take_late(result)
-        if (request := self._forget(result)) and (router := spender(request.flow, result)):
+        request, refused = self._forget(result), result.quoted_hop_limit > 1 or result.code != 0
+        if router := spender(result, self._outlook.is_router(result.target)):
             self._answered_late.add(result.id)
-            self._gauges.count(router, request.flow.vantage)
-            self._tell(request, router, result.quoted_hop_limit > 1 or result.code != 0)
+            self._gauges.count(router, vantage)
+        if request and router:
+            self._tell(request, router, refused)
+        elif router:
+            self._booker.answers.append((NO_CLAIM, router, vantage, refused))
 
     def _relate(self, request: Request, result: Result, router: Address) -> None:
         """Parallel links answer in each other's place, and by the same way back."""
@@ -86,7 +90,7 @@ class Witness:
         for other in flow.results.get(hop - 1), flow.results.get(hop + 1):
             if not (other and other.outcome is Outcome.TIME_EXCEEDED):
                 continue
-            if (address := spender(flow, other)) == router:
+            if (address := self._outlook.spender(flow, other)) == router:
                 # The path's length varies by packet, so a silence here may be a neighbour's.
                 if other.quoted_hop_limit == result.quoted_hop_limit:
                     self._booker.wavering.append(router)
@@ -111,16 +115,23 @@ class Witness:
     def _miss(self, request: Request, twin: Result) -> None:
         """A probe drew nothing, although it waited as long as its twin's answer took."""
         waited_s = max(request.wait_s, self._gauges.wait_s)
-        if (router := spender(request.flow, twin)) and twin.rtt_ms < 1000 * waited_s:
+        router = self._outlook.spender(request.flow, twin)
+        if router and twin.rtt_ms < 1000 * waited_s:
             self._booker.miss(router, twin.outcome is Outcome.UNREACHABLE, request.slot)
 
-    def _tell_silence(self, request: Request) -> None:
-        self._tell(request, None, False)
-        if request.flags & ALIAS or self._gauges.heard_at[request.flow.vantage] < request.slot:
-            return
-        for address, chance in request.footprint:
-            if address and chance >= SURE and self._last_met.get(request.pools[0]) == address:
-                self._booker.miss(address, None, request.slot)
+    def _tell_silence(self, request: Request, now: float) -> bool:
+        """A router that is never heard may have spent a token on it. Whether it could be told."""
+        flow, expected = request.flow, [a for a, chance in request.footprint if chance >= SURE]
+        unheard = self._outlook.shadow_after_router(request)
+        if not (unheard or expected or request.flags & ALIAS) and now < request.slot + LONGEST_S:
+            return False
+        self._tell(request, unheard or self._outlook.shadow_on_way(request), False)
+        # The silence of a sure probe is a sign of a limit, if probes like it were answered.
+        met = self._last_met.get(request.pools[0])
+        if met and met in expected and self._gauges.heard_at[flow.vantage] >= request.slot:
+            self._booker.miss(met, None, request.slot)
+        return True
 
     def _tell(self, request: Request, router: Address | None, refused: bool) -> None:
+        self._outlook.count(request, router)
         self._booker.answers.append((request.claim, router, request.flow.vantage, refused))

@@ -1,0 +1,116 @@
+"""Where a probe may land besides where its planner says: its pools, precautions and shadows."""
+
+from collections import defaultdict
+from collections.abc import Hashable
+
+import msgspec
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import ALIAS, BEYOND, ECHO, LIVE, Chances, Pools, shadow
+from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.job import Job
+from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.planner.probing import Flow, Footprint
+from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.requests import Request, spender
+
+LIKELY = 0.25
+SURE = 0.85
+UNPROVEN_REFUSALS = 2  # that a router is taken to have sent, before any probe has gone past it
+SLIGHT = 0.01  # a precaution that is left to the pools
+
+_ECHOES = frozenset({Method.ICMP, Method.TOO_BIG, Method.BIG_ECHO})
+_encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
+
+
+class Outlook:
+    def __init__(self, job: Job, gauges: Gauges) -> None:
+        self._gauges, self._origins = gauges, job.targets.asn.data
+        # By router: the probes that went past it, and those of them that it answered.
+        self._passed: defaultdict[Address, int] = defaultdict(int)
+        self._refused: defaultdict[Address, int] = defaultdict(int)
+        self.revise(job)
+
+    def revise(self, job: Job) -> None:
+        self._listed = {address for router in job.inventory for address in router.addresses}
+
+    def is_router(self, address: Address) -> bool:
+        return address in self._listed or address in self._gauges.seen_by
+
+    def spender(self, flow: Flow, result: Result) -> Address | None:
+        return spender(result, flow.purpose is Purpose.ALIAS or self.is_router(result.target))
+
+    def sort(
+        self, flow: Flow, hop: int, footprint: Footprint, like: tuple[Hashable, ...]
+    ) -> tuple[Pools, int]:
+        """A probe's pools and flags."""
+        flags = LIVE if flow.purpose is None else ALIAS if flow.purpose is Purpose.ALIAS else 0
+        beyond, named, guess, surest = 0.0, 0.0, None, 0.0
+        for address, chance in footprint:
+            if address is None:
+                beyond += chance
+                continue
+            named += chance
+            if chance > surest:
+                guess, surest = address, chance
+        if beyond > LIKELY:
+            flags |= BEYOND
+        # Probes that name a router say nothing of those that do not.
+        is_blind = named < LIKELY
+        # Whatever the planner says, probes with one guess go wrong in one way, paths converge near
+        # their destination and near their vantage, and a step's probes move from hop to hop together.
+        wide = (
+            self._origin(flow) + bytes([is_blind]),
+            flow.vantage << 8 | hop,
+            _encode((like[0], hop, is_blind)),
+            -1 - is_blind,
+        )
+        own = _encode((like, is_blind))
+        return (own, guess, *wide) if guess and surest < SURE else (own, *wide), flags
+
+    def chances(self, request: Request) -> tuple[Chances, int]:
+        """The footprint with its precautions, and the flags."""
+        flow, footprint, flags = request.flow, request.footprint, request.flags
+        precautions: Chances = ()
+        if flags & ALIAS or self.is_router(flow.target):
+            precautions = ((flow.target, -1.0),)
+            flags |= ECHO if flow.method in _ECHOES else 0
+        if flow.results and (last := self._last_before(request)):
+            doubt = 1 - sum([chance for address, chance in footprint if address])
+            refusing = (self._refused.get(last[0], 0) + UNPROVEN_REFUSALS) / (
+                self._passed.get(last[0], 0) + UNPROVEN_REFUSALS
+            )
+            if doubt > LIKELY:
+                precautions += ((shadow(*last), -doubt),)
+            if doubt > LIKELY and refusing > SLIGHT:
+                precautions += ((last[0], -doubt * refusing),)
+        return precautions + footprint, flags
+
+    def count(self, request: Request, router: Address | None) -> None:
+        """Take who answered, once no late error is likely any more."""
+        if last := self._last_before(request):
+            self._passed[last[0]] += 1
+            if router and self._gauges.are_one(router, last[0]):
+                self._refused[last[0]] += 1
+
+    def shadow_after_router(self, request: Request) -> Address | None:
+        """Who a silent probe may have cost a token, if its flow shows."""
+        return shadow(*last) if (last := self._last_before(request)) else None
+
+    def shadow_on_way(self, request: Request) -> Address:
+        flow = request.flow
+        return shadow(self._origin(flow) + flow.vantage.to_bytes(4), request.hop_limit)
+
+    def _origin(self, flow: Flow) -> bytes:
+        origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
+        return b"AS" + origin.to_bytes(4) if origin else flow.target[:4]
+
+    def _last_before(self, request: Request) -> tuple[Address, int] | None:
+        """The identity of the flow's last router before the probe's hop, and the hops between."""
+        results = request.flow.results
+        for hop in range(request.hop_limit - 1, 0, -1):
+            result = results.get(hop)
+            if result and result.responder and result.outcome is Outcome.TIME_EXCEEDED:
+                router = self.spender(request.flow, result) or result.responder
+                return self._gauges.identities.get(router, router), request.hop_limit - hop
+        return None
