@@ -205,12 +205,12 @@ def test_a_probe_that_needs_two_busy_routers_is_not_starved():
     assert 600 in counter.slots
 
 
-def test_small_chances_get_the_rate_that_is_safe_for_random_arrivals():
+def test_a_chance_of_a_tenth_pays_four_tenths_of_a_slot():
     counter = Counter()
     counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
     counter.book(claim(n, [(HUB[0], 0.1)]) for n in range(10_000))
     counter.run(12)
-    assert 22 < 0.1 * sum(8 < at < 11 for at in counter.slots.values()) / 3 < 32
+    assert 12 < 0.1 * sum(8 < at < 11 for at in counter.slots.values()) / 3 < 13
 
 
 def test_probes_that_all_go_astray_alike_are_soon_booked_where_they_land():
@@ -352,7 +352,7 @@ def test_blind_probes_of_many_seasoned_pools_from_one_place_do_not_go_at_once():
     counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
 
     def blind(number, place):
-        pools = b"like %d" % (number % 8), b"origin", place, b"step"
+        pools = b"like %d" % (number % 8), b"origin", place, b"step", b"fleet"
         return number, 0, 8, 0, 977 * number, 0, 0.0, 0.0, pools, ()
 
     counter.book(blind(n, place=n) for n in range(2_000))

@@ -16,8 +16,7 @@ from hopfleet.shard.requests import Request, spender
 
 LIKELY = 0.25
 SURE = 0.85
-UNPROVEN_REFUSALS = 2  # that a router is taken to have sent, before any probe has gone past it
-SLIGHT = 0.01  # a precaution that is left to the pools
+PROVING_PROBES = 12  # past a router, until which it is taken to refuse them all
 
 _ECHOES = frozenset({Method.ICMP, Method.TOO_BIG, Method.BIG_ECHO})
 _encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
@@ -77,13 +76,10 @@ class Outlook:
             flags |= ECHO if flow.method in _ECHOES else 0
         if flow.results and (last := self._last_before(request)):
             doubt = 1 - sum([chance for address, chance in footprint if address])
-            refusing = (self._refused.get(last[0], 0) + UNPROVEN_REFUSALS) / (
-                self._passed.get(last[0], 0) + UNPROVEN_REFUSALS
-            )
             if doubt > LIKELY:
-                precautions += ((shadow(*last), -doubt),)
-            if doubt > LIKELY and refusing > SLIGHT:
-                precautions += ((last[0], -doubt * refusing),)
+                passed, refused = self._passed.get(last[0], 0), self._refused.get(last[0], 0)
+                refusing = refused / passed if passed >= PROVING_PROBES else 1
+                precautions += (shadow(*last), -doubt), (last[0], -doubt * refusing)
         return precautions + footprint, flags
 
     def count(self, request: Request, router: Address | None) -> None:

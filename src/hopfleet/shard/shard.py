@@ -83,7 +83,8 @@ class Shard:
         self._liaison = Liaison(prober, self.plan, index)
         for batch in batches[-REPEATED_BATCHES:]:
             self._liaison.announce({n: to_rows(t) for n, t in batch.items() if n in TABLES})
-        resolves = index == job.settings.shards - 1
+        # Between rounds there are no targets, and nothing that it found would be saved.
+        resolves = index == job.settings.shards - 1 and len(job.targets)
         aliases = to_rows(tables["aliases"])
         self._aliasing = Aliasing(prober, random, aliases) if resolves else None
         self._tracing = prober.tasks.spawn(self._run())
