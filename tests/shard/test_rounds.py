@@ -65,7 +65,7 @@ def test_a_bottleneck_gets_its_share_and_is_named_in_the_status(tmp_path):
     loads = []
 
     def watch(now, statuses):
-        loads.extend(load for load in statuses[0].hottest[:1] if 30 < now < 40)
+        loads.extend(load for load in statuses[0].hottest[:1] if 36 < now < 46)
 
     check(play(drawing, tmp_path, 3, progress=watch, progress_every_s=2))
     assert loads and all(load.name and load.waiting and load.replies_per_s >= 8 for load in loads)

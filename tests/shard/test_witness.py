@@ -16,7 +16,9 @@ def told(*traces):
     """Each trace is another vantage's (hop, responder, quoted hop limit)."""
     booker = Booker(0, 1)
     gauges = Gauges(len(traces))
-    witness = Witness(booker, gauges, Outlook(Drawing().sites("core edge").network().job(), gauges), 0.0)
+    witness = Witness(
+        booker, gauges, Outlook(Drawing().sites("core edge").network().job(), gauges), 0.0
+    )
     for vantage, trace in enumerate(traces):
         flow = Flow(vantage, Method.UDP, TARGET, 0)
         for hop, responder, quoted in trace:

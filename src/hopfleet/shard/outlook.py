@@ -57,7 +57,7 @@ class Outlook:
         # Probes that name a router say nothing of those that do not.
         is_blind = named < LIKELY
         # Whatever the planner says, probes with one guess go wrong in one way, paths converge near
-        # their destination and near their vantage, and a step's probes move from hop to hop together.
+        # their destination and near their vantage, and a step moves from hop to hop as a wave.
         wide = (
             self._origin(flow) + bytes([is_blind]),
             flow.vantage << 8 | hop,
