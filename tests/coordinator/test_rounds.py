@@ -55,20 +55,20 @@ def test_a_state_from_an_earlier_era_is_not_believed():
 def test_an_empty_map_takes_a_number_but_not_the_place_of_a_good_one(tmp_path):
     empty = Sketch().build(tmp_path, version=3).manifest
     good = msgspec.structs.replace(empty, version=2, traced=1)
-    state = State().published(good, keep_maps=1).published(empty, keep_maps=1)
-    assert (state.version, state.oldest, state.last_published) == (2, 2, 3)
+    state = State().published(good).published(empty)
+    assert (state.version, state.last_published) == (2, 3)
     assert state.outage == "round 3 traced nothing, so map 2 stays the latest"
-    state = state.published(msgspec.structs.replace(good, version=4), keep_maps=1)
+    state = state.published(msgspec.structs.replace(good, version=4))
     assert (state.version, state.outage) == (4, None)
 
 
 def test_workers_of_one_phase_never_serve_another(tmp_path):
     manifest = Sketch().build(tmp_path, version=3).manifest
-    published = PROBING.sealed().published(manifest, keep_maps=2)
+    published = PROBING.sealed().published(manifest)
     assert PROBING.duty.roles == ["keeper", "shard-0", "shard-1"]
     assert PROBING.sealed().duty is None
     assert published.duty.standby and published.duty.round not in (3, 4)
-    assert (published.oldest, published.version) == (2, 3)
+    assert published.version == 3
 
 
 def test_status_says_how_late_a_round_is_and_why():

@@ -24,8 +24,8 @@ class Site:
         self.emulator = stack.enter_context(Emulator(directory / "network"))
         self.network.write_inputs(directory, self.emulator.gateways)
 
-    def start(self, *arguments, **options):
-        command = [sys.executable, "-m", "hopfleet", *arguments]
+    def start(self, *arguments, under=(), **options):
+        command = [*under, sys.executable, "-m", "hopfleet", *arguments]
         process = subprocess.Popen(command, cwd=self.directory, text=True, **options)
         self._stack.enter_context(process)
         self._stack.callback(process.kill)
@@ -48,6 +48,10 @@ class Site:
             pytest.skip("needs the right to mount")
         self._stack.callback(subprocess.run, ["umount", "--lazy", path])
         return path / "ballast"
+
+    def make_read_only(self, path):
+        subprocess.run(["mount", "--bind", "-oro", path, path], check=True)
+        self._stack.callback(subprocess.run, ["umount", "--lazy", path])
 
     def fill(self, ballast):
         with suppress(OSError), ballast.open("ab", buffering=0) as file:

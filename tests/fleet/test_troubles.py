@@ -24,7 +24,7 @@ def test_a_frozen_builder_loses_its_work(site):
     site.run("round", "pause", "--state=state")
     for replica in held:
         replica.suspend()
-    site.run("round", "cancel", "--state=state")
+    site.start("round", "cancel", "--state=state")  # which is confirmed only by a majority
     psutil.Process(site.pid_of(".builder")).suspend()
     for replica in held:
         replica.resume()

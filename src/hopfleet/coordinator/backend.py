@@ -7,8 +7,9 @@ from contextlib import AbstractAsyncContextManager, suppress
 from pathlib import Path
 
 from hopfleet.coordinator import calls
+from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
-from hopfleet.coordinator.state import State, read_state
+from hopfleet.coordinator.state import State
 from hopfleet.coordinator.status import gather_status
 from hopfleet.coordinator.view import View
 from hopfleet.core import addresses
@@ -28,14 +29,16 @@ class FleetBackend:
 
     def __init__(self, config: Config, name: str) -> None:
         self._view = View(config, name)
+        self._catalogue = Catalogue(self._view.store)
         self._started = time.monotonic()
 
     async def latest(self) -> Manifest | None:
-        return (await self._state()).manifest
+        state = await self._state()
+        return await self._catalogue.manifest(state.version) if state.version else None
 
     async def versions(self) -> Sequence[int]:
         state = await self._state()
-        return [n for n in await self._view.store.versions(state.version) if n >= state.oldest]
+        return await self._view.store.versions(state.version)
 
     def open_map(self, version: int) -> AbstractAsyncContextManager[Path]:
         return self._view.store.open_map(version)
@@ -67,6 +70,6 @@ class FleetBackend:
         """Linearizable. Readers that come while the fleet starts wait, and are not refused."""
         while time.monotonic() < self._started + START_S:
             with suppress(Unavailable):
-                return await read_state(self._view.control)
+                return await self._view.current()
             await asyncio.sleep(RETRY_S)
-        return await read_state(self._view.control)
+        return await self._view.current()

@@ -41,6 +41,17 @@ class Health(msgspec.Struct):
     state: str  # as in `ReplicaStatus`
     disk_free_bytes: int | None = None
     disk_bytes: int | None = None
+    trouble: str | None = None  # why it leaves its work to others, or a child of it keeps failing
+    cut_from: list[str] = []  # replicas that are running, and that it cannot reach
+
+
+class Passed(msgspec.Struct, array_like=True):
+    """A call that another replica makes for one who cannot reach the address."""
+
+    address: str
+    method: str
+    request: msgspec.Raw
+    timeout_s: float
 
 
 class RoundBooking(msgspec.Struct, array_like=True):
@@ -68,6 +79,8 @@ IDENTITIES = Method(
 )
 LEADS = Method("replica.leads", type(None), bool, callers=_STAFF)
 HEALTH = Method("replica.health", type(None), Health)
+REACHES = Method("replica.reaches", str, bool)  # an address
+PASS_ON = Method("replica.pass_on", Passed, msgspec.Raw, max_bytes=MAX_NEWS_BYTES)
 FINGERPRINT = Method("replica.fingerprint", type(None), str)
 STAGE = Method("replica.stage", int, str)
 

@@ -16,15 +16,15 @@ from hopfleet.core.job import Job
 from hopfleet.maps.build import build
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.maps.reader import Map
-from hopfleet.store import Lost, Store
+from hopfleet.store import Lost, NotKept, Store
 from hopfleet.store.transfer import together
 
 log = logging.getLogger(__name__)
 
 
 async def saved_job(store: Store, number: int) -> Job:
-    job = await store.load_job(number)
-    assert job, "a round's job is saved before the round opens"
+    if (job := await store.load_job(number)) is None:
+        raise Lost(f"no replica has the job of round {number}")
     return job
 
 
@@ -35,22 +35,28 @@ async def last_map(store: Store, version: int, held: AsyncExitStack) -> Path | N
     try:
         directory = await held.enter_async_context(store.open_map(version))
         Map(directory)
-    except (InputError, Lost) as error:  # such as a format from before an upgrade
+    except (InputError, NotKept) as error:  # such as a format from before an upgrade
         log.warning("this round does without the last map: %s", error)
         return None
     return directory
 
 
 async def publish(config: Config, replica: str, epoch: int, state: State) -> Manifest:
-    """Seal the round, build its map and copy that to a majority."""
+    """Seal the round, build its map and copy that to a majority.
+
+    A round whose findings no replica could make sense of gets an empty map with its hop results.
+    """
     store, round = config.store(replica), state.round
     assert round
     began = time.monotonic()
     batches, job = await asyncio.gather(store.seal(round.number), saved_job(store, round.number))
-    times = round.started, time.time()
+    times, cancelled = (round.started, time.time()), round.cancelled
+    if round.unbuilt:
+        batches, cancelled = batches.only(["hops"]), False
 
     def make(directory: Path, drafted: Callable[[], None]) -> None:
-        build(job, batches, directory, round.number, *times, round.cancelled, drafted)
+        made = build(job, batches, directory, round.number, *times, cancelled, drafted)
+        assert made.is_empty or not round.unbuilt, "it must not become the latest"
         log.info("map %d was built in %.1f s", round.number, time.monotonic() - began)
 
     await build_and_copy(store, round.number, epoch, config.data / replica / "building", make)

@@ -81,6 +81,7 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     keep_maps: int
     every_s: float = 0.0  # between the starts of rounds; 0 for only on request
     only_round: int | None = None  # publish this round, and then do nothing more
+    run: str = ""  # tells one `hopfleet map` on a state from the next
     source: Path | None = None  # the file that this was read from
 
     @property

@@ -8,11 +8,16 @@ from pathlib import Path
 TRIAL_BYTES = 1 << 20
 
 
-def is_full(directory: Path) -> bool:
-    """By trial, since free space says nothing of quotas or inodes."""
+def try_writing(directory: Path) -> OSError | None:
+    """What keeps it from taking a file. Free space says nothing of quotas, inodes or faults."""
     try:
         with tempfile.TemporaryFile(dir=directory) as trial:
             os.posix_fallocate(trial.fileno(), 0, TRIAL_BYTES)
     except OSError as error:
-        return error.errno in (errno.ENOSPC, errno.EDQUOT)
-    return False
+        return error
+    return None
+
+
+def is_full(directory: Path) -> bool:
+    error = try_writing(directory)
+    return error is not None and error.errno in (errno.ENOSPC, errno.EDQUOT)

@@ -15,20 +15,27 @@ from msgspec.structs import replace
 from hopfleet.control.tenure import Tenure, TenureLost
 from hopfleet.coordinator import chores, loading
 from hopfleet.coordinator.calls import Command, Obeyed
-from hopfleet.coordinator.processes import ForkServer
-from hopfleet.coordinator.state import STATE_KEY, Phase, Round, State, read_record
-from hopfleet.coordinator.status import ask_workers
+from hopfleet.coordinator.catalogue import Catalogue
+from hopfleet.coordinator.processes import Crashed, Died, ForkServer
+from hopfleet.coordinator.recovery import squared
+from hopfleet.coordinator.state import STATE_KEY, Phase, State, decode_state, read_record
+from hopfleet.coordinator.status import ask_replicas, ask_workers
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Schedule
-from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.net import Refused, Unavailable
-from hopfleet.store import Fenced, Lost, NotKept
+from hopfleet.store import Fenced, Lost, NotKept, Pause
+from hopfleet.store.transfer import together
 
 STEP_S = 0.1
 RETRY_S = 1.0  # after a chore has failed
+TRIES = 3  # of a chore, before another replica gets its turn
+CHORE_S = 2 * 3600.0  # the largest job's map takes a fraction of this
 TALLY_S = 2.0
 REREAD_S = 60.0  # after the operator's files could not be used
+SAVE_S = 10.0  # that an operator waits for a majority of the result store
+PRUNE_S = 2.0  # that a publication waits for the older maps to go
+SILENT_S = 10.0  # of a shard, after which its job is checked
 
 T = TypeVar("T")
 
@@ -38,202 +45,281 @@ log = logging.getLogger(__name__)
 class Leader:
     """While its tenure lasts, its own copy of the state is the true one."""
 
-    def __init__(
-        self, view: View, tenure: Tenure, children: ForkServer, has_room: Callable[[], bool]
-    ) -> None:
+    def __init__(self, view: View, tenure: Tenure, children: ForkServer) -> None:
         self._view, self._tenure, self._children = view, tenure, children
         self._config, self._store = view.config, view.store
-        self._has_room = has_room
+        self._catalogue = Catalogue(view.store)
         self._state = State()
-        self._changing = asyncio.Lock()  # one change at a time
+        self._changing = asyncio.Lock()  # held only to write, so a pause waits behind no chore
+        self._loading = asyncio.Lock()  # one loader at a time
         self._reread_at = 0.0
-        self.ready = False
+        self._in_office = False
+
+    @property
+    def leads(self) -> bool:
+        """One that is cut off may never hear of its successor, but its authority runs out."""
+        return self._in_office and time.monotonic() < self._tenure.authority_until
 
     async def run(self) -> None:
+        """Raise HopfleetError to leave the work to another replica."""
         await self._take_office()
-        self.ready = True
-        tasks = asyncio.create_task(self._lead()), asyncio.create_task(self._keep_tally())
-        try:
-            await next(asyncio.as_completed(tasks))
-        finally:
-            for task in tasks:
-                task.cancel()
+        self._in_office = True
+        saving = _follow(lambda: (self._state.pause, self._state.duty), self._save_orders)
+        pruning = _follow(lambda: (self._state.duty, self._schedule), self._prune)
+        await together([self._lead(), self._keep_record(), self._keep_tally(), saving, pruning])
+
+    async def command(self, command: Command) -> Obeyed:
+        source = None
+        if command is Command.START:
+            self._check_idle()
+            async with self._loading:
+                self._check_idle()
+                await self._open_round()
+        elif command is Command.RELOAD:
+            async with self._loading:
+                change, source = await self._revise(self._state)
+                await self._change(change)
+        else:
+            paused = partial(self._paused, command is Command.PAUSE)
+            await self._change(_cancelled if command is Command.CANCEL else paused)
+            try:
+                await asyncio.wait_for(self._save_orders(), SAVE_S)
+            except TimeoutError:
+                raise Refused(
+                    f"the {command} is in force, but no majority of the replicas has saved it yet"
+                ) from None
+        log.info("the operator asked to %s", command)
+        return Obeyed(self._state.latest_round, source)
+
+    def _check_idle(self) -> None:
+        if self._state.phase is not Phase.PUBLISHED:
+            raise Refused(f"round {self._state.latest_round} is still running")
+
+    def _paused(self, on: bool, state: State) -> State:
+        epoch = max(self._tenure.epoch, state.pause.epoch)
+        pause = Pause(epoch, state.pause.turn + 1, on, self._config.run)
+        return replace(state, paused=on, pause=pause)
+
+    async def _save_orders(self) -> None:
+        """Where the loss of the control store cannot undo them."""
+        state = self._state
+        if state.pause.turn:
+            await self._store.pause(state.pause)
+        if state.round and state.round.cancelled:
+            await self._store.cancel(state.round.number)
 
     @property
     def _schedule(self) -> Schedule:
         return self._state.schedule or self._config.schedule
 
+    async def _keep_record(self) -> NoReturn:
+        while True:
+            if not self._view.fresh or self._view.state != self._state:
+                await self._change(lambda state: state)  # the control store may have forgotten it
+            await asyncio.sleep(STEP_S)
+
     async def _keep_tally(self) -> NoReturn:
+        heard_at = time.monotonic()
         while True:
             await asyncio.sleep(TALLY_S)
-            if self._state.phase is Phase.PROBING:
+            if (round := self._state.round) and round.phase is Phase.PROBING:
                 with suppress(Unavailable):
-                    await ask_workers(self._view)
-                async with self._changing:
-                    await self._record(self._view.tallies.entered(self._state))
+                    if len(await ask_workers(self._view)) == round.shards:
+                        heard_at = time.monotonic()
+                await self._change(self._view.tallies.entered)
+                if time.monotonic() > heard_at + SILENT_S:
+                    await self._check_job(round.number)
+                    heard_at = time.monotonic()
+
+    async def _check_job(self, number: int) -> None:
+        try:
+            await asyncio.wait_for(self._store.check_job(number), SILENT_S)
+        except TimeoutError:
+            log.warning("the job of round %d cannot be read just now", number)
+        except NotKept as error:
+            await self._give_up(number, error)
+
+    async def _prune(self) -> None:
+        await self._catalogue.prune(self._state.latest_round, self._schedule.keep_maps)
 
     async def _lead(self) -> NoReturn:
         while True:
-            if self._state.phase is Phase.SEALED:
+            state = self._state
+            if state.phase is Phase.SEALED:
                 await self._publish()
-            async with self._changing:
-                await self._step()
+            elif state.phase is Phase.PROBING:
+                if self._view.state.duty == state.duty and await self._view.all_done():
+                    await self._change(partial(_finished, state.latest_round))
+            elif self._round_is_due():
+                async with self._loading:
+                    if self._round_is_due():
+                        await self._open_due_round()
             await asyncio.sleep(STEP_S)
 
-    async def command(self, command: Command) -> Obeyed:
-        async with self._changing:
-            state, source = self._state, None
-            if command is Command.START:
-                if state.phase is not Phase.PUBLISHED:
-                    raise Refused(f"round {state.latest_round} is still running")
-                await self._open_round()
-            elif command is Command.CANCEL:
-                if state.phase is not Phase.PROBING:
-                    raise Refused("no round is probing")
-                await self._record(state.sealed(cancelled=True))
-            elif command is Command.RELOAD:
-                state, source = await self._revised(state)
-                await self._record(state)
-            else:
-                await self._record(replace(state, paused=command is Command.PAUSE))
-            log.info("the operator asked to %s", command)
-            return Obeyed(self._state.latest_round, source)
-
-    async def _step(self) -> None:
-        state = self._state
-        if not self._view.fresh or self._view.state != state:
-            await self._record(state)  # the control store may have forgotten it
-        elif state.phase is Phase.PROBING and await self._view.all_done():
-            await self._record(state.sealed())
-        elif state.phase is Phase.PUBLISHED and self._round_is_due():
-            try:
-                await self._open_round()
-            except InputError as error:
-                log.warning("round %d cannot start: %s", state.latest_round + 1, error)
-                self._reread_at = time.monotonic() + REREAD_S
-                await self._record(replace(state, problem=str(error)))
-
     def _round_is_due(self) -> bool:
-        if self._state.paused or time.monotonic() < self._reread_at:
+        state = self._state
+        if state.phase is not Phase.PUBLISHED or state.paused or time.monotonic() < self._reread_at:
             return False
         if self._config.only_round is not None:
-            return not self._state.has_made(self._config.only_round)
-        start = self._state.next_start(self._schedule.every_s)
+            return not state.has_made(self._config.only_round) and not state.failure
+        start = state.next_start(self._schedule.every_s)
         return start is not None and time.time() >= start
+
+    async def _open_due_round(self) -> None:
+        number = self._state.latest_round + 1
+        try:
+            await self._open_round()
+        except InputError as error:
+            log.warning("round %d cannot start: %s", number, problem := str(error))
+            self._reread_at = time.monotonic() + REREAD_S
+            await self._change(partial(replace, problem=problem))
+        except HopfleetError as error:
+            await self._change(partial(replace, stuck=f"round {number} cannot start: {error}"))
+            raise
 
     async def _open_round(self) -> None:
         round, schedule, _ = await self._chore("loader", loading.prepare, self._state)
         assert round
-        await self._record(replace(self._state, round=round, schedule=schedule, problem=None))
+        await self._change(
+            partial(replace, round=round, schedule=schedule, problem=None, stuck=None)
+        )
         log.info("round %d has started, with %d shards", round.number, round.shards)
-        await self._store.prune(round.number, self._state.oldest)  # the last round's batches
 
-    async def _revised(self, state: State) -> tuple[State, str | None]:
+    async def _revise(self, state: State) -> tuple[Callable[[State], State], str | None]:
+        """How the record must change for workers to follow, and whose files were read."""
         _, schedule, source = await self._chore("loader", loading.revise, state)
         self._reread_at = 0.0
         revision = secrets.randbits(63)
-        return replace(state, revision=revision, schedule=schedule, problem=None), source
+        return partial(replace, revision=revision, schedule=schedule, problem=None), source
 
     async def _publish(self) -> None:
-        assert self._state.round
-        log.info("round %d is sealed", self._state.round.number)
-        manifest = await self._chore("builder", chores.publish, self._state)
-        async with self._changing:
-            await self._record(self._state.published(manifest, self._schedule.keep_maps))
+        """If every replica's builder crashes, the hop results alone are published. If that crashes
+        too, the round ends without a map. Either way the next one can start."""
+        round = self._state.round
+        assert round
+        log.info("round %d is sealed", round.number)
+        try:
+            name = "salvager" if round.unbuilt else "builder"
+            manifest = await self._chore("builder", chores.publish, self._state, name)
+        except (Fenced, TenureLost):
+            raise
+        except HopfleetError as error:
+            if isinstance(error, Lost) or (round.unbuilt and isinstance(error, Crashed)):
+                return await self._give_up(round.number, error)
+            return await self._note_failed_build(error)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._prune(), PRUNE_S)
+        unbuilt = round.unbuilt if manifest.is_empty else None
+        await self._change(lambda state: state.published(manifest).with_round(unbuilt=unbuilt))
         log.info("map %d is published", manifest.version)
         if manifest.missing.by_outage:
             log.warning("map %d is partial: %s", manifest.version, manifest.missing)
-        await self._store.prune(manifest.version, self._state.oldest)
+
+    async def _note_failed_build(self, error: HopfleetError) -> None:
+        """Step down, unless no other replica is left to try."""
+        round = self._state.round
+        assert round
+        crashed = {*round.crashed, *[self._view.replica] * isinstance(error, Crashed)}
+        healths = zip(self._config.replicas, await ask_replicas(self._view), strict=True)
+        able = {
+            each.name for each, health in healths if health.state == "up" and not health.trouble
+        }
+        stuck = f"the map of round {round.number} cannot be built: {error}"
+        await self._change(
+            lambda state: replace(state.with_round(crashed=tuple(sorted(crashed))), stuck=stuck)
+        )
+        if able - crashed or round.unbuilt or 2 * len(crashed) <= len(self._config.replicas):
+            raise error
+        log.error("%s. Only its hop results will be published.", stuck)
+        await self._change(lambda state: state.with_round(unbuilt=str(error)))
+
+    async def _give_up(self, number: int, error: HopfleetError) -> None:
+        def end(state: State) -> State:
+            if state.latest_round != number or state.phase is Phase.PUBLISHED:
+                return state
+            if isinstance(error, NotKept):
+                return state.without(number)
+            return state.without(number, str(error))
+
+        log.error("round %d ends without a map: %s", number, error)
+        await self._store.set_aside(number)
+        await self._change(end)
 
     async def _take_office(self) -> None:
         record, era = await _insist(partial(read_record, self._view.control))
-        state = msgspec.json.decode(record, type=State) if record else State()
-        if record is None or state.era != era:
-            state = await self._recovered(state)
+        state = decode_state(record) or State()
+        if state.era != era:
+            state = replace(state, revision=secrets.randbits(63))
+        state = await squared(state, self._store, self._config)
         if record is None and self._config.only_round and state.phase is Phase.PROBING:
             try:  # an interrupted round goes on under this run's budgets and blocklist
-                state, _ = await self._revised(state)
+                change, _ = await self._revise(state)
+                state = change(state)
             except InputError as error:
                 state = replace(state, paused=True, problem=str(error))
-        await self._record(state)
+        await self._change(lambda _: state)
 
-    async def _recovered(self, state: State) -> State:
-        """Bring a lost or old record up to what a majority of the result store holds."""
-        highest = await self._store.highest()
-        matters = highest.round > highest.version or self._config.only_round is None
-        job, lost = None, 0
-        try:
-            job = await self._store.load_job(highest.round) if matters else None
-        except Lost as error:
-            log.error("%s. The next round starts afresh.", error)
-            lost = highest.round
-        if job:
-            state = replace(state, schedule=job.schedule)
-        if highest.version > state.last_published:
-            keep_maps = (state.schedule or self._config.schedule).keep_maps
-            try:
-                for manifest in await self._since_last_good(highest.version):
-                    state = state.published(manifest, keep_maps)
-            except Lost as error:
-                log.error("%s. The next round is cold.", error)
-                state, lost = replace(state, manifest=None), lost or highest.version
-        if lost:  # its number is used up, and the next round is due at once
-            state = replace(state, round=Round(lost, Phase.PUBLISHED, started=0.0, lost=True))
-        if highest.round > highest.version and job:
-            if state.round is None or state.round.number != highest.round:
-                round = Round(
-                    highest.round, Phase.PROBING, job.settings.started, job.settings.shards
-                )
-                state = replace(state, round=round)
-            if highest.sealed and state.phase is Phase.PROBING:
-                state = state.sealed()
-        return replace(state, revision=secrets.randbits(63))
-
-    async def _since_last_good(self, version: int) -> list[Manifest]:
-        """The manifests up to that version's, from the last one that is not empty."""
-        manifests: list[Manifest] = []
-        while not manifests or manifests[0].is_empty:
-            try:
-                async with self._store.open_map(version - len(manifests)) as directory:
-                    manifests.insert(0, read_manifest(directory))
-            except NotKept:
-                if not manifests:
-                    raise
-                break
-        return manifests
-
-    async def _record(self, state: State) -> None:
-        async def write() -> bool:
-            nonlocal state
+    async def _change(self, change: Callable[[State], State]) -> None:
+        async def write(state: State) -> State | None:
             record, era = await read_record(self._view.control)
-            state = replace(state, era=era)
-            wanted = msgspec.json.encode(state)
-            return wanted == record or await self._tenure.swap(
-                {STATE_KEY: record}, {STATE_KEY: wanted}
-            )
+            wanted = msgspec.json.encode(state := replace(state, era=era))
+            expect, new = {STATE_KEY: record}, {STATE_KEY: wanted}
+            return state if wanted == record or await self._tenure.swap(expect, new) else None
 
-        while not await _insist(write):
-            await asyncio.sleep(STEP_S)
-        self._state = state
+        async with self._changing:
+            writing = partial(write, change(self._state))
+            while (state := await _insist(writing)) is None:
+                await asyncio.sleep(STEP_S)
+            self._state = state
         with suppress(Unavailable):
             await self._view.refresh()
 
-    async def _chore(self, role: str, chore: Callable[..., Awaitable[T]], subject: object) -> T:
-        """Try until it succeeds, unless the operator's files are at fault."""
+    async def _chore(
+        self, role: str, chore: Callable[..., Awaitable[T]], state: State, name: str | None = None
+    ) -> T:
+        """Try a few times, unless that cannot help."""
         replica = self._view.replica
-        work = partial(chore, self._config, replica, self._tenure.epoch, subject)
-        while True:
+        name = f"{replica}.{name or role}"
+        work = partial(chore, self._config, replica, self._tenure.epoch, state)
+
+        async def attempt() -> T:
+            await _insist(partial(self._tenure.swap, {}, {}))  # a deposed leader starts nothing
             try:
-                return await self._children.run(role, f"{replica}.{role}", work)
+                return await asyncio.wait_for(self._children.run(role, name, work), CHORE_S)
+            except TimeoutError:
+                raise Died(f"{name} did not end in time, and has been killed") from None
+
+        for _ in range(TRIES - 1):
+            try:
+                return await attempt()
+            except (Fenced, TenureLost, InputError, Lost):
+                raise
             except HopfleetError as error:
-                if isinstance(error, Fenced) or (
-                    isinstance(error, InputError) and role == "loader"
-                ):
-                    raise
-                if not self._has_room():
-                    raise TenureLost(f"stepping down with a full disk: {error}") from None
                 log.warning("%s; trying again", error)
             await asyncio.sleep(RETRY_S)
+        return await attempt()
+
+
+def _finished(number: int, state: State) -> State:
+    is_probing = state.latest_round == number and state.phase is Phase.PROBING
+    return state.sealed() if is_probing else state
+
+
+def _cancelled(state: State) -> State:
+    if state.phase is Phase.SEALED and state.stuck:
+        return state.with_round(unbuilt="it was cancelled while its builders kept failing")
+    if state.phase is not Phase.PROBING:
+        raise Refused("no round is probing")
+    return state.sealed(cancelled=True)
+
+
+async def _follow(facts: Callable[[], object], work: Callable[[], Awaitable[None]]) -> NoReturn:
+    """Do the work now, and again whenever the facts have changed."""
+    while True:
+        followed = facts()
+        await work()
+        while facts() == followed:
+            await asyncio.sleep(STEP_S)
 
 
 async def _insist(call: Callable[[], Awaitable[T]]) -> T:

@@ -17,9 +17,11 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.mirror import Mirror
 from hopfleet.coordinator.state import KEEPER, Duty, Seat, State, read_seats, read_state
 from hopfleet.net import Unavailable
+from hopfleet.store import Highest, Pause
 
 FOLLOW_S = 0.5
 EAGER_S = 0.05  # while the round has no keeper
+STUCK_S = 120.0  # far beyond a planner's longest step
 
 log = logging.getLogger(__name__)
 
@@ -39,11 +41,20 @@ class Mandate:
         self.revision = -1  # of the job that the worker follows; the worker sets it
         self._config, self._seat, self._duty = config, seat, duty
         self._confirmed_until = -math.inf
+        self._pause = Pause()  # the last order when the worker began
+        self._missed: int | None = None  # pulses in a row, once there has been one
         self._claimed: Future[None] = Future()
 
-    async def claim(self, vacancy: Vacancy, floor: int) -> None:
-        threading.Thread(target=self._run, args=(vacancy, floor), daemon=True).start()
+    async def claim(self, vacancy: Vacancy, highest: Highest) -> None:
+        self._pause = highest.pause
+        threading.Thread(target=self._run, args=(vacancy, highest.epoch), daemon=True).start()
         await asyncio.wrap_future(self._claimed)
+
+    async def pulse(self) -> NoReturn:
+        """Run beside the work, whose role is given up if that stops taking turns."""
+        while True:
+            self._missed = 0
+            await asyncio.sleep(FOLLOW_S)
 
     @property
     def authority_until(self) -> float:
@@ -65,8 +76,19 @@ class Mandate:
         self.tenure = tenure
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._watch(Mirror(control)))
+            tasks.create_task(self._feel_pulse())
             await tenure.keep()
             _stop("another holds its role")
+
+    async def _feel_pulse(self) -> NoReturn:
+        """In turns and not by the clock: a process that was frozen as a whole is not stuck."""
+        while True:
+            await asyncio.sleep(FOLLOW_S)
+            if self._missed is not None:
+                self._missed += 1
+                if self._missed * FOLLOW_S > STUCK_S:
+                    log.error("stopping: its work has been stuck for %g s", STUCK_S)
+                    os._exit(1)
 
     async def _watch(self, control: Mirror) -> None:
         while True:
@@ -79,7 +101,9 @@ class Mandate:
                 if not self._claimed.done():
                     self.revision = state.revision  # the worker has yet to read the job
                     self._claimed.set_result(None)
-                if not state.paused and state.revision == self.revision:
+                # An old copy of the record may not know of a pause.
+                paused = state.paused or (self._pause.on and self._pause > state.pause)
+                if not paused and state.revision == self.revision:
                     self._confirmed_until = asked + TERM_S
                 seat = (await read_seats(control)).get(KEEPER)
                 self.keeper = seat.address if seat and seat.round == self._duty.round else None

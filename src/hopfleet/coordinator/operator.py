@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Sequence
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from hopfleet.coordinator import calls
@@ -16,6 +16,8 @@ REACH_TIMEOUT_S = 3.0
 ANSWER_TIMEOUT_S = 600.0  # reading 20 million targets takes minutes
 RETRY_S = 0.25
 
+_SAFE_TO_REPEAT = calls.Command.PAUSE, calls.Command.RESUME
+
 
 class Operator:
     def __init__(self, coordinators: Sequence[str], credentials: Path) -> None:
@@ -23,7 +25,7 @@ class Operator:
         self._network = TlsNetwork(operator_file(credentials))
 
     def ask(self, method: Method[Request, Reply], request: Request) -> Reply:
-        """Ask the leader. The request is sent once, since it may not be safe to repeat."""
+        """Ask the leader. If it fails in mid-call, what is safe to repeat goes to the next."""
         return asyncio.run(self._ask(method, request))
 
     def wait_for_map(self, version: int) -> None:
@@ -32,24 +34,72 @@ class Operator:
                 status = self.ask(calls.FLEET_STATUS, None)
                 if (status.version or 0) >= version:
                     return
-                if status.problem and not (status.round and status.round.number <= version):
-                    raise HopfleetError(status.problem)
+                if not (status.round and status.round.number <= version):
+                    raise HopfleetError(status.problem or f"round {version} ended without a map")
             time.sleep(RETRY_S)
 
     async def _ask(self, method: Method[Request, Reply], request: Request) -> Reply:
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + PATIENCE_S
-        answers: dict[str, str] = {}
-        while loop.time() < deadline:
-            for address in self._coordinators:
-                with closing(Client(self._network, address)) as client:
-                    try:
-                        leads = await client.call(calls.LEADS, None, REACH_TIMEOUT_S)
-                    except Unavailable as error:
-                        answers[address] = str(error)
-                        continue
-                    if leads:
-                        return await client.call(method, request, ANSWER_TIMEOUT_S)
-                    answers[address] = f"{address} is up"
+        with ExitStack() as stack:
+            clients = [Client(self._network, address) for address in self._coordinators]
+            for client in clients:
+                stack.enter_context(closing(client))
+            deadline = time.monotonic() + 2 * PATIENCE_S
+            while True:
+                leader = await _find_leader(clients)
+                call = asyncio.create_task(leader.call(method, request, ANSWER_TIMEOUT_S))
+                others = [each for each in clients if each is not leader]
+                try:
+                    return await _unless_deposed(call, leader, others)
+                except Unavailable as error:
+                    if method is calls.COMMAND and request not in _SAFE_TO_REPEAT:
+                        raise Unavailable(
+                            f"{error}; `hopfleet status` shows what was done"
+                        ) from None
+                    if time.monotonic() > deadline:
+                        raise
+                await asyncio.sleep(RETRY_S)
+
+
+async def _unless_deposed(
+    call: "asyncio.Task[Reply]", leader: Client, others: Sequence[Client]
+) -> Reply:
+    """A leader that is frozen or cut off never answers."""
+
+    async def until_deposed() -> None:
+        while True:
+            await asyncio.sleep(1.0)
+            if await _find_leader([leader, *others]) is not leader:
+                raise Unavailable(f"{leader.address} stopped leading before it answered")
+
+    watch = asyncio.create_task(until_deposed())
+    try:
+        await asyncio.wait([call, watch], return_when=asyncio.FIRST_COMPLETED)
+        if not call.done():
+            watch.result()
+        return call.result()
+    finally:
+        call.cancel()
+        watch.cancel()
+
+
+async def _find_leader(clients: Sequence[Client]) -> Client:
+    answers = {client.address: f"{client.address} does not answer" for client in clients}
+
+    async def until_it_leads(client: Client) -> Client:
+        while True:
+            try:
+                if await client.call(calls.LEADS, None, REACH_TIMEOUT_S):
+                    return client
+                answers[client.address] = f"{client.address} is up"
+            except Unavailable as error:
+                answers[client.address] = str(error)
             await asyncio.sleep(RETRY_S)
-        raise HopfleetError(f"the fleet has no leader: {'; '.join(answers.values())}")
+
+    asking = [asyncio.create_task(until_it_leads(client)) for client in clients]
+    try:
+        return await next(asyncio.as_completed(asking, timeout=PATIENCE_S))
+    except TimeoutError:
+        raise HopfleetError(f"the fleet has no leader: {'; '.join(answers.values())}") from None
+    finally:
+        for task in asking:
+            task.cancel()

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import faulthandler
 import logging
 import multiprocessing
 import os
@@ -10,21 +11,21 @@ import signal
 import socket
 import threading
 import time
-from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Generic, NoReturn, TypeVar
+from typing import Any, Generic, NamedTuple, NoReturn, TypeVar
 
 import msgspec
 import psutil
 
 from hopfleet.core.errors import HopfleetError, InputError, complaint
 
-MAX_ORDER_BYTES = 1 << 16
+READ_BYTES = 1 << 16
 MAX_FAILURES = 5  # in a row, not counting kills, before a process is held to be broken
 STABLE_S = 30.0  # a process that lived this long was not failing in a row
+RECENT_S = 60.0  # for which a child that kept failing is reported
 BEAT_S = 0.5
 FROZEN_BEATS = 8  # that a child has missed while it did no work
 
@@ -32,6 +33,7 @@ T = TypeVar("T")
 R = TypeVar("R")
 
 _BEAT = b"."  # no pickle begins with it
+_FATAL = b"Fatal Python error"  # what faulthandler writes first
 _SIZE_BYTES = 4
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
@@ -76,6 +78,7 @@ def fork(name: str, target: Callable[[], object], keep: tuple[int, ...] = ()) ->
 
 
 def _detach(keep: tuple[int, ...]) -> None:
+    faulthandler.disable()  # its file is about to be closed
     signal.set_wakeup_fd(-1)
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     signal.signal(signal.SIGTERM, signal.SIG_DFL)
@@ -118,6 +121,16 @@ class Died(HopfleetError):
     """A child ended without an answer."""
 
 
+class Crashed(HopfleetError):
+    """A child failed by a fault in the program, and not in its machine or its input."""
+
+
+class _Failures(NamedTuple):
+    in_a_row: int
+    cause: str
+    at: float
+
+
 class ForkServer:
     """Forks on behalf of a process that will have threads. Make it before the first of them."""
 
@@ -126,9 +139,14 @@ class ForkServer:
         self._orders.setblocking(False)
         with theirs:
             self._pid = pid = fork(name, partial(_serve, theirs), keep=(theirs.fileno(),))
-        self.failing: str | None = None  # why a child keeps failing
         self._children = {pid: Process("forkserver", name, pid)}
-        self._failures: Counter[str] = Counter()
+        self._failures: dict[str, _Failures] = {}
+
+    @property
+    def failing(self) -> str | None:
+        """Why a child keeps failing, if one does."""
+        recent = (each for each in self._failures.values() if time.monotonic() < each.at + RECENT_S)
+        return next((each.cause for each in recent if each.in_a_row >= MAX_FAILURES), None)
 
     def listing(self) -> list[Process]:
         helpers = [
@@ -150,16 +168,13 @@ class ForkServer:
         """
         began = time.monotonic()
         answer = await self._run(role, name, work)
-        if not answer:
-            raise Died(f"{name} died")
-        outcome: T | HopfleetError = pickle.loads(answer)
+        outcome: T | HopfleetError = _outcome(name, answer)
         failed = isinstance(outcome, HopfleetError) and not isinstance(outcome, InputError)
         if failed and time.monotonic() - began < STABLE_S:
-            self._failures[name] += 1
-            if self._failures[name] >= MAX_FAILURES:
-                self.failing = str(outcome)
+            before = self._failures[name].in_a_row if name in self._failures else 0
+            self._failures[name] = _Failures(before + 1, str(outcome), time.monotonic())
         else:
-            del self._failures[name]
+            self._failures.pop(name, None)
         if isinstance(outcome, HopfleetError):
             raise outcome
         return outcome
@@ -167,15 +182,15 @@ class ForkServer:
     async def _run(self, role: str, name: str, work: Callable[[], object]) -> bytes:
         ours, theirs = socket.socketpair()
         with theirs:
-            socket.send_fds(self._orders, [pickle.dumps((name, work))], [theirs.fileno()])
+            socket.send_fds(self._orders, [name.encode()], [theirs.fileno()])
         reader, writer = await asyncio.open_connection(sock=ours)
         pid, ended = 0, False
         try:
             if pid := int(await _unless_frozen("the fork server", self._pid, reader.readline) or 0):
                 self._children[pid] = Process(role, name, pid)
-                writer.write(b"\n")  # it starts only once we are able to kill it
+                writer.write(pickle.dumps(work))  # it starts only once we are able to kill it
             answer = b""
-            read = partial(reader.read, MAX_ORDER_BYTES)
+            read = partial(reader.read, READ_BYTES)
             while pid and (part := await _unless_frozen(name, pid, read)):
                 answer = (answer + part).lstrip(_BEAT)
             ended = True
@@ -186,6 +201,16 @@ class ForkServer:
             if self._children.pop(pid, None) and not ended:
                 kill(pid)
         return answer
+
+
+def _outcome(name: str, answer: bytes) -> Any:
+    if answer.startswith(_FATAL):
+        log.warning("%s", report := answer.decode(errors="replace"))
+        return Crashed(f"{name} failed: {report.splitlines()[0]}")
+    try:
+        return pickle.loads(answer)
+    except (pickle.UnpicklingError, EOFError):
+        raise Died(f"{name} died") from None
 
 
 class Helper(Generic[T, R]):
@@ -255,29 +280,35 @@ def _effort(pid: int) -> object:
 def _serve(orders: socket.socket) -> None:
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # the kernel reaps
     while True:
-        order, files, _, _ = socket.recv_fds(orders, MAX_ORDER_BYTES, 1)
+        order, files, _, _ = socket.recv_fds(orders, READ_BYTES, 1)
         if not order:
             return
-        name, work = pickle.loads(order)
+        name = order.decode()
         with socket.socket(fileno=files[0]) as line, suppress(ConnectionError):
-            pid = fork(name, partial(_answer, name, line, work), keep=(files[0],))
+            pid = fork(name, partial(_answer, name, line), keep=(files[0],))
             line.sendall(b"%d\n" % pid)
 
 
-async def _answer(name: str, line: socket.socket, work: Callable[[], Awaitable[object]]) -> None:
-    if line.recv(1):
-        turn = threading.Lock()
-        threading.Thread(target=_beat, args=(line, turn), daemon=True).start()
-        try:
-            outcome = await work()
-        except HopfleetError as error:
-            outcome = error
-        except Exception as error:
-            if (cause := complaint(error)) is None:
-                log.exception("%s failed", name)
-            outcome = HopfleetError(f"{name} failed: {cause or repr(error)}")
-        turn.acquire()
-        line.sendall(pickle.dumps(outcome))
+async def _answer(name: str, line: socket.socket) -> None:
+    with line.makefile("rb") as orders:
+        if not orders.peek(1):
+            return
+        work: Callable[[], Awaitable[object]] = pickle.load(orders)
+    faulthandler.enable(line.fileno(), all_threads=False)  # tells a segfault from a kill
+    turn = threading.Lock()
+    threading.Thread(target=_beat, args=(line, turn), daemon=True).start()
+    try:
+        outcome = await work()
+    except HopfleetError as error:
+        outcome = error
+    except Exception as error:
+        if cause := complaint(error):
+            outcome = HopfleetError(f"{name} failed: {cause}")
+        else:
+            log.exception("%s failed", name)
+            outcome = Crashed(f"{name} failed: {error!r:.500}")
+    turn.acquire()
+    line.sendall(pickle.dumps(outcome))
 
 
 def _beat(line: socket.socket, turn: threading.Lock) -> None:

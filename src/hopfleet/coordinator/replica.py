@@ -11,11 +11,13 @@ from typing import NoReturn, TypeVar
 
 import msgspec
 
-from hopfleet.control.tenure import TERM_S, TenureLost, Vacancy, claim, wait_for_vacancy
+from hopfleet.control.tenure import TERM_S, Tenure, TenureLost, Vacancy, claim, wait_for_vacancy
 from hopfleet.coordinator import calls, loading
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import fingerprint
+from hopfleet.coordinator.detours import Junction
 from hopfleet.coordinator.disks import is_full
+from hopfleet.coordinator.fitness import Fitness
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import Died, ForkServer, Process
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
@@ -27,6 +29,7 @@ from hopfleet.core.status import Forecast
 from hopfleet.net import Peer, Refused, Server, Unavailable
 from hopfleet.relay.relay import Relay
 from hopfleet.store import Fenced, StoreServer
+from hopfleet.store.transfer import together
 
 STAGGER_S = 0.4  # between one replica's turn to take a vacant role and the next one's
 
@@ -64,6 +67,7 @@ class _Replica:
             self._view.network, config.addresses, index, config.store_dir(name)
         )
         self._own_member = config.control_store(name, alone=True)
+        self._fitness = Fitness(self._view)
         self._leader: Leader | None = None
         self._map_dir: str | None = None
 
@@ -73,13 +77,14 @@ class _Replica:
         store.mount(server)
         relay = Relay(self._name, view.network, view.directory)
         relay.mount(server)
+        Junction(view.network, self._config.addresses).mount(server)
         server.handle(calls.HEALTH, lambda *_: self._health())
         server.handle(calls.FINGERPRINT, lambda *_: asyncio.to_thread(self._fingerprint))
         server.handle(calls.STAGE, lambda round, _: self._aside("stager", loading.stage, round))
         server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
         server.handle(calls.IDENTITIES, lambda *_: gather_identities(view))
         server.handle(calls.FORECAST, self._forecast)
-        server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.ready))
+        server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.leads))
         server.handle(calls.COMMAND, self._command)
         await server.listen(self._me.address)
         with closing(store), closing(server):
@@ -87,6 +92,7 @@ class _Replica:
                 store.run(),
                 view.follow(),
                 relay.run(),
+                self._fitness.run(),
                 self._children.watch(),
                 self._stand_for_leader(),
                 self._host_workers(),
@@ -100,8 +106,12 @@ class _Replica:
         cramped = not serving and directory.exists() and not self._store.has_room
         if cramped or await asyncio.to_thread(is_full, directory):
             health = calls.Health("disk full")
+        elif self._fitness.has_bad_disk:
+            health = calls.Health("disk failing")
         else:
             health = calls.Health("up" if serving else "catching up")
+        health.trouble = self._fitness.flaw or self._children.failing
+        health.cut_from = self._fitness.cut_from
         with suppress(OSError):
             health.disk_bytes, _, health.disk_free_bytes = shutil.disk_usage(directory)
         return health
@@ -120,10 +130,12 @@ class _Replica:
         return False
 
     async def _command(self, command: calls.Command, _: Peer) -> calls.Obeyed:
-        if self._leader is None or not self._leader.ready:
+        if self._leader is None or not self._leader.leads:
             raise Unavailable(f"{self._name} is not the leader")
         try:
             return await self._leader.command(command)
+        except (TenureLost, Fenced) as error:
+            raise Unavailable(f"{self._name} is no longer the leader: {error}") from None
         except HopfleetError as error:
             raise Refused(str(error)) from None
 
@@ -145,30 +157,47 @@ class _Replica:
         seat = msgspec.json.encode(Seat(self._name, self._me.address)).decode()
         while True:
             vacancy = await wait_for_vacancy(view.mirror, LEADER)
-            await self._defer_if_full()
-            floor = (await view.store.highest()).epoch
-            if (tenure := await claim(view.control, vacancy, seat, floor=floor)) is None:
+            if self._fitness.stands_aside:
+                await asyncio.sleep(GLANCE_S)
                 continue
-            log.info("leading in epoch %d", tenure.epoch)
-            self._leader = Leader(view, tenure, self._children, lambda: self._store.has_room)
-            tasks = asyncio.create_task(self._leader.run()), asyncio.create_task(tenure.keep())
-            ended, running = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-            self._leader = None
-            for task in running:
-                task.cancel()
-            try:
-                ended.pop().result()
-                log.warning("another replica has taken over as leader")
-            except (TenureLost, Fenced) as error:
-                log.warning("no longer the leader: %s", error)
+            if view.state.round and self._name in view.state.round.crashed:
+                await asyncio.sleep(TERM_S)  # the others have their turn first
+            floor = (await view.store.highest()).epoch
+            if tenure := await claim(view.control, vacancy, seat, floor=floor):
+                await self._lead(tenure)
+
+    async def _lead(self, tenure: Tenure) -> None:
+        async def keep() -> NoReturn:
+            await tenure.keep()
+            raise TenureLost("another replica has taken over")
+
+        async def stay_fit() -> NoReturn:
+            while not self._fitness.stands_aside:
+                await asyncio.sleep(GLANCE_S)
+            raise HopfleetError(self._fitness.flaw)
+
+        log.info("leading in epoch %d", tenure.epoch)
+        self._leader = Leader(self._view, tenure, self._children)
+        try:
+            await together([self._leader.run(), keep(), stay_fit()])
+        except (HopfleetError, OSError) as error:
+            log.warning("no longer the leader: %s", error)
+        self._leader = None
+        if not tenure.lost:
+            await tenure.release(live_until=0.0)  # a leader grants nothing
+            await asyncio.sleep(TERM_S)  # so that another replica takes over, if there is one
+
+    @property
+    def _duty(self) -> Duty | None:
+        return None if self._fitness.stands_aside else self._view.duty
 
     async def _host_workers(self) -> NoReturn:
         while True:
-            duty = self._view.duty
+            duty = self._duty
             async with asyncio.TaskGroup() as group:
                 covers = [self._cover(duty, role) for role in duty.roles] if duty else []
                 tasks = [group.create_task(cover) for cover in covers]
-                while self._view.duty == duty:
+                while self._duty == duty:
                     await asyncio.sleep(GLANCE_S)
                 for task in tasks:
                     task.cancel()
@@ -180,7 +209,6 @@ class _Replica:
             while True:
                 vacancy = await wait_for_vacancy(self._view.mirror, role, early=True)
                 await asyncio.sleep(self._turn(duty, role) * STAGGER_S)
-                await self._defer_if_full()
                 if not await self._still_vacant(vacancy):
                     await asyncio.sleep(GLANCE_S)
                     continue
@@ -193,11 +221,6 @@ class _Replica:
     def _turn(self, duty: Duty, role: str) -> int:
         names = [replica.name for replica in self._config.replicas]
         return succession(duty, role, self._view.seats, names).index(self._name)
-
-    async def _defer_if_full(self) -> None:
-        """A handicap and not a ban, so that a fleet with only full disks ends with their error."""
-        if not self._store.has_room:
-            await asyncio.sleep(TERM_S)
 
     async def _still_vacant(self, vacancy: Vacancy) -> bool:
         with suppress(Unavailable):
@@ -227,7 +250,8 @@ class _Replica:
         children, told, repeat_at = self._children, None, 0.0
         while True:
             problem = self._view.state.problem
-            note = Note(self._name, children.listing(), self._map_dir, problem, children.failing)
+            failing = children.failing or self._view.state.failure
+            note = Note(self._name, children.listing(), self._map_dir, problem, failing)
             if note != told or time.monotonic() >= repeat_at:
                 tell(note)
                 told, repeat_at = note, time.monotonic() + REPEAT_S

@@ -2,12 +2,15 @@
 
     PROBING --every shard is done, or cancel--> SEALED --the map is on a majority--> PUBLISHED
 
-Every round publishes a map, so a round's number is its map's version. An empty map, which is
-all that a round in an outage has, does not take the place of the latest.
+A round's number is its map's version. An empty map, which is all that a round in an outage has,
+does not take the place of the latest. The record is only a summary for those who follow it:
+whatever must last is in the result store, and `recovery` takes it from there.
 """
 
 from collections.abc import Mapping
+from contextlib import suppress
 from enum import StrEnum
+from itertools import islice
 from typing import NamedTuple
 
 import msgspec
@@ -16,8 +19,9 @@ from msgspec.structs import replace
 from hopfleet.control.store import ControlStore
 from hopfleet.control.tenure import ERA_KEY, holders
 from hopfleet.core.job import Schedule
-from hopfleet.maps.manifest import Manifest
+from hopfleet.maps.manifest import Manifest, latest_of
 from hopfleet.net import Unavailable
+from hopfleet.store import Pause
 
 STATE_KEY = "state/1"  # with the version of the format
 LEADER = "leader"
@@ -25,6 +29,7 @@ KEEPER = "keeper"
 # Between rounds, one shard without targets serves live traces. It has a round number of its
 # own, so that agents never hand it a real round's results, or its results to a real round.
 STANDBY = 1 << 30
+NAMED_VANTAGES = 3  # of those that a map lacks; all of them would not fit the control store
 
 
 class Phase(StrEnum):
@@ -49,7 +54,9 @@ class Round(msgspec.Struct, frozen=True):
     shards: int = 1
     cancelled: bool = False
     tallies: dict[int, Tally] = {}  # by shard; they stand in for one that is slow or being replaced
-    lost: bool = False  # no replica has a sound copy of its job or its map
+    lost: bool = False  # it has no map, or no replica has a sound copy of that
+    crashed: tuple[str, ...] = ()  # the replicas whose builders crashed on it
+    unbuilt: str | None = None  # why it gets no whole map
 
 
 class Duty(NamedTuple):
@@ -70,11 +77,12 @@ class Duty(NamedTuple):
 class State(msgspec.Struct, frozen=True):
     era: bytes | None = None  # of the control store when the leader wrote this
     round: Round | None = None  # the latest
-    manifest: Manifest | None = None  # of the latest map
+    manifest: Manifest | None = None  # of the latest map, abridged
     empty: int = 0  # the last round, if it traced nothing and so left `manifest` as it was
-    oldest: int = 1  # the first version that is still kept
     revision: int = 0  # changes when workers have to read the job again
     paused: bool = False
+    pause: Pause = Pause()  # the last order that `paused` has followed
+    stuck: str | None = None  # why the leader's last try at its next step failed
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
 
@@ -93,9 +101,16 @@ class State(msgspec.Struct, frozen=True):
 
     @property
     def outage(self) -> str | None:
+        if self.round and self.round.unbuilt:
+            return f"round {self.round.number} gets no whole map: {self.round.unbuilt}"
         if not self.empty:
             return None
         return f"round {self.empty} traced nothing, so map {self.version} stays the latest"
+
+    @property
+    def failure(self) -> str | None:
+        """Why the latest round ended without a map, for all that its builders could do."""
+        return self.outage if self.round and self.round.lost and self.round.unbuilt else None
 
     def has_made(self, version: int) -> bool:
         """Whether that map or a later one is there, and no round is running."""
@@ -121,20 +136,28 @@ class State(msgspec.Struct, frozen=True):
         return self.round.started + every_s if self.round else 0.0
 
     def sealed(self, *, cancelled: bool = False) -> "State":
-        assert self.round and self.phase is Phase.PROBING
-        return replace(self, round=replace(self.round, phase=Phase.SEALED, cancelled=cancelled))
+        assert self.phase is Phase.PROBING
+        return self.with_round(phase=Phase.SEALED, cancelled=cancelled)
 
-    def published(self, manifest: Manifest, keep_maps: int) -> "State":
+    def with_round(self, **changes: object) -> "State":
+        assert self.round
+        return replace(self, round=replace(self.round, **changes))
+
+    def published(self, manifest: Manifest) -> "State":
         round = Round(manifest.version, Phase.PUBLISHED, manifest.started)
-        if manifest.is_empty and self.manifest and not self.manifest.is_empty:
-            return replace(self, round=round, empty=round.number)
-        return replace(
-            self,
-            round=round,
-            manifest=manifest,
-            empty=0,
-            oldest=max(self.oldest, manifest.version - keep_maps + 1),
-        )
+        state = replace(self, round=round, stuck=None)
+        if self.manifest and latest_of([manifest, self.manifest]) is not manifest:
+            return replace(state, empty=round.number)
+        named = dict(islice(manifest.missing.vantages.items(), NAMED_VANTAGES))
+        abridged = replace(manifest, missing=replace(manifest.missing, vantages=named))
+        return replace(state, manifest=abridged, empty=0)
+
+    def without(self, number: int, unbuilt: str | None = None) -> "State":
+        """That round has no map. Its number is used up, and the next one is due at once, unless
+        it was the builder that failed: that is likely to happen again."""
+        started = self.round.started if self.round and unbuilt else 0.0
+        round = Round(number, Phase.PUBLISHED, started, lost=True, unbuilt=unbuilt)
+        return replace(self, round=round, stuck=None)
 
 
 class Seat(msgspec.Struct, frozen=True):
@@ -174,10 +197,17 @@ async def read_record(control: ControlStore) -> tuple[bytes | None, bytes | None
     return records.get(STATE_KEY), records.get(ERA_KEY)
 
 
+def decode_state(record: bytes | None) -> State | None:
+    """None if it is absent or damaged."""
+    with suppress(ValueError):
+        return msgspec.json.decode(record or b"", type=State)
+    return None
+
+
 async def read_state(control: ControlStore) -> State:
     """Linearizable. A record from an earlier era may be an old copy, so it does not count."""
     record, era = await read_record(control)
-    if record is None or (state := msgspec.json.decode(record, type=State)).era != era:
+    if (state := decode_state(record)) is None or state.era != era:
         raise Unavailable("no leader has taken office yet")
     return state
 

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -10,7 +11,7 @@ from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Replica
 from hopfleet.coordinator.state import LEADER, STANDBY, Phase, State
 from hopfleet.coordinator.tallies import Tallies
-from hopfleet.coordinator.view import View
+from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus
 from hopfleet.net import Unavailable
@@ -37,14 +38,25 @@ async def ask_workers(view: View) -> list[calls.WorkerStatus]:
     return workers
 
 
-async def gather_status(view: View) -> FleetStatus:
+async def ask_replicas(view: View) -> list[calls.Health]:
+    asking = (view.ask(each.address, calls.HEALTH, None) for each in view.config.replicas)
+    return [answer or _DOWN for answer in await asyncio.gather(*asking)]
+
+
+async def _refresh(view: View) -> None:
+    """It must name no older map than readers get, but still speak of a store without a majority."""
+    version = 0
+    with suppress(TimeoutError):
+        version = (await asyncio.wait_for(view.store.highest(), ASK_TIMEOUT_S)).version
     await view.refresh()
+    if view.state.latest_round < version:
+        raise Unavailable("the fleet's record is old, and no leader has renewed it yet")
+
+
+async def gather_status(view: View) -> FleetStatus:
+    await _refresh(view)
     config, state, seats, leader = view.config, view.state, view.shards(), view.seats.get(LEADER)
-    workers, answers = await asyncio.gather(
-        ask_workers(view),
-        asyncio.gather(*(view.ask(each.address, calls.HEALTH, None) for each in config.replicas)),
-    )
-    healths = [answer or _DOWN for answer in answers]
+    workers, healths = await asyncio.gather(ask_workers(view), ask_replicas(view))
     shards = [worker.shard for worker in workers]
     alive = {name for shard in shards for name in shard.agents}
     deaf = {name for shard in shards for name in shard.deaf}
@@ -55,7 +67,7 @@ async def gather_status(view: View) -> FleetStatus:
         round=round_status(state, shards, view.tallies, now, every_s),
         next_round=state.next_start(every_s) or None,
         paused=state.paused,
-        problem=state.problem or lack_of_room(config.replicas, healths) or state.outage,
+        problem=_problem(state, config.replicas, healths),
         share=workers[0].share if workers else config.job.share,
         agents=[
             AgentStatus(name, name in alive, name in deaf)
@@ -73,6 +85,23 @@ async def gather_status(view: View) -> FleetStatus:
             )
             for replica, health in zip(config.replicas, healths, strict=True)
         ],
+    )
+
+
+def _problem(
+    state: State, replicas: Sequence[Replica], healths: Sequence[calls.Health]
+) -> str | None:
+    """The worst one."""
+    named = [(replica.name, health) for replica, health in zip(replicas, healths, strict=True)]
+    troubles = [f"on {name}: {health.trouble}" for name, health in named if health.trouble]
+    cuts = [f"{name} cannot reach {other}" for name, health in named for other in health.cut_from]
+    return (
+        state.problem
+        or lack_of_room(replicas, healths)
+        or (None if state.round and state.round.unbuilt else state.stuck)
+        or state.outage
+        or "; ".join(troubles + cuts)
+        or None
     )
 
 

@@ -8,11 +8,12 @@ from typing import NoReturn
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.mirror import Mirror
 from hopfleet.coordinator.state import Duty, Seat, State, read_seats, read_state, shard_role
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.core.directory import Directory
-from hopfleet.net import Client, Method, RpcError, Unavailable
+from hopfleet.net import Method, RpcError, Unavailable
 from hopfleet.net.wire import Reply, Request
 
 REFRESH_S = 0.1
@@ -34,7 +35,7 @@ class View:
         self.seats: dict[str, Seat] = {}
         self.tallies = Tallies()
         self._read_at = -math.inf
-        self._clients: dict[str, Client] = {}
+        self._clients: dict[str, Route] = {}
 
     async def follow(self) -> NoReturn:
         while True:
@@ -47,6 +48,13 @@ class View:
         self.state = await read_state(self.mirror)
         self.seats = await read_seats(self.mirror)
         self._read_at = time.monotonic()
+
+    async def current(self) -> State:
+        """Linearizable, and never behind the result store, as an old copy of the record is."""
+        version = (await self.store.highest()).version
+        while (state := await read_state(self.control)).last_published < version:
+            await asyncio.sleep(REFRESH_S)  # until a leader has brought it up to date
+        return state
 
     @property
     def fresh(self) -> bool:
@@ -70,11 +78,11 @@ class View:
         addresses = tuple(seat.address if seat else None for seat in self.shards())
         return Directory(self.duty.round if self.duty else 0, addresses)
 
-    def client(self, address: str) -> Client:
+    def client(self, address: str) -> Route:
         if address not in self._clients:
             if len(self._clients) >= MAX_CLIENTS:
                 self._clients.pop(next(iter(self._clients))).close()
-            self._clients[address] = Client(self.network, address)
+            self._clients[address] = Route(self.network, address, self.config.addresses)
         return self._clients[address]
 
     async def ask(

@@ -15,6 +15,7 @@ from hopfleet.control.tenure import Vacancy
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.chores import last_map, saved_job
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.mandate import Mandate
 from hopfleet.coordinator.processes import Died, Helper
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
@@ -25,7 +26,6 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Result
 from hopfleet.core.reports import RouterLoad
 from hopfleet.net import (
-    Client,
     Peer,
     Refused,
     RpcError,
@@ -91,16 +91,21 @@ class _Worker:
         address = join_address(split_address(address)[0], reserved.getsockname()[1])
         seat = Seat(self.replica, address, self.duty.round)
         self.mandate = Mandate(self.config, seat, self.duty)
-        await self.mandate.claim(self.vacancy, floor=(await self.store.highest()).epoch)
+        await self.mandate.claim(self.vacancy, await self.store.highest())
         began = monotonic()
         self.job = await self._load_job()
         loops = await self.start(await last_map(self.store, self.mandate.state.version, self.held))
         gc.freeze()
         await self.server.listen(address)
         log.info("ready in epoch %d after %.1f s", self.mandate.tenure.epoch, monotonic() - began)
-        tasks = map(asyncio.create_task, (self._revise(), self._collect(), *loops))
+        tasks = map(
+            asyncio.create_task, (self.mandate.pulse(), self._revise(), self._collect(), *loops)
+        )
         ended, _ = await asyncio.wait(list(tasks), return_when=asyncio.FIRST_COMPLETED)
         ended.pop().result()
+
+    def route(self, address: str) -> Route:
+        return Route(self.network, address, self.config.addresses)
 
     def check_round(self, round: int) -> None:
         if round != self.duty.round:
@@ -215,7 +220,7 @@ class _ShardWorker(_Worker):
             return []
         if not (address := self.mandate.keeper):
             raise Unavailable("the round has no keeper just now")
-        with closing(Client(self.network, address)) as keeper:
+        with closing(self.route(address)) as keeper:
             return await keeper.call(calls.SHARD_IDENTITIES, round, REPORT_TIMEOUT_S)
 
     async def _trace(self, trace: calls.Trace, _: Peer) -> list[Result]:
@@ -266,11 +271,11 @@ class _ShardWorker(_Worker):
             every_s = min(max(SAVE_SHARE * (began - born), LEAST_SAVE_S), MOST_SAVE_S)
             await asyncio.sleep(began + every_s - monotonic())
 
-    async def _call(self, talk: Callable[[Client], Coroutine[Any, Any, NoReturn]]) -> NoReturn:
+    async def _call(self, talk: Callable[[Route], Coroutine[Any, Any, NoReturn]]) -> NoReturn:
         """Talk to whoever is the keeper."""
         while True:
             if address := self.mandate.keeper:
-                with closing(Client(self.network, address)) as keeper:
+                with closing(self.route(address)) as keeper:
                     async with asyncio.TaskGroup() as tasks:
                         talking = tasks.create_task(talk(keeper))
                         while address == self.mandate.keeper:
@@ -279,7 +284,7 @@ class _ShardWorker(_Worker):
             else:
                 await asyncio.sleep(TICK_S)
 
-    async def _book(self, keeper: Client) -> NoReturn:
+    async def _book(self, keeper: Route) -> NoReturn:
         while True:
             await self._ticked.wait()
             self._ticked.clear()
@@ -299,7 +304,7 @@ class _ShardWorker(_Worker):
         limit = next((f"{ms}ms" for ms in BOOKING_LIMITS_MS if took_ms <= ms), "longer")
         self._waits[f"booked_in_{limit}"] += 1
 
-    async def _consult(self, keeper: Client) -> NoReturn:
+    async def _consult(self, keeper: Route) -> NoReturn:
         while True:
             began = monotonic()
             post = calls.Consultation(self.duty.round, self.planner.report(began))

@@ -7,7 +7,7 @@ from hopfleet.core.reports import RouterLoad
 
 class ReplicaStatus(msgspec.Struct, kw_only=True):
     name: str
-    state: str  # "up", "catching up", "disk full" or "down"
+    state: str  # "up", "catching up", "disk full", "disk failing" or "down"
     leader: bool = False
     shards: list[int] = []  # that it runs
     disk_free_bytes: int | None = None
@@ -42,7 +42,7 @@ class FleetStatus(msgspec.Struct, kw_only=True):
     round: RoundStatus | None = None  # None between rounds
     next_round: float | None = None
     paused: bool = False
-    problem: str | None = None  # why the last round that was due did not start, or traced nothing
+    problem: str | None = None  # what is stuck or broken, or that the last round traced nothing
     share: float = 1.0  # of each budget, the most that the fleet may use
     agents: list[AgentStatus] = []
     replicas: list[ReplicaStatus] = []

@@ -2,6 +2,7 @@
 
 import logging
 import os
+import secrets
 import shutil
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
@@ -169,6 +170,7 @@ def _configure(order: Order, round: int) -> Config:
         job=order.job,
         keep_maps=order.keep_maps,
         only_round=round,
+        run=secrets.token_hex(8),
     )
 
 

@@ -8,6 +8,7 @@ from hopfleet.store.batches import Batches
 from hopfleet.store.client import Highest, ShardLog, Store
 from hopfleet.store.errors import Corrupt, Fenced, Lost, NotKept, Sealed
 from hopfleet.store.kept import KeptMaps
+from hopfleet.store.marks import Pause
 from hopfleet.store.server import StoreServer
 
 __all__ = [
@@ -18,6 +19,7 @@ __all__ = [
     "KeptMaps",
     "Lost",
     "NotKept",
+    "Pause",
     "Sealed",
     "ShardLog",
     "Store",

@@ -4,10 +4,10 @@ import asyncio
 import logging
 import shutil
 from asyncio import to_thread
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
 from contextlib import ExitStack, asynccontextmanager, suppress
-from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from hopfleet.core.findings import Findings
@@ -15,19 +15,18 @@ from hopfleet.core.job import Job
 from hopfleet.net import Client, Network
 from hopfleet.store import batches, files, transfer
 from hopfleet.store.batches import Batches
-from hopfleet.store.errors import PASSING, Corrupt, Lost, NotKept, raise_if_full
+from hopfleet.store.errors import PASSING, Corrupt, Lost, NotKept, raise_if_unwritable
 from hopfleet.store.jobs import read_job, write_job
 from hopfleet.store.logs import Logs, Writer
-from hopfleet.store.marks import DRAFT, JOB, MAP, Bundle, Log, Marks
-from hopfleet.store.protocol import CALL_S, MERGE, Offer, Progress
+from hopfleet.store.marks import DRAFT, JOB, MAP, Bundle, Log, Marks, Pause
+from hopfleet.store.protocol import CALL_S, MERGE, READ_FILE, Offer, Place, Progress
 from hopfleet.store.quorum import RETRY_S, Replicas, merged
 from hopfleet.store.shelf import DAMAGED, Shelf
 
 log = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
-class Highest:
+class Highest(NamedTuple):
     """How far the fleet has come. Each number is 0 before the first, and never goes back."""
 
     round: int
@@ -35,6 +34,9 @@ class Highest:
     published: bool  # and has its map
     epoch: int
     version: int
+    cancelled: int = 0
+    unbuilt: int = 0
+    pause: Pause = Pause()
 
 
 class ShardLog:
@@ -87,10 +89,19 @@ class Store:
 
     async def load_job(self, round: int) -> Job | None:
         """The latest revision, or None if none was saved."""
+        name = await self._job_name(round)
+        return await self.staged_job(name) if name else None
+
+    async def check_job(self, round: int) -> None:
+        """Raise NotKept unless it could be loaded."""
+        if not (name := await self._job_name(round)):
+            raise NotKept(f"round {round} has no job")
+        async with self._open(Bundle.parse(name)):
+            pass
+
+    async def _job_name(self, round: int) -> str | None:
         snapshot = await self._logs.read(round, lambda log: log.kind == JOB, Marks())
-        if not snapshot.records:
-            return None
-        return await self.staged_job(snapshot.records[-1].read().decode())
+        return snapshot.records[-1].read().decode() if snapshot.records else None
 
     async def staged_job(self, name: str) -> Job:
         async with self._open(Bundle.parse(name)) as directory:
@@ -108,6 +119,17 @@ class Store:
     async def seal(self, round: int) -> Batches:
         """End the round. Return every batch that was, or will yet be, acknowledged in it."""
         return await self._read(round, Marks(round=round, sealed=round))
+
+    async def cancel(self, round: int) -> None:
+        """Seal the round, and remember that it was on the operator's word."""
+        await self._merge(Marks(round=round, sealed=round, cancelled=round))
+
+    async def pause(self, pause: Pause) -> None:
+        await self._merge(Marks(pause=pause, epoch=pause.epoch))
+
+    async def set_aside(self, round: int) -> None:
+        """End a round without a map. Its job and batches stay until another round ends so."""
+        await self._merge(Marks(round=round, sealed=round, unbuilt=round))
 
     async def send_ahead(self, version: int, draft: Path) -> None:
         """Move some of a map's files to a majority, which `publish` then need not send them."""
@@ -131,12 +153,25 @@ class Store:
     @asynccontextmanager
     async def open_map(self, version: int) -> AsyncIterator[Path]:
         """A verified local copy, which pruning spares during the block. Raise NotKept if none."""
+        async with self._open(await self._map(version)) as directory:
+            yield directory
+
+    async def map_file(self, version: int, name: str) -> bytes:
+        """One small file, without the cost of fetching or checking the rest."""
+        place = Place(await self._map(version), name, 0)
+        for client, bundles in (await self._merge(Marks())).items():
+            if place.bundle in bundles:
+                with suppress(*PASSING):
+                    return await client.call(READ_FILE, place, CALL_S)
+        async with self._open(place.bundle) as directory:
+            return await to_thread((directory / name).read_bytes)
+
+    async def _map(self, version: int) -> Bundle:
         if version not in self._marks.maps:
             await self._merge(Marks())
         if version not in self._marks.maps:
             raise NotKept(f"there is no map {version}")
-        async with self._open(Bundle(MAP, version, self._marks.maps[version])) as directory:
-            yield directory
+        return Bundle(MAP, version, self._marks.maps[version])
 
     async def versions(self, latest: int) -> list[int]:
         """Those of the maps that are kept, up to a published one. Numbers may have been skipped."""
@@ -144,24 +179,31 @@ class Store:
             await self._merge(Marks())
         return sorted(version for version in self._marks.maps if version <= latest)
 
-    async def prune(self, first_round: int, first_version: int) -> None:
-        """Let go of earlier rounds and maps. The latest of each always stays."""
+    async def prune(
+        self, first_round: int, first_version: int, dropped: Collection[int] = ()
+    ) -> None:
+        """Let go of earlier rounds and maps, and of those `dropped`. The latest always stay."""
         highest = await self.highest()
         first_round = min(first_round, highest.round)
         first_version = min(first_version, highest.version)
-        await self._merge(Marks(first_round=first_round, first_version=first_version))
+        gone = frozenset(version for version in dropped if version < highest.version)
+        await self._merge(Marks(first_round=first_round, first_version=first_version, dropped=gone))
 
     async def highest(self) -> Highest:
         holdings = (await self._replicas.merge(Marks())).values()
         marks = merged(holdings)
         if any(each.marks != marks for each in holdings):
             await self._merge(marks)  # or another majority might tell of less
+        self._marks |= marks
         return Highest(
             round=marks.round,
             sealed=0 < marks.round <= marks.sealed,
             published=0 < marks.round <= marks.published,
             epoch=marks.epoch,
             version=max(marks.maps, default=0),
+            cancelled=marks.cancelled,
+            unbuilt=marks.unbuilt,
+            pause=marks.pause,
         )
 
     async def _merge(self, marks: Marks) -> dict[Client, set[Bundle]]:
@@ -231,7 +273,7 @@ class Store:
             try:
                 return await transfer.download(client, bundle, self._shelf)
             except PASSING as error:
-                raise_if_full(error)
+                raise_if_unwritable(error)
                 log.info("fetching %s from %s: %s", bundle.name, client.address, error)
         await asyncio.sleep(RETRY_S)
 

@@ -29,7 +29,10 @@ class Corrupt(HopfleetError):
 PASSING = (RpcError, OSError, Corrupt)  # another try, or another replica, may do better
 
 
-def raise_if_full(error: Exception) -> None:
-    """A reader whose own disk is full must fail, so that one on another machine can take over."""
-    if isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT):
-        raise HopfleetError(f"this machine's disk is full: {error}") from error
+_UNWRITABLE = errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EIO, errno.EACCES, errno.EPERM
+
+
+def raise_if_unwritable(error: Exception) -> None:
+    """A reader whose own disk takes no writes must fail, so that another machine can take over."""
+    if isinstance(error, OSError) and error.errno in _UNWRITABLE:
+        raise HopfleetError(f"this machine's disk is full or failing: {error}") from error

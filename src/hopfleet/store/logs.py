@@ -20,9 +20,9 @@ from hopfleet.core.errors import HopfleetError
 from hopfleet.net import Client, Unavailable
 from hopfleet.store import protocol, segments, transfer
 from hopfleet.store.disk import SEGMENTS
-from hopfleet.store.errors import PASSING, NotKept, raise_if_full
+from hopfleet.store.errors import PASSING, NotKept, raise_if_unwritable
 from hopfleet.store.files import Scratch
-from hopfleet.store.marks import MAP, Log, Marks, Segment, Term
+from hopfleet.store.marks import JOB, MAP, Log, Marks, Segment, Term
 from hopfleet.store.protocol import TRANSFER_S, Holdings, Receipt, Record
 from hopfleet.store.quorum import RETRY_S, Replicas, merged
 from hopfleet.store.shelf import Shelf
@@ -149,7 +149,7 @@ class Logs:
         """Some of a round's logs, once a majority has `marks`."""
 
         def check(seen: Marks) -> None:
-            if round < seen.first_round:
+            if not seen.keeps(Log(JOB, round)):
                 raise NotKept(f"round {round} was pruned")
 
         return await self._snapshot(marks, lambda log: log.number == round and wanted(log), check)
@@ -169,6 +169,6 @@ class Logs:
                     await snapshot.add(segment, self._replicas)
                 return snapshot
             except PASSING as error:
-                raise_if_full(error)
+                raise_if_unwritable(error)
                 logger.warning("reading again: %s", error)
                 await asyncio.sleep(RETRY_S)

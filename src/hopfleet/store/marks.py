@@ -69,34 +69,52 @@ class Bundle(NamedTuple):
         return msgspec.convert(name.split("."), cls, strict=False)
 
 
+class Pause(NamedTuple):
+    """The operator's last pause or resume. A later one is greater."""
+
+    epoch: int = 0  # of the leader that took it
+    turn: int = 0
+    on: bool = False
+    run: str = ""  # a pause of one `hopfleet map` does not hold the next
+
+
 class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """Facts that only advance, so that copies can be merged in any order, any number of times."""
 
     round: int = 0  # the highest that has begun
     sealed: int = 0  # the highest round that takes no more batches
     published: int = 0  # the highest round that has its map
+    cancelled: int = 0  # the highest round that the operator sealed
+    unbuilt: int = 0  # the highest round that no replica could make a map of; pruning spares it
+    pause: Pause = Pause()
     epoch: int = 0  # the highest of any writer
     first_round: int = 0  # earlier ones are pruned
     first_version: int = 0
+    dropped: frozenset[int] = frozenset()  # later versions that are pruned too
     fences: dict[Log, Term] = {}  # writers of earlier terms are refused
     maps: dict[int, Digest] = {}  # the published ones, by version
     incarnations: dict[int, int] = {}  # by replica; it takes a new one whenever it catches up
 
     def __or__(self, other: "Marks") -> "Marks":
+        first_version = max(self.first_version, other.first_version)
         merged = Marks(
             round=max(self.round, other.round),
             sealed=max(self.sealed, other.sealed),
             published=max(self.published, other.published),
+            cancelled=max(self.cancelled, other.cancelled),
+            unbuilt=max(self.unbuilt, other.unbuilt),
+            pause=max(self.pause, other.pause),
             epoch=max(self.epoch, other.epoch),
             first_round=max(self.first_round, other.first_round),
-            first_version=max(self.first_version, other.first_version),
+            first_version=first_version,
+            dropped=frozenset(n for n in self.dropped | other.dropped if n >= first_version),
         )
         for marks in self, other:
             for log, term in marks.fences.items():
                 if merged.keeps(log):
                     merged.fences[log] = max(term, merged.fences.get(log, term))
             for version, digest in marks.maps.items():
-                if version >= merged.first_version:
+                if merged.keeps(Log(MAP, version)):
                     merged.maps[version] = digest
             for replica, number in marks.incarnations.items():
                 merged.incarnations[replica] = max(number, merged.incarnations.get(replica, 0))
@@ -106,10 +124,10 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         if item.kind == DRAFT:
             return item.number > max(self.maps, default=0)
         if item.kind != MAP:
-            return item.number >= self.first_round
+            return item.number >= self.first_round or 0 < item.number == self.unbuilt
         if isinstance(item, Bundle) and self.maps.get(item.number, item.digest) != item.digest:
             return False  # another builder's map was chosen
-        return item.number >= self.first_version
+        return item.number >= self.first_version and item.number not in self.dropped
 
     def check_writer(self, segment: Segment) -> None:
         """Raise Fenced unless the segment's writer may still be acknowledged."""

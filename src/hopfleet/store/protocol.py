@@ -106,5 +106,7 @@ SPREAD = Method("store.spread", Record, Receipt, max_bytes=_MAX_MESSAGE_BYTES)
 FETCH = Method("store.fetch", Wanted, list[bytes], max_bytes=_MAX_MESSAGE_BYTES)
 READ_INDEX = Method("store.read_index", Bundle, Index)
 READ_CHUNK = Method("store.read_chunk", Place, bytes)
+# A whole small file, checked by itself and not with the rest of its bundle.
+READ_FILE = Method("store.read_file", Place, bytes, max_bytes=_MAX_MESSAGE_BYTES)
 WRITE_CHUNK = Method("store.write_chunk", Chunk, type(None))
 INSTALL = Method("store.install", Offer, Progress)

@@ -57,6 +57,7 @@ class StoreServer:
         handle(protocol.FETCH, Disk.read)
         handle(protocol.READ_INDEX, lambda disk, bundle: to_thread(disk.shelf.verify, bundle))
         handle(protocol.READ_CHUNK, lambda disk, place: to_thread(disk.shelf.read, place))
+        handle(protocol.READ_FILE, lambda disk, place: to_thread(disk.shelf.read_file, place))
         handle(protocol.WRITE_CHUNK, self._write)
 
     @property
@@ -181,7 +182,7 @@ class StoreServer:
         await disk.remember(Marks(incarnations={self._index: incarnation}))
         heard = await compare()
         # Reading every kept map would take minutes. Only those matter that count on this copy.
-        for bundle in sorted(disk.shelf.bundles()):
+        for bundle in sorted(filter(disk.marks.keeps, disk.shelf.bundles())):
             copies_elsewhere = sum(bundle in holdings.bundles for holdings in heard.values()) - 1
             if copies_elsewhere <= len(self._replicas.clients) // 2:
                 with suppress(FileNotFoundError):

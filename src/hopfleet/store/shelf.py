@@ -74,11 +74,12 @@ class Shelf:
     def sound_index(self, bundle: Bundle, *, thoroughly: bool = False) -> Index | None:
         """None if the bundle is absent or damaged."""
         folder = self.folder(bundle)
-        with suppress(FileNotFoundError, ValueError):
-            index = msgspec.json.decode((folder / _INDEX).read_bytes(), type=Index)
+        if (index := _read_index(folder, bundle)) is None:
+            return None
+        with suppress(FileNotFoundError):
             states = list(_states(folder, index))
             unchanged = not thoroughly and self._verified.get(bundle) == states
-            if _digest(index) == bundle.digest and (unchanged or _matches(folder, index)):
+            if unchanged or _matches(folder, index):
                 self._verified[bundle] = states
                 return index
         return None
@@ -87,6 +88,14 @@ class Shelf:
         path = self.content(place.bundle) / place.path
         with files.pinned(self.folder(place.bundle)), files.opened(path) as descriptor:
             return os.pread(descriptor, CHUNK_BYTES, place.offset)
+
+    def read_file(self, place: Place) -> bytes:
+        index = _read_index(self.folder(place.bundle), place.bundle)
+        data = (self.content(place.bundle) / place.path).read_bytes()
+        measured = len(data), hashlib.sha256(data).hexdigest()
+        if index is None or index.files.get(place.path) != measured:
+            raise Corrupt(f"{place.bundle.name}/{place.path} is damaged")
+        return data
 
     def write(self, chunk: Chunk) -> None:
         """All senders of a bundle write the same bytes, so they share one staging folder."""
@@ -158,6 +167,15 @@ class Shelf:
         except OSError:
             self.verify(offer.bundle)  # all is well if another process was quicker
         files.sync(self._bundles)
+
+
+def _read_index(folder: Path, bundle: Bundle) -> Index | None:
+    """None if it is absent or damaged."""
+    with suppress(FileNotFoundError, ValueError):
+        index = msgspec.json.decode((folder / _INDEX).read_bytes(), type=Index)
+        if _digest(index) == bundle.digest:
+            return index
+    return None
 
 
 def _describe(content: Path) -> Index:

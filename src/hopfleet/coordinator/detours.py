@@ -1,0 +1,125 @@
+"""Calls that go by way of a third replica while the link between two is broken.
+
+Whoever holds a role reaches a majority of the replicas and is reached by one (see `fitness`). Two
+majorities share a replica, so one detour always joins two holders.
+"""
+
+import asyncio
+import math
+from collections.abc import Sequence
+from contextlib import suppress
+
+import msgspec
+
+from hopfleet.coordinator import calls
+from hopfleet.net import (
+    Client,
+    Method,
+    Network,
+    Refused,
+    RpcError,
+    Server,
+    Unavailable,
+    split_address,
+)
+from hopfleet.net.wire import Reply, Request
+
+REACH_S = 2.0
+HEAD_START_S = 0.5  # of the direct way
+RETURN_S = 5.0  # between tries of the direct way, while on a detour
+MAX_CLIENTS = 256
+
+
+async def reaches(client: Client) -> bool:
+    try:
+        await client.call(calls.LEADS, None, REACH_S)
+    except Unavailable:
+        return False
+    except Refused:  # by a worker, which is an answer too
+        pass
+    return True
+
+
+class Route:
+    """Like a `Client`, but it looks for another way after a call has failed."""
+
+    def __init__(self, network: Network, address: str, replicas: Sequence[str]) -> None:
+        self._direct = Client(network, address)
+        self._others = [Client(network, each) for each in replicas if each != address]
+        self._detour: Client | None = None
+        self._search: asyncio.Task[None] | None = None
+        self._searched_at = -math.inf
+
+    async def call(
+        self, method: Method[Request, Reply], request: Request, timeout_s: float = 5.0
+    ) -> Reply:
+        try:
+            if (detour := self._detour) is None:
+                return await self._direct.call(method, request, timeout_s)
+            self._look(RETURN_S)
+            body = msgspec.Raw(msgspec.msgpack.encode(request))
+            passed = calls.Passed(self._direct.address, method.name, body, timeout_s)
+            reply: Reply = method.decode_reply(await detour.call(calls.PASS_ON, passed, timeout_s))
+            return reply
+        except Unavailable:
+            self._look(HEAD_START_S)
+            raise
+
+    def close(self) -> None:
+        if self._search:
+            self._search.cancel()
+        for client in self._direct, *self._others:
+            client.close()
+
+    def _look(self, every_s: float) -> None:
+        now = asyncio.get_running_loop().time()
+        if now >= self._searched_at + every_s and (self._search is None or self._search.done()):
+            self._search, self._searched_at = asyncio.create_task(self._find_way()), now
+
+    async def _find_way(self) -> None:
+        async def offer(other: Client) -> Client | None:
+            await asyncio.sleep(HEAD_START_S)
+            with suppress(RpcError):
+                if await other.call(calls.REACHES, self._direct.address, 2 * REACH_S):
+                    return other
+            return None
+
+        offers = [asyncio.create_task(offer(other)) for other in self._others]
+        try:
+            if await reaches(self._direct):
+                self._detour = None
+                return
+            for answer in asyncio.as_completed(offers):
+                if detour := await answer:
+                    self._detour = detour
+                    return
+            self._detour = None
+        finally:
+            for task in offers:
+                task.cancel()
+
+
+class Junction:
+    """A replica's part in others' detours. It calls only the replicas' own hosts."""
+
+    def __init__(self, network: Network, replicas: Sequence[str]) -> None:
+        self._network = network
+        self._hosts = {split_address(each)[0] for each in replicas}
+        self._clients: dict[str, Client] = {}
+
+    def mount(self, server: Server) -> None:
+        server.handle(calls.REACHES, lambda address, _: reaches(self._client(address)))
+        server.handle(calls.PASS_ON, lambda passed, _: self._pass_on(passed))
+
+    async def _pass_on(self, passed: calls.Passed) -> msgspec.Raw:
+        method = Method(passed.method, msgspec.Raw, msgspec.Raw, max_bytes=calls.MAX_NEWS_BYTES)
+        return await self._client(passed.address).call(method, passed.request, passed.timeout_s)
+
+    def _client(self, address: str) -> Client:
+        if split_address(address)[0] not in self._hosts:
+            raise Refused(f"{address} is on no replica's host")
+        if address not in self._clients:
+            if len(self._clients) >= MAX_CLIENTS:
+                self._clients.pop(next(iter(self._clients))).close()
+            self._clients[address] = Client(self._network, address)
+        return self._clients[address]

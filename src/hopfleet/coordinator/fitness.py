@@ -1,0 +1,133 @@
+"""Whether a replica can do a role's work, and whether another would do it better.
+
+A tenure needs only the control store. The work also needs a disk that takes writes, a majority of
+the result store, and callers who get through. Replicas tell each other how they fare through the
+control store, which is the one thing that every holder reaches.
+"""
+
+import asyncio
+import logging
+import secrets
+import shutil
+from collections import Counter
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+from hopfleet.coordinator import calls
+from hopfleet.coordinator.detours import REACH_S, reaches
+from hopfleet.coordinator.disks import try_writing
+from hopfleet.coordinator.view import View
+from hopfleet.net import Client, RpcError, Unavailable
+from hopfleet.store.server import ROOM_BYTES
+
+CHECK_S = 1.0  # between checks
+ANSWER_S = 2 * REACH_S
+PATIENCE = 3  # checks in a row, before a flaw or a silence counts
+
+_PREFIX = "fitness/"
+_CRAMPED = "its disk is nearly full"
+_FIT, _UNFIT = b"fit ", b"unfit "
+
+log = logging.getLogger(__name__)
+
+
+class Fitness:
+    def __init__(self, view: View) -> None:
+        self.flaw: str | None = None
+        self.has_bad_disk = False
+        self._view, self._me = view, view.config.replica(view.replica)
+        others = (each for each in view.config.replicas if each != self._me)
+        self._peers = {each.name: Client(view.network, each.address) for each in others}
+        self._trial: asyncio.Task[str | None] | None = None
+        self._words: dict[str, bytes] = {}  # each peer's last
+        self._fit_for: Counter[str] = Counter()  # checks in a row with a new word that it is fit
+        self._unreached: Counter[str] = Counter()  # checks in a row with a new word, but no answer
+        self._silent: Counter[str] = Counter()  # checks since its last new word
+
+    @property
+    def stands_aside(self) -> bool:
+        """Only for another's sake, so that a fleet with only full disks ends with their error."""
+        return self.flaw is not None and any(n >= PATIENCE for n in self._fit_for.values())
+
+    @property
+    def cut_from(self) -> list[str]:
+        return [name for name, checks in sorted(self._unreached.items()) if checks >= PATIENCE]
+
+    async def run(self) -> NoReturn:
+        failed = 0
+        while True:
+            disk, store, callers, reached = await asyncio.gather(
+                self._check_disk(),
+                self._check_store(),
+                self._check_callers(),
+                asyncio.gather(*map(reaches, self._peers.values())),
+            )
+            flaw = disk or store or callers
+            failed = failed + 1 if flaw else 0
+            if failed == PATIENCE:
+                log.warning(
+                    "%s leaves its work to any replica that can do it: %s", self._me.name, flaw
+                )
+            self.flaw = flaw if failed >= PATIENCE else None
+            self.has_bad_disk = bool(self.flaw and disk) and disk != _CRAMPED
+            with suppress(Unavailable):
+                word = (_UNFIT if flaw else _FIT) + secrets.token_hex(4).encode()
+                await self._view.control.swap({}, {_PREFIX + self._me.name: word})
+            await self._hear(dict(zip(self._peers, reached, strict=True)))
+            await asyncio.sleep(CHECK_S)
+
+    async def _hear(self, reached: dict[str, bool]) -> None:
+        words = self._words
+        with suppress(Unavailable):
+            words = await self._view.control.get_all(_PREFIX)
+        for name in self._peers:
+            word = words.get(_PREFIX + name, b"")
+            if word != self._words.get(_PREFIX + name, b""):
+                self._silent[name] = 0
+                self._fit_for[name] = self._fit_for[name] + 1 if word.startswith(_FIT) else 0
+                self._unreached[name] += 1
+            else:
+                self._silent[name] += 1
+            # Its checks may be as slow as their timeouts allow, while ours are quick.
+            if self._silent[name] * CHECK_S > PATIENCE * ANSWER_S:
+                self._fit_for[name] = self._unreached[name] = 0
+            if reached[name]:
+                self._unreached[name] = 0
+        self._words = words
+
+    async def _check_disk(self) -> str | None:
+        """One trial at a time, or a disk that hangs would take up every thread."""
+        if self._trial is None or self._trial.done():
+            directory = self._view.config.store_dir(self._me.name)
+            self._trial = asyncio.create_task(asyncio.to_thread(_disk_flaw, directory))
+        await asyncio.wait([self._trial], timeout=ANSWER_S)
+        return self._trial.result() if self._trial.done() else "its disk does not answer"
+
+    async def _check_store(self) -> str | None:
+        try:
+            await asyncio.wait_for(self._view.store.highest(), ANSWER_S)
+        except TimeoutError:
+            return "no majority of the result store answers it"
+        return None
+
+    async def _check_callers(self) -> str | None:
+        async def gets_through(peer: Client) -> bool:
+            try:
+                return await peer.call(calls.REACHES, self._me.address, ANSWER_S)
+            except Unavailable:
+                return False
+            except RpcError:  # an earlier release cannot tell
+                return True
+
+        callers = 1 + sum(await asyncio.gather(*map(gets_through, self._peers.values())))
+        return None if 2 * callers > 1 + len(self._peers) else "most replicas cannot reach it"
+
+
+def _disk_flaw(directory: Path) -> str | None:
+    if error := try_writing(directory):
+        return f"its disk takes no writes ({error.strerror})"
+    with suppress(OSError):
+        if shutil.disk_usage(directory).free < ROOM_BYTES:
+            return _CRAMPED
+    return None

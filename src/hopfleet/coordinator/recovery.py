@@ -1,0 +1,89 @@
+"""Squares the fleet's record with the result store.
+
+Neither control store can tell that its record is old: it may be a restored snapshot, or its last
+leader may have died between two writes. So no leader believes it unchecked.
+"""
+
+import asyncio
+import logging
+import secrets
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.state import Phase, Round, State
+from hopfleet.maps.manifest import Manifest, read_manifest
+from hopfleet.store import Highest, Lost, NotKept, Store
+
+SCHEDULE_S = 5.0  # to read it again; a job may have to wait for the replica with its last copy
+
+log = logging.getLogger(__name__)
+
+
+async def squared(state: State, store: Store, config: Config) -> State:
+    highest, before = await store.highest(), state.duty
+    used = state.latest_round
+    if _is_ahead(state, highest):
+        log.error("the replicas have lost round %d. The next one starts afresh.", used)
+        state = replace(state, round=None, manifest=None, empty=0)
+    if highest.version > (state.empty or state.version):
+        state = await _with_maps(state, store, highest.version)
+    if highest.round > state.latest_round and highest.round >= used:
+        state = await _with_round(state, store, highest)
+    if used > state.latest_round:
+        state = state.without(used)
+
+    if state.phase is not Phase.PUBLISHED and state.latest_round == highest.round:
+        if highest.unbuilt == highest.round:
+            state = state.without(highest.round)
+        elif highest.cancelled == highest.round:
+            state = state.with_round(phase=Phase.SEALED, cancelled=True)
+        elif highest.sealed:
+            state = state.with_round(phase=Phase.SEALED)
+    if (pause := highest.pause) > state.pause:
+        state = replace(state, pause=pause, paused=pause.on and pause.run == config.run)
+    if config.only_round is None and state.round:
+        with suppress(NotKept, TimeoutError):
+            job = await asyncio.wait_for(store.load_job(state.round.number), SCHEDULE_S)
+            state = replace(state, schedule=job.schedule) if job else state
+    return state if state.duty == before else replace(state, revision=secrets.randbits(63))
+
+
+def _is_ahead(state: State, highest: Highest) -> bool:
+    """As after every replica was restored from a backup."""
+    if state.round is None or state.round.lost:
+        return state.version > highest.version
+    if state.phase is Phase.PUBLISHED:
+        return state.round.number > highest.version
+    return state.round.number > highest.round or state.version > highest.version
+
+
+async def _with_maps(state: State, store: Store, last: int) -> State:
+    running = state.round if state.latest_round > last else None
+    manifests: list[Manifest] = []  # from the last one that is not empty
+    try:
+        for version in reversed(await store.versions(last)):
+            async with store.open_map(version) as directory:
+                manifests.insert(0, read_manifest(directory))
+            if not manifests[0].is_empty:
+                break
+    except Lost as error:
+        log.error("%s. The next round is cold.", error)
+        state = replace(state, manifest=None, empty=0).without(last)
+    for manifest in manifests:
+        state = state.published(manifest)
+    return replace(state, round=running) if running else state
+
+
+async def _with_round(state: State, store: Store, highest: Highest) -> State:
+    number = highest.round
+    try:
+        job = await store.load_job(number)
+    except Lost as error:
+        log.error("%s. The next round starts afresh.", error)
+        return state.without(number)
+    if job is None:  # its loader died, so the one before it is over
+        return state.without(number - 1) if number - 1 > state.last_published else state
+    round = Round(number, Phase.PROBING, job.settings.started, job.settings.shards)
+    return replace(state, round=round)

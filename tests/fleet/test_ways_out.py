@@ -1,0 +1,138 @@
+"""Whatever has gone wrong with one round, the next one starts, and no reader goes back."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+
+from hopfleet.maps.manifest import read_manifest
+from hopfleet.net import free_addresses
+from tests.fleet.test_map import MAP, SLOW, probing
+from tests.support.deployment import Deployment
+from tests.support.etcd import needs_etcd
+from tests.support.store import flip_bit
+
+BROKEN = Path(__file__).with_name("broken_builder.py")
+
+
+def few_targets(site):
+    (site.directory / "targets.csv").write_text("\n".join(map(site.network.prefix_text, range(2))))
+
+
+def stop(fleet):
+    for replica in fleet.replicas.values():
+        replica.terminate()
+    for replica in fleet.replicas.values():
+        replica.wait()
+
+
+def start(fleet):
+    fleet.replicas = {name: fleet.start_replica(name) for name in fleet.replicas}
+
+
+def short_round(fleet):
+    fleet.round("start")
+    fleet.round("cancel", "--wait")
+
+
+@pytest.mark.parametrize("when", ["findings", "always"])
+def test_a_round_that_no_replica_can_build_keeps_its_results_and_ends(site, when):
+    few_targets(site)
+    site.run(*MAP)
+    command = sys.executable, BROKEN, when, *MAP, "--receipts=receipts"
+    run = subprocess.run(command, cwd=site.directory, capture_output=True, text=True, timeout=240)
+    assert (run.returncode, "a flaw" in run.stderr) == (1, True), run.stderr
+    assert read_manifest(site.directory / "out").version == 1
+    site.run(*MAP)
+    assert read_manifest(site.directory / "out").version == 3
+    if when == "always":
+        assert list(site.directory.glob("state/*/store/segments/shard0.2.*"))
+    else:
+        site.run("fetch", "2", "--state=state", "--out=bare")
+        receipts = sum(len(each.read_text().splitlines()) for each in site.directory.glob("rec*/*"))
+        assert len(pq.read_table(site.directory / "bare" / "hops.parquet")) >= receipts > 0
+        assert read_manifest(site.directory / "bare").is_empty
+
+
+@needs_etcd
+def test_an_old_copy_of_etcd_takes_back_neither_the_latest_map_nor_a_pause(site):
+    fleet, data = Deployment(site, "a", "etcd", every_hours=0), site.directory / "data"
+    short_round(fleet)
+    stop(fleet)
+    shutil.copytree(data / "a.control", site.directory / "backup")
+    start(fleet)
+    short_round(fleet)
+    short_round(fleet)
+    fleet.round("pause")
+    stop(fleet)
+    shutil.rmtree(data / "a.control")
+    (site.directory / "backup").rename(data / "a.control")
+    start(fleet)
+    assert site.eventually(fleet.client.manifest).version == 3
+    assert fleet.until(bool).paused
+    assert "Round 4 has started" in fleet.round("start")
+
+
+@needs_etcd
+def test_a_round_whose_job_is_lost_gives_way_to_the_next(site):
+    fleet = Deployment(site, "a", "etcd", every_hours=0)
+    fleet.round("pause")
+    fleet.round("start")
+    stop(fleet)
+    for path in site.directory.glob("data/a/store/bundles/job.1.*/content/targets.arrow"):
+        flip_bit(path, 100)
+    start(fleet)
+    fleet.until(lambda status: status.round is None)
+    assert "Round 2 has started" in fleet.round("start")
+
+
+def test_a_cancel_outlasts_the_map_command_and_a_pause_does_not(site):
+    (api,) = free_addresses(1)
+    fleet = site.start(*MAP, *SLOW, f"--api={api}")
+    probing(site, api)
+    site.run("round", "pause", "--state=state")
+    for name in "coordinator-0", "coordinator-1", "coordinator-2":  # where no builder can work
+        (site.directory / "state" / name / "building").symlink_to("nowhere")
+    site.run("round", "cancel", "--state=state")
+    fleet.kill()
+    fleet.wait()
+    for path in site.directory.glob("state/*/building"):
+        path.unlink()
+    few_targets(site)
+    for version, cancelled in (1, True), (2, False):
+        site.run(*MAP)
+        manifest = read_manifest(site.directory / "out")
+        assert (manifest.version, manifest.cancelled) == (version, cancelled)
+
+
+def test_a_map_that_names_many_absent_vantages_is_followed_by_the_next(site):
+    absent = [f"{number:0200}" for number in range(400)]
+    rows = [f"{name},2001:db8:ab::{n + 1:x},127.0.0.1:9" for n, name in enumerate(absent)]
+    listed = (site.directory / "vantages.csv").read_text().splitlines()
+    (site.directory / "many.csv").write_text("\n".join(listed + rows))
+    few_targets(site)
+    fleet = Deployment(site, "a", "embedded", every_hours=0)
+    fleet.configure(vantages="many.csv")
+    fleet.round("start")
+    fleet.until(lambda status: status.round is None or status.round.probes)
+    fleet.site.run("round", "cancel", "--config=fleet.toml", status=None)
+    assert site.eventually(fleet.client.manifest).missing.vantages.keys() >= set(absent)
+    assert "Round 2 has started" in fleet.round("start")
+
+
+def test_a_leader_whose_disk_turns_read_only_hands_over(site):
+    disks = {name: site.small_disk(f"data/{name}", 400).parent for name in "abc"}
+    fleet = Deployment(site, "abc", "embedded", every_hours=0)
+    fleet.until(lambda status: {each.state for each in status.replicas} == {"up"})
+    fleet.round("pause")
+    fleet.round("start")
+    (leader,) = (each.name for each in fleet.until(bool).replicas if each.leader)
+    site.make_read_only(disks[leader])
+    fleet.until(lambda status: any(each.leader and each.name != leader for each in status.replicas))
+    fleet.round("cancel", "--wait")
+    status = fleet.until(lambda status: status.version == 1 and status.problem)
+    assert status.problem == f"on {leader}: its disk takes no writes (Read-only file system)"
+    assert {each.name: each.state for each in status.replicas}[leader] == "disk failing"
