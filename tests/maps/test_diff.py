@@ -212,3 +212,9 @@ def test_a_prefix_moves_unless_its_last_hops_are_branches(compare):
 def test_empty_maps_do_not_differ(compare):
     answer = compare(Sketch(0), Sketch(2, vantages=1))
     assert (answer.targets_added, answer.pairs_compared, answer.gone.count) == (2, 0, 0)
+
+
+def test_another_way_into_another_interface_of_the_last_router_is_a_change(compare):
+    old, new = traced([1, 2, 3, 8]), traced([1, 2, "2001:db8:bbbb::4", 5, 9])
+    old.add("siblings", 8, 9, True)
+    assert compare(old, new).pairs_rerouted == 1

@@ -126,9 +126,12 @@ class Alignment:
             if old[i] != new[j]:
                 rest = set(new[j:])
                 k = next((k for k in range(i, len(old)) if old[k] in rest), len(old))
-                if k == len(old):
-                    return None if same_end else (i, j)
-                m = new.index(old[k], j)
+                if k < len(old):
+                    m = new.index(old[k], j)
+                elif same_end:  # they meet at the last router, by two of its interfaces
+                    k, m = len(old) - 1, len(new) - 1
+                else:
+                    return i, j
                 detours = was.addresses[i:k], now.addresses[j:m]
                 is_listed = {*old[i:k], *new[j:m]} <= shared
                 if not (is_listed or self.alike(old[i], new[j]) or self._is_diamond(*detours)):
