@@ -122,3 +122,7 @@ def test_the_serve_command(maps):
                 client.status()
         finally:
             server.terminate()
+
+
+def test_a_live_trace_that_arrives_says_reached(url, credentials):
+    assert Client(url, credentials).trace("v0", "2001:db8:1::1").hops[-1].outcome == "reached"

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from hopfleet.api.answers import LiveHop, LiveTrace
+from hopfleet.core.probes import PORT_UNREACHABLE
 from hopfleet.maps.render import milliseconds, table, unreachable
 
 
@@ -23,7 +24,7 @@ def live_trace(trace: LiveTrace) -> Iterator[str]:
 def _remark(hop: LiveHop, target: str) -> str | None:
     if hop.outcome in ("time_exceeded", "unanswered"):
         return None
-    if hop.outcome != "unreachable":
+    if hop.outcome != "unreachable" and hop.code != PORT_UNREACHABLE:
         return hop.outcome.replace("_", " ")
     why = unreachable(hop.code)
     return f"reached ({why})" if hop.address == target else why

@@ -18,7 +18,7 @@ from hopfleet.api.library import LOOKUP_TIMEOUT_S
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Router, Vantage
-from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.probes import PORT_UNREACHABLE, Outcome, Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.inputs.targets import UNROUTABLE
 from hopfleet.maps import questions, traffic
@@ -252,11 +252,14 @@ async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
 
 
 def _live_hop(result: Result) -> answers.LiveHop:
+    outcome = result.outcome
+    if result.responder == result.target and result.code == PORT_UNREACHABLE:
+        outcome = Outcome.REACHED  # as a map has it
     return answers.LiveHop(
         result.hop_limit,
         addresses.text(result.responder) if result.responder else None,
         round(result.rtt_ms, 3) if result.responder else None,
-        result.outcome.name.lower(),
+        outcome.name.lower(),
         result.code,
         result.mpls_labels,
     )

@@ -1,0 +1,67 @@
+"""A live trace shows the whole path, however slow, silent or alike its routers are."""
+
+import pytest
+
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.simulator import simulate
+from hopfleet.shard.shard import Shard
+
+
+class Done(Exception):
+    pass
+
+
+def traced(drawing, tmp_path):
+    """In a running round, which a second site with a slow router keeps from ending."""
+    network = drawing.sites("core slow", targets=200).set("slow", rate=2, inventory=True).network()
+    shards, traces = [], []
+
+    def make_shard(*arguments, **options):
+        shards.append(Shard(*arguments, **options))
+        return shards[-1]
+
+    def look(now, _):
+        if not traces:
+            traces.append(shards[0].trace("v000", network.target(0)))
+        assert now < 50, "a live trace is given a minute"
+        if traces[0].done:
+            raise Done
+
+    with pytest.raises(Done):
+        options = {"make_shard": make_shard, "progress": look, "progress_every_s": 2}
+        simulate(network, network.job(), tmp_path, **options)
+
+    def name(result):
+        if result.responder in (None, result.target):
+            return "host" if result.responder else "*"
+        router = network.router_of(result.responder)
+        return "shared" if router is None else drawing.names[router]
+
+    return " ".join(map(name, traces[0].value)).removeprefix("gw0 up0 core ")
+
+
+def site(chain, fate=Fate.ANSWERS):
+    return Drawing(vantages=1).sites(chain, targets=1, fates=[fate])
+
+
+def test_routers_with_one_shared_address_are_no_loop(tmp_path):
+    drawing = site("core a b c d edge").set("a b c", answers_from="fe80::1")
+    assert traced(drawing, tmp_path).endswith(" d edge host")
+
+
+def test_a_router_that_answers_late_is_not_silent(tmp_path):
+    assert traced(site("core a b edge").set("b", late_s=2.0), tmp_path) == "a b edge host"
+
+
+def test_it_waits_for_neighbour_discovery(tmp_path):
+    assert traced(site("core edge", Fate.LATE_UNREACHABLE), tmp_path) == "edge edge"
+
+
+def test_it_goes_past_as_many_silent_routers_as_a_round_does(tmp_path):
+    drawing = site("core a b c d e f g h edge").set("a b c d e f g h", silent=True)
+    assert traced(drawing, tmp_path) == "* * * * * * * * edge host"
+
+
+def test_it_ends_in_a_loop(tmp_path):
+    assert traced(site("core a edge", Fate.LOOP), tmp_path).count("edge") < 4
