@@ -32,7 +32,7 @@ No router was asked for more than 76% of its rate. Last hops were at least 99.99
 
 On 24 agents and 8,000 prefixes, a round takes 58 to 68 s where leased textbook Doubletree takes
 198 to 205 s and misses three gates ([three runs each](baseline.md)).
-[Other tools](../docs/comparison.md) and [rounds with faults](../docs/promises.md) have their own pages.
+[Other tools](comparison.md) and [rounds with faults](../docs/promises.md) have their own pages.
 
 ## Other networks
 

@@ -1,6 +1,6 @@
 # Against other tools
 
-**This page measures hopfleet's first planner, and has not been repeated with the present one.** [Performance](performance.md) compares the two.
+**This measures the first planner, which is gone. It was not repeated with the present one, so it has left the manual.**
 
 On `medium` (60 vantages, 100,000 prefixes, 8,000 routers at 100 replies a second), a cold hopfleet
 round finds the same share of links as the best other strategy 15 to 47 times sooner, with 11 to 14
@@ -70,13 +70,13 @@ router. `tests/lab/test_baselines.py` checks such rates against the emulator's b
 
 This favours them. The rate is known beforehand, and Yarrp and Diamond-Miner get a new one for every
 sweep. They never wait for a reply or a timeout, share stop sets without delay, confirm no link,
-and are stopped the moment that they reach 99%. hopfleet runs in the [simulator](simulator.md), with
+and are stopped the moment that they reach 99%. hopfleet runs in the [simulator](../docs/simulator.md), with
 round trips, leases and retries.
 
 ```sh
 python -m bench.baselines hopfleet doubletree ark yarrp zeph --out curves   # 5 to 20 min a run
 python -m bench.baselines ark yarrp doubletree diamond-miner --usual-rate --seeds 201 --out curves
-python -m bench.baselines.report curves --plot docs/comparison.png
+python -m bench.baselines.report curves --plot journal/comparison.png
 ```
 
 `leased-doubletree` runs textbook Doubletree inside hopfleet's shards, under their leases.
@@ -94,7 +94,7 @@ each, on a 32-core AMD EPYC shared with other work, with an earlier planner (rec
 | hopfleet | 58 | 76,738 | 97.55% | 0 | 0 |
 
 scamper's false silent hops are blanks before a trace's last reply, at hops where every router
-answers, over all 36,000 traces. hopfleet's are [the audit's](emulator.md#the-audit). On this seed
+answers, over all 36,000 traces. hopfleet's are [the audit's](../docs/emulator.md#the-audit). On this seed
 hopfleet misses the 99% gate, and finds fewer links than the slower scampers.
 
 ```sh
