@@ -1,1 +1,1 @@
-"""Other tracing strategies, on the emulator's networks in virtual time. See journal/comparison.md."""
+"""Other tracing strategies, on emulated networks in virtual time. See journal/comparison.md."""
