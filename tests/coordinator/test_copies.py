@@ -1,69 +1,265 @@
-"""Which replica's files count. A letter stands for a copy's fingerprint, and a dash for none."""
+"""Which replica's files count, and that no block or cut is lost on the way."""
 
-import shutil
+import asyncio
+import dataclasses
+import hashlib
 
+import msgspec
 import pytest
 
-from hopfleet.coordinator.config import read_config
-from hopfleet.coordinator.copies import edited, fingerprint
+from hopfleet.coordinator import copies, loading
 from hopfleet.core.errors import InputError
-from hopfleet.core.job import Schedule, Standing
-from tests.coordinator.test_config import EXAMPLE
+from hopfleet.core.job import Standing
+from tests.support.loaders import FILES, NAMES, TOML, Loaders
+
+P, Q = "3fff:1::/32", "3fff:2::/32"
+BARE = {"fleet.toml": TOML}
+OLD = BARE | FILES
 
 
-def copies(letters):
-    """Of the replicas a, b and c. One with a question mark did not answer."""
-    return {name: c.strip("-") for name, c in zip("abc", letters, strict=True) if c != "?"}
+@pytest.fixture
+def new_fleet(tmp_path, monkeypatch):
+    return lambda files_on=NAMES: Loaders(tmp_path, monkeypatch, files_on)
 
 
-def choose(seen, now, asked):
-    standing = Standing("X", Schedule(0, 2), copies(seen)) if seen else None
-    return "".join(edited(standing, copies(now), 3, asked=asked))
+@pytest.fixture
+def fleet(new_fleet):
+    (fleet := new_fleet()).start()
+    return fleet
+
+
+@pytest.fixture
+def behind(fleet):
+    """P is blocked, and only a's files say so."""
+    fleet.block("a", P)
+    assert fleet.reload().source == "a"
+    return fleet
+
+
+def refusal(action, *arguments):
+    with pytest.raises(InputError) as caught:
+        action(*arguments)
+    return str(caught.value)
+
+
+def test_the_first_round_needs_one_copy_and_no_other(new_fleet):
+    fleet = new_fleet("b")
+    fleet.write("c", {"vantages.csv": FILES["vantages.csv"]})  # for an agent
+    fleet.down = {"c"}
+    assert "c did not answer" in refusal(fleet.start)
+    fleet.down = set()
+    fleet.write("a", FILES | {"blocklist.txt": P})
+    assert "differ from each other in blocklist" in refusal(fleet.start)
+    fleet.replace("a", BARE)
+    assert fleet.start().source == "b"
+
+
+def test_a_round_takes_an_edit_only_if_every_copy_has_it(fleet):
+    fleet.edit("a", "targets.txt", P, Q)
+    assert "round reload" in refusal(fleet.start)
+    fleet.edit("c", "targets.txt", P, Q)
+    fleet.down = {"b"}
+    assert fleet.start().source == "a"
+
+
+def test_edits_that_differ_are_refused(fleet):
+    fleet.block("a", P), fleet.block("b", Q)
+    assert "a, b differ" in refusal(fleet.reload)
+    fleet.write("b", FILES | {"targets.txt": Q})
+    assert "(blocklist on a; targets on b)" in refusal(fleet.reload)
+
+
+def test_copies_that_were_left_behind_are_not_used(behind):
+    assert behind.reload()[2:] == (None, ("The files on b, c are out of date, and not used.",))
+    behind.down = {"a"}
+    assert behind.start().source is None and behind.blocks(P)
+    assert "a did not answer" in refusal(behind.reload)
+
+
+@pytest.mark.parametrize(("file", "text"), [("blocklist.txt", Q), ("targets.txt", Q)])
+@pytest.mark.parametrize("others", ["as they are", "down", "without files"])
+def test_an_edit_of_an_outdated_copy_is_refused(behind, file, text, others):
+    behind.write("bc", {file: text})
+    if others == "down":
+        behind.down = {"a"}
+    elif others == "without files":
+        behind.replace("a", BARE)
+    assert "were out of date in blocklist" in refusal(behind.reload)
+    assert refusal(behind.start) and behind.blocks(P)
+    assert "unblock 3fff:1::/32" in behind.reload("b").notes[0]
+    assert not behind.blocks(P)
+
+
+def test_a_replaced_replica_brings_no_old_files_back(behind):
+    behind.replace("a", OLD)
+    assert "out of date in blocklist" in refusal(behind.reload)
+    assert behind.start().source is None and behind.blocks(P)
+    behind.block("a", Q)
+    assert "would unblock 3fff:1::/32" in refusal(behind.reload)
+    behind.block("a", P)
+    assert behind.reload().source == "a" and behind.blocks(Q)
+
+
+def test_a_replaced_replica_brings_no_old_targets_back(fleet):
+    fleet.write("a", {"targets.txt": f"{P}\n{Q}"})
+    fleet.reload()
+    fleet.replace("a", OLD)
+    assert "out of date in targets" in refusal(fleet.reload)
+    fleet.start()
+    assert len(fleet.job.targets) == 2
 
 
 @pytest.mark.parametrize(
-    ("seen", "now", "asked", "sources"),
+    ("file", "old", "new", "lift"),
     [
-        (None, "XXX", False, "abc"),
-        (None, "-X-", False, "b"),
-        ("XXX", "XYX", True, "b"),
-        ("XXX", "Y?Y", False, "ac"),
-        ("XWW", "?WW", False, ""),  # the edited replica is down, and the others are behind
-        ("XWW", "XXW", True, ""),
-        ("XWW", "WWW", False, "a"),  # the edit was taken back
-        ("XWW", "-YY", False, "bc"),
-        ("XXX", "X-X", False, ""),  # a replica was replaced, and has no files
+        ("blocklist.txt", "3fff:f::/32", "", "unblock 3fff:f::/32"),
+        ("blocklist.txt", "/32", "/33", "unblock 3fff:f::/32"),
+        ("routers.csv", FILES["routers.csv"], FILES["routers.csv"].replace("50", "51"), "of core"),
+        ("routers.csv", "core,2001:db8:c::2", "edge,2001:db8:c::2", "raise the budget of core"),
+        ("routers.csv", "rate\n", "rate\nedge,2001:db8:e::1,101\n", "raise the budget of edge"),
+        ("fleet.toml", "share = 0.5", "share = 0.6", "raise share to 0.6"),
+        ("fleet.toml", "share = 0.5", "burst = 11", "raise the default budget"),
+        ("fleet.toml", 'blocklist = "blocklist.txt"', "", "unblock"),
     ],
 )
-def test_only_an_edit_replaces_the_inputs_in_force(seen, now, asked, sources):
-    assert choose(seen, now, asked) == sources
+def test_only_a_reload_lifts_anything_and_says_so(fleet, file, old, new, lift):
+    fleet.edit(NAMES, file, old, new)
+    assert lift in refusal(fleet.start)
+    assert lift in fleet.reload().notes[0]
+    fleet.start()
 
 
-@pytest.mark.parametrize(
-    ("seen", "now", "asked", "cause"),
-    [
-        (None, "XYX", False, "a, b, c differ"),
-        ("XXX", "YZX", True, "a, b differ"),
-        ("XWW", "XYW", True, "b were out of date"),
-        ("XWW", "?YY", False, "b, c were out of date"),
-        ("XXX", "XWX", False, "round reload"),  # perhaps a machine restored with old files
-    ],
-)
-def test_an_edit_that_may_undo_another_is_refused(seen, now, asked, cause):
-    with pytest.raises(InputError, match=cause):
-        choose(seen, now, asked)
+def test_only_a_reload_turns_packet_too_big_on(fleet):
+    fleet.edit(NAMES, "fleet.toml", "share = 0.5", "packet_too_big = false")
+    fleet.start()
+    fleet.write(NAMES, BARE)
+    assert "turn packet_too_big on" in refusal(fleet.start)
 
 
-def test_a_fingerprint_follows_contents_and_settings_but_not_places(tmp_path):
-    (here := tmp_path / "here").mkdir()
-    shutil.copy(EXAMPLE, here)
-    assert not fingerprint(read_config(here / "fleet.toml"))
-    (here / "blocklist.txt").write_text("2001:db8::/32")
-    there = shutil.copytree(here, tmp_path / "there")
-    original = fingerprint(read_config(here / "fleet.toml"))
-    assert fingerprint(read_config(there / "fleet.toml")) == original
-    (there / "blocklist.txt").write_text("2001:db9::/32")
-    (here / "fleet.toml").write_text(EXAMPLE.read_text().replace("keep_maps = 28", "keep_maps = 2"))
-    assert (
-        len({original, *(fingerprint(read_config(d / "fleet.toml")) for d in (here, there))}) == 3
-    )
+def test_a_block_that_is_written_in_pieces_lifts_nothing(fleet):
+    fleet.write(NAMES, {"blocklist.txt": "3fff:f::/33\n3fff:f:8000::/34\n3fff:f:c000::/34"})
+    assert fleet.start().source
+
+
+def test_an_edit_can_be_taken_back(behind):
+    behind.write("a", FILES)
+    assert "round reload" in refusal(behind.start)
+    assert behind.reload().source == "a" and not behind.blocks(P)
+
+
+def test_a_copy_that_was_brought_up_to_date_takes_the_next_edit(fleet):
+    fleet.edit("a", "fleet.toml", "0.5", "0.9")
+    fleet.reload()
+    fleet.write("bc", fleet.files("a"))
+    fleet.block("b", P)
+    assert fleet.reload().source == "b" and fleet.blocks(P)
+
+
+def test_a_cut_back_to_an_earlier_value_is_not_taken_for_an_old_copy(fleet):
+    fleet.edit("a", "fleet.toml", "0.5", "0.9")
+    fleet.reload()
+    fleet.write("bc", fleet.files("a"))
+    fleet.edit("b", "fleet.toml", "0.9", "0.5")
+    assert refusal(fleet.start)
+    assert fleet.reload().source == "b" and fleet.job.settings.share == 0.5
+
+
+def test_a_setting_on_a_replica_without_files_is_not_ignored(new_fleet):
+    (fleet := new_fleet("a")).start()
+    fleet.edit("b", "fleet.toml", "0.5", "0.2")
+    for action in fleet.reload, fleet.start:
+        assert "(share on b); make them all on a" in refusal(action)
+    fleet.edit("a", "fleet.toml", "0.5", "0.2")
+    fleet.reload()
+    assert fleet.job.settings.share == 0.2
+
+
+def test_files_that_cannot_be_read_are_an_error(new_fleet):
+    (fleet := new_fleet("ab")).start()
+    for file in FILES:  # no mode keeps root out
+        (fleet.root / "b" / file).unlink()
+        (fleet.root / "b" / file).mkdir()
+    for action in fleet.reload, fleet.start:
+        assert "on b: " in (said := refusal(action)) and "targets.txt: cannot be read" in said
+    fleet.block("a", P)
+    assert fleet.reload("a").source == "a" and fleet.blocks(P)
+
+
+def test_files_that_have_gone_are_not_taken_for_unedited(fleet):
+    for file in FILES:
+        (fleet.root / "b" / file).unlink()
+    assert "the input files on b are missing" in refusal(fleet.reload)
+    fleet.start()
+
+
+def test_a_round_does_not_start_while_a_file_is_written(fleet, monkeypatch):
+    fleet.edit(NAMES, "blocklist.txt", "\n", f"\n{Q}\n")
+    monkeypatch.setattr(loading, "SETTLE_S", 3600)
+    sleep = asyncio.sleep
+
+    async def write_on(seconds):
+        assert seconds > 3000
+        fleet.block(NAMES, P)
+        await sleep(0)
+
+    monkeypatch.setattr(asyncio, "sleep", write_on)
+    assert "still being written" in refusal(fleet.start)
+
+
+def test_a_restored_round_goes_by_the_replicas_files(fleet):
+    backup = fleet.backup()
+    fleet.restore(backup)
+    assert fleet.resume().source is None
+    fleet.block(NAMES, P)
+    fleet.reload()
+    fleet.restore(backup)
+    assert fleet.resume().source and fleet.blocks(P)
+
+
+def test_a_restored_round_waits_for_the_one_replica_with_the_edit(fleet):
+    backup = fleet.backup()
+    fleet.block("c", P)
+    fleet.reload()
+    fleet.restore(backup)
+    fleet.down = {"c"}
+    for action in fleet.resume, fleet.reload:
+        assert "c did not answer" in refusal(action)
+    fleet.down = set()
+    assert "round reload" in refusal(fleet.resume)
+    assert fleet.reload().source == "c" and fleet.blocks(P)
+
+
+def test_a_lost_control_store_waits_for_no_replica(fleet):
+    fleet.state, fleet.down = msgspec.structs.replace(fleet.state, unchecked=True), {"c"}
+    assert fleet.resume().source is None
+
+
+def test_a_reload_ends_when_the_stored_job_is_lost(behind):
+    behind.jobs.lost.add(behind.job.standing.whole)
+    assert behind.start().source == "a" and behind.blocks(P)
+    behind.jobs.lost.add(behind.jobs.saved[2])
+    assert "the job of round 2 is lost" in refusal(behind.reload)
+    assert "differ from each other" in refusal(behind.start)
+    assert behind.reload("a").source == "a" and behind.blocks(P)
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_inputs_that_an_earlier_release_stored_stay_in_force(behind, is_edited):
+    def old_fingerprint(name):
+        config = behind.config(name)
+        job = msgspec.structs.asdict(config.job)
+        for part in copies.FILES:
+            job[part] = job[part] and hashlib.sha256(job[part].read_bytes()).hexdigest()
+        return hashlib.sha256(msgspec.json.encode([job, config.schedule])).hexdigest()
+
+    seen = {name: old_fingerprint(name) for name in NAMES}
+    job = dataclasses.replace(behind.job, standing=Standing(seen["a"], behind.job.schedule, seen))
+    asyncio.run(behind.jobs.save_job(1, job, 1))
+    if is_edited:
+        behind.write("a", {"targets.txt": f"{P}\n{Q}"})
+    assert behind.reload().source == ("a" if is_edited else None)
+    behind.write("b", {"blocklist.txt": Q})
+    assert "out of date" in refusal(behind.reload)
+    behind.replace("b", BARE)
+    behind.start()
+    assert behind.blocks(P) and len(behind.job.targets) == 1 + is_edited

@@ -95,23 +95,34 @@ def round_(
     dry_run: Annotated[
         bool, typer.Option("--dry-run", help="With start: only estimate, from the last map.")
     ] = False,
+    replica: Annotated[
+        str | None,
+        typer.Option(
+            "--from", metavar="NAME", help="With reload: take this replica's files as they are."
+        ),
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Start, pause, resume or cancel a round, or reload its files.
 
     A cancelled round publishes what it has saved. A reload takes the files of the replica where
     they were edited. Budgets, the blocklist and new vantages apply at once, and targets from the
-    next round.
+    next round. Only a reload lifts a block or raises a budget, and it says so.
     """
     from hopfleet.control.tenure import TERM_S
     from hopfleet.coordinator import calls, render
 
     if dry_run and action != "start":
         raise InputError("--dry-run goes with `round start`")
+    if replica and action != "reload":
+        raise InputError("--from goes with `round reload`")
     fleet = _operator(config, state, coordinator, credentials)
     if dry_run:
         return show([fleet.ask(calls.FORECAST, None)], as_json, render.forecast)
-    obeyed = fleet.ask(calls.COMMAND, calls.Command(action))
+    if replica:
+        obeyed = fleet.ask(calls.RELOAD_FROM, replica)
+    else:
+        obeyed = fleet.ask(calls.COMMAND, calls.Command(action))
     number, source = obeyed.round, obeyed.source
     said = {
         "start": f"Round {number} has started.",
@@ -127,7 +138,7 @@ def round_(
         fleet.wait_for_map(number)
         said += f" Map {number} is published."
     answer = {"action": action, "round": number, "published": wait, "source": source}
-    show([answer], as_json, lambda _: [said])
+    show([answer | {"notes": obeyed.notes}], as_json, lambda _: [said, *obeyed.notes])
 
 
 @app.command()

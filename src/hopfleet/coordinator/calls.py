@@ -6,6 +6,7 @@ import msgspec
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
+from hopfleet.core.job import Copy
 from hopfleet.core.probes import Result
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import FleetStatus, Forecast
@@ -35,6 +36,7 @@ class Trace(msgspec.Struct):
 class Obeyed(msgspec.Struct):
     round: int  # the latest
     source: str | None = None  # the replica whose files a reload has read, if any were edited
+    notes: tuple[str, ...] = ()  # what that lifts, and which copies are out of date
 
 
 class Health(msgspec.Struct):
@@ -72,6 +74,7 @@ class WorkerStatus(msgspec.Struct):
 
 # Replicas. Only the leader takes a command.
 COMMAND = Method("replica.command", Command, Obeyed, callers=_STAFF)
+RELOAD_FROM = Method("replica.reload_from", str, Obeyed, callers=_STAFF)
 FLEET_STATUS = Method("replica.status", type(None), FleetStatus, callers=_STAFF)
 FORECAST = Method("replica.forecast", type(None), Forecast, callers=_STAFF)
 IDENTITIES = Method(
@@ -81,7 +84,7 @@ LEADS = Method("replica.leads", type(None), bool, callers=_STAFF)
 HEALTH = Method("replica.health", type(None), Health)
 REACHES = Method("replica.reaches", str, bool)  # an address
 PASS_ON = Method("replica.pass_on", Passed, msgspec.Raw, max_bytes=MAX_NEWS_BYTES)
-FINGERPRINT = Method("replica.fingerprint", type(None), str)
+COPY = Method("replica.copy", type(None), Copy)
 STAGE = Method("replica.stage", int, str)
 
 # Workers. The number is the round that the caller means.

@@ -1,62 +1,257 @@
 """Which replica's copy of the operator's files to go by.
 
 The fleet keeps its inputs once, in the result store. A replica's files matter only after somebody
-has edited them, so a copy that was left behind never undoes an edit.
+has edited them, so a copy that was left behind never undoes an edit. Each file and each setting
+is a *part*, and is judged by itself: by what it holds, and by what it held when last looked at.
 """
 
 import hashlib
-from collections.abc import Mapping
+import os
+import time
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from pathlib import Path
-from typing import TypeAlias
+from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import asdict, replace
 
 from hopfleet.coordinator.config import Config
 from hopfleet.core.errors import InputError
-from hopfleet.core.job import Standing
+from hopfleet.core.job import Copy, Parts, Past, Schedule, Standing
 
-# The fingerprints of the replicas that answered. Empty for one that has no files.
-Copies: TypeAlias = Mapping[str, str]
+MAX_PAST = 10_000
+FILES = "targets", "vantages", "routers", "blocklist", "watch", "origins"
+# Whether an edit of these loses anything can be told from their contents.
+RESTRAINTS = frozenset({"blocklist", "routers", "rate", "burst", "share", "packet_too_big"})
+
+_TENANCY = "since"  # an empty file in a replica's directory
 
 
-def fingerprint(config: Config) -> str:
-    """Of the settings and the files' contents, wherever they lie."""
-    job = msgspec.structs.asdict(config.job)
-    files = {key: _digest(path) for key, path in job.items() if isinstance(path, Path)}
-    if not any(files.values()):
-        return ""
-    return hashlib.sha256(msgspec.json.encode([job | files, config.schedule])).hexdigest()
+def look(config: Config, replica: str) -> Copy:
+    """This replica's files as they are now. One that cannot be read is an error."""
+    assert config.source
+    written = _changed_at(config.source)
+    job = asdict((current := config.reread()).job)
+    parts = job | asdict(current.schedule)
+    stamps = dict.fromkeys(parts, written)
+    paths = {part: job[part] for part in FILES if job[part]}
+    # An agent on the same machine needs the vantages, so they alone make no copy.
+    if any(_is_there(path) for part, path in paths.items() if part != "vantages"):
+        for part, path in paths.items():
+            stamps[part], parts[part] = _changed_at(path), _digest(path)
+    else:
+        parts = {part: value for part, value in parts.items() if part not in FILES}
+    age_s = (time.time_ns() - max(stamps.values())) / 1e9
+    return Copy(parts, stamps, _tenancy(config.data / replica / _TENANCY), age_s)
+
+
+def _is_there(path: Path) -> bool:
+    try:
+        path.lstat()
+    except FileNotFoundError:
+        return False
+    except OSError as error:
+        raise _unreadable(path, error) from None
+    return True
+
+
+def _changed_at(path: Path) -> int:
+    """Unlike the time of modification, copying does not keep it."""
+    try:
+        return path.stat().st_ctime_ns
+    except OSError as error:
+        raise _unreadable(path, error) from None
 
 
 def _digest(path: Path) -> str:
     try:
         with path.open("rb") as file:
             return hashlib.file_digest(file, "sha256").hexdigest()
-    except OSError:
-        return ""  # reading the job will say why
+    except OSError as error:
+        raise _unreadable(path, error) from None
 
 
-def edited(standing: Standing | None, copies: Copies, replicas: int, *, asked: bool) -> list[str]:
-    """The replicas that hold the next inputs, all alike. None do if those in force still stand.
+def _unreadable(path: Path, error: OSError) -> InputError:
+    return InputError(f"{path}: cannot be read: {error.strerror}")
 
-    One copy overrules the others only if the operator `asked` for a reload, and if it was up to
-    date before its edit. Otherwise it may lack an earlier edit, such as a newly blocked prefix.
-    """
-    in_force, seen = (standing.fingerprint, standing.copies) if standing else (None, {})
-    held = {name: copy for name, copy in copies.items() if copy}
-    names = [name for name, copy in held.items() if copy not in (in_force, seen.get(name))]
-    if not names:
-        return []
-    files = f"the files on {', '.join(names)}"
-    unanimous = len(set(held.values())) == 1
-    was_current = any(seen.get(name) == in_force for name in names)
-    if len({held[name] for name in names}) > 1:
-        raise InputError(f"{files} differ from each other; make them alike")
-    if not was_current and not (unanimous and len(copies) == replicas):
-        raise InputError(
-            f"{files} were out of date before their edit; "
-            "bring them up to date, and put them on every replica that has files"
+
+def _tenancy(path: Path) -> int:
+    """Changes when the replica is replaced or restored."""
+    with suppress(OSError):  # it is there, or else the disk takes no file
+        os.close(os.open(path, os.O_CREAT | os.O_EXCL, 0o644))
+    with suppress(OSError):
+        return path.stat().st_ctime_ns
+    return time.time_ns()
+
+
+def fingerprint(parts: Parts) -> str:
+    """Of the settings and the files' contents, wherever they lie. Empty without files."""
+    if FILES[0] not in parts:
+        return ""
+    job = dict(parts)
+    schedule = {name: job.pop(name) for name in Schedule.__struct_fields__}
+    return hashlib.sha256(msgspec.json.encode([job, schedule])).hexdigest()
+
+
+class Edit(NamedTuple):
+    holders: list[str]  # of the next inputs, all alike
+    doubt: str | None = None  # why it may lack an earlier edit, and so must lift nothing
+
+
+class Survey:
+    """The copies of the replicas that answered, beside the inputs in force."""
+
+    def __init__(self, standing: Standing | None, copies: Mapping[str, Copy], absent: list[str]):
+        self.copies, self.absent = copies, absent
+        self._is_first = standing is None
+        self._standing = _in_parts(standing or Standing("", Schedule(0, 0)), copies)
+        self._in_force, self._seen = self._standing.parts, self._standing.seen
+        self._past = {(each.part, each.value): each for each in self._standing.past}
+        self.complete = [name for name, copy in copies.items() if fingerprint(copy.parts)]
+
+    @property
+    def current(self) -> list[str]:
+        return [name for name in self.complete if self.copies[name].parts == self._in_force]
+
+    @property
+    def is_restored(self) -> bool:
+        """Whether no replica is the one that the stored inputs knew under its name."""
+        return not any(
+            name in self._seen and self._seen[name].tenancy == copy.tenancy
+            for name, copy in self.copies.items()
         )
-    if not (asked or unanimous):
-        raise InputError(f"only {files} were edited; apply them with `hopfleet round reload`")
-    return names
+
+    @property
+    def emptied(self) -> list[str]:
+        """The replicas that have lost their files, as a mistyped path makes it seem."""
+        bare = (name for name in self.copies if name not in self.complete)
+        return [name for name in bare if FILES[0] in self._before(name)]
+
+    def edit(self, *, asked: bool) -> Edit | None:
+        """None if the inputs in force still stand. `asked` means by a reload."""
+        changes = {name: changed for name in self.copies if (changed := self._changes(name))}
+        # An old copy that has come back, as with a replaced machine, is nobody's edit.
+        fresh = {name: c for name, c in changes.items() if not self._is_leftover(name, c)}
+        if not (changes := fresh or (changes if asked and not self.absent else {})):
+            return None
+        wanted = {part: value for changed in changes.values() for part, value in changed.items()}
+        if clash := [p for c in changes.values() for p in c if c[p] != wanted[p]]:
+            raise InputError(
+                f"{_files(changes)} differ from each other in {clash[0]}; make them alike"
+            )
+        holders = [n for n in self.complete if self.copies[n].parts == self._in_force | wanted]
+        if not holders:
+            raise self._unheld(changes, wanted)
+        doubt = self._doubt(holders, wanted, asked)
+        if not asked and holders != self.complete:
+            raise InputError(
+                f"only {_files(holders)} were edited; apply them with `hopfleet round reload`"
+            )
+        return Edit(holders, doubt)
+
+    def renewed(self, taken: Standing | None, *, lifts: bool) -> Standing:
+        """What to store once the files that `taken` describes, if any, are in force."""
+        standing = replace(self._standing, seen=self._seen | dict(self.copies), whole=None)
+        if taken is None:
+            return standing
+        gone = [Past(p, value) for p, value in self._in_force.items() if value != taken.parts[p]]
+        past = {(each.part, each.value): each for each in (*self._past.values(), *gone)}
+        kept = [
+            replace(each, may_be_stricter=True) if lifts and each.part in RESTRAINTS else each
+            for each in past.values()
+            if each.value != taken.parts[each.part]
+        ]
+        return replace(taken, seen=standing.seen, copies=standing.copies, past=kept[-MAX_PAST:])
+
+    def _changes(self, name: str) -> Parts:
+        """The parts that are not as in force, and that have been written since the last look."""
+        now, seen = self.copies[name], self._seen.get(name, Copy({}, {}, 0))
+        return {
+            part: value
+            for part, value in now.parts.items()
+            if (part, value) not in self._in_force.items()
+            and (value, now.stamps[part]) != (seen.parts.get(part), seen.stamps.get(part))
+        }
+
+    def _before(self, name: str) -> Parts:
+        """What this very replica held at the last look."""
+        seen = self._seen.get(name)
+        return seen.parts if seen and seen.tenancy in (0, self.copies[name].tenancy) else {}
+
+    def _was_current(self, name: str, part: str) -> bool:
+        if not self._in_force:  # stored without its parts, and no replica still has it
+            return self._standing.copies.get(name) == self._standing.fingerprint
+        return (part, self._in_force[part]) in self._before(name).items()
+
+    def _is_leftover(self, name: str, changed: Parts) -> bool:
+        return all(
+            item in self._past
+            and not self._past[item].may_be_stricter
+            and not self._was_current(name, item[0])
+            for item in changed.items()
+        )
+
+    def _doubt(self, holders: list[str], wanted: Parts, asked: bool) -> str | None:
+        """Refuse what may undo an earlier edit, unless its contents can show that it does not."""
+        unproven = [p for p in wanted if not any(self._was_current(name, p) for name in holders)]
+        if not unproven:
+            return None
+        is_everywhere = holders == self.complete and not self.absent
+        if self._is_first:
+            if is_everywhere:
+                return None
+            raise self.unanswered("there are no stored inputs yet")
+        is_undoing = asked and all(item in self._past for item in wanted.items())
+        for part in unproven:
+            if (part, wanted[part]) in self._past:
+                is_sound = is_undoing and part in RESTRAINTS
+            else:
+                is_known_stale = any(part in self._before(name) for name in holders)
+                is_sound = part in RESTRAINTS or (is_everywhere and not is_known_stale)
+            if not is_sound:
+                raise InputError(_outdated(holders, part))
+        return _outdated(holders, unproven[0])
+
+    def _unheld(self, changes: Mapping[str, Parts], wanted: Parts) -> InputError:
+        """Why no replica has all the edits, and all else as it is in force."""
+        if not self.complete:
+            return InputError("no replica that answered has the input files that [job] names")
+        for name in (name for name in changes if name in self.complete):
+            for part, value in self.copies[name].parts.items():
+                if part not in wanted and value != self._in_force.get(part):
+                    return InputError(_outdated([name], part))
+        edits = "; ".join(f"{', '.join(changed)} on {name}" for name, changed in changes.items())
+        return InputError(
+            f"no replica with input files has every edit ({edits}); "
+            f"make them all on {' or '.join(self.complete)}"
+        )
+
+    def unanswered(self, situation: str) -> InputError:
+        return InputError(f"{situation}, and {', '.join(self.absent)} did not answer")
+
+
+def _files(names: Iterable[str]) -> str:
+    return f"the files on {', '.join(names)}"
+
+
+def _outdated(names: list[str], part: str) -> str:
+    return (
+        f"{_files(names)} were out of date in {part} when last seen, or are new to the fleet; "
+        f"bring them up to date, or take them as they are with "
+        f"`hopfleet round reload --from {names[0]}`"
+    )
+
+
+def _in_parts(standing: Standing, copies: Mapping[str, Copy]) -> Standing:
+    """Earlier releases stored only fingerprints. A copy that matches one supplies its parts."""
+    known = {fingerprint(copy.parts): copy.parts for copy in copies.values()}
+    parts = standing.parts or (standing.fingerprint and known.get(standing.fingerprint)) or {}
+    seen, past = dict(standing.seen), list(standing.past)
+    for name in sorted(standing.copies.keys() & copies.keys() - seen.keys()):
+        if standing.copies[name] == fingerprint(held := copies[name].parts):
+            seen[name] = replace(copies[name], tenancy=0)
+            past += [Past(p, held[p], p in RESTRAINTS) for p in held if held[p] != parts.get(p)]
+        elif standing.copies[name] == standing.fingerprint:
+            seen[name] = Copy(parts, {}, 0)
+    return replace(standing, parts=parts, seen=seen, past=past)

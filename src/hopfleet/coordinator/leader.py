@@ -33,6 +33,7 @@ TRIES = 3  # of a chore, before another replica gets its turn
 CHORE_S = 2 * 3600.0  # the largest job's map takes a fraction of this
 TALLY_S = 2.0
 REREAD_S = 60.0  # after the operator's files could not be used
+RECHECK_S = 10.0  # the same, while that holds up all probing
 SAVE_S = 10.0  # that an operator waits for a majority of the result store
 PRUNE_S = 2.0  # that a publication waits for the older maps to go
 SILENT_S = 10.0  # of a shard, after which its job is checked
@@ -68,8 +69,8 @@ class Leader:
         pruning = _follow(lambda: (self._state.duty, self._schedule), self._prune)
         await together([self._lead(), self._keep_record(), self._keep_tally(), saving, pruning])
 
-    async def command(self, command: Command) -> Obeyed:
-        source = None
+    async def command(self, command: Command, source: str | None = None) -> Obeyed:
+        notes: tuple[str, ...] = ()
         if command is Command.START:
             self._check_idle()
             async with self._loading:
@@ -77,7 +78,8 @@ class Leader:
                 await self._open_round()
         elif command is Command.RELOAD:
             async with self._loading:
-                change, source = await self._revise(self._state)
+                reload = partial(loading.revise, source=source)
+                change, (_, _, source, notes) = await self._revise(self._state, reload)
                 await self._change(change)
         else:
             paused = partial(self._paused, command is Command.PAUSE)
@@ -89,7 +91,7 @@ class Leader:
                     f"the {command} is in force, but no majority of the replicas has saved it yet"
                 ) from None
         log.info("the operator asked to %s", command)
-        return Obeyed(self._state.latest_round, source)
+        return Obeyed(self._state.latest_round, source, notes)
 
     def _check_idle(self) -> None:
         if self._state.phase is not Phase.PUBLISHED:
@@ -144,6 +146,8 @@ class Leader:
 
     async def _lead(self) -> NoReturn:
         while True:
+            if self._state.unchecked and time.monotonic() >= self._reread_at:
+                await self._check_files()
             state = self._state
             if state.phase is Phase.SEALED:
                 await self._publish()
@@ -155,6 +159,16 @@ class Leader:
                     if self._round_is_due():
                         await self._open_due_round()
             await asyncio.sleep(STEP_S)
+
+    async def _check_files(self) -> None:
+        async with self._loading:
+            try:
+                change, _ = await self._revise(self._state, loading.resume)
+            except InputError as error:
+                log.warning(problem := f"no probe is sent until the files are settled: {error}")
+                self._reread_at = time.monotonic() + RECHECK_S
+                change = partial(replace, problem=problem)
+            await self._change(change)
 
     def _round_is_due(self) -> bool:
         state = self._state
@@ -178,19 +192,23 @@ class Leader:
             raise
 
     async def _open_round(self) -> None:
-        round, schedule, _ = await self._chore("loader", loading.prepare, self._state)
+        round, schedule, *_ = await self._chore("loader", loading.prepare, self._state)
         assert round
         await self._change(
-            partial(replace, round=round, schedule=schedule, problem=None, stuck=None)
+            partial(
+                replace, round=round, schedule=schedule, problem=None, stuck=None, unchecked=False
+            )
         )
         log.info("round %d has started, with %d shards", round.number, round.shards)
 
-    async def _revise(self, state: State) -> tuple[Callable[[State], State], str | None]:
-        """How the record must change for workers to follow, and whose files were read."""
-        _, schedule, source = await self._chore("loader", loading.revise, state)
+    async def _revise(
+        self, state: State, chore: Callable[..., Awaitable[loading.Loaded]] = loading.revise
+    ) -> tuple[Callable[[State], State], loading.Loaded]:
+        """How the record must change for workers to follow, and what was read."""
+        loaded = await self._chore("loader", chore, state)
         self._reread_at = 0.0
-        revision = secrets.randbits(63)
-        return partial(replace, revision=revision, schedule=schedule, problem=None), source
+        change = partial(replace, revision=secrets.randbits(63), schedule=loaded.schedule)
+        return partial(change, problem=None, unchecked=False), loaded
 
     async def _publish(self) -> None:
         """If every replica's builder crashes, the hop results alone are published. If that crashes
@@ -247,7 +265,7 @@ class Leader:
 
     async def _take_office(self) -> None:
         record, era = await _insist(partial(read_record, self._view.control))
-        state = decode_state(record) or State()
+        state = decode_state(record) or State(unchecked=self._config.source is not None)
         if state.era != era:
             state = replace(state, revision=secrets.randbits(63))
         state = await squared(state, self._store, self._config)

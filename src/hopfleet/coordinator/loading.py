@@ -11,47 +11,62 @@ from msgspec.structs import replace
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Config
-from hopfleet.coordinator.copies import Copies, edited, fingerprint
+from hopfleet.coordinator.copies import Edit, Survey, fingerprint, look
 from hopfleet.coordinator.forecast import forecast
 from hopfleet.coordinator.state import Phase, Round, State
 from hopfleet.core.errors import InputError
-from hopfleet.core.job import Job, Schedule, Standing
+from hopfleet.core.job import Copy, Job, Schedule, Standing
+from hopfleet.core.restraints import lifted
 from hopfleet.core.status import Forecast
 from hopfleet.maps.reader import Map
 from hopfleet.net import Client, Refused, Unavailable
-from hopfleet.store import Lost
+from hopfleet.store import NotKept
 
 SURVEY_TIMEOUT_S = 10.0
 STAGE_TIMEOUT_S = 600.0
+SETTLE_S = 10.0  # for which files must have been left alone, unless a reload vouches for them
 
 
 class Loaded(NamedTuple):
     round: Round | None
     schedule: Schedule | None
     source: str | None  # the replica whose files were read, if any had to be
+    notes: tuple[str, ...] = ()  # for the operator
+
+
+class Wanted(NamedTuple):
+    job: Job
+    source: str | None
+    notes: tuple[str, ...] = ()
 
 
 async def prepare(config: Config, replica: str, epoch: int, state: State) -> Loaded:
     """Save the inputs as the next round's job."""
-    started, number = time.time(), max(state.latest_round + 1, config.only_round or 0)
-    job, source = await _Loader(config, replica, state).wanted(asked=False)
-    job = dataclasses.replace(job, settings=replace(job.settings, started=started))
+    number = max(state.latest_round + 1, config.only_round or 0)
+    loader = _Loader(config, replica, state)
+    job, source, _ = await loader.wanted(await loader.saved(), asked=False)
+    job = dataclasses.replace(job, settings=replace(job.settings, started=(started := time.time())))
     await config.store(replica).save_job(number, job, epoch)
     return Loaded(Round(number, Phase.PROBING, started, job.settings.shards), job.schedule, source)
 
 
-async def revise(config: Config, replica: str, epoch: int, state: State) -> Loaded:
-    """Save what a round under way can take from the inputs, and with it the whole for the next."""
-    store, number = config.store(replica), state.latest_round
+async def revise(
+    config: Config, replica: str, epoch: int, state: State, source: str | None = None
+) -> Loaded:
+    """A reload. The files of `source` are taken whatever their history."""
     loader = _Loader(config, replica, state)
-    job, source = await loader.wanted(asked=True)
-    if source is None and loader.absent:
-        raise InputError(f"no edit was found, but {', '.join(loader.absent)} did not answer")
-    if state.round and (running := await store.load_job(number)):
-        standing = job.standing and replace(job.standing, whole=await store.stage_job(number, job))
-        job = dataclasses.replace(revised(running, job), standing=standing)
-    await store.save_job(number, job, epoch)
-    return Loaded(state.round, job.schedule, source)
+    saved = await loader.saved()
+    if saved is None and state.phase is not Phase.PUBLISHED:
+        raise InputError(f"the job of round {state.latest_round} is lost; reload once it has ended")
+    return await loader.save(saved, await loader.wanted(saved, asked=True, source=source), epoch)
+
+
+async def resume(config: Config, replica: str, epoch: int, state: State) -> Loaded:
+    """The stored job may come from a backup, so take up the edits that a round's start would."""
+    loader = _Loader(config, replica, state)
+    if not state.unchecked or (saved := await loader.saved()) is None:
+        return Loaded(state.round, state.schedule, None)
+    return await loader.save(saved, await loader.wanted(saved, asked=False), epoch)
 
 
 def revised(job: Job, wanted: Job) -> Job:
@@ -72,68 +87,121 @@ def revised(job: Job, wanted: Job) -> Job:
 
 
 async def dry_run(config: Config, replica: str, state: State) -> Forecast:
-    job, _ = await _Loader(config, replica, state).wanted(asked=True)
+    loader = _Loader(config, replica, state, only_looks=True)
+    job, *_ = await loader.wanted(await loader.saved(), asked=True)
     async with config.store(replica).open_map(state.version) as directory:
         return forecast(Map(directory), job)
 
 
 async def stage(config: Config, replica: str, round: int) -> str:
     """Put this replica's files where the leader can take them. That alone changes nothing."""
-    return await config.store(replica).stage_job(round, _read_files(config))
+    return await config.store(replica).stage_job(round, _read_files(config, replica))
 
 
-def _read_files(config: Config) -> Job:
-    copy = fingerprint(current := config.reread())
-    job = current.job.load()
-    if fingerprint(config.reread()) != copy:
-        raise InputError(f"the files of {config.source} changed while they were being read")
-    return dataclasses.replace(job, standing=Standing(copy, current.schedule))
+def _read_files(config: Config, replica: str) -> Job:
+    copy = look(config, replica)
+    job = (current := config.reread()).job.load()
+    if (again := look(config, replica)).stamps != copy.stamps or again.parts != copy.parts:
+        raise InputError(f"the files on {replica} changed while they were being read")
+    standing = Standing(
+        fingerprint(copy.parts), current.schedule, parts=copy.parts, seen={replica: copy}
+    )
+    return dataclasses.replace(job, standing=standing)
+
+
+def _lifting(lifts: list[str]) -> tuple[str, ...]:
+    return (f"This will {'; '.join(lifts)}.",) if lifts else ()
 
 
 class _Loader:
-    def __init__(self, config: Config, replica: str, state: State) -> None:
-        self._config, self._replica, self._round = config, replica, state.latest_round
+    def __init__(
+        self, config: Config, replica: str, state: State, *, only_looks: bool = False
+    ) -> None:
+        self._config, self._replica, self._state = config, replica, state
+        self._round, self._only_looks = state.latest_round, only_looks
         self._store = config.store(replica)
-        self.absent: list[str] = []  # the replicas whose files could not be looked at
 
-    async def wanted(self, *, asked: bool) -> tuple[Job, str | None]:
-        """The inputs that should be in force, and the replica whose files they were read from."""
-        if self._config.source is None:  # all replicas are on this machine, with one set of files
-            return self._config.job.load(), self._replica
-        saved, copies = await asyncio.gather(self._saved(), self._survey())
-        standing = saved.standing if saved else None
-        names = edited(standing, copies, len(self._config.replicas), asked=asked)
-        if saved and standing and not names:
-            source = None
-            job = await self._store.staged_job(standing.whole) if standing.whole else saved
-        else:
-            source = names[0] if names and self._replica not in names else self._replica
-            job = await self._read(source)
-            if job.standing is None or job.standing.fingerprint != copies.get(source):
-                raise Unavailable(f"the files on {source} are changing")
-        assert job.standing
-        seen = {**(standing.copies if standing else {}), **copies}
-        return dataclasses.replace(job, standing=replace(job.standing, copies=seen)), source
-
-    async def _saved(self) -> Job | None:
-        with suppress(Lost):  # then the files are read, as for a first round
+    async def saved(self) -> Job | None:
+        with suppress(NotKept):  # then the files are read, as for a first round
             return await self._store.load_job(self._round)
         return None
 
-    async def _survey(self) -> Copies:
+    async def save(self, saved: Job | None, wanted: Wanted, epoch: int) -> Loaded:
+        """What a round under way can take from the inputs, and with it the whole for the next."""
+        job, store = wanted.job, self._store
+        if self._state.round and saved:
+            standing = job.standing and replace(
+                job.standing, whole=await store.stage_job(self._round, job)
+            )
+            job = dataclasses.replace(revised(saved, job), standing=standing)
+        await store.save_job(self._round, job, epoch)
+        return Loaded(self._state.round, job.schedule, wanted.source, wanted.notes)
+
+    async def wanted(self, saved: Job | None, *, asked: bool, source: str | None = None) -> Wanted:
+        """The inputs that should be in force. Only a reload, which `asked` for them, lifts any."""
+        if source:
+            self._config.replica(source)  # refuses a name that no replica has
+        if self._config.source is None:  # all replicas are on this machine, with one set of files
+            job = self._config.job.load()
+            return Wanted(job, self._replica, _lifting(lifted(saved, job)) if saved else ())
+        standing = saved.standing if saved else None
+        survey = await self._survey(standing, only_needs=source)
+        if source and source not in survey.complete:
+            raise InputError(f"{source} did not answer, or has no input files")
+        if not source and self._state.unchecked and survey.is_restored and survey.absent:
+            raise survey.unanswered("after a restore every replica's files must be read")
+        edit = Edit([source]) if source else survey.edit(asked=asked)
+        if edit is None:
+            if asked and not self._only_looks:
+                _check_unedited(survey)
+            if saved and (whole := await self._whole(saved)):
+                job = dataclasses.replace(whole, standing=survey.renewed(None, lifts=False))
+                return Wanted(job, None, _left(survey, job))
+            if not survey.current:
+                raise InputError("the stored inputs are lost; reload a replica's files with --from")
+            edit = Edit(survey.current)
+        source = self._replica if self._replica in edit.holders else edit.holders[0]
+        job = await self._take(source, survey.copies[source], asked)
+        lifts = lifted(saved, job) if saved else []
+        if lifts and (edit.doubt or not asked):
+            advice = edit.doubt or "if that is meant, run `hopfleet round reload`"
+            raise InputError(f"the files on {source} would {'; '.join(lifts)}: {advice}")
+        job = dataclasses.replace(job, standing=survey.renewed(job.standing, lifts=bool(lifts)))
+        return Wanted(job, source, _lifting(lifts) + _left(survey, job))
+
+    async def _whole(self, saved: Job) -> Job | None:
+        if not (saved.standing and saved.standing.whole):
+            return saved
+        with suppress(NotKept):
+            return await self._store.staged_job(saved.standing.whole)
+        return None
+
+    async def _survey(self, standing: Standing | None, only_needs: str | None) -> Survey:
         copies = {}
 
         async def ask(name: str) -> None:
-            with self._calling(name) as client, suppress(Unavailable):
-                copies[name] = await client.call(calls.FINGERPRINT, None, SURVEY_TIMEOUT_S)
+            excused = (InputError,) if only_needs not in (None, name) else ()
+            with suppress(Unavailable, *excused), self._calling(name) as client:
+                copies[name] = await client.call(calls.COPY, None, SURVEY_TIMEOUT_S)
 
-        await asyncio.gather(*(ask(each.name) for each in self._config.replicas))
-        self.absent = [each.name for each in self._config.replicas if each.name not in copies]
-        return dict(sorted(copies.items()))
+        names = [each.name for each in self._config.replicas]
+        await asyncio.gather(*map(ask, names))
+        absent = [name for name in names if name not in copies]
+        return Survey(standing, dict(sorted(copies.items())), absent)
+
+    async def _take(self, source: str, chosen: Copy, asked: bool) -> Job:
+        if not asked:  # nobody has said that the files are complete
+            await asyncio.sleep(min(SETTLE_S - chosen.age_s, SETTLE_S))
+        job = await self._read(source)
+        assert job.standing
+        read = job.standing.seen[source]
+        if (read.parts, read.stamps) != (chosen.parts, chosen.stamps):
+            raise InputError(f"the files on {source} are still being written")
+        return job
 
     async def _read(self, source: str) -> Job:
         if source == self._replica:
-            return _read_files(self._config)
+            return _read_files(self._config, source)
         with self._calling(source) as client:
             staging = asyncio.create_task(client.call(calls.STAGE, self._round, STAGE_TIMEOUT_S))
             while not (await asyncio.wait([staging], timeout=1))[0]:
@@ -147,3 +215,19 @@ class _Loader:
                 yield to
         except Refused as error:
             raise InputError(f"on {name}: {error}") from None
+
+
+def _check_unedited(survey: Survey) -> None:
+    """An operator who reloads has probably made an edit, so say where it may be hiding."""
+    if survey.absent:
+        raise survey.unanswered("no edit was found")
+    if survey.emptied:
+        names = ", ".join(survey.emptied)
+        raise InputError(f"no edit was found, and the input files on {names} are missing")
+
+
+def _left(survey: Survey, job: Job) -> tuple[str, ...]:
+    assert job.standing
+    in_force = job.standing.parts.items()
+    names = [name for name, copy in survey.copies.items() if not copy.parts.items() <= in_force]
+    return (f"The files on {', '.join(names)} are out of date, and not used.",) if names else ()

@@ -103,7 +103,7 @@ class Mandate:
                     self._claimed.set_result(None)
                 # An old copy of the record may not know of a pause.
                 paused = state.paused or (self._pause.on and self._pause > state.pause)
-                if not paused and state.revision == self.revision:
+                if not (paused or state.unchecked) and state.revision == self.revision:
                     self._confirmed_until = asked + TERM_S
                 seat = (await read_seats(control)).get(KEEPER)
                 self.keeper = seat.address if seat and seat.round == self._duty.round else None

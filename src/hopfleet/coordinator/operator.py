@@ -51,7 +51,10 @@ class Operator:
                 try:
                     return await _unless_deposed(call, leader, others)
                 except Unavailable as error:
-                    if method is calls.COMMAND and request not in _SAFE_TO_REPEAT:
+                    if (
+                        method in (calls.COMMAND, calls.RELOAD_FROM)
+                        and request not in _SAFE_TO_REPEAT
+                    ):
                         raise Unavailable(
                             f"{error}; `hopfleet status` shows what was done"
                         ) from None

@@ -14,7 +14,7 @@ import msgspec
 from hopfleet.control.tenure import TERM_S, Tenure, TenureLost, Vacancy, claim, wait_for_vacancy
 from hopfleet.coordinator import calls, loading
 from hopfleet.coordinator.config import Config
-from hopfleet.coordinator.copies import fingerprint
+from hopfleet.coordinator.copies import look
 from hopfleet.coordinator.detours import Junction
 from hopfleet.coordinator.disks import is_full
 from hopfleet.coordinator.fitness import Fitness
@@ -25,6 +25,7 @@ from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.coordinator.worker import run_worker
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.job import Copy
 from hopfleet.core.status import Forecast
 from hopfleet.net import Peer, Refused, Server, Unavailable
 from hopfleet.relay.relay import Relay
@@ -79,13 +80,14 @@ class _Replica:
         relay.mount(server)
         Junction(view.network, self._config.addresses).mount(server)
         server.handle(calls.HEALTH, lambda *_: self._health())
-        server.handle(calls.FINGERPRINT, lambda *_: asyncio.to_thread(self._fingerprint))
+        server.handle(calls.COPY, lambda *_: asyncio.to_thread(self._copy))
         server.handle(calls.STAGE, lambda round, _: self._aside("stager", loading.stage, round))
         server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
         server.handle(calls.IDENTITIES, lambda *_: gather_identities(view))
         server.handle(calls.FORECAST, self._forecast)
         server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.leads))
-        server.handle(calls.COMMAND, self._command)
+        server.handle(calls.COMMAND, lambda command, _: self._command(command))
+        server.handle(calls.RELOAD_FROM, lambda name, _: self._command(calls.Command.RELOAD, name))
         await server.listen(self._me.address)
         with closing(store), closing(server):
             await asyncio.gather(
@@ -116,9 +118,9 @@ class _Replica:
             health.disk_bytes, _, health.disk_free_bytes = shutil.disk_usage(directory)
         return health
 
-    def _fingerprint(self) -> str:
+    def _copy(self) -> Copy:
         try:
-            return fingerprint(self._config.reread())
+            return look(self._config, self._name)
         except InputError as error:
             raise Refused(str(error)) from None
 
@@ -129,11 +131,11 @@ class _Replica:
             return self._store.serving
         return False
 
-    async def _command(self, command: calls.Command, _: Peer) -> calls.Obeyed:
+    async def _command(self, command: calls.Command, source: str | None = None) -> calls.Obeyed:
         if self._leader is None or not self._leader.leads:
             raise Unavailable(f"{self._name} is not the leader")
         try:
-            return await self._leader.command(command)
+            return await self._leader.command(command, source)
         except (TenureLost, Fenced) as error:
             raise Unavailable(f"{self._name} is no longer the leader: {error}") from None
         except HopfleetError as error:

@@ -83,6 +83,7 @@ class State(msgspec.Struct, frozen=True):
     paused: bool = False
     pause: Pause = Pause()  # the last order that `paused` has followed
     stuck: str | None = None  # why the leader's last try at its next step failed
+    unchecked: bool = False  # the job may be a backup's: no probe until the files have been read
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
 

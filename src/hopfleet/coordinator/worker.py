@@ -226,6 +226,8 @@ class _ShardWorker(_Worker):
     async def _trace(self, trace: calls.Trace, _: Peer) -> list[Result]:
         if self.mandate.state.paused:
             raise Refused("the fleet is paused")
+        if self.mandate.state.unchecked:
+            raise Refused("the fleet waits until its replicas' files have been read")
         if self._traces >= MAX_TRACES:
             raise Refused(f"{MAX_TRACES} live traces are running already")
         try:

@@ -30,6 +30,17 @@ class Blocklist:
         after = bisect_right(self._firsts, address)
         return after > 0 and address <= self._lasts[after - 1]
 
+    def lacks(self, other: "Blocklist") -> list[Prefix]:
+        """The outermost prefixes of `other` that this one does not block in full."""
+        lacking = []
+        for first, last in zip(other._firsts, other._lasts, strict=True):
+            at, end = int.from_bytes(first), int.from_bytes(last)
+            while at <= end and (address := at.to_bytes(16)) in self:
+                at = int.from_bytes(self._lasts[bisect_right(self._firsts, address) - 1]) + 1
+            if at <= end:
+                lacking.append(Prefix(first, 128 - (end - int.from_bytes(first)).bit_length()))
+        return lacking
+
     def covers(self, addresses: NDArray[np.uint8]) -> NDArray[np.bool_]:
         """Which rows of an (n, 16) array are blocked."""
         if not self:

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 from dataclasses import dataclass, field, fields, replace
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Literal, TypeAlias
 
 import msgspec
 
@@ -62,13 +62,37 @@ class Schedule(msgspec.Struct, frozen=True):
     keep_maps: int
 
 
+Value: TypeAlias = str | int | float | bool | None  # a setting, or the digest of a file
+Parts: TypeAlias = dict[str, Value]
+
+
+class Copy(msgspec.Struct, frozen=True):
+    """One replica's settings, and its input files if it has them."""
+
+    parts: Parts
+    stamps: dict[str, int]  # when each part was written, by that replica's clock
+    tenancy: int  # differs once the replica has been replaced or restored; 0 when unknown
+    age_s: float = 0.0  # of the newest part
+
+
+class Past(msgspec.Struct, frozen=True, array_like=True):
+    """A value that was once in force."""
+
+    part: str
+    value: Value
+    may_be_stricter: bool = False  # than the present one
+
+
 class Standing(msgspec.Struct, frozen=True):
     """What makes a job the inputs of the following rounds too, until the files are edited."""
 
     fingerprint: str  # of the files that it was read from
     schedule: Schedule
-    copies: dict[str, str] = {}  # by replica: the fingerprint of its files when last looked at
+    copies: dict[str, str] = {}  # fingerprints, which earlier releases stored in place of `seen`
     whole: str | None = None  # names the staged job, if its round could take only a part of it
+    parts: Parts = {}
+    seen: dict[str, Copy] = {}  # by replica, as last looked at
+    past: list[Past] = []
 
 
 @dataclass(frozen=True)
