@@ -214,13 +214,13 @@ def test_routers_before_the_same_egresses_stay_apart(sketch, tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 30 7"
 
 
-def test_only_flows_that_came_through_an_inferred_silence_are_listed_after_it(sketch, tmp_path):
+def test_all_branches_are_listed_after_a_silence(sketch, tmp_path):
     measure(sketch, 0, [1, 2, None, 4, 5, 6], [1, 2, None, 7, 5, 6], [1, 2, 3, 8, None, 6])
     sketch.join(0, 1, [11, 2])
     sketch.add("members", 1, 0)
     map_ = sketch.build(tmp_path)
-    assert path_of(map_, 1, 0) == "11 2 * 4|7 5 6"
-    assert path_of(map_, 0, 1) == "1 2 * 4|7|8 5 6"  # this vantage met the silence
+    assert path_of(map_, 1, 0) == "11 2 * 4|7|8 5 6"
+    assert path_of(map_, 0, 1) == "1 2 * 4|7|8 5 6"
 
 
 def test_two_branches_in_a_row_do_not_move_the_spines_silences(sketch, tmp_path):

@@ -46,7 +46,7 @@ def test_sorting_need_not_wait_for_a_trees_last_walks():
     mostly, spanning = Future(), Spanning(tracer)
 
     async def doors_when_mostly_spanned():
-        tracer.tasks.spawn(spanning.span(tree, list(range(VANTAGES)), None, mostly))
+        tracer.tasks.spawn(spanning.span(tree, list(range(VANTAGES)), mostly))
         await mostly
         return len(tree.doors)
 

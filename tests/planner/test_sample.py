@@ -1,14 +1,15 @@
 from collections import Counter
 from dataclasses import replace
 from random import Random
+from unittest.mock import AsyncMock
 
 import pyarrow as pa
 from msgspec.structs import asdict
 
 from hopfleet.core.findings import SCHEMAS, Purpose
 from hopfleet.core.probes import Outcome
-from hopfleet.planner.probing import Flows
 from hopfleet.planner.sample import Sample, sample_of
+from hopfleet.planner.tracer import Tracer
 from tests.support.instant import InstantProber, address
 from tests.support.maps import Sketch
 
@@ -20,7 +21,9 @@ def run(job, path, prefixes, saved=None, **options):
         return None if name == "*" else reply | {"quoted_hop_limit": 1}
 
     prober, random = InstantProber(answer, **options), Random(1)
-    prober.run(Sample(prober, job, Flows(job, random), random, prefixes, saved or {}).run())
+    tracer = Tracer(prober, job, random)
+    tracer.vantages.was_hearing = AsyncMock(return_value=True)  # its checks are not the sample's
+    prober.run(Sample(tracer, job, prefixes, saved or {}).run())
     return prober
 
 
@@ -81,9 +84,10 @@ def test_a_watched_pair_is_measured_for_the_map_across_a_long_silence():
     job = replace(Sketch(400).job, watched=((2, 7),))
     assert 7 not in {prefix for _, prefix in sample_of(job)}
     prober = run(job, lambda _: "a hot * * * * * c", [7], heat=lambda _: 1.0)
-    assert len({flow for flow, _ in prober.sent}) == 1
+    assert len({(flow.target, flow.number) for flow, _ in prober.sent}) == 1
     assert prober.sent[0][0].purpose is Purpose.MAP
-    assert answers(prober, 8) == [address("c")]
+    assert set(answers(prober, 8)) == {address("c")}
+    assert (address("hot"), address("c"), 5, False) in prober.rows["links"]
 
 
 def test_a_router_that_runs_out_of_unreachables_is_not_asked_for_more():
@@ -95,5 +99,5 @@ def test_a_router_that_runs_out_of_unreachables_is_not_asked_for_more():
         return reply and reply | {"quoted_hop_limit": hop_limit}
 
     job, prober, random = Sketch(1).job, InstantProber(answer), Random(1)
-    prober.run(Sample(prober, job, Flows(job, random), random, [0], {}).run())
+    prober.run(Sample(Tracer(prober, job, random), job, [0], {}).run())
     assert sum(result.hop_limit > 1 for _, result in prober.sent) == 2

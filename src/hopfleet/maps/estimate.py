@@ -69,7 +69,7 @@ def estimate(
 
     endings = index.prefixes.ending
     reached = is_traced(endings).sum() / max((endings != Ending.BLOCKED).sum(), 1)
-    reached *= 1 - len(missing.vantages) / vantage_count
+    reached *= 1 - sum(why != "lost_paths" for why in missing.vantages.values()) / vantage_count
     return Estimate(
         pairs=len(pairs),
         path_accuracy=_path_accuracy(

@@ -346,6 +346,14 @@ class Taken:
 
 
 @dataclass(frozen=True)
+class Traces:
+    """The measured paths of the watched pairs that do not follow their tree."""
+
+    key: Array = field(default_factory=_no_rows)  # reply_key, without an outcome
+    cell: Array = field(default_factory=_no_rows)  # as from `walk`
+
+
+@dataclass(frozen=True)
 class Identities:
     """By address: what the budget took it for at the round's end. Empty if it saved no hosts."""
 
@@ -380,6 +388,7 @@ class Index:
     forks: Forks = field(default_factory=Forks)
     leads: Leads = field(default_factory=Leads)
     company: Company = field(default_factory=Company)
+    traces: Traces = field(default_factory=Traces)
 
 
 _OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is not MISSING)

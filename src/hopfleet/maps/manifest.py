@@ -30,7 +30,7 @@ class Estimate(msgspec.Struct, frozen=True):
 
 class Missing(msgspec.Struct, frozen=True):
     targets: dict[str, int] = {}  # how many are unfinished, by reason
-    vantages: dict[str, str] = {}  # by name: no_probes, no_reply or no_path
+    vantages: dict[str, str] = {}  # by name: no_probes, no_reply, no_path or lost_paths
 
     @property
     def by_outage(self) -> bool:

@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Vantage
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array
+from hopfleet.maps.arrays import NONE, Array, distinct
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.manifest import Missing
 from hopfleet.maps.walk import chunks, is_complete, walk
@@ -25,9 +25,14 @@ def withdraw_unheard_ends(prefixes: ix.Prefixes, replies: ix.Replies) -> None:
 
 
 def find_missing(
-    index: ix.Index, vantages: Sequence[Vantage], probes: Array, answers: Array, cancelled: bool
+    index: ix.Index,
+    vantages: Sequence[Vantage],
+    probes: Array,
+    answers: Array,
+    cut_off: Array,
+    cancelled: bool,
 ) -> Missing:
-    """`probes` and `answers` count each vantage's."""
+    """`probes` and `answers` count each vantage's. `cut_off` met a router that drops probes."""
     endings = index.prefixes.ending
     reasons, counts = np.unique(endings[~is_traced(endings)], return_counts=True)
     words = (ending_word(ending, cancelled) for ending in reasons.tolist())
@@ -35,6 +40,7 @@ def find_missing(
         "no_probes": probes == 0,
         "no_reply": answers == 0,
         "no_path": _pathless(index, len(vantages)),
+        "lost_paths": np.isin(np.arange(len(vantages)), cut_off) | _left_out(index, len(vantages)),
     }
     fault = np.select(list(faults.values()), list(faults), "")
     is_wanted = (endings != Ending.BLOCKED).any()
@@ -46,6 +52,16 @@ def find_missing(
             if why and is_wanted
         },
     )
+
+
+def _left_out(index: ix.Index, vantage_count: int) -> Array:
+    """The vantages that some prefix's tree has no path from."""
+    prefixes, joined = index.prefixes, index.crossings.key
+    trees = distinct(prefixes.tree[is_traced(prefixes.ending) & (prefixes.tree != NONE)])
+    bases = distinct(np.where(prefixes.base[trees] == NONE, trees, prefixes.base[trees]))
+    entered = ix.low(joined[np.isin(ix.high(joined), bases)])
+    left_out: Array = np.bincount(entered, minlength=vantage_count) < len(bases)
+    return left_out
 
 
 def _pathless(index: ix.Index, vantage_count: int) -> Array:

@@ -58,10 +58,19 @@ def uses(index: ix.Index, vantages: Array, prefixes: Array, subject: Subject) ->
         if len(index.arcs.key) and len(rows := distinct(_listing(paths, subject, gaps))):
             pairs = vantage[rows], prefix[rows]
             graphs = widen(index, walk_masked(index, *pairs), *pairs)
-            whole = lay_out(graphs, len(rows)).paths
+            layers = lay_out(graphs, len(rows))
+            whole = layers.paths
             some, sole = _by_graph(index, graphs, pairs[1], subject)[:, whole]
             verdicts[ANY, rows[whole]] |= some
             verdicts[SOLE, rows[whole]] = sole
+            # A pair's own reply may show a branch beside it that the graph lacks.
+            places = rows[layers.places // WIDTH] * WIDTH + layers.places % WIDTH
+            shown = unmask(index, layers.addresses, prefix[places // WIDTH])
+            own = ~np.isin(
+                ix.pair_key(paths.branch_cells, paths.branches), ix.pair_key(places, shown)
+            )
+            beside = paths.branch_cells[own & ~subject.far[paths.branches]]
+            verdicts[SOLE, beside[subject.far[paths.cells.ravel()[beside]]] // WIDTH] = False
     return found
 
 

@@ -10,16 +10,18 @@ from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
 from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts, search, spans
-from hopfleet.maps.branching.layers import Layers, lay_out
+from hopfleet.maps.branching.layers import lay_out
 from hopfleet.maps.branching.widening import widen
-from hopfleet.maps.doubts import Listing, doubted_silences, was_met, was_missed
+from hopfleet.maps.doubts import Listing, doubted_silences, was_missed
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import (
     END,
     SILENT,
     UNKNOWN,
     WIDTH,
+    answering,
     chunks,
+    follow_traces,
     lengths,
     unmask,
     unmask_cells,
@@ -47,9 +49,15 @@ def replies_of(replies: ix.Replies, vantages: Array, prefixes: Array) -> tuple[A
 
 
 def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
-    cells, branches, disputed = _widened(index, vantages, prefixes)
+    cells, branches, disputed, known = _widened(index, vantages, prefixes)
+    is_traced = follow_traces(index.traces, cells, vantages, prefixes)
+    branches, disputed = (
+        branches[~is_traced[ix.high(branches) // WIDTH]],
+        disputed[~is_traced[disputed]],
+    )
     flat = cells.ravel()
     own, own_address, own_hop = _sightings(index, vantages, prefixes)
+    _reopen(index, cells, known, own[own_hop], own_address[own_hop], prefixes)
     _fill_in(cells, own[own_hop], own_address[own_hop])
     got = distinct(ix.pair_key(own, own_address))
     own = ix.pair_key(own, own_address)[own_hop]
@@ -57,7 +65,7 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     # A tree's members share its routes, so its own prefix's branches are theirs too.
     # A prefix that loops gives no branches: its replies may be from past the first turn.
     trees = index.prefixes.tree[prefixes]
-    lenders = np.where((trees == prefixes) | index.prefixes.loops(trees), NONE, trees)
+    lenders = np.where((trees == prefixes) | index.prefixes.loops(trees) | is_traced, NONE, trees)
     lent, lent_address, lent_hop = _sightings(index, vantages, lenders)
     lent = ix.pair_key(lent, lent_address)[lent_hop]
     places = np.flatnonzero(flat >= 0)
@@ -81,32 +89,19 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
 
 
 def _widened(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, ...]:
-    """One flow of each pair, the keys (flat position, address) of all its flows, and the pairs
-    whose spine is disputed."""
+    """One flow of each pair, the keys (flat position, address) of all its flows, the pairs
+    whose spine is disputed, and the keys (pair, address) of all branches, however long."""
     cells = walk_masked(index, vantages, prefixes)
-    branches = disputed = np.zeros(0, np.int64)
+    branches = disputed = known = np.zeros(0, np.int64)
     if len(index.arcs.key):
         graphs = widen(index, cells, vantages, prefixes)
         layers, disputed = lay_out(graphs, len(cells)), graphs.disputed
         cells[layers.paths] = layers.cells
-        kept = ~_passes_by(index, cells, layers, vantages, prefixes)
-        places = layers.places[kept]
-        addresses = unmask(index, layers.addresses[kept], prefixes[places // WIDTH])
-        branches = ix.pair_key(places, addresses)
+        addresses = unmask(index, layers.addresses, prefixes[layers.places // WIDTH])
+        branches = ix.pair_key(layers.places, addresses)
+        known = ix.pair_key(graphs.path[graphs.far[graphs.edge]], graphs.address)
     unmask_cells(index, cells, prefixes)
-    return cells, branches, disputed
-
-
-def _passes_by(
-    index: ix.Index, cells: Array, layers: Layers, vantages: Array, prefixes: Array
-) -> Array:
-    """For each address, whether it follows a silent hop that is only inferred, though its own flow
-    answers there. If the silence were misplaced, it could be right and seem to confirm it."""
-    paths, columns = np.divmod(layers.places, WIDTH)
-    passing: Array = ~layers.after_silence & (cells[paths, columns - 1] == SILENT)
-    paths, hops = paths[passing], columns[passing]
-    passing[passing] = ~was_met(index, vantages[paths], prefixes[paths], hops)
-    return passing
+    return cells, branches, disputed, known
 
 
 def _merging(merges: ix.Merges, flat: Array) -> tuple[Array, Array]:
@@ -131,6 +126,28 @@ def _sightings(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array
         sender, target = octets(index.addresses.address[address]), index.prefixes.address
         fixes &= (sender[:, :14] != octets(target[prefixes[pairs]])[:, :14]).any(axis=1)
     return places, address, fixes
+
+
+def _reopen(
+    index: ix.Index, cells: Array, known: Array, places: Array, addresses: Array, prefixes: Array
+) -> None:
+    """A path goes on if the pair met a router past its end that is not on it. One that is on it
+    was reached by a longer branch."""
+    length = lengths(cells)
+    paths = places // WIDTH
+    beyond = (places % WIDTH >= length[paths]) & ~index.prefixes.loops(prefixes[paths])
+    if not beyond.any():
+        return
+    paths, addresses = paths[beyond], addresses[beyond]
+    owners, _, listed = answering(cells)
+    owners = np.append(owners, ix.high(known))
+    listed = np.append(listed, ix.low(known))
+    is_new = np.ones(len(paths), bool)
+    for group in index.addresses.router, index.nodes.node:
+        if len(group):
+            passed = np.sort(ix.pair_key(owners, group[listed]))
+            is_new &= find(passed, ix.pair_key(paths, group[addresses])) == NONE
+    cells[paths[is_new], length[paths[is_new]]] = UNKNOWN
 
 
 def _fill_in(cells: Array, places: Array, addresses: Array) -> None:

@@ -9,7 +9,7 @@ import numpy as np
 
 from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, spans
+from hopfleet.maps.arrays import NONE, Array, find, search, spans
 
 END, SILENT, UNKNOWN = -1, -2, -3
 WIDTH = MAX_HOP_LIMIT + 1  # leaves room to say that a path goes on
@@ -20,7 +20,19 @@ def walk(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
     """The spine of each pair: one flow's path. A path whose end is not known ends with UNKNOWN."""
     cells = walk_masked(index, vantages, prefixes)
     unmask_cells(index, cells, prefixes)
+    follow_traces(index.traces, cells, vantages, prefixes)
     return cells
+
+
+def follow_traces(traces: ix.Traces, cells: Array, vantages: Array, prefixes: Array) -> Array:
+    """Give the pairs that have a trace of their own its cells. Returns whether each has."""
+    is_traced = np.zeros(len(cells), bool)
+    if len(traces.key):
+        start = ix.reply_key(prefixes, vantages, 0, 0)
+        paths, rows = spans(search(traces.key, start), search(traces.key, start + (1 << 16)))
+        is_traced[paths], cells[paths] = True, END
+        cells[paths, ix.hop_of(traces.key[rows]) - 1] = traces.cell[rows]
+    return is_traced
 
 
 def walk_masked(index: ix.Index, vantages: Array, prefixes: Array) -> Array:

@@ -24,7 +24,7 @@ class _Lead(NamedTuple):
 
     prefix: int
     last_hop: Address | None
-    loops: bool
+    ending: Ending
 
 
 class _Lack(NamedTuple):
@@ -44,7 +44,7 @@ class Absentees:
         absent = {n for n, start in enumerate(starts) if start not in route.tree.doors}
         if absent := {n for n in absent if (route.tree.prefix, n) not in self._spanning.blind}:
             leads = [
-                _Lead(t.prefix, t.goal.address if t.goal else None, t.loops) for t in route.trees
+                _Lead(t.prefix, t.goal.address if t.goal else None, t.ending) for t in route.trees
             ]
             self._lacks.append(_Lack(absent, leads))
 
@@ -75,7 +75,7 @@ class Absentees:
             if lead.last_hop and is_identity(lead.last_hop):
                 goal = tracer.graph.interface(lead.last_hop)
                 destination.last_hops[goal] = None
-            return Tree(tracer.graph, destination, lead.prefix, goal, base, loops=lead.loops)
+            return Tree(tracer.graph, destination, lead.prefix, goal, base, ending=lead.ending)
 
         tree = tree_of(lack.leads[0], None)
         tails = [tree_of(lead, tree) for lead in lack.leads[1:]]
@@ -95,7 +95,7 @@ def _inherited(saved: Findings, vantages: int) -> list[_Lack]:
 
     ends = saved["ends"].filter(pc.is_in(saved["ends"]["prefix"], saved["trees"]["tree"]))
     leads = {
-        end["prefix"]: _Lead(end["prefix"], end["last_hop"], end["ending"] == Ending.LOOP)
+        end["prefix"]: _Lead(end["prefix"], end["last_hop"], Ending(end["ending"]))
         for end in ends.to_pylist()
     }
     doors = pa.concat_tables(saved[t].select(["tree", "vantage"]) for t in ("joins", "crossings"))

@@ -45,7 +45,6 @@ SAMPLE_SCALE, LARGEST_SAMPLE = 2, 1_500  # pairs: so many times the root of the 
 # For each, in place of that root if it is less: all of a vantage's pairs load its first routers.
 SAMPLE_VANTAGE, SAMPLE_TARGET = 5, 0.005
 SAMPLE_TURNS, FEWEST_SAMPLED_AT_ONCE = 2, 64  # a pair takes 10 to 20 s, and must not be the tail
-SAMPLE_LOOK = 4  # silent hops that end a sampled path
 SAMPLE_WAVE = 8  # flows at once, which no bucket minds
 MOST_SAMPLED_FLOWS = 64  # at one hop; enough for 11 branches
 SAMPLED_HEAT = 0.5  # a router above this is left out where it is foreseen, and else asked once
@@ -81,7 +80,6 @@ PRECEDENTS, VOTERS = 32, 8  # of a tree, and the nearest of those that have pass
 USUAL_VOTES = 3.0  # over the voters: the weight of where all trees go, against theirs
 LIKENESS = 0.8  # the share of its turns that a tree has from its precedent, not by chance
 FOOTPRINT = 6  # routers; the budget learns the rest
-LOOK = 6  # silent hops that end a walk where the census has found no last hop
 PAIRINGS = 3  # links from an interface, after which its router's speak for it
 TRIES, AIMED_TRIES = 3, 12  # flows: where most will do, and where they must pass one router
 AIMED_WAVES = 1, 1, 2, 8  # of those, as each may wait out silences
@@ -140,6 +138,8 @@ TEST_DRAWS = 4  # of which the cheapest is taken; always the very cheapest would
 VOTES = 3  # on a prefix at most, each from other vantages
 # Prefixes, which the tests spread over enough routers; or more, for a turn takes a second or two.
 DIVIDED_AT_ONCE, DIVIDING_TURNS = 512, 32
+WITNESSES = 16  # tests of the prefixes behind a last hop, whether they arrive as their tree does
+MISSED_ARRIVAL = 0.001  # the chance that one which does seems not to
 MOST_ROUTES = 8  # in a block; few origins have more providers
 
 # Warm rounds

@@ -197,7 +197,7 @@ class Graph:
 
     def set_apart(self, interface: Interface) -> None:
         """Take it out of its node for good, since paths have shown it to be another router."""
-        if interface.address not in self._listed:
+        if interface.address not in self._listed and interface not in self._apart:
             self._apart.add(interface)
             self._move([interface], Node(interface.address))
 
@@ -205,7 +205,7 @@ class Graph:
         """Take two ends of the paths to one prefix for one router, until either leads on."""
         if a.node is b.node or a.address in self._listed or b.address in self._listed:
             return False
-        if not (self._is_leaf(a.node) and self._is_leaf(b.node)):
+        if {a, b} & self._apart or not (self._is_leaf(a.node) and self._is_leaf(b.node)):
             return False
         self._merge(a.node, b.node).is_tentative = True
         return True

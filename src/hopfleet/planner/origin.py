@@ -2,7 +2,8 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Container
+from collections.abc import Container, Hashable
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import compress, cycle, islice
 
@@ -13,7 +14,8 @@ from hopfleet.planner import constants
 from hopfleet.planner.census import Census, End
 from hopfleet.planner.graph import Interface, Node
 from hopfleet.planner.leads import note_ends
-from hopfleet.planner.route import Route
+from hopfleet.planner.probing import Unsent
+from hopfleet.planner.route import Route, Site
 from hopfleet.planner.sorting import Divider, Test, Trial
 from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.spines import Spines
@@ -43,6 +45,7 @@ class Origin:
         self._ends: dict[int, End] = {}
         self._unplaced: list[int] = []
         self._classes = 0  # with those that are being spanned
+        self._asides: dict[tuple[Site, Interface | None], Task[Route]] = {}  # for strangers
         self._has_ends: Future[None] = Future()
         destination.lossy_after = crew.census.lossy_after
         self._rerouted: Task[bool] | None = None
@@ -94,8 +97,8 @@ class Origin:
         return self._ends[prefix].ending is Ending.LOOP
 
     def _tree(self, prefix: int, base: Tree | None = None) -> Tree:
-        goal, loops = self._goal(prefix), self._loops(prefix)
-        return Tree(self._tracer.graph, self._destination, prefix, goal, base, loops=loops)
+        goal, ending = self._goal(prefix), self._ends[prefix].ending
+        return Tree(self._tracer.graph, self._destination, prefix, goal, base, ending=ending)
 
     async def _span(self, prefix: int) -> Route:
         crew, destination, tree = self._crew, self._destination, self._tree(prefix)
@@ -211,15 +214,70 @@ class Origin:
         for prefix in dict.fromkeys(unplaced):
             goal = self._goal(prefix)
             sites[routes[prefix], goal.node if goal else None].append(prefix)
-        for (route, _), prefixes in sites.items():
-            leader = min(prefixes, key=self._unfitness)
-            if not (site := route.site(self._goal(leader))):
-                # A prefix whose end was revised may lead a tree already.
-                free = [prefix for prefix in prefixes if not route.leads(prefix)]
-                leader = min(free, key=self._unfitness, default=-1)
-                if not free or (can_wait and self._unfitness(leader) > 1):
-                    self._unplaced += prefixes
-                    continue
-                expected = len(prefixes) * len(self.prefixes) // len(self._ends)
-                site = route.add_site(self._tree(leader, route.tree), expected)
-            group.start(route.join(site, prefixes, next(filter(self._loops, prefixes), None)))
+        for (route, node), prefixes in sites.items():
+            if not node:
+                group.start(self._place_nameless(route, prefixes, group))
+            elif site := self._site(route, self._goal(prefixes[0]), prefixes, can_wait=can_wait):
+                group.start(self._join(route, site, prefixes))
+            else:
+                self._unplaced += prefixes
+
+    def _site(
+        self, route: Route, name: Hashable, prefixes: list[int], *, can_wait: bool
+    ) -> Site | None:
+        """None if it `can_wait` for a fitter prefix to trace a new one toward."""
+        if site := route.site(name):
+            return site
+        # A prefix whose end was revised may lead a tree already.
+        free = [prefix for prefix in prefixes if prefix not in self._destination.leaders]
+        leader = min(free, key=self._unfitness, default=-1)
+        if not free or (can_wait and self._unfitness(leader) > 1):
+            return None
+        expected = len(prefixes) * len(self.prefixes) // len(self._ends)
+        return route.add_site(self._tree(leader, route.tree), expected, name)
+
+    async def _place_nameless(self, route: Route, prefixes: list[int], group: Group) -> None:
+        """Many routers may answer from one address that is no identity, such as a link-local one.
+        The way there from the last router that has one tells them apart."""
+        tracer, rank = self._tracer, self._tracer.rank(self._destination, Stage.GRAFT)
+        sites: defaultdict[Hashable, list[int]] = defaultdict(list)
+
+        async def name(prefix: int) -> None:
+            end = self._ends[prefix]
+            flow, way = tracer.flows.steady(end.vantage, prefix, rank), [end.last_hop]
+            with suppress(Unsent):
+                for hop in range(end.hop - 1, 0, -1):
+                    before = await tracer.ask(flow, hop, (), "graft")
+                    way.append(flow.results[hop].responder)
+                    if before:
+                        break
+            # The prefix that its tree was traced to belongs there.
+            sites[route.tree.goal if prefix == route.tree.prefix else tuple(way)].append(prefix)
+
+        await tracer.tasks.each(prefixes, name, min(len(prefixes), constants.LARGE_BLOCK))
+        for way, some in sites.items():
+            if site := self._site(route, way, some, can_wait=False):
+                group.start(self._join(route, site, some))
+
+    async def _join(self, route: Route, site: Site, prefixes: list[int]) -> None:
+        """Those that do not arrive as the site's tree does get a tree of their own."""
+        tasks, leaders = self._tracer.tasks, self._destination.leaders
+        most = constants.MOST_ROUTES + math.isqrt(len(self.prefixes))
+        ends = {prefix: self._ends[prefix] for prefix in prefixes}
+        strangers: defaultdict[Interface | None, list[int]] = defaultdict(list)
+        for prefix in await route.join(site, ends, is_sure=len(self._asides) >= most):
+            goal = self._goal(prefix)
+            strangers[goal.node.interfaces[0] if goal else None].append(prefix)
+
+        async def move(goal: Interface | None, some: list[int]) -> None:
+            free = [prefix for prefix in some if prefix not in leaders]
+            if (site, goal) not in self._asides and free and len(self._asides) < most:
+                leaders.add(leader := min(free, key=self._unfitness))
+                self._asides[site, goal] = tasks.spawn(self._span(leader))
+            if spanning := self._asides.get((site, goal)):
+                aside = await spanning
+                await self._join(aside, aside.own, some)
+            else:
+                await route.join(site, {prefix: ends[prefix] for prefix in some}, is_sure=True)
+
+        await tasks.gather(move(*each) for each in strangers.items())

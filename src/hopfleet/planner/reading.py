@@ -4,6 +4,7 @@ from collections import Counter
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.planner import constants
 from hopfleet.planner.census.trace import is_from_host
@@ -59,11 +60,18 @@ class Reading:
         if last or at.node in tree.next:
             return False
         named = [h for h in range(hop + 1, free) if self.nameless[h]]
-        is_likely = at in tree.destination.last_hops or bool(
-            goal and not at.after and not at.node.before.isdisjoint(goal.before)
-        )
-        look = constants.SHORT_LOOK if is_likely else constants.LOOK
-        return free >= self.beyond or free - max(named, default=hop) > look
+        return free >= self.beyond or free - max(named, default=hop) > self.look(at)
+
+    def look(self, at: Interface | None) -> int:
+        """The silent hops that end a path after a router: as many as the census can see past,
+        unless the router is likely to be the last hop."""
+        tree, goal = self._tree, self._tree.goal and self._tree.goal.node
+        if at and not any(between for _, between in at.after):
+            is_sibling = goal and not at.after and not at.node.before.isdisjoint(goal.before)
+            if is_sibling or (at in tree.destination.last_hops and (not goal or goal in tree.next)):
+                return constants.SHORT_LOOK
+        is_answered = tree.ending is Ending.REACHED and goal not in tree.next
+        return constants.LONGEST_PATH if is_answered else constants.LONG_LOOK
 
     async def is_true_end(self, at: Interface, hop: int, nameless: int) -> bool:
         """Whether the flow's path ends at a router, or that many nameless hops after it. The census
@@ -106,7 +114,9 @@ class Reading:
         # A path that ends this near is more likely filtered, unless the vantage is in that network.
         is_home = goal is not None and network_of(goal) == network_of(at)
         is_home &= self._flow.vantage in self._tracer.far_sighted
-        nearest = 1 if is_last_hop or is_home else constants.OWN_HOPS + 1
+        # A prefix without a route is refused by the first router that knows.
+        is_unrouted = tree.ending is Ending.UNREACHABLE and self.beyond == hop + 1
+        nearest = 1 if is_last_hop or is_home or is_unrouted else constants.OWN_HOPS + 1
         return nearest <= hop < constants.LONGEST_PATH
 
     async def _is_final(self, at: Interface, hop: int) -> bool:

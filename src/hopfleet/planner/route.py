@@ -1,10 +1,13 @@
 """One routing class: a tree from every vantage, and a tail for each of its other last hops."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Hashable, Iterable, Mapping
 from dataclasses import dataclass
 
+from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Task, Work
 from hopfleet.planner import constants
+from hopfleet.planner.arrivals import Arrivals
+from hopfleet.planner.census import End
 from hopfleet.planner.checks import check_steps
 from hopfleet.planner.faces import ask_for_faces
 from hopfleet.planner.grafting import Border, graft
@@ -23,6 +26,7 @@ class Site:
     tree: Tree
     searched: Future[None]
     written: Task[None]
+    arrivals: Arrivals
     number: int = 0  # in the order in which its route made them
     has_loop: bool = False
 
@@ -51,17 +55,18 @@ class Route:
         self._entrances: list[Interface] = []  # doors lie on spines only
         self._shown: set[Interface] = set()
         searched: Future[None] = Future()
-        self.own = Site(tree, searched, tracer.tasks.spawn(self._grow(prefixes, spanned)))
-        self._sites = {tree.goal: self.own}
-        self._leaders = {tree.prefix}
+        written = tracer.tasks.spawn(self._grow(prefixes, spanned))
+        self.own = Site(tree, searched, written, Arrivals(tracer, tree))
+        self._sites: dict[Hashable, Site] = {tree.goal: self.own}
 
     @property
     def trees(self) -> list[Tree]:
         """Its own first."""
         return [self.tree, *(site.tree for site in self._sites.values() if site.tree.base)]
 
-    def site(self, goal: Interface | None) -> Site | None:
-        aliases = goal.node.interfaces if goal else [goal]
+    def site(self, goal: Hashable) -> Site | None:
+        """By last hop, or by the name that it was given for want of one."""
+        aliases = goal.node.interfaces if isinstance(goal, Interface) else [goal]
         return next((self._sites[each] for each in aliases if each in self._sites), None)
 
     def give(self, prefixes: Iterable[int], other: "Route") -> None:
@@ -70,30 +75,34 @@ class Route:
         other.members += [prefix for prefix in self.members if prefix in given]
         self.members = [prefix for prefix in self.members if prefix not in given]
 
-    def leads(self, prefix: int) -> bool:
-        return prefix in self._leaders
-
-    def add_site(self, tail: Tree, prefixes: int) -> Site:
+    def add_site(self, tail: Tree, prefixes: int, name: Hashable = None) -> Site:
         searched: Future[None] = Future()
         written = self._tracer.tasks.spawn(self._grow_tail(tail, prefixes, searched))
-        site = Site(tail, searched, written, len(self._sites))
-        self._sites[tail.goal] = site
-        self._leaders.add(tail.prefix)
+        site = Site(tail, searched, written, Arrivals(self._tracer, tail), len(self._sites))
+        self._sites[name or tail.goal] = site
         return site
 
-    async def join(self, site: Site, prefixes: list[int], looping: int | None) -> None:
-        self._trees |= dict.fromkeys(prefixes, site.tree.prefix)
+    async def join(self, site: Site, ends: Mapping[int, End], *, is_sure: bool) -> list[int]:
+        """Put prefixes in a site's tree. Unless it `is_sure` of them, returns those instead that
+        arrive in another way."""
+        self._trees |= dict.fromkeys(ends, site.tree.prefix)
         await site.searched
-        if looping is not None and not site.has_loop:
+        looping = [prefix for prefix, end in ends.items() if end.ending is Ending.LOOP]
+        if looping and not site.has_loop:
             site.has_loop = True
-            await turn_back(self._tracer, site.tree, looping)
+            await turn_back(self._tracer, site.tree, looping[0])
         await site.written
-        first = self._first_like(site)
-        await first.written
-        for prefix in prefixes:
-            if self._trees[prefix] == site.tree.prefix:
-                self._trees[prefix] = first.tree.prefix
-                self._note_member(prefix, first.tree)
+        for each in dict.fromkeys([self._first_like(site), site]):
+            await each.written
+            strangers = set(() if is_sure else await each.arrivals.strangers(ends))
+            if each is site:  # a prefix whose end was revised may lead a tree already
+                strangers -= site.tree.destination.leaders
+            for prefix in ends:
+                if prefix not in strangers and self._trees[prefix] == site.tree.prefix:
+                    self._trees[prefix] = each.tree.prefix
+                    self._note_member(prefix, each.tree)
+            ends = {prefix: end for prefix, end in ends.items() if prefix in strangers}
+        return [prefix for prefix in ends if self._trees[prefix] == site.tree.prefix]
 
     def _first_like(self, site: Site) -> Site:
         """Two interfaces of a last hop may each get a tree before they are tied. The later one is

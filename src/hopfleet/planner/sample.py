@@ -8,6 +8,8 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable
 from contextlib import suppress
+from dataclasses import replace
+from itertools import pairwise
 from random import Random
 
 import msgspec
@@ -21,7 +23,9 @@ from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.census.trace import Trace, is_from_host
-from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
+from hopfleet.planner.probing import Flow, Footprint, Unsent
+from hopfleet.planner.proving import router_of
+from hopfleet.planner.tracer import Tracer
 from hopfleet.topology import rules
 
 _SAVED_FIELDS = Result.__struct_fields__[: Result.__struct_fields__.index("fragment_id")]
@@ -40,22 +44,15 @@ def sample_of(job: Job) -> list[tuple[int, int]]:
 class Sample:
     """Traces the pairs that lead to `prefixes`, less those that `saved` says are done."""
 
-    def __init__(
-        self,
-        prober: Prober,
-        job: Job,
-        flows: Flows,
-        random: Random,
-        prefixes: Iterable[int],
-        saved: Findings,
-    ) -> None:
-        self._prober, self._flows = prober, flows
+    def __init__(self, tracer: Tracer, job: Job, prefixes: Iterable[int], saved: Findings) -> None:
+        self._prober, self._flows = tracer.prober, tracer.flows
+        self._proving, self._vantages = tracer.proving, tracer.vantages
         wanted = {(*pair, False) for pair in sample_of(job)} | {(*p, True) for p in job.watched}
         if done := saved.get("full_traces"):
             wanted -= set(zip(*(column.to_pylist() for column in done.columns), strict=True))
         own = {prefix for _, prefix, _ in wanted}.intersection(prefixes)
         self._pairs = sorted(pair for pair in wanted if pair[1] in own)
-        random.shuffle(self._pairs)
+        tracer.random.shuffle(self._pairs)
         self._begun = _begun(saved, [prefix for _, prefix, _ in self._pairs])
         self._saved: dict[Flow, dict[int, Result]] = {}  # and not yet taken up again
         # Who has answered after each responder, or first from each vantage.
@@ -76,6 +73,14 @@ class Sample:
         with suppress(Unsent):
             await self._trace(flow, is_watched, branching)
             await branching.finish()
+            if is_watched:  # its way may be one that no tree has
+                hops = sorted(hop for hop, result in flow.results.items() if router_of(result))
+                proofs = (
+                    self._proving.prove(flow, *ends)
+                    for ends in pairwise(hops)
+                    if _is_blank(flow, *ends)
+                )
+                await self._prober.tasks.gather(proofs)
             self._prober.note("full_traces", *pair)
 
     def _draw(self, vantage: int, prefix: int) -> Flow:
@@ -89,7 +94,6 @@ class Sample:
 
     async def _trace(self, first: Flow, is_watched: bool, branching: Group) -> None:
         trace, flows = Trace(first), [first]
-        patience = constants.LONG_LOOK if is_watched else constants.SAMPLE_LOOK
         last_hop, last_responder = 0, None
         for hop in range(1, constants.LONGEST_PATH + 1):
             before: Hashable = last_responder or first.vantage, hop - last_hop
@@ -113,7 +117,9 @@ class Sample:
                     await work  # another flow may go on
             if hops := list(filter(_is_hop, results)):
                 last_hop, last_responder = hop, hops[0].responder
-            elif hop - last_hop == patience or all(result.responder for result in results):
+            elif hop - last_hop == constants.LONG_LOOK or all(
+                result.responder for result in results
+            ):
                 return
             if _runs_dry(results):
                 return
@@ -153,11 +159,23 @@ class Sample:
         like = "sample", before, len(flows) > 1
         saved = [self._saved.get(flow, {}).pop(hop, None) for flow in flows]
         unasked = [flow for flow, result in zip(flows, saved, strict=True) if not result]
-        futures = [self._prober.probe(flow, hop, footprint, like) for flow in unasked]
-        results = [*filter(None, saved), *[result for each in futures if (result := await each)]]
-        if len(results) < len(flows):
-            raise Unsent
-        return results
+        results = list(filter(None, saved))
+        for _ in range(constants.TRIES):
+            since = self._prober.now
+            futures = [self._prober.probe(flow, hop, footprint, like) for flow in unasked]
+            fresh = [result for each in futures if (result := await each)]
+            if len(fresh) < len(unasked):
+                break
+            check = replace(flows[0], purpose=Purpose.MAP)  # its probes are no part of the sample
+            if any(each.responder for each in fresh):
+                self._vantages.heard(check)
+            if all(each.responder for each in fresh) or await self._vantages.was_hearing(
+                check, since
+            ):
+                return results + fresh
+            if not await self._vantages.recovers(check):
+                break
+        raise Unsent
 
 
 def _begun(
@@ -173,6 +191,10 @@ def _begun(
             flows = begun.setdefault((row["vantage"], row["prefix"]), {})
             flows.setdefault((result.target, result.flow), {})[result.hop_limit] = result
     return begun
+
+
+def _is_blank(flow: Flow, near_hop: int, far_hop: int) -> bool:
+    return not any(flow.results[hop].responder for hop in range(near_hop + 1, far_hop))
 
 
 def _is_hop(result: Result) -> bool:

@@ -57,7 +57,7 @@ class Survey:
         self._blocks = [block for block in blocks if job.targets.asn[block[0]]]
         self._mixed = [block for block in blocks if not job.targets.asn[block[0]]]
         prefixes = [prefix for block in blocks for prefix in block]
-        self._sample = Sample(prober, job, tracer.flows, random, prefixes, saved)
+        self._sample = Sample(tracer, job, prefixes, saved)
         self._encore = Encore(tracer, Map(previous), job, prefixes) if previous else None
         self._targets = len(prefixes)
         self._count = self._sorted = self._done = 0  # blocks

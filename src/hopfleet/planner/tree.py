@@ -8,6 +8,7 @@ from random import Random
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Ending
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
 
@@ -28,6 +29,7 @@ class Destination:
     doubt: float  # that is worth a probe at an idle router
     last_hops: dict[Interface, None] = field(default_factory=dict)  # by the census
     lossy_after: Container[Address] = ()  # routers past which the census was misled by silence
+    leaders: set[int] = field(default_factory=set)  # the prefixes that name its trees
     networks: set[bytes] = field(default_factory=set)  # that its own routers are numbered from
 
     def learn_networks(self) -> None:
@@ -59,10 +61,11 @@ class Tree:
         goal: Interface | None,
         base: "Tree | None" = None,
         *,
-        loops: bool = False,
+        ending: Ending = Ending.DARK,
     ) -> None:
         self.destination, self.prefix, self.goal = destination, prefix, goal
-        self.base, self.loops = base, loops
+        self.base, self.ending, self.loops = base, ending, ending is Ending.LOOP
+        destination.leaders.add(prefix)
         self.next: dict[Node, list[Arc]] = {}  # the best attested first
         self.doors: dict[Interface, list[Place]] = {}
         self.outside: set[Node] = set()  # on its spines, and before the doors of its tails

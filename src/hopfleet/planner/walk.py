@@ -3,6 +3,7 @@
 from dataclasses import replace
 from typing import NamedTuple
 
+from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Task
 from hopfleet.planner import constants
 from hopfleet.planner.forecast import Advice, Step
@@ -196,9 +197,16 @@ class Walk:
         further = []
         # Silences are waited out together.
         if not last and (advice.hop == free > hop + 1 or free > hop + constants.SHORT_LOOK + 1):
-            look = constants.SHORT_LOOK if free <= hop + constants.SHORT_LOOK else constants.LOOK
+            at, look = self._reading.replies.get(hop), constants.SHORT_LOOK
+            if free > hop + look:
+                look = min(
+                    max(self._reading.look(at), constants.LONG_LOOK),
+                    free - hop + constants.LONG_LOOK,
+                )
+            # A refusal may come too late to be waited for, and then each of these draws one.
+            refuser = at.address if at and self._tree.ending is Ending.UNREACHABLE else None
             further = [
-                tracer.prober.probe(flow, later, [(None, 0.8)], (self._step, flow.prefix))
+                tracer.prober.probe(flow, later, [(refuser, 0.8)], (self._step, flow.prefix))
                 for later in range(free, min(hop + look + 1, self._reading.beyond))
                 if later not in flow.results and later != advice.hop
             ]

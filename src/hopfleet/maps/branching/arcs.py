@@ -43,9 +43,10 @@ def find_entrances(links: ix.Links, addresses: int) -> ix.Entrances:
 
 def arcs_between(index: ix.Index, near: Array, far: Array, gap: Array) -> Array:
     """The arc of each step between two addresses, or NONE."""
-    node = index.nodes.node
-    arcs = find(index.arcs.key, arc_key(node[near], node[far], gap))
-    return np.where((near >= 0) & (far >= 0), arcs, NONE)
+    node, rows = index.nodes.node, (near >= 0) & (far >= 0)
+    gap, arcs = np.broadcast_to(gap, near.shape), np.full(near.shape, NONE)
+    arcs[rows] = find(index.arcs.key, arc_key(node[near[rows]], node[far[rows]], gap[rows]))
+    return arcs
 
 
 def rows_under(keys: Array, firsts: Array) -> tuple[Array, Array]:

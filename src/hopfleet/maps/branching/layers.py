@@ -22,7 +22,6 @@ class Layers(NamedTuple):
     cells: Array  # for each of them, that flow, as from `walk`
     places: Array  # the flat position of every address that some flow meets
     addresses: Array
-    after_silence: Array  # that flow gets there through a silent hop
 
 
 def lay_out(graphs: Graphs, path_count: int) -> Layers:
@@ -56,8 +55,8 @@ def lay_out(graphs: Graphs, path_count: int) -> Layers:
     path = graphs.path[graphs.far[edge]]
     listed = hop <= length[path]
     owners, rows = rows_at(graphs.edge, edge[listed])
-    places, gaps = (path * WIDTH + hop - 1)[listed], graphs.gap[edge[listed]]
-    return Layers(paths, cells, places[owners], graphs.address[rows], gaps[owners] > 0)
+    places = (path * WIDTH + hop - 1)[listed]
+    return Layers(paths, cells, places[owners], graphs.address[rows])
 
 
 def _spread(graphs: Graphs, shown: Array) -> tuple[list[Array], list[Array], list[Array]]:

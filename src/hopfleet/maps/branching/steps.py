@@ -44,6 +44,9 @@ def _taken(index: ix.Index, inward: Array, part: slice) -> tuple[Array, ...]:
     tree = prefixes.tree[ix.high(key)]
     # A loop's replies may be from past its first turn.
     usable = (key & 0xFF == Outcome.TIME_EXCEEDED) & (tree != NONE) & ~prefixes.loops(ix.high(key))
+    # A member may be in the wrong tree, and would then lend its way to all the others.
+    toward = ix.high(key)
+    usable &= (toward == tree) | (address == prefixes.last_hop[toward])
     key, address, flow, tree = key[usable], address[usable], flow[usable], tree[usable]
 
     ways = np.bincount(ix.high(inward), minlength=len(index.nodes.node))

@@ -1,0 +1,85 @@
+"""Ends of paths that lie short of the last hop. Without its end, a path closes with `unknown`."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Outcome
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, octets
+from hopfleet.maps.branching.arcs import rows_under
+from hopfleet.maps.labels import is_traced
+from hopfleet.maps.walk import chunks, is_complete, lengths, walk
+
+# Whose paths end at a router that is nobody's last hop. Fewer may be its customers, behind silent
+# routers of their own.
+LEAST_NETWORKS = 3
+
+
+def withdraw_short_ends(index: ix.Index) -> tuple[ix.Index, Array]:
+    """The index without them, and the vantages that ran into a router which drops probes."""
+    onward = index.onward
+    rows = np.flatnonzero(onward.far == NONE)
+    trees = ix.high(onward.key[rows])
+    rows = rows[is_traced(index.prefixes.ending[trees]) & (index.prefixes.last_hop[trees] != NONE)]
+    rows = rows[~index.prefixes.loops(ix.high(onward.key[rows]))]
+    ends = onward.key[rows]
+    is_dropped = _are_dropped(index, ends)
+    short = rows[is_dropped | np.isin(ix.high(ends), _unreached(index, distinct(ix.high(ends))))]
+    if not len(short):
+        return index, np.zeros(0, np.int64)
+
+    key, far, gap = (np.delete(each, short) for each in (onward.key, onward.far, onward.gap))
+    following = find(key, ix.pair_key(ix.high(key), far)).astype(np.int32)
+    step = find(key, ix.pair_key(ix.high(index.crossings.key), index.crossings.address))
+    crossings = replace(index.crossings, step=step.astype(np.int32))
+    index = replace(index, onward=ix.Onward(key, far, gap, following), crossings=crossings)
+
+    replies, dropped = index.replies, ends[is_dropped]
+    owners, met = rows_under(replies.key, ix.high(dropped))
+    return index, distinct(replies.vantage(met[replies.address[met] == ix.low(dropped[owners])]))
+
+
+def _are_dropped(index: ix.Index, ends: Array) -> Array:
+    """For keys (tree, address): whether a router in mid-path swallowed the flows, as in an outage.
+    A prefix without a route truly ends at the first router that knows it."""
+    prefixes, router = index.prefixes, index.addresses.router
+    tree, at = ix.high(ends), router[ix.low(ends)]
+    last_hops = prefixes.last_hop[is_traced(prefixes.ending) & (prefixes.last_hop != NONE)]
+    is_odd = ~np.isin(at, router[last_hops]) & np.isin(at, router[index.links.near])
+    is_odd &= prefixes.ending[tree] != Ending.UNREACHABLE
+    network = hashed(*octets(index.addresses.address[prefixes.last_hop[tree]])[:, :6].T)
+    networks = distinct(ix.pair_key(at, (network >> np.uint64(32)).astype(np.int64))[is_odd])
+    counts = np.bincount(ix.high(networks), minlength=len(router))
+    dropped: Array = is_odd & (counts[at] >= LEAST_NETWORKS)
+    return dropped
+
+
+def _unreached(index: ix.Index, trees: Array) -> Array:
+    """The trees that do not come near their last hop, which their census met further on."""
+    prefixes, onward, router, links = (
+        index.prefixes,
+        index.onward,
+        index.addresses.router,
+        index.links,
+    )
+    passed = distinct(ix.pair_key(ix.high(onward.key), router[ix.low(onward.key)]))
+    last_hop = router[prefixes.last_hop[trees]]
+    is_near = find(passed, ix.pair_key(trees, last_hop)) != NONE
+    inward = distinct(ix.pair_key(router[links.far], router[links.near]))
+    owners, rows = rows_under(inward, last_hop)
+    before = ix.pair_key(trees[owners], ix.low(inward[rows]))
+    goes_on = distinct(
+        ix.pair_key(ix.high(onward.key), router[ix.low(onward.key)])[onward.far != NONE]
+    )
+    is_near[owners[find(goes_on, before) != NONE]] = True
+    # An answer from before a route change says nothing of the distance.
+    met = ix.reply_key(trees, prefixes.vantage[trees], prefixes.hop[trees], Outcome.TIME_EXCEEDED)
+    trees = trees[~is_near & (find(index.replies.key, met) != NONE)]
+    is_short = np.zeros(len(trees), bool)
+    for chunk in chunks(len(trees)):
+        cells = walk(index, prefixes.vantage[trees[chunk]], trees[chunk])
+        is_short[chunk] = is_complete(cells) & (lengths(cells) < prefixes.hop[trees[chunk]])
+    unreached: Array = trees[is_short]
+    return unreached

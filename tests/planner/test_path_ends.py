@@ -1,0 +1,104 @@
+"""Paths end where their own prefix does, and as far away."""
+
+from dataclasses import replace
+
+import pytest
+
+from hopfleet.core.job import Settings
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
+from hopfleet.maps.paths import routes
+from hopfleet.maps.questions import watched
+from hopfleet.maps.reader import Map
+from hopfleet.planner import constants
+from tests.support.scripted import Round
+
+
+def play(drawing, out, seed=0, *, one_origin=False, **changes):
+    network = drawing.network()
+    if one_origin:
+        network.routes["asn"] = network.routes["asn"][0]
+    job = replace(network.job(settings=Settings(seed=seed)), **changes)
+    return Round(network, job, out, drawing.names, seed=seed).check_promises()
+
+
+def two_cores(seed):
+    """Even vantages are at c0, and odd ones at c1."""
+    drawing = Drawing(6, "gw# up#", seed)
+    for n in range(6):
+        drawing.link(f"up{n} c{n % 2}")
+    return drawing
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("is_balanced", [False, True])
+def test_a_prefix_that_ends_at_two_sites_leads_no_prefix_of_one(tmp_path, seed, is_balanced):
+    if is_balanced:
+        drawing = Drawing(6, seed=seed).link("core pe east|west")
+        wall = "east|west wall"
+    else:
+        drawing = two_cores(seed).link("c0 p0 east").link("c1 p1 west")
+        drawing.link("c0 long0 far0 p1").link("c1 long1 far1 p0")
+        wall = "east|west wall"
+    drawing.sites(wall, targets=1, fates=[Fate.ANSWERS]).set("wall", silent=True)
+    drawing.sites("east", targets=4, fates=[Fate.DARK]).sites("west", targets=4, fates=[Fate.DARK])
+    network = drawing.network()
+    if not is_balanced:  # each core takes the nearer site toward the wall
+        names = drawing.names
+        distances = network.distances.reshape(len(names), len(names))
+        far = distances.max()
+        distances[names.index("wall"), [names.index("long0"), names.index("long1")]] = far
+    drawing.network = lambda: network
+    result = play(drawing, tmp_path, seed, one_origin=True)
+    ends = [{result.path(v, prefix).split()[-1] for v in range(6)} for prefix in range(1, 9)]
+    assert ends == [{"east"}] * 4 + [{"west"}] * 4
+
+
+@pytest.mark.parametrize("fate", [Fate.DARK, Fate.ANSWERS, Fate.UNREACHABLE])
+@pytest.mark.parametrize("count", [6, 8])
+def test_paths_cross_as_long_a_silence_as_the_census(tmp_path, count, fate):
+    silent = " ".join(f"s{n}" for n in range(count))
+    drawing = Drawing().sites(f"core in {silent} border edge", targets=4, fates=[fate])
+    result = play(drawing.set("s#", silent=True), tmp_path)
+    assert result.path(1, 2) == f"gw1 up1 core in {'* ' * count}border edge"
+    assert result.score.paths.accuracy.share == result.score.links.recall.share == 1
+
+
+def test_each_vantage_ends_an_unrouted_prefix_at_its_own_router(tmp_path):
+    drawing = Drawing(access="gw# core").sites("core agg# edge#", 4)
+    result = play(drawing.sites("core", fates=[Fate.NO_ROUTE]), tmp_path)
+    assert [result.path(v, 40) for v in range(3)] == [f"gw{v} core" for v in range(3)]
+    assert not result.run.manifest.partial
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_watched_pair_has_the_path_that_was_measured(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(constants, "MOST_ROUTES", 1)  # as if sorting had missed it
+    drawing = Drawing(4, seed=seed).sites("core usual1 usual2 usual3 border edge", targets=60)
+    drawing.sites("core a b hidden c d border2", targets=1, fates=[Fate.DARK])
+    result = play(
+        drawing.set("hidden", silent=True), tmp_path, seed, one_origin=True, watched=((1, 60),)
+    )
+    assert result.path(1, 60) == "gw1 up1 core a b * c d border2"
+    assert {"core a", "b * c"} <= result.links()
+    assert {result.path(v, 7).partition("core ")[2] for v in range(4)} == {
+        "usual1 usual2 usual3 border edge"
+    }
+    [path] = watched(Map(tmp_path)).paths
+    assert (path.hops, path.unmeasured) == (9, [])
+
+
+@pytest.mark.parametrize("address", ["fe80::1", "fd00::1", "::ffff:10.0.0.1"])
+def test_last_hops_without_an_identity_each_get_their_own_way(tmp_path, address):
+    drawing = Drawing().sites("core border agg# edge#", 3, targets=4)
+    result = play(drawing.set("edge#", answers_from=address), tmp_path, one_origin=True)
+    assert [result.path(1, prefix).split()[-2] for prefix in range(12)] == [
+        f"agg{prefix // 4}" for prefix in range(12)
+    ]
+
+
+def test_a_watched_pair_waits_out_an_outage(tmp_path):
+    drawing = Drawing(blackout_at_s=14, blackout_s=20).sites("core agg# edge#", 8, targets=2)
+    result = play(drawing, tmp_path, watched=tuple((1, prefix) for prefix in range(16)))
+    found = routes(Map(result.run.map_dir), [1] * 16, range(16))
+    assert {hop.evidence for route in found for hop in route.hops} == {"measured"}
