@@ -52,3 +52,10 @@ def test_bad_input_is_named(tmp_path):
     for name in "junk.pem", "absent.pem":
         with pytest.raises(InputError, match=f"{name}: not usable"):
             TlsNetwork(tmp_path / name)
+
+
+def test_names_of_200_bytes_in_any_script_get_files_of_their_own(tmp_path):
+    names = ["東" * 66 + "a", "東" * 66 + "b", "/" * 200, "x" * 200]
+    make_credentials(tmp_path, names)
+    assert len({agent_file(tmp_path, name).read_bytes() for name in names}) == len(names)
+    assert agent_file(tmp_path, names[-1]).stem == names[-1]

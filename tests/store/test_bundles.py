@@ -262,3 +262,14 @@ async def test_a_cache_copies_a_map_only_while_the_replica_beside_it_lacks_it(cl
     cluster.restore(0, backup)
     monkeypatch.setattr(files, "IDLE_S", 0)
     assert (await map_text(store, 1), list(cache.glob("bundles/*"))) == ("one", [])
+
+
+@pytest.mark.parametrize("reader", [None, 0])
+async def test_a_map_is_mended_from_copies_with_different_damage(cluster, reader):
+    await cluster.start()
+    await cluster.client().publish(1, 1, cluster.built("a"), epoch=1)
+    await asyncio.sleep(10)
+    for replica, name in enumerate(["content/manifest", "content/hops/part", "index.json"]):
+        flip_bit(stored_maps(cluster, replica)[0] / name, 0)
+    flip_bit(stored_maps(cluster, 2)[0] / "content/manifest", 0)
+    assert await map_text(cluster.client(beside=reader), 1) == "a"

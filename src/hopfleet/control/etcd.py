@@ -43,6 +43,14 @@ class Gateway:
             raise Unavailable(f"etcd at {endpoint}: {reply.get('message')}")
         return reply
 
+    async def contents(self, endpoint: str, revision: int = 0) -> tuple[int, list[Json]]:
+        """A member's revision, and its own copy of all keys: the latest, or as of `revision`."""
+        everything = {"key": _key(""), "range_end": _key("", b"\xff"), "serializable": True}
+        reply = await self.post(
+            endpoint, "kv/range", everything | {"revision": revision}, TIMEOUT_S
+        )
+        return int(reply["header"]["revision"]), reply.get("kvs", [])
+
     async def close(self) -> None:
         await self._session.close()
 

@@ -38,6 +38,7 @@ __all__ = ["Member", "run_member"]
 WAITING_POLL_S = 0.05
 RUNNING_POLL_S = 0.5
 SURVEY_TIMEOUT_S = 2.0
+COMPARE_S = 1.0
 CRASH_PAUSE_S = 0.5
 HEAD_START_S = 1.0
 CATCH_UP_S = 60.0  # then a learner starts over
@@ -101,7 +102,7 @@ class _Guard:
             plan = await _first(self._wait_for_plan(disk), self._wait_for_quorum())
             self._status = _Status(voting=plan is not None, plan=plan)
             work = self._start(plan, disk) if plan else self._rejoin()
-            await _first(work, self._until_outnumbered())
+            await _first(work, self._until_outnumbered(), self._until_damaged())
             self._status = _Status()
             await asyncio.sleep(CRASH_PAUSE_S if self._crashed else WAITING_POLL_S)
 
@@ -169,6 +170,27 @@ class _Guard:
             if len(statuses) == len(self._members) and voters < majority(len(statuses)):
                 log.warning("%s stops its etcd, to compare logs with the others", self._me.name)
                 return
+
+    async def _until_damaged(self) -> None:
+        """Return when a majority agrees on other contents than this member's.
+
+        etcd checks nothing that it reads from its file, and each member judges a swap on its own
+        copy. So one flipped bit sets a member on a history of its own for good.
+        """
+        others = [member.client for member in self._members if member != self._me]
+        while True:
+            await asyncio.sleep(COMPARE_S)
+            with suppress(Unavailable):
+                revision, ours = await self._gateway.contents(self._me.client)
+                await asyncio.sleep(COMPARE_S)  # for the others to get as far
+                copies = []
+                for endpoint in others if self._status.voting else ():
+                    with suppress(Unavailable):
+                        copies.append((await self._gateway.contents(endpoint, revision))[1])
+                needed = majority(len(self._members))
+                if any(copy != ours and copies.count(copy) >= needed for copy in copies):
+                    log.error("%s's etcd differs from the others', and is replaced", self._me.name)
+                    return
 
     async def _start(self, plan: Plan, disk: Disk) -> None:
         if disk.visit in plan.blank:

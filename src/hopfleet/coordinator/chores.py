@@ -50,7 +50,7 @@ async def publish(config: Config, replica: str, epoch: int, state: State) -> Man
     assert round
     began = time.monotonic()
     batches, job = await asyncio.gather(store.seal(round.number), saved_job(store, round.number))
-    times, cancelled = (round.started, time.time()), round.cancelled
+    times, cancelled = (min(round.started, time.time()), time.time()), round.cancelled
     if round.unbuilt:
         batches, cancelled = batches.only(["hops"]), False
 

@@ -14,6 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NoReturn
 
+from hopfleet.control.store import ControlStore
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.detours import REACH_S, reaches
 from hopfleet.coordinator.disks import try_writing
@@ -122,6 +123,26 @@ class Fitness:
 
         callers = 1 + sum(await asyncio.gather(*map(gets_through, self._peers.values())))
         return None if 2 * callers > 1 + len(self._peers) else "most replicas cannot reach it"
+
+
+class Lag:
+    """How often another replica has said that it is fit since this one last did.
+
+    For a worker, whose replica may hang too hard to end it.
+    """
+
+    def __init__(self, replica: str) -> None:
+        self._ours = _PREFIX + replica
+        self._words: dict[str, bytes] = {}
+        self._since: Counter[str] = Counter()
+
+    async def read(self, control: ControlStore) -> int:
+        before, self._words = self._words, await control.get_all(_PREFIX)
+        fit = [
+            k for k, word in self._words.items() if word != before.get(k) and word.startswith(_FIT)
+        ]
+        self._since = Counter() if self._ours in fit else self._since + Counter(fit)
+        return max(self._since.values(), default=0)
 
 
 def _disk_flaw(directory: Path) -> str | None:

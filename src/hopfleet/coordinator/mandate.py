@@ -14,6 +14,7 @@ import msgspec
 
 from hopfleet.control.tenure import TERM_S, Tenure, Vacancy, claim
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.fitness import Lag
 from hopfleet.coordinator.mirror import Mirror
 from hopfleet.coordinator.state import KEEPER, Duty, Seat, State, read_seats, read_state
 from hopfleet.net import Unavailable
@@ -21,6 +22,7 @@ from hopfleet.store import Highest, Pause
 
 FOLLOW_S = 0.5
 EAGER_S = 0.05  # while the round has no keeper
+MOST_LAG = 20  # of its replica; the replica itself would have acted long before
 STUCK_S = 120.0  # far beyond a planner's longest step
 
 log = logging.getLogger(__name__)
@@ -91,6 +93,7 @@ class Mandate:
                     os._exit(1)
 
     async def _watch(self, control: Mirror) -> None:
+        lag = Lag(self._seat.replica)
         while True:
             with suppress(Unavailable):
                 asked = time.monotonic()
@@ -98,6 +101,8 @@ class Mandate:
                 self.state = state = await read_state(control)
                 if state.duty != self._duty:
                     _stop("its round is over")
+                if await lag.read(control) > MOST_LAG:
+                    _stop("its replica is in trouble, and others are not")
                 if not self._claimed.done():
                     self.revision = state.revision  # the worker has yet to read the job
                     self._claimed.set_result(None)

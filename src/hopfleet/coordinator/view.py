@@ -7,7 +7,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from hopfleet.coordinator import calls
-from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.config import API_SUFFIX, Config
 from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.mirror import Mirror
 from hopfleet.coordinator.state import Duty, Seat, State, read_seats, read_state, shard_role
@@ -27,7 +27,7 @@ class View:
 
     def __init__(self, config: Config, replica: str) -> None:
         self.config, self.replica = config, replica
-        self.control = config.control_store(replica)
+        self.control = config.control_store(replica.removesuffix(API_SUFFIX))
         self.mirror = Mirror(self.control)
         self.store = config.store(replica)
         self.network = config.network()

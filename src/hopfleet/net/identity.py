@@ -3,6 +3,7 @@
 An agent or an operator needs one file: its key, its certificate and the authority's certificate.
 """
 
+import hashlib
 from enum import StrEnum
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -10,6 +11,7 @@ from urllib.parse import quote, unquote
 
 # Only coordinators' certificates bear this name, so nobody else can pose as a server.
 SERVER_NAME = "coordinator.hopfleet.invalid"
+MAX_STEM_BYTES = 255 - len(".partial")  # of a file's name, also while it is being written
 
 
 class Role(StrEnum):
@@ -42,7 +44,10 @@ def operator_file(directory: Path) -> Path:
 
 
 def agent_file(directory: Path, vantage: str) -> Path:
-    return directory / "agents" / f"{quote(vantage, safe='')}.pem"
+    stem = quote(vantage, safe="")
+    if len(stem) > MAX_STEM_BYTES:  # quoting triples a name outside ASCII
+        stem = f"{stem[:200]}+{hashlib.sha256(vantage.encode()).hexdigest()[:32]}"
+    return directory / "agents" / f"{stem}.pem"
 
 
 def token_file(directory: Path) -> Path:

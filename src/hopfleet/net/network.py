@@ -6,7 +6,7 @@ import ipaddress
 import socket
 import ssl
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Protocol
@@ -16,7 +16,10 @@ from hopfleet.net.identity import SERVER_NAME, Peer
 
 LOOPBACK = "127.0.0.1"
 BACKLOG = 2048  # every agent may connect at once
-HANDSHAKE_S = 10.0
+CONNECT_S = 10.0
+# A peer that has accepted is alive, or the connection ends by itself. If it is only busy, starting
+# again would throw away its work, and with hundreds of callers it would never do anything else.
+HANDSHAKE_S = 120.0
 # Unacknowledged data ends a connection after this long. Without it, TCP's back-off would keep
 # a healed partition shut for about as long as it lasted.
 DEAD_PEER_S = 5
@@ -120,15 +123,19 @@ class TlsNetwork:
         return server, join_address(host, server.sockets[0].getsockname()[1])
 
     async def connect(self, address: str, protocol: asyncio.Protocol) -> None:
-        async with asyncio.timeout(HANDSHAKE_S):
-            transport, _ = await asyncio.get_running_loop().create_connection(
-                lambda: protocol,
-                *split_address(address),
-                ssl=self._client_context,
-                server_hostname=SERVER_NAME,
-            )
-        if (connected := transport.get_extra_info("socket")) is not None:
-            _detect_dead_peers(connected)
+        loop = asyncio.get_running_loop()
+        async with asyncio.timeout(CONNECT_S):
+            plain, _ = await loop.create_connection(asyncio.Protocol, *split_address(address))
+        with closing(plain):
+            connected = plain.get_extra_info("socket").dup()
+        _detect_dead_peers(connected)
+        await loop.create_connection(
+            lambda: protocol,
+            sock=connected,
+            ssl=self._client_context,
+            server_hostname=SERVER_NAME,
+            ssl_handshake_timeout=HANDSHAKE_S,
+        )
 
     def identify(self, transport: asyncio.BaseTransport) -> Peer:
         return Peer.from_uri(dict(transport.get_extra_info("peercert")["subjectAltName"])["URI"])

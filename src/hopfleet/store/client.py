@@ -12,14 +12,24 @@ from weakref import WeakValueDictionary
 
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
-from hopfleet.net import Client, Network
+from hopfleet.net import Client, Network, Refused
 from hopfleet.store import batches, files, transfer
 from hopfleet.store.batches import Batches
 from hopfleet.store.errors import PASSING, Corrupt, Lost, NotKept, raise_if_unwritable
 from hopfleet.store.jobs import read_job, write_job
 from hopfleet.store.logs import Logs, Writer
 from hopfleet.store.marks import DRAFT, JOB, MAP, Bundle, Log, Marks, Pause
-from hopfleet.store.protocol import CALL_S, MERGE, READ_FILE, Offer, Place, Progress
+from hopfleet.store.protocol import (
+    CALL_S,
+    INSTALL_S,
+    MERGE,
+    READ_FILE,
+    REMNANTS,
+    Offer,
+    Place,
+    Progress,
+    Remnant,
+)
 from hopfleet.store.quorum import RETRY_S, Replicas, merged
 from hopfleet.store.shelf import DAMAGED, Shelf
 
@@ -278,15 +288,31 @@ class Store:
         await asyncio.sleep(RETRY_S)
 
     async def _last_holders(self, bundle: Bundle) -> list[Client]:
-        """Ask every replica. One that does not answer may have the last copy, and is waited for."""
+        """Ask every replica. One that does not answer may have the last copy, and is waited for.
+
+        There are none either if the bundle could be mended from their damaged copies.
+        """
         holders, absent = [], []
+        remnants: list[tuple[Client, Remnant]] = []
         for client in self._replicas.clients:
             try:
                 if bundle in (await client.call(MERGE, Marks(), CALL_S)).bundles:
                     holders.append(client)
+                elif not holders:
+                    with suppress(Refused):  # by an earlier release
+                        found = await client.call(REMNANTS, bundle, INSTALL_S)
+                        remnants += [(client, each) for each in found]
             except PASSING:
                 absent.append(client.address)
         what = f"{bundle.kind} {bundle.number}"
+        try:
+            if not holders and await transfer.mend(remnants, bundle, self._shelf):
+                log.warning("%s was put together from its damaged copies", what)
+                return []
+        except PASSING as error:
+            raise_if_unwritable(error)
+            log.info("mending %s: %s", bundle.name, error)
+            return []
         if not holders and not absent:
             raise Lost(
                 f"no replica has a sound copy of {what}; damaged ones are in store/{DAMAGED}"

@@ -29,6 +29,7 @@ log = logging.getLogger(__name__)
 class _State(msgspec.Struct):
     marks: Marks
     items_at_stop: int | None = None  # records and bundles; set only by a clean stop
+    home_at_stop: tuple[int, int] | None = None  # which no copy of the files shares
 
 
 class Disk:
@@ -58,7 +59,8 @@ class Disk:
         for partial in directory.glob("state.*"):
             partial.unlink(missing_ok=True)
         at_stop = state.items_at_stop
-        self.stopped_cleanly = at_stop is not None and self._count_items() >= at_stop
+        is_whole = at_stop is not None and self._count_items() >= at_stop
+        self.stopped_cleanly = is_whole and state.home_at_stop == self._home()
 
     @property
     def sound(self) -> bool:
@@ -78,7 +80,11 @@ class Disk:
                 self._durable_marks = marks
 
     def note_clean_stop(self) -> None:
-        _write_state(self._state_path, _State(self.marks, self._count_items()))
+        _write_state(self._state_path, _State(self.marks, self._count_items(), self._home()))
+
+    def _home(self) -> tuple[int, int]:
+        status = os.fstat(self._anchor)
+        return status.st_ino, status.st_ctime_ns
 
     async def append(self, segment: Segment, payloads: list[tuple[int, bytes]]) -> None:
         known = self._offsets.get(segment, {})

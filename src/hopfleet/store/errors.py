@@ -19,7 +19,7 @@ class NotKept(HopfleetError):
 
 
 class Lost(NotKept):
-    """Every replica's copy of a job or a map was damaged."""
+    """Every replica's copy of a job, a map or a record was damaged."""
 
 
 class Corrupt(HopfleetError):

@@ -8,6 +8,7 @@ that a deposed writer left on a minority is either adopted by its successor or n
 import asyncio
 import logging
 import os
+import secrets
 import time
 from collections.abc import Callable, Collection
 from contextlib import suppress
@@ -20,7 +21,7 @@ from hopfleet.core.errors import HopfleetError
 from hopfleet.net import Client, Unavailable
 from hopfleet.store import protocol, segments, transfer
 from hopfleet.store.disk import SEGMENTS
-from hopfleet.store.errors import PASSING, NotKept, raise_if_unwritable
+from hopfleet.store.errors import PASSING, Lost, NotKept, raise_if_unwritable
 from hopfleet.store.files import Scratch
 from hopfleet.store.marks import JOB, MAP, Log, Marks, Segment, Term
 from hopfleet.store.protocol import TRANSFER_S, Holdings, Receipt, Record
@@ -40,6 +41,12 @@ class Location(NamedTuple):
     def read(self) -> bytes:
         (payload,) = segments.read(self.path, [(self.sequence, self.offset)])
         return payload
+
+
+class _Gap(Unavailable):
+    def __init__(self, segment: Segment, sequence: int) -> None:
+        super().__init__(f"no replica gave record {sequence} of {segment.name}")
+        self.segment, self.sequence = segment, sequence
 
 
 class Snapshot:
@@ -84,7 +91,7 @@ class Snapshot:
         try:
             return [found[sequence] for sequence in range(count)]
         except KeyError as error:
-            raise Unavailable(f"no replica gave record {error} of {segment.name}") from None
+            raise _Gap(segment, error.args[0]) from None
 
     def _link(self, segment: Segment) -> dict[int, Location]:
         """Use the local replica's file, if any. The link keeps it through pruning."""
@@ -136,8 +143,10 @@ class Logs:
         self._directory = directory
 
     async def take_over(self, log: Log, epoch: int) -> tuple[Snapshot, Writer]:
-        # The wall clock only decides who wins a tie. Either outcome is safe.
-        segment = Segment(log, Term(epoch, time.time_ns()))
+        # Of two in one epoch the later wins, though the wall clock steps back. Either is safe.
+        last = merged((await self._replicas.merge(Marks())).values()).fences.get(log, Term(0, 0))
+        tiebreak = max(time.time_ns(), last.tiebreak + 1 + secrets.randbits(24))
+        segment = Segment(log, Term(epoch, tiebreak))
         round = 0 if log.kind == MAP else log.number
         fence = Marks(round=round, epoch=epoch, fences={log: segment.term})
         snapshot = await self._snapshot(fence, log.__eq__, lambda seen: seen.check_writer(segment))
@@ -170,5 +179,19 @@ class Logs:
                 return snapshot
             except PASSING as error:
                 raise_if_unwritable(error)
+                if isinstance(error, _Gap) and await self._is_lost(error):
+                    raise Lost(str(error)) from None
                 logger.warning("reading again: %s", error)
                 await asyncio.sleep(RETRY_S)
+
+    async def _is_lost(self, gap: _Gap) -> bool:
+        """Only if every replica has caught up, and says so."""
+        for client in self._replicas.clients:
+            try:
+                holdings = await client.call(protocol.MERGE, Marks(), protocol.CALL_S)
+            except PASSING:
+                return False
+            is_held = gap.sequence in holdings.segments.get(gap.segment, ())
+            if is_held or not (holdings.serving and holdings.marks.keeps(gap.segment.log)):
+                return False
+        return True

@@ -19,6 +19,7 @@ INSTALL_S = 60.0  # to check and sync a whole map
 SequenceNumber: TypeAlias = Annotated[int, msgspec.Meta(ge=0, lt=MAX_RECORDS)]
 # No part is empty or starts with a dot, so it cannot leave its bundle.
 RelativePath: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[^./][^/]*(/[^./][^/]*)*\Z")]
+RemnantName: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{8}\Z")]
 
 
 class Held(msgspec.Struct, array_like=True):
@@ -83,6 +84,14 @@ class Place(msgspec.Struct, array_like=True):
     offset: Annotated[int, msgspec.Meta(ge=0)]
 
 
+class Remnant(msgspec.Struct, array_like=True):
+    """A copy of a bundle that was set aside as damaged."""
+
+    name: RemnantName
+    index: Index | None  # None if that is lost too
+    found: Index  # what it holds now
+
+
 class Chunk(msgspec.Struct, array_like=True):
     place: Place
     data: bytes
@@ -108,5 +117,7 @@ READ_INDEX = Method("store.read_index", Bundle, Index)
 READ_CHUNK = Method("store.read_chunk", Place, bytes)
 # A whole small file, checked by itself and not with the rest of its bundle.
 READ_FILE = Method("store.read_file", Place, bytes, max_bytes=_MAX_MESSAGE_BYTES)
+REMNANTS = Method("store.remnants", Bundle, list[Remnant])
+READ_REMNANT = Method("store.read_remnant", tuple[RemnantName, Place], bytes)
 WRITE_CHUNK = Method("store.write_chunk", Chunk, type(None))
 INSTALL = Method("store.install", Offer, Progress)

@@ -58,6 +58,8 @@ class StoreServer:
         handle(protocol.READ_INDEX, lambda disk, bundle: to_thread(disk.shelf.verify, bundle))
         handle(protocol.READ_CHUNK, lambda disk, place: to_thread(disk.shelf.read, place))
         handle(protocol.READ_FILE, lambda disk, place: to_thread(disk.shelf.read_file, place))
+        handle(protocol.REMNANTS, lambda disk, bundle: to_thread(disk.shelf.remnants, bundle))
+        handle(protocol.READ_REMNANT, lambda disk, at: to_thread(disk.shelf.read_remnant, *at))
         handle(protocol.WRITE_CHUNK, self._write)
 
     @property

@@ -14,7 +14,7 @@ import msgspec
 from hopfleet.store import files
 from hopfleet.store.errors import Corrupt
 from hopfleet.store.marks import DRAFT, MAP, Bundle, Marks
-from hopfleet.store.protocol import CHUNK_BYTES, Chunk, Index, Offer, Place
+from hopfleet.store.protocol import CHUNK_BYTES, Chunk, Index, Offer, Place, Remnant
 
 DAMAGED = "damaged"
 _INDEX = "index.json"
@@ -96,6 +96,19 @@ class Shelf:
         if index is None or index.files.get(place.path) != measured:
             raise Corrupt(f"{place.bundle.name}/{place.path} is damaged")
         return data
+
+    def remnants(self, bundle: Bundle) -> list[Remnant]:
+        remnants = []
+        for folder in sorted(self._damaged.glob(f"{bundle.name}-*")):
+            found = _describe(folder / _CONTENT)
+            index = found if _digest(found) == bundle.digest else _read_index(folder, bundle)
+            remnants.append(Remnant(folder.name.partition("-")[2], index, found))
+        return remnants
+
+    def read_remnant(self, name: str, place: Place) -> bytes:
+        path = self._damaged / f"{place.bundle.name}-{name}" / _CONTENT / place.path
+        with files.opened(path) as descriptor:
+            return os.pread(descriptor, CHUNK_BYTES, place.offset)
 
     def write(self, chunk: Chunk) -> None:
         """All senders of a bundle write the same bytes, so they share one staging folder."""

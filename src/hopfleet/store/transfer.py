@@ -18,7 +18,16 @@ from typing import Any, TypeVar
 from hopfleet.net import Client
 from hopfleet.store import protocol
 from hopfleet.store.marks import Bundle, Segment
-from hopfleet.store.protocol import INSTALL_S, TRANSFER_S, Chunk, Offer, Place, Progress, Wanted
+from hopfleet.store.protocol import (
+    INSTALL_S,
+    TRANSFER_S,
+    Chunk,
+    Offer,
+    Place,
+    Progress,
+    Remnant,
+    Wanted,
+)
 from hopfleet.store.shelf import Shelf
 
 MAX_WANTED = 1024  # records named in one call
@@ -39,16 +48,40 @@ async def fetch(
 
 
 async def download(source: Client, bundle: Bundle, shelf: Shelf) -> None:
+    offer = Offer(bundle, await source.call(protocol.READ_INDEX, bundle, TRANSFER_S))
+    await _take(offer, shelf, lambda place: source.call(protocol.READ_CHUNK, place, TRANSFER_S))
+
+
+async def mend(remnants: list[tuple[Client, Remnant]], bundle: Bundle, shelf: Shelf) -> bool:
+    """Put a bundle together from damaged copies, if each of its files is sound in one of them."""
+    if (index := next((each.index for _, each in remnants if each.index), None)) is None:
+        return False
+    sources = {
+        path: (client, remnant.name)
+        for client, remnant in remnants
+        for path, measure in remnant.found.files.items()
+        if index.files.get(path) == measure
+    }
+    if len(sources) < len(index.files):
+        return False
+
+    def read(place: Place) -> Awaitable[bytes]:
+        client, name = sources[place.path]
+        return client.call(protocol.READ_REMNANT, (name, place), TRANSFER_S)
+
+    await _take(Offer(bundle, index), shelf, read)
+    return True
+
+
+async def _take(offer: Offer, shelf: Shelf, source: Callable[[Place], Awaitable[bytes]]) -> None:
     async def read(place: Place) -> Chunk:
-        data = await source.call(protocol.READ_CHUNK, place, TRANSFER_S)
-        if not data:
-            raise OSError(f"{source.address} has a truncated {bundle.name}/{place.path}")
+        if not (data := await source(place)):
+            raise OSError(f"a replica has a truncated {offer.bundle.name}/{place.path}")
         return Chunk(place, data)
 
     async def begin(place: Place) -> "asyncio.Task[Chunk]":
         return asyncio.create_task(read(place))
 
-    offer = Offer(bundle, await source.call(protocol.READ_INDEX, bundle, TRANSFER_S))
     while unfinished := await to_thread(shelf.install, offer):
         async with aclosing(_in_order(begin, _places(offer, unfinished))) as chunks:
             async for chunk in chunks:

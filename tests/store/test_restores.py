@@ -1,0 +1,68 @@
+"""Disks that come from a backup, and clocks that step."""
+
+import asyncio
+import os
+import time
+
+import pytest
+
+from hopfleet.store import Lost, files
+from tests.support.maps import Sketch
+from tests.support.store import batch, flip_bit, numbers, stalls
+
+
+async def test_a_backup_of_a_stopped_replica_is_not_taken_for_a_clean_stop(cluster):
+    await (await cluster.start()).settle()
+    cluster.stop(1)
+    backup = cluster.back_up(1)
+    await (await cluster.start(1)).settle()
+    cluster.switch.isolate("r2")
+    await (await cluster.client().take_over(1, 0, epoch=1)).save(batch(7))
+    cluster.stop()
+    cluster.switch.heal()
+    cluster.restore(1, backup)
+    await cluster.start(1, 2)
+    assert await stalls(cluster.client().read(1))
+    await cluster.start(0)
+    assert numbers(await cluster.client().read(1)) == [7]
+
+
+async def test_a_backup_with_a_bad_record_gives_an_error_and_not_a_hang(cluster):
+    await (await cluster.start()).settle()
+    log = await cluster.client().take_over(1, 0, epoch=1)
+    for number in range(3):
+        await log.save(batch(number))
+    await asyncio.sleep(10)
+    cluster.stop()
+    backup = cluster.back_up(0)
+    (segment,) = backup.glob("segments/shard0.*")
+    flip_bit(segment, segment.stat().st_size // 2)
+    for index in range(3):
+        cluster.restore(index, backup)
+    await (await cluster.start()).settle()
+    cluster.switch.isolate("r2")
+    assert await stalls(cluster.client().read(1))  # it may have the record
+    cluster.switch.heal()
+    with pytest.raises(Lost, match="record 2 of shard0"):
+        await asyncio.wait_for(cluster.client().read(1), 60)
+
+
+async def test_a_job_is_revised_after_the_wall_clock_has_stepped_back(cluster, monkeypatch):
+    store = (await cluster.start()).client()
+    await store.save_job(1, Sketch(vantages=1).job, epoch=1)
+    monkeypatch.setattr(time, "time_ns", lambda: 1)
+    await store.save_job(1, Sketch(vantages=2).job, epoch=1)
+    assert len((await store.load_job(1)).vantages) == 2
+
+
+async def test_a_start_does_not_renew_a_draft_that_is_due_to_go(cluster):
+    store = (await cluster.start()).client()
+    await store.send_ahead(1, cluster.built("a"))
+    await store.publish(1, 1, cluster.built("a"), epoch=1)
+    cluster.stop()
+    drafts = list(cluster.root.glob("r*/bundles/draft.*"))
+    for draft in drafts:
+        os.utime(draft, (time.time() - files.IDLE_S,) * 2)
+    await cluster.start()
+    await asyncio.sleep(20)
+    assert drafts and not any(draft.exists() for draft in drafts)
