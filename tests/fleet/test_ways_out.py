@@ -95,7 +95,7 @@ def test_a_cancel_outlasts_the_map_command_and_a_pause_does_not(site):
     probing(site, api)
     site.run("round", "pause", "--state=state")
     for name in "coordinator-0", "coordinator-1", "coordinator-2":  # where no builder can work
-        (site.directory / "state" / name / "building").symlink_to("nowhere")
+        (site.directory / "state" / name / "building").touch()
     site.run("round", "cancel", "--state=state")
     fleet.kill()
     fleet.wait()
