@@ -44,6 +44,8 @@ class Location(NamedTuple):
 
 
 class _Gap(Unavailable):
+    """A record that was saved, and could not be read."""
+
     def __init__(self, segment: Segment, sequence: int) -> None:
         super().__init__(f"no replica gave record {sequence} of {segment.name}")
         self.segment, self.sequence = segment, sequence
@@ -65,7 +67,12 @@ class Snapshot:
     async def add(self, latest: Segment, replicas: Replicas) -> None:
         held = [each.segments.get(latest, protocol.Held()) for each in self._holdings.values()]
         end = max(each.end for each in held)
-        own = await self._locate(latest, end)
+        try:
+            own = await self._locate(latest, end)
+        except _Gap as gap:
+            if gap.sequence == end - 1:  # it may never have been saved, and be gone for good
+                raise Unavailable(str(gap)) from None
+            raise
         self.history = msgspec.msgpack.decode(own[0].read(), type=History)
         self.history.append((latest.term, end))
         for term, count in self.history:
