@@ -1,5 +1,7 @@
 """A record of any age, squared with a real result store in virtual time."""
 
+import shutil
+
 import msgspec
 import pytest
 from msgspec.structs import replace
@@ -143,3 +145,27 @@ def test_empty_maps_neither_pile_up_nor_take_the_places_of_good_ones(cluster, ma
         return await cluster.client().versions(len(maps))
 
     assert simulate(scenario()) == sorted(kept)
+
+
+def test_a_backup_that_lacks_its_newest_map_gives_the_one_before(cluster):
+    async def scenario():
+        store = await rounds(cluster, 1, 1)
+        cluster.crash()
+        for folder in cluster.root.glob("*/bundles/map.2.*"):
+            shutil.rmtree(folder)
+        await cluster.start()
+        return await squared(State(), store, CONFIG)
+
+    state = simulate(scenario())
+    assert (state.version, state.latest_round, state.phase) == (1, 2, Phase.PUBLISHED)
+
+
+def test_a_restored_fleet_keeps_clear_of_the_epochs_that_followed_its_backup(cluster):
+    async def scenario():
+        store = await rounds(cluster, 1, running=True)
+        state = await squared(State(), store, CONFIG)
+        assert (epoch := (await store.highest()).epoch) > 1_000
+        await squared(state, store, CONFIG)
+        assert (await store.highest()).epoch == epoch
+
+    simulate(scenario())

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from hopfleet.store import Lost, files
+from hopfleet.store import KeptMaps, Lost, files
 from tests.support.maps import Sketch
 from tests.support.store import batch, flip_bit, numbers, stalls
 
@@ -66,3 +66,15 @@ async def test_a_start_does_not_renew_a_draft_that_is_due_to_go(cluster):
     await cluster.start()
     await asyncio.sleep(20)
     assert drafts and not any(draft.exists() for draft in drafts)
+
+
+async def test_a_replica_that_stops_first_takes_the_map_that_it_lacks(cluster):
+    await (await cluster.start()).settle()
+    cluster.switch.isolate("r2")
+    await cluster.client().publish(1, 1, cluster.built("a"), epoch=1)
+    replica = cluster.running[2][0]
+    cluster.crash(2)
+    cluster.switch.heal()
+    await replica.fill_gaps()
+    replica.close()
+    assert KeptMaps([cluster.back_up(2)]).versions() == [1]

@@ -20,6 +20,7 @@ from hopfleet.control import membership
 from hopfleet.control.daemon import Member, find_etcd, run_etcd
 from hopfleet.control.etcd import NO_OP, WRITE_TIMEOUT_S, EtcdStore, Gateway, Json
 from hopfleet.control.restart import Disk, NoSafeRestart, Plan, majority, plan_restart
+from hopfleet.control.tenure import MAX_DRIFT, TERM_S
 from hopfleet.control.wal import read_log_end
 from hopfleet.core.errors import InputError
 from hopfleet.net import (
@@ -42,6 +43,7 @@ COMPARE_S = 1.0
 CRASH_PAUSE_S = 0.5
 HEAD_START_S = 1.0
 CATCH_UP_S = 60.0  # then a learner starts over
+STRANDED_S = 15.0  # many elections
 QUIET_WAIT_S = 5.0  # a longer wait is explained in the log
 
 T = TypeVar("T")
@@ -82,6 +84,7 @@ class _Guard:
         self._me, self._members = me, members
         self._etcd_dir = data_dir / "etcd"
         self._learner_mark = self._etcd_dir / "learner"
+        self._address_mark = self._etcd_dir / "address"
         self._credentials = credentials
         others = [member for member in members if member != me]
         network = TlsNetwork(coordinator_file(credentials))
@@ -97,7 +100,8 @@ class _Guard:
         await self._server.listen(self._me.guard)
         while True:
             end = read_log_end(self._etcd_dir)
-            disk = Disk(secrets.token_hex(8), end, self._learner_mark.exists(), self._crashed)
+            is_learner = self._learner_mark.exists()
+            disk = Disk(secrets.token_hex(8), end, is_learner, self._crashed, self._has_moved())
             self._status = _Status(waiting=disk)
             plan = await _first(self._wait_for_plan(disk), self._wait_for_quorum())
             self._status = _Status(voting=plan is not None, plan=plan)
@@ -112,6 +116,11 @@ class _Guard:
             client.close()
         await self._cluster.close()
         await self._gateway.close()
+
+    def _has_moved(self) -> bool:
+        with suppress(FileNotFoundError):
+            return self._address_mark.read_bytes() not in (b"", self._me.peer.encode())
+        return False
 
     async def _survey(self) -> dict[str, _Status]:
         """This member and all that answer."""
@@ -197,7 +206,25 @@ class _Guard:
             self._empty_directory()
             if not plan.new_cluster:  # etcd gives up at once if nobody can tell it its seat
                 await asyncio.sleep(HEAD_START_S)
-        await self._run_etcd(min(plan.visits) if plan.new_cluster else None)
+        if plan.after_move:  # the new cluster knows of no holder whose term may still run
+            await asyncio.sleep(TERM_S * (1 + MAX_DRIFT))
+        running = self._run_etcd(min(plan.visits) if plan.new_cluster else None)
+        if await _first(running, self._until_stranded()):
+            log.warning("%s is a learner with no leader, and gives up its log", self._me.name)
+            self._empty_directory()
+            self._learner_mark.touch()
+
+    async def _until_stranded(self) -> bool:
+        """It was started for its log, in case it had been promoted. If it had not, it can neither
+        vote nor lead, and no write was ever acknowledged on its word."""
+        await asyncio.sleep(STRANDED_S)
+        while self._learner_mark.exists():
+            with suppress(Unavailable):
+                status = await self._gateway.post(self._me.client, "maintenance/status", {}, 1.0)
+                if status.get("isLearner") and not status.get("leader"):
+                    return True
+            await asyncio.sleep(STRANDED_S)
+        return await asyncio.Event().wait()
 
     async def _rejoin(self) -> None:
         etcd: asyncio.Task[None] | None = None
@@ -238,6 +265,8 @@ class _Guard:
 
     async def _run_etcd(self, new_cluster: str | None = None) -> None:
         self._crashed = False
+        with suppress(OSError):  # then etcd fails too, and says why
+            self._address_mark.write_text(self._me.peer)
         status = await run_etcd(
             self._me, self._members, self._etcd_dir, self._credentials, new_cluster
         )

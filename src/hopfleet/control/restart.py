@@ -22,12 +22,14 @@ class Disk(msgspec.Struct, frozen=True):
     log: LogEnd | None
     learner: bool = False  # it may not record its own promotion
     crashed: bool = False  # etcd gave up on it, or on something else
+    moved: bool = False  # its log has it at another address than it has now
 
 
 class Plan(msgspec.Struct, frozen=True):
     visits: frozenset[str]  # of the members to start
     blank: frozenset[str]  # those of them that start with an empty directory
     new_cluster: bool = False
+    after_move: bool = False
 
 
 class NoSafeRestart(Exception):
@@ -44,6 +46,9 @@ def plan_restart(disks: Mapping[str, Disk]) -> Plan:
     def visits(names: Iterable[str]) -> frozenset[str]:
         return frozenset(disks[name].visit for name in names)
 
+    if any(disk.moved for disk in disks.values()):
+        # etcd takes a new address only with a quorum. The leader rebuilds all that it held.
+        return Plan(visits(disks), blank=visits(disks), new_cluster=True, after_move=True)
     needed, logs = majority(len(disks)), _comparable_logs(disks)
     if len(logs) < needed:
         if all(disk.log is None or disk.log.term == _BOOTSTRAP_TERM for disk in disks.values()):

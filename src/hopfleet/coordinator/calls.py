@@ -82,6 +82,7 @@ IDENTITIES = Method(
 )
 LEADS = Method("replica.leads", type(None), bool, callers=_STAFF)
 HEALTH = Method("replica.health", type(None), Health)
+CONTROL = Method("replica.control", type(None), str)  # which kind of control store it follows
 REACHES = Method("replica.reaches", str, bool)  # an address
 PASS_ON = Method("replica.pass_on", Passed, msgspec.Raw, max_bytes=MAX_NEWS_BYTES)
 COPY = Method("replica.copy", type(None), Copy)

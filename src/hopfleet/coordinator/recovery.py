@@ -17,6 +17,7 @@ from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.store import Highest, Lost, NotKept, Store
 
 SCHEDULE_S = 5.0  # to read it again; a job may have to wait for the replica with its last copy
+EPOCHS_LOST = 1_000  # a round takes one for each start of a worker
 
 log = logging.getLogger(__name__)
 
@@ -24,6 +25,10 @@ log = logging.getLogger(__name__)
 async def squared(state: State, store: Store, config: Config) -> State:
     highest, before = await store.highest(), state.duty
     used = state.latest_round
+    if highest.round and not used and config.only_round is None:
+        # These disks may be a backup, while agents hold results of the epochs that followed it.
+        # A probe's id is made of its epoch, and the same backup may be restored again.
+        await store.skip_to_epoch(highest.epoch + EPOCHS_LOST + secrets.randbelow(EPOCHS_LOST))
     if _is_ahead(state, highest):
         log.error("the replicas have lost round %d. The next one starts afresh.", used)
         state = replace(state, round=None, manifest=None, empty=0)
@@ -62,17 +67,18 @@ def _is_ahead(state: State, highest: Highest) -> bool:
 async def _with_maps(state: State, store: Store, last: int) -> State:
     running = state.round if state.latest_round > last else None
     manifests: list[Manifest] = []  # from the last one that is not empty
-    try:
-        for version in reversed(await store.versions(last)):
+    for version in reversed(await store.versions(last)):
+        try:
             async with store.open_map(version) as directory:
                 manifests.insert(0, read_manifest(directory))
-            if not manifests[0].is_empty:
-                break
-    except Lost as error:
-        log.error("%s. The next round is cold.", error)
-        state = replace(state, manifest=None, empty=0).without(last)
+        except Lost as error:
+            log.error("%s", error)
+        if manifests and not manifests[0].is_empty:
+            break
     for manifest in manifests:
         state = state.published(manifest)
+    if not manifests or manifests[-1].version < last:
+        state = state.without(last)
     return replace(state, round=running) if running else state
 
 
@@ -82,6 +88,8 @@ async def _with_round(state: State, store: Store, highest: Highest) -> State:
         job = await store.load_job(number)
     except Lost as error:
         log.error("%s. The next round starts afresh.", error)
+        return state.without(number)
+    if job is None and highest.sealed:
         return state.without(number)
     if job is None:  # its loader died, so the one before it is over
         return state.without(number - 1) if number - 1 > state.last_published else state

@@ -17,7 +17,7 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import look
 from hopfleet.coordinator.detours import Junction
 from hopfleet.coordinator.disks import is_full
-from hopfleet.coordinator.fitness import Fitness
+from hopfleet.coordinator.fitness import ANSWER_S, Fitness
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import Died, ForkServer, Process
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
@@ -34,6 +34,7 @@ from hopfleet.store.transfer import together
 
 STAGGER_S = 0.4  # between one replica's turn to take a vacant role and the next one's
 
+STOP_S = 60.0  # to finish copying a map; systemd waits for 90
 GLANCE_S = 0.05  # between looks at what this process already knows
 REPEAT_S = 1.0  # an unchanged note
 
@@ -81,6 +82,7 @@ class _Replica:
         Junction(view.network, self._config.addresses).mount(server)
         server.handle(calls.HEALTH, lambda *_: self._health())
         server.handle(calls.COPY, lambda *_: asyncio.to_thread(self._copy))
+        server.handle(calls.CONTROL, lambda *_: self._config.control)
         server.handle(calls.STAGE, lambda round, _: self._aside("stager", loading.stage, round))
         server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
         server.handle(calls.IDENTITIES, lambda *_: gather_identities(view))
@@ -89,18 +91,30 @@ class _Replica:
         server.handle(calls.COMMAND, lambda command, _: self._command(command))
         server.handle(calls.RELOAD_FROM, lambda name, _: self._command(calls.Command.RELOAD, name))
         await server.listen(self._me.address)
-        with closing(store), closing(server):
-            await asyncio.gather(
-                store.run(),
-                view.follow(),
-                relay.run(),
-                self._fitness.run(),
-                self._children.watch(),
-                self._stand_for_leader(),
-                self._host_workers(),
-                self._hold_final_map(),
-                self._keep_telling(tell),
-            )
+        with closing(store):
+            try:
+                with closing(server):
+                    await asyncio.gather(
+                        store.run(),
+                        view.follow(),
+                        relay.run(),
+                        self._fitness.run(),
+                        self._children.watch(),
+                        self._stand_for_leader(),
+                        self._host_workers(),
+                        self._hold_final_map(),
+                        self._keep_telling(tell),
+                    )
+            except asyncio.CancelledError:
+                if self._config.only_round is None:
+                    await self._prepare_for_backup()
+                raise
+
+    async def _prepare_for_backup(self) -> None:
+        try:
+            await asyncio.wait_for(self._store.fill_gaps(), STOP_S)
+        except TimeoutError:
+            log.error("stopping before it has copied all that the others hold: take no backup now")
 
     async def _health(self) -> calls.Health:
         directory, serving = self._config.store_dir(self._name), await self._is_serving()
@@ -165,8 +179,22 @@ class _Replica:
             if view.state.round and self._name in view.state.round.crashed:
                 await asyncio.sleep(TERM_S)  # the others have their turn first
             floor = (await view.store.highest()).epoch
+            if not view.fresh and not await self._most_share_control():
+                await asyncio.sleep(REPEAT_S)
+                continue
             if tenure := await claim(view.control, vacancy, seat, floor=floor):
                 await self._lead(tenure)
+
+    async def _most_share_control(self) -> bool:
+        """While `control` is being changed, one replica after another, both stores may work."""
+        config, ask = self._config, self._view.ask
+        others = [each for each in config.addresses if each != self._me.address]
+        alike, asking = 1, [ask(each, calls.CONTROL, None, ANSWER_S) for each in others]
+        for answer in asyncio.as_completed(asking):
+            alike += await answer == config.control
+            if 2 * alike > len(config.replicas):
+                break
+        return 2 * alike > len(config.replicas)
 
     async def _lead(self, tenure: Tenure) -> None:
         async def keep() -> NoReturn:

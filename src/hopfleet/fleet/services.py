@@ -10,7 +10,7 @@ from hopfleet.control import embedded
 from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.coordinator.config import API_SUFFIX, Config, Replica
 from hopfleet.coordinator.processes import ForkServer, until_terminated
-from hopfleet.coordinator.replica import Note, run_replica
+from hopfleet.coordinator.replica import STOP_S, Note, run_replica
 from hopfleet.core.job import Vantage
 from hopfleet.fleet.supervisor import Service
 from hopfleet.net import TlsNetwork, agent_file
@@ -26,6 +26,8 @@ def replica_services(
         return until_terminated(run_replica(config, name, ForkServer(f"{name}.forks"), tell))
 
     services = [Service("coordinator", name, coordinate, config.data / name, replica.address)]
+    if config.only_round is None:
+        services[0].grace_s += STOP_S
     if config.control == "etcd":
         services.append(_etcd(config, replica))
     elif replica == config.replicas[0]:

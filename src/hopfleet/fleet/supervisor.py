@@ -54,6 +54,7 @@ class Service:
     data_dir: Path | None = None
     listen: str | None = None
     runs: str | None = None  # the role of the program that it starts
+    grace_s: float = GRACE_S
     starts: int = 0
     started: float = 0.0
     due: float = 0.0
@@ -206,12 +207,12 @@ class Supervisor:
     def _stop(self) -> None:
         for pid in self._running:
             kill(pid, signal.SIGTERM)
-        deadline = time.monotonic() + GRACE_S
+        began = time.monotonic()
         while self._running:
             time.sleep(STOP_POLL_S)
             self._ended()
-            if time.monotonic() > deadline:
-                for pid in self._running:
+            for pid, service in self._running.items():
+                if time.monotonic() > began + service.grace_s:
                     kill(pid)
         with suppress(ChildProcessError):
             while True:

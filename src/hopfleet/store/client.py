@@ -137,6 +137,9 @@ class Store:
     async def pause(self, pause: Pause) -> None:
         await self._merge(Marks(pause=pause, epoch=pause.epoch))
 
+    async def skip_to_epoch(self, epoch: int) -> None:
+        await self._merge(Marks(epoch=epoch))
+
     async def set_aside(self, round: int) -> None:
         """End a round without a map. Its job and batches stay until another round ends so."""
         await self._merge(Marks(round=round, sealed=round, unbuilt=round))

@@ -22,6 +22,7 @@ from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved, merged
 
 REPAIR_S = 1.0  # between comparisons, with one peer after another
 COPIES_AT_ONCE = 4  # so that reading, sending and syncing overlap
+GLANCE_S = 1.0  # that a replica which is stopping waits for a peer's list
 SWEEP_S = 5.0
 SCRUB_S = 1800.0
 ROOM_BYTES = 256 << 20
@@ -38,6 +39,7 @@ class StoreServer:
         self, network: Network, addresses: Sequence[str], index: int, directory: Path
     ) -> None:
         self._replicas = Replicas(network, addresses)
+        self._connect = partial(Replicas, network, addresses)
         self._index = index
         self._directory = directory
         self._disk: Disk | None = None
@@ -84,6 +86,23 @@ class StoreServer:
         sweep, scrub = self._every(SWEEP_S, Disk.sweep), self._every(SCRUB_S, Disk.scrub)
         with closing(self._replicas):
             await transfer.together([self._stay_current(), sweep, scrub])
+
+    async def fill_gaps(self) -> None:
+        """Take what the others have, for a stop after which the directory may be backed up."""
+        if (disk := self._disk) is None or not self.serving:
+            return
+
+        async def ask(peer: Client) -> Holdings | None:
+            with suppress(*PASSING):
+                return await peer.call(protocol.MERGE, disk.marks, GLANCE_S)
+            return None
+
+        with closing(self._connect()) as replicas:
+            peers = [each for n, each in enumerate(replicas.clients) if n != self._index]
+            for peer, holdings in zip(peers, await asyncio.gather(*map(ask, peers)), strict=True):
+                with suppress(*PASSING):
+                    if holdings:
+                        await _take_published(peer, holdings, disk)
 
     def close(self) -> None:
         """Record a clean stop, after which a bare majority can start. Cancel `run` first."""
@@ -195,13 +214,7 @@ class StoreServer:
         log.info("caught up, as incarnation %d", incarnation)
 
     async def _repair(self, disk: Disk, peer: Client) -> None:
-        holdings = await peer.call(protocol.MERGE, disk.marks, CALL_S)
-        await disk.remember(holdings.marks)
-        # The builder of a map that is not published yet is still sending it.
-        holdings.bundles = {
-            each for each in holdings.bundles if each.kind != MAP or each.number in disk.marks.maps
-        }
-        await _copy_missing(peer, holdings, disk)
+        await _take_published(peer, await peer.call(protocol.MERGE, disk.marks, CALL_S), disk)
 
     async def _every(self, period_s: float, chore: Callable[[Disk], Awaitable[None]]) -> NoReturn:
         while True:
@@ -211,6 +224,15 @@ class StoreServer:
                     await chore(self._disk)
                 except PASSING as error:
                     log.warning("%s: %s", chore.__name__, error)
+
+
+async def _take_published(peer: Client, holdings: Holdings, disk: Disk) -> None:
+    await disk.remember(holdings.marks)
+    # The builder of a map that is not published yet is still sending it.
+    holdings.bundles = {
+        each for each in holdings.bundles if each.kind != MAP or each.number in disk.marks.maps
+    }
+    await _copy_missing(peer, holdings, disk)
 
 
 async def _copy_missing(peer: Client, holdings: Holdings, disk: Disk) -> None:
