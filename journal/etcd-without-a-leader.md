@@ -17,7 +17,7 @@ neither votes nor leads.
 ## Fix
 
 A guard notes its address beside its log. If all are stopped and one has moved, they wait out a term and form
-a new cluster, since the leader rebuilds the record. A learner that still has no leader after 15 s gives up
+a new cluster, since the leader rebuilds the record. A learner that still has no leader after 30 s gives up
 its log, and the voters start without it.
 
 ## Test

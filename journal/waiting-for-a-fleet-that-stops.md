@@ -14,7 +14,7 @@ Against `hopfleet map`, it exited 1 with "the fleet has no leader" in 3 of 10 tr
 
 ## Fix
 
-With `--state`, the command looks at the state directory for the map whenever no leader answers.
+With `--state`, the command looks at the state directory for the map too.
 
 ## Test
 

@@ -1,5 +1,6 @@
 """A record of any age, squared with a real result store in virtual time."""
 
+import itertools
 import shutil
 
 import msgspec
@@ -10,7 +11,7 @@ from hopfleet.control.store import MAX_SWAP_BYTES
 from hopfleet.coordinator.catalogue import Catalogue, worth_keeping
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.recovery import squared
-from hopfleet.coordinator.state import Phase, Round, State, decode_state
+from hopfleet.coordinator.state import Phase, Round, State, decode_state, encode_state
 from hopfleet.maps.manifest import FORMAT, Manifest, Missing, write_manifest
 from hopfleet.store import NotKept, Pause
 from tests.coordinator.test_config import EXAMPLE
@@ -126,10 +127,29 @@ def test_the_record_stays_small_and_the_manifest_whole_with_every_vantage_absent
     assert simulate(scenario()) == whole
 
 
-def test_a_damaged_record_counts_as_absent():
-    record = msgspec.json.encode(probing(2))
-    assert decode_state(record) == probing(2)
-    assert decode_state(record.replace(b":", b";", 1)) is None
+def test_a_record_with_any_bit_flipped_is_not_misread():
+    record = encode_state(probing(2))
+    assert decode_state(record) == decode_state(msgspec.json.encode(probing(2))) == probing(2)
+    for at, bit in itertools.product(range(len(record)), range(8)):
+        flipped = record[:at] + bytes([record[at] ^ 1 << bit]) + record[at + 1 :]
+        assert decode_state(flipped) in (None, probing(2))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: map numbers after a total restore"
+)
+def test_no_number_is_used_again_after_every_disk_and_the_control_store_are_lost(cluster):
+    async def scenario():
+        store = await rounds(cluster, 1)
+        backup = cluster.back_up(0)
+        await store.save_job(2, Sketch().job, epoch=1)
+        await store.publish(2, 2, cluster.built("the second"), epoch=1)
+        cluster.crash()
+        for index in range(3):
+            cluster.restore(index, backup)
+        return await squared(State(), (await cluster.start()).client(), CONFIG)
+
+    assert simulate(scenario()).latest_round >= 2
 
 
 @pytest.mark.parametrize(

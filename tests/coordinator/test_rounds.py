@@ -37,7 +37,7 @@ def shard(progress, *hottest, number=0, probes=500):
 
 def status_from(shards, now, state=PROBING, tallies=None):
     (tallies := tallies or Tallies()).note(state.round.number, shards)
-    return round_status(state, shards, tallies, now, every_s=300)
+    return round_status(tallies.entered(state), shards, tallies, now, every_s=300)
 
 
 def test_a_state_from_an_earlier_era_is_not_believed():
@@ -90,6 +90,24 @@ def test_totals_never_fall_within_a_round_and_start_afresh_with_the_next():
     assert status_from([], 1100.0, recorded.sealed()).probes == 1000  # in another process
     later = State(round=Round(4, Phase.PROBING, started=1300.0, shards=2))
     assert status_from([shard(0.0, probes=7)], 1400.0, later, tallies).probes == 7
+
+
+def test_counters_are_those_recorded_so_that_no_restart_lowers_them():
+    (tallies := Tallies()).note(3, [shard(0.2)])
+    recorded, further = (
+        tallies.entered(PROBING),
+        msgspec.structs.replace(shard(0.3), probes=900, counters={"late": 5}),
+    )
+    tallies.note(3, [further])
+    before = round_status(recorded, [further], tallies, 1100.0, every_s=300)
+    restarted = round_status(recorded, [], Tallies(), 1101.0, every_s=300)
+    for status in before, restarted:
+        assert (status.probes, status.counters) == (500, {"late": 1})
+
+
+def test_a_start_in_the_future_does_not_hold_up_the_schedule():
+    assert PROBING.as_of(100.0).next_start(30) == 130
+    assert PROBING.as_of(999.0) == PROBING.as_of(5000.0) == PROBING
 
 
 def test_a_long_queue_puts_a_router_before_a_busier_one():

@@ -8,6 +8,7 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 
+from hopfleet.coordinator.config import read_config
 from hopfleet.maps.manifest import read_manifest
 from hopfleet.net import free_addresses
 from tests.fleet.test_map import MAP, SLOW, probing
@@ -136,3 +137,29 @@ def test_a_leader_whose_disk_turns_read_only_hands_over(site):
     status = fleet.until(lambda status: status.version == 1 and status.problem)
     assert status.problem == f"on {leader}: its disk takes no writes (Read-only file system)"
     assert {each.name: each.state for each in status.replicas}[leader] == "disk failing"
+
+
+def test_a_lower_keep_maps_applies_at_once(site):
+    fleet, config = Deployment(site, "a", "embedded", every_hours=0), site.directory / "fleet.toml"
+    two = config.read_text()
+    config.write_text(two.replace("keep_maps = 2", "keep_maps = 28"))
+    fleet.round("reload")
+    for _ in range(3):
+        short_round(fleet)
+    assert fleet.client.versions() == [1, 2, 3]
+    config.write_text(two)
+    fleet.round("reload")
+    site.eventually(lambda: fleet.client.versions() == [2, 3])
+
+
+@needs_etcd
+def test_a_replica_alone_on_another_control_store_does_not_lead(site):
+    fleet, config = Deployment(site, "abc", "etcd", every_hours=0), site.directory / "fleet.toml"
+    fleet.until(lambda status: {each.state for each in status.replicas} == {"up"})
+    fleet.replicas["a"].terminate()
+    fleet.replicas["a"].wait()
+    (site.directory / "a.toml").write_text(config.read_text().replace('"etcd"', '"embedded"'))
+    site.start("coordinator", "--config=a.toml", "--name=a")
+    fleet.until(lambda status: {each.state for each in status.replicas} == {"up"})
+    alone = f"--coordinator={read_config(config).addresses[0]}", "--credentials=credentials"
+    assert "the fleet has no leader" in site.run("status", *alone, status=1)

@@ -111,6 +111,7 @@ def round_(
     """
     from hopfleet.control.tenure import TERM_S
     from hopfleet.coordinator import calls, render
+    from hopfleet.fleet.one_round import has_made
 
     if dry_run and action != "start":
         raise InputError("--dry-run goes with `round start`")
@@ -135,7 +136,7 @@ def round_(
         else "Nothing to reload: no replica's files have been edited.",
     }[action]
     if wait:
-        fleet.wait_for_map(number)
+        fleet.wait_for_map(number, lambda: state is not None and has_made(state, number))
         said += f" Map {number} is published."
     answer = {"action": action, "round": number, "published": wait, "source": source}
     show([answer | {"notes": obeyed.notes}], as_json, lambda _: [said, *obeyed.notes])

@@ -43,7 +43,7 @@ COMPARE_S = 1.0
 CRASH_PAUSE_S = 0.5
 HEAD_START_S = 1.0
 CATCH_UP_S = 60.0  # then a learner starts over
-STRANDED_S = 15.0  # many elections
+STRANDED_S = 30.0  # many elections
 QUIET_WAIT_S = 5.0  # a longer wait is explained in the log
 
 T = TypeVar("T")
@@ -217,13 +217,12 @@ class _Guard:
     async def _until_stranded(self) -> bool:
         """It was started for its log, in case it had been promoted. If it had not, it can neither
         vote nor lead, and no write was ever acknowledged on its word."""
-        await asyncio.sleep(STRANDED_S)
-        while self._learner_mark.exists():
-            with suppress(Unavailable):
-                status = await self._gateway.post(self._me.client, "maintenance/status", {}, 1.0)
-                if status.get("isLearner") and not status.get("leader"):
-                    return True
-            await asyncio.sleep(STRANDED_S)
+        try:
+            if self._learner_mark.exists():
+                # etcd serves no client before it has found a leader.
+                await asyncio.wait_for(self._call_own_etcd("maintenance/status", {}), STRANDED_S)
+        except TimeoutError:
+            return True
         return await asyncio.Event().wait()
 
     async def _rejoin(self) -> None:

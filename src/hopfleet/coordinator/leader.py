@@ -9,7 +9,6 @@ from contextlib import suppress
 from functools import partial
 from typing import NoReturn, TypeVar
 
-import msgspec
 from msgspec.structs import replace
 
 from hopfleet.control.tenure import Tenure, TenureLost
@@ -18,7 +17,14 @@ from hopfleet.coordinator.calls import Command, Obeyed
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.processes import Crashed, Died, ForkServer
 from hopfleet.coordinator.recovery import squared
-from hopfleet.coordinator.state import STATE_KEY, Phase, State, decode_state, read_record
+from hopfleet.coordinator.state import (
+    STATE_KEY,
+    Phase,
+    State,
+    decode_state,
+    encode_state,
+    read_record,
+)
 from hopfleet.coordinator.status import ask_replicas, ask_workers
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError
@@ -31,12 +37,11 @@ STEP_S = 0.1
 RETRY_S = 1.0  # after a chore has failed
 TRIES = 3  # of a chore, before another replica gets its turn
 CHORE_S = 2 * 3600.0  # the largest job's map takes a fraction of this
-TALLY_S = 2.0
+TALLY_S = 1.0
 REREAD_S = 60.0  # after the operator's files could not be used
 RECHECK_S = 10.0  # the same, while that holds up all probing
 SAVE_S = 10.0  # that an operator waits for a majority of the result store
 PRUNE_S = 2.0  # that a publication waits for the older maps to go
-SILENT_S = 10.0  # of a shard, after which its job is checked
 
 T = TypeVar("T")
 
@@ -67,7 +72,8 @@ class Leader:
         self._in_office = True
         saving = _follow(lambda: (self._state.pause, self._state.duty), self._save_orders)
         pruning = _follow(lambda: (self._state.duty, self._schedule), self._prune)
-        await together([self._lead(), self._keep_record(), self._keep_tally(), saving, pruning])
+        watches = self._keep_record(), self._keep_tally(), self._heed_workers()
+        await together([self._lead(), *watches, saving, pruning])
 
     async def command(self, command: Command, source: str | None = None) -> Obeyed:
         notes: tuple[str, ...] = ()
@@ -116,30 +122,27 @@ class Leader:
 
     async def _keep_record(self) -> NoReturn:
         while True:
-            if not self._view.fresh or self._view.state != self._state:
-                await self._change(lambda state: state)  # the control store may have forgotten it
+            # The control store may have forgotten it.
+            if not self._view.fresh or self._view.state != self._state.as_of(time.time()):
+                await self._change(lambda state: state.as_of(time.time()))
             await asyncio.sleep(STEP_S)
 
     async def _keep_tally(self) -> NoReturn:
-        heard_at = time.monotonic()
         while True:
             await asyncio.sleep(TALLY_S)
-            if (round := self._state.round) and round.phase is Phase.PROBING:
+            if self._state.phase is Phase.PROBING:
                 with suppress(Unavailable):
-                    if len(await ask_workers(self._view)) == round.shards:
-                        heard_at = time.monotonic()
+                    await ask_workers(self._view)
                 await self._change(self._view.tallies.entered)
-                if time.monotonic() > heard_at + SILENT_S:
-                    await self._check_job(round.number)
-                    heard_at = time.monotonic()
 
-    async def _check_job(self, number: int) -> None:
-        try:
-            await asyncio.wait_for(self._store.check_job(number), SILENT_S)
-        except TimeoutError:
-            log.warning("the job of round %d cannot be read just now", number)
-        except NotKept as error:
-            await self._give_up(number, error)
+    async def _heed_workers(self) -> NoReturn:
+        """One that finds the job or a saved record lost on every replica sets the round aside."""
+        while True:
+            await asyncio.sleep(TALLY_S)
+            if self._state.phase is Phase.PROBING:
+                number = self._state.latest_round
+                if (await self._store.highest()).unbuilt == number:
+                    await self._give_up(number, Lost("some of it is lost on every replica"))
 
     async def _prune(self) -> None:
         await self._catalogue.prune(self._state.latest_round, self._schedule.keep_maps)
@@ -280,7 +283,7 @@ class Leader:
     async def _change(self, change: Callable[[State], State]) -> None:
         async def write(state: State) -> State | None:
             record, era = await read_record(self._view.control)
-            wanted = msgspec.json.encode(state := replace(state, era=era))
+            wanted = encode_state(state := replace(state, era=era))
             expect, new = {STATE_KEY: record}, {STATE_KEY: wanted}
             return state if wanted == record or await self._tenure.swap(expect, new) else None
 

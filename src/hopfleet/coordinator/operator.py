@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
@@ -28,15 +28,28 @@ class Operator:
         """Ask the leader. If it fails in mid-call, what is safe to repeat goes to the next."""
         return asyncio.run(self._ask(method, request))
 
-    def wait_for_map(self, version: int) -> None:
+    def wait_for_map(self, version: int, is_kept: Callable[[], bool] = lambda: False) -> None:
+        """`is_kept` looks for it on disk, for a fleet that stops once it has published."""
+
+        async def look() -> None:
+            while not is_kept():
+                await asyncio.sleep(RETRY_S)
+
+        async def wait() -> None:
+            tasks = map(asyncio.create_task, (self._until_map(version), look()))
+            await next(asyncio.as_completed(list(tasks)))
+
+        asyncio.run(wait())
+
+    async def _until_map(self, version: int) -> None:
         while True:
             with suppress(Unavailable):  # the leader failed while it answered
-                status = self.ask(calls.FLEET_STATUS, None)
+                status = await self._ask(calls.FLEET_STATUS, None)
                 if (status.version or 0) >= version:
                     return
                 if not (status.round and status.round.number <= version):
                     raise HopfleetError(status.problem or f"round {version} ended without a map")
-            time.sleep(RETRY_S)
+            await asyncio.sleep(RETRY_S)
 
     async def _ask(self, method: Method[Request, Reply], request: Request) -> Reply:
         with ExitStack() as stack:

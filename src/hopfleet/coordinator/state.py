@@ -7,6 +7,7 @@ does not take the place of the latest. The record is only a summary for those wh
 whatever must last is in the result store, and `recovery` takes it from there.
 """
 
+import zlib
 from collections.abc import Mapping
 from contextlib import suppress
 from enum import StrEnum
@@ -29,7 +30,10 @@ KEEPER = "keeper"
 # Between rounds, one shard without targets serves live traces. It has a round number of its
 # own, so that agents never hand it a real round's results, or its results to a real round.
 STANDBY = 1 << 30
+MOST_SKEW_S = 10.0  # between two replicas' wall clocks
 NAMED_VANTAGES = 3  # of those that a map lacks; all of them would not fit the control store
+
+_CHECK = b'{"check":"'
 
 
 class Phase(StrEnum):
@@ -45,6 +49,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     targets_done: int = 0
     probes: int = 0
     progress: float = 0.0
+    counters: dict[str, int] = {}
 
 
 class Round(msgspec.Struct, frozen=True):
@@ -140,6 +145,11 @@ class State(msgspec.Struct, frozen=True):
         assert self.phase is Phase.PROBING
         return self.with_round(phase=Phase.SEALED, cancelled=cancelled)
 
+    def as_of(self, now: float) -> "State":
+        """A start in the future came from a clock that was wrong, and would hold up the next."""
+        is_wrong = self.round and self.round.started > now + MOST_SKEW_S
+        return self.with_round(started=now) if is_wrong else self
+
     def with_round(self, **changes: object) -> "State":
         assert self.round
         return replace(self, round=replace(self.round, **changes))
@@ -198,8 +208,18 @@ async def read_record(control: ControlStore) -> tuple[bytes | None, bytes | None
     return records.get(STATE_KEY), records.get(ERA_KEY)
 
 
+def encode_state(state: State) -> bytes:
+    """JSON whose first member is a checksum of the rest."""
+    rest = msgspec.json.encode(state)[1:]
+    return _CHECK + b'%08x",' % zlib.crc32(rest) + rest
+
+
 def decode_state(record: bytes | None) -> State | None:
     """None if it is absent or damaged."""
+    if record and record.startswith(_CHECK):
+        check, _, rest = record.removeprefix(_CHECK).partition(b'",')
+        if check != b"%08x" % zlib.crc32(rest):
+            return None
     with suppress(ValueError):
         return msgspec.json.decode(record or b"", type=State)
     return None

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
@@ -132,7 +133,8 @@ def round_status(
     """`shards` are those that answered. The others count with what they had done before."""
     if (round := state.round) is None or round.phase is Phase.PUBLISHED:
         return None
-    done = tallies.of(round).values()
+    # Counters must not fall when this process restarts, so they are those that were recorded.
+    done, recorded = tallies.of(round).values(), round.tallies.values()
     if round.phase is Phase.SEALED:
         phase, progress = "publishing", 1.0
     else:
@@ -152,10 +154,10 @@ def round_status(
         progress=progress,
         targets=sum(tally.targets for tally in done),
         targets_done=sum(tally.targets_done for tally in done),
-        probes=sum(tally.probes for tally in done),
+        probes=sum(tally.probes for tally in recorded),
         probes_per_s=sum(shard.probes_per_s for shard in shards),
         waiting=sum(shard.waiting for shard in shards),
-        counters=tallies.counters(round),
+        counters=dict(sum((Counter(tally.counters) for tally in recorded), Counter[str]())),
         hottest=summed(load for shard in shards for load in shard.hottest)[:MAX_HOTTEST],
     )
 

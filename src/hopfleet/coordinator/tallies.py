@@ -1,9 +1,7 @@
 """A round's totals, which never fall, though shards are slow to answer or start again."""
 
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterable
-
-from msgspec.structs import astuple, replace
 
 from hopfleet.coordinator.state import Round, State, Tally
 from hopfleet.core.reports import ShardStatus
@@ -15,29 +13,32 @@ class Tallies:
     def __init__(self) -> None:
         self._round = 0
         self._tallies: dict[int, Tally] = {}
-        self._counters: defaultdict[int, Counter[str]] = defaultdict(Counter)
 
     def note(self, round: int, shards: Iterable[ShardStatus]) -> None:
         if round > self._round:
-            self._round, self._tallies, self._counters = round, {}, defaultdict(Counter)
+            self._round, self._tallies = round, {}
         for each in shards if round == self._round else ():
-            tally = Tally(each.targets, each.targets_done, each.probes, each.progress)
+            tally = Tally(
+                each.targets, each.targets_done, each.probes, each.progress, each.counters
+            )
             self._tallies[each.shard] = _higher(tally, self._tallies.get(each.shard, tally))
-            self._counters[each.shard] |= Counter(each.counters)
 
     def of(self, round: Round) -> dict[int, Tally]:
         """By shard, with what the leader has recorded."""
         ours = self._tallies if round.number == self._round else {}
         return round.tallies | {n: _higher(t, round.tallies.get(n, t)) for n, t in ours.items()}
 
-    def counters(self, round: Round) -> dict[str, int]:
-        return dict(sum(self._counters.values(), Counter())) if round.number == self._round else {}
-
     def entered(self, state: State) -> State:
         if state.round is None:
             return state
-        return replace(state, round=replace(state.round, tallies=self.of(state.round)))
+        return state.with_round(tallies=self.of(state.round))
 
 
 def _higher(one: Tally, other: Tally) -> Tally:
-    return Tally(*map(max, astuple(one), astuple(other)))
+    return Tally(
+        max(one.targets, other.targets),
+        max(one.targets_done, other.targets_done),
+        max(one.probes, other.probes),
+        max(one.progress, other.progress),
+        dict(Counter(one.counters) | Counter(other.counters)),
+    )

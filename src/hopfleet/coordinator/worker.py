@@ -39,7 +39,7 @@ from hopfleet.relay.trunks import Trunks
 from hopfleet.shard.keeper import FOLLOWED, RESOLVE_S, Keeper
 from hopfleet.shard.reports import Advice
 from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
-from hopfleet.store import Fenced
+from hopfleet.store import Fenced, Lost
 
 # Between the starts of two batches. Reading costs by the batch, so a long round saves less often.
 LEAST_SAVE_S, MOST_SAVE_S, SAVE_SHARE = 0.2, 0.6, 0.001  # of the worker's age
@@ -64,6 +64,10 @@ async def run_worker(config: Config, replica: str, duty: Duty, vacancy: Vacancy)
             await worker.run()
     except Fenced as error:
         log.info("stopping: %s", error)
+    except Lost:
+        if not duty.standby:
+            await worker.store.set_aside(duty.round)
+        raise
 
 
 class _Worker:

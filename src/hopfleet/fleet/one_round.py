@@ -30,6 +30,7 @@ from hopfleet.store import files
 
 PROCESSES = "processes.json"
 CREDENTIALS = "credentials"
+RECORD = "fleet.json"
 LOG = "fleet.log"
 
 log = logging.getLogger(__name__)
@@ -64,7 +65,7 @@ def map_once(order: Order, watch: Callable[[Config], object] | None = None) -> M
     _check(order, vantages)
     with ExitStack() as stack:
         stack.enter_context(exclusive(order.state / "lock"))
-        record_path = order.state / "fleet.json"
+        record_path = order.state / RECORD
         record = _read_record(record_path, order.replicas)
         record.begun = _next_version(record, order)
         _write_record(record_path, record)
@@ -107,6 +108,14 @@ def running_processes(state: Path) -> list[Process]:
         return msgspec.json.decode((state / PROCESSES).read_bytes(), type=list[Process])
     except FileNotFoundError:
         return []
+
+
+def has_made(state: Path, version: int) -> bool:
+    """Whether a run has had that map, or a later one, ready for --out. Raise if it was empty."""
+    made = msgspec.json.decode((state / RECORD).read_bytes(), type=_Record).made
+    if made and made.version == version and made.is_empty:
+        raise HopfleetError(f"round {version} traced nothing: {made.missing}")
+    return made is not None and made.version >= version
 
 
 def _check(order: Order, vantages: Sequence[Vantage]) -> None:

@@ -99,19 +99,10 @@ class Store:
 
     async def load_job(self, round: int) -> Job | None:
         """The latest revision, or None if none was saved."""
-        name = await self._job_name(round)
-        return await self.staged_job(name) if name else None
-
-    async def check_job(self, round: int) -> None:
-        """Raise NotKept unless it could be loaded."""
-        if not (name := await self._job_name(round)):
-            raise NotKept(f"round {round} has no job")
-        async with self._open(Bundle.parse(name)):
-            pass
-
-    async def _job_name(self, round: int) -> str | None:
         snapshot = await self._logs.read(round, lambda log: log.kind == JOB, Marks())
-        return snapshot.records[-1].read().decode() if snapshot.records else None
+        if not snapshot.records:
+            return None
+        return await self.staged_job(snapshot.records[-1].read().decode())
 
     async def staged_job(self, name: str) -> Job:
         async with self._open(Bundle.parse(name)) as directory:
