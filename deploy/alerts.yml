@@ -45,7 +45,7 @@ groups:
       - alert: HopfleetRoundCannotStart
         expr: max(hopfleet_round_refused) == 1
         annotations:
-          summary: The job's files cannot be used. `hopfleet status` gives the cause.
+          summary: A round cannot start or is stuck, or a replica is in trouble. `hopfleet status` says why.
       - alert: HopfleetLeftPaused
         expr: max(hopfleet_paused) == 1
         for: 2h

@@ -1,6 +1,7 @@
 """The parts of a round's life that need no process."""
 
 import asyncio
+import time
 from dataclasses import replace
 
 import msgspec
@@ -103,6 +104,18 @@ def test_counters_are_those_recorded_so_that_no_restart_lowers_them():
     restarted = round_status(recorded, [], Tallies(), 1101.0, every_s=300)
     for status in before, restarted:
         assert (status.probes, status.counters) == (500, {"late": 1})
+
+
+def test_a_round_that_sends_nothing_is_named_until_it_moves_or_is_paused(monkeypatch):
+    def stuck_at(now, probes, state=PROBING):
+        monkeypatch.setattr(time, "monotonic", lambda: now)
+        tallies.note(3, [shard(0.2, probes=probes)])
+        return tallies.entered(state).stuck
+
+    tallies, paused = Tallies(), msgspec.structs.replace(PROBING, paused=True)
+    assert stuck_at(0, 5) is stuck_at(299, 5) is None
+    assert stuck_at(301, 5) == "round 3 has sent no probe for 5 minutes"
+    assert stuck_at(302, 6) is stuck_at(900, 6, paused) is stuck_at(901, 6) is None
 
 
 def test_a_start_in_the_future_does_not_hold_up_the_schedule():

@@ -1,8 +1,10 @@
 """Whatever has gone wrong with one round, the next one starts, and no reader goes back."""
 
+import resource
 import shutil
 import subprocess
 import sys
+from functools import partial
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -137,6 +139,12 @@ def test_a_leader_whose_disk_turns_read_only_hands_over(site):
     status = fleet.until(lambda status: status.version == 1 and status.problem)
     assert status.problem == f"on {leader}: its disk takes no writes (Read-only file system)"
     assert {each.name: each.state for each in status.replicas}[leader] == "disk failing"
+
+
+def test_too_low_a_limit_on_open_files_is_refused(site):
+    lower = partial(resource.setrlimit, resource.RLIMIT_NOFILE, (20, 20))
+    fleet = site.start(*MAP, preexec_fn=lower, stderr=subprocess.PIPE)
+    assert "limit on open files is 20" in fleet.communicate(timeout=120)[1]
 
 
 def test_a_lower_keep_maps_applies_at_once(site):

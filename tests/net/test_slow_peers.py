@@ -34,3 +34,19 @@ def test_a_handshake_with_a_busy_peer_is_not_thrown_away(tmp_path):
 
     make_credentials(tmp_path)
     asyncio.run(scenario())
+
+
+def test_a_round_trip_is_the_networks_and_not_a_busy_peers(tmp_path):
+    async def scenario():
+        server = Server(tls := TlsNetwork(coordinator_file(tmp_path)))
+        server.handle(ECHO, lambda number, _: asyncio.sleep(0.6, number))
+        client = Client(tls, await server.listen())
+        assert client.round_trip_s is None
+        for number in range(3):
+            await client.call(ECHO, number, timeout_s=60)
+        assert 0 < client.round_trip_s < 0.2
+        client.close()
+        server.close()
+
+    make_credentials(tmp_path)
+    asyncio.run(scenario())

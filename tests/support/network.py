@@ -86,6 +86,9 @@ class _Network:
     def identify(self, transport):
         return transport.peer
 
+    def round_trip_s(self, _transport):
+        return 2 * self.switch.delay_s
+
 
 class _Pipe(asyncio.Transport):
     def __init__(self, switch, host, protocol, peer):

@@ -69,7 +69,7 @@ def _fleet(status: FleetStatus) -> Iterator[Metric]:
     yield _gauge("paused", "Whether probing is paused.", status.paused)
     yield _gauge(
         "round_refused",
-        "Whether a due round could not start, or traced nothing.",
+        "Whether the status names a problem, such as a round that could not start.",
         bool(status.problem),
     )
     yield _gauge("round_running", "Whether a round is under way.", status.round is not None)

@@ -1,8 +1,8 @@
 """Whether a replica can do a role's work, and whether another would do it better.
 
 A tenure needs only the control store. The work also needs a disk that takes writes, a majority of
-the result store, and callers who get through. Replicas tell each other how they fare through the
-control store, which is the one thing that every holder reaches.
+the result store, and callers who get through in time. Replicas tell each other how they fare
+through the control store, which is the one thing that every holder reaches.
 """
 
 import asyncio
@@ -19,11 +19,13 @@ from hopfleet.coordinator import calls
 from hopfleet.coordinator.detours import REACH_S, reaches
 from hopfleet.coordinator.disks import try_writing
 from hopfleet.coordinator.view import View
+from hopfleet.core.probes import MAX_DOUBT_S
 from hopfleet.net import Client, RpcError, Unavailable
 from hopfleet.store.server import ROOM_BYTES
 
 CHECK_S = 1.0  # between checks
 ANSWER_S = 2 * REACH_S
+FAR_S = 0.8 * MAX_DOUBT_S  # a round trip that leaves agents too little for their own
 PATIENCE = 3  # checks in a row, before a flaw or a silence counts
 
 _PREFIX = "fitness/"
@@ -52,6 +54,11 @@ class Fitness:
         return self.flaw is not None and any(n >= PATIENCE for n in self._fit_for.values())
 
     @property
+    def is_too_far(self) -> bool:
+        """Then agents should not come by way of it either."""
+        return self.stands_aside and self._check_distance() is not None
+
+    @property
     def cut_from(self) -> list[str]:
         return [name for name, checks in sorted(self._unreached.items()) if checks >= PATIENCE]
 
@@ -64,7 +71,7 @@ class Fitness:
                 self._check_callers(),
                 asyncio.gather(*map(reaches, self._peers.values())),
             )
-            flaw = disk or store or callers
+            flaw = disk or store or callers or self._check_distance()
             failed = failed + 1 if flaw else 0
             if failed == PATIENCE:
                 log.warning(
@@ -96,6 +103,12 @@ class Fitness:
             if reached[name]:
                 self._unreached[name] = 0
         self._words = words
+
+    def _check_distance(self) -> str | None:
+        near = 1 + sum((peer.round_trip_s or 0.0) <= FAR_S for peer in self._peers.values())
+        if 2 * near > 1 + len(self._peers):
+            return None
+        return f"most replicas are over {1000 * FAR_S:g} ms away from it"
 
     async def _check_disk(self) -> str | None:
         """One trial at a time, or a disk that hangs would take up every thread."""

@@ -32,6 +32,7 @@ async def squared(state: State, store: Store, config: Config) -> State:
     if _is_ahead(state, highest):
         log.error("the replicas have lost round %d. The next one starts afresh.", used)
         state = replace(state, round=None, manifest=None, empty=0)
+        state = replace(state, unchecked=config.source is not None)
     if highest.version > (state.empty or state.version):
         state = await _with_maps(state, store, highest.version)
     if highest.round > state.latest_round and highest.round >= used:

@@ -87,7 +87,7 @@ class State(msgspec.Struct, frozen=True):
     revision: int = 0  # changes when workers have to read the job again
     paused: bool = False
     pause: Pause = Pause()  # the last order that `paused` has followed
-    stuck: str | None = None  # why the leader's last try at its next step failed
+    stuck: str | None = None  # why the round is getting nowhere
     unchecked: bool = False  # the job may be a backup's: no probe until the files have been read
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
@@ -143,7 +143,7 @@ class State(msgspec.Struct, frozen=True):
 
     def sealed(self, *, cancelled: bool = False) -> "State":
         assert self.phase is Phase.PROBING
-        return self.with_round(phase=Phase.SEALED, cancelled=cancelled)
+        return replace(self.with_round(phase=Phase.SEALED, cancelled=cancelled), stuck=None)
 
     def as_of(self, now: float) -> "State":
         """A start in the future came from a clock that was wrong, and would hold up the next."""

@@ -92,18 +92,12 @@ async def gather_status(view: View) -> FleetStatus:
 def _problem(
     state: State, replicas: Sequence[Replica], healths: Sequence[calls.Health]
 ) -> str | None:
-    """The worst one."""
     named = [(replica.name, health) for replica, health in zip(replicas, healths, strict=True)]
     troubles = [f"on {name}: {health.trouble}" for name, health in named if health.trouble]
     cuts = [f"{name} cannot reach {other}" for name, health in named for other in health.cut_from]
-    return (
-        state.problem
-        or lack_of_room(replicas, healths)
-        or (None if state.round and state.round.unbuilt else state.stuck)
-        or state.outage
-        or "; ".join(troubles + cuts)
-        or None
-    )
+    stuck = None if state.round and state.round.unbuilt else state.stuck
+    lesser = "; ".join(filter(None, [stuck or state.outage, *troubles, *cuts]))
+    return state.problem or lack_of_room(replicas, healths) or lesser or None
 
 
 def lack_of_room(replicas: Sequence[Replica], healths: Sequence[calls.Health]) -> str | None:

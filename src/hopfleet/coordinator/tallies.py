@@ -1,10 +1,15 @@
 """A round's totals, which never fall, though shards are slow to answer or start again."""
 
+import time
 from collections import Counter
 from collections.abc import Iterable
 
-from hopfleet.coordinator.state import Round, State, Tally
+from msgspec.structs import replace
+
+from hopfleet.coordinator.state import Phase, Round, State, Tally
 from hopfleet.core.reports import ShardStatus
+
+STALLED_S = 300.0
 
 
 class Tallies:
@@ -12,6 +17,7 @@ class Tallies:
 
     def __init__(self) -> None:
         self._round = 0
+        self._probes, self._moved_at = (0, 0), 0.0
         self._tallies: dict[int, Tally] = {}
 
     def note(self, round: int, shards: Iterable[ShardStatus]) -> None:
@@ -29,9 +35,16 @@ class Tallies:
         return round.tallies | {n: _higher(t, round.tallies.get(n, t)) for n, t in ours.items()}
 
     def entered(self, state: State) -> State:
-        if state.round is None:
+        if state.round is None or state.phase is not Phase.PROBING:
             return state
-        return state.with_round(tallies=self.of(state.round))
+        tallies = self.of(state.round)
+        probes = state.round.number, sum(tally.probes for tally in tallies.values())
+        if probes != self._probes or state.paused:
+            self._probes, self._moved_at = probes, time.monotonic()
+        stuck = None
+        if time.monotonic() > self._moved_at + STALLED_S:
+            stuck = f"round {state.round.number} has sent no probe for {STALLED_S / 60:g} minutes"
+        return replace(state.with_round(tallies=tallies), stuck=stuck)
 
 
 def _higher(one: Tally, other: Tally) -> Tally:

@@ -39,6 +39,7 @@ RESTART_S = 0.1  # doubled for each failure in a row
 MAX_RESTART_S = 5.0
 ROOM_CHECK_S = 2.0
 GRACE_S = 1.0  # between SIGTERM and SIGKILL
+LEAST_FILES = 128
 MAX_NOTE_BYTES = 1 << 16
 
 _STOP_SIGNALS = signal.SIGINT, signal.SIGTERM
@@ -95,6 +96,8 @@ class Supervisor:
         adopt_orphans()
         # Every agent may connect to one replica, and the usual soft limit is 1,024 files.
         _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+        if most_files < LEAST_FILES:  # or connections would fail, and be tried again for ever
+            raise InputError(f"the limit on open files is {most_files}; raise it to 1,024 or more")
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         for number in _STOP_SIGNALS:
             signal.signal(number, lambda number, _: self._signals.append(number))

@@ -87,6 +87,14 @@ class Client:
         connection.begin(self._number, method, future, listener)
         return connection, self._number, future
 
+    @property
+    def round_trip_s(self) -> float | None:
+        """On the network alone. None without a connection."""
+        connection = self._connection
+        if connection is None or not connection.connected or connection.transport.is_closing():
+            return None
+        return self._network.round_trip_s(connection.transport)
+
     def close(self) -> None:
         """Fail the calls in flight and hang up."""
         if self._connecting is not None:
@@ -109,7 +117,7 @@ class _Connection(Framer):
         super().__init__()
         self.ended = False
         self._address = address
-        self._connected = False
+        self.connected = False
         self._calls: dict[int, tuple[Method[Any, Any], asyncio.Future[Any], _Listener]] = {}
         self._unsent: dict[int, bytearray] = {}
 
@@ -125,7 +133,7 @@ class _Connection(Framer):
             return
         method = self._calls[call][0]
         data = frame(call, method.tag, request, method.max_bytes)
-        if not self._connected:
+        if not self.connected:
             self._unsent[call] = data
         elif self.transport.get_write_buffer_size() > MAX_UNSENT_BYTES:
             self.fail(call, "the server is not reading")
@@ -145,8 +153,8 @@ class _Connection(Framer):
         self.ended = True
         for call in self._calls:
             self.fail(call, reason)
-        if self._connected:
-            self._connected = False
+        if self.connected:
+            self.connected = False
             self.transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -154,13 +162,13 @@ class _Connection(Framer):
         if self.ended:
             self.transport.abort()
             return
-        self._connected = True
+        self.connected = True
         for data in self._unsent.values():
             self.transport.write(data)
         self._unsent.clear()
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._connected = False
+        self.connected = False
         self.end(f"connection lost: {exc}" if exc else "the server hung up")
 
     def admit(self, call: int, tag: int, size: int) -> bool:

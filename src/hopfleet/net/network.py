@@ -5,6 +5,7 @@ import asyncio.sslproto
 import ipaddress
 import socket
 import ssl
+import struct
 from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import cached_property
@@ -23,6 +24,8 @@ HANDSHAKE_S = 120.0
 # Unacknowledged data ends a connection after this long. Without it, TCP's back-off would keep
 # a healed partition shut for about as long as it lasted.
 DEAD_PEER_S = 5
+
+_TCP_INFO_RTT = struct.Struct("68xI")  # tcpi_rtt of Linux's `struct tcp_info`, in microseconds
 
 # asyncio gives each TLS connection a 256 KiB buffer, and offers no argument to change it.
 asyncio.sslproto.SSLProtocol.max_size = 32 << 10
@@ -94,6 +97,9 @@ class Network(Protocol):
     def identify(self, transport: asyncio.BaseTransport) -> Peer:
         """Who is at the other end of an accepted connection."""
 
+    def round_trip_s(self, transport: asyncio.BaseTransport) -> float:
+        """The network's part in it, whatever the load on either end."""
+
 
 class TlsNetwork:
     """TCP with mutual TLS 1.3, as the holder of one credentials file."""
@@ -139,6 +145,11 @@ class TlsNetwork:
 
     def identify(self, transport: asyncio.BaseTransport) -> Peer:
         return Peer.from_uri(dict(transport.get_extra_info("peercert")["subjectAltName"])["URI"])
+
+    def round_trip_s(self, transport: asyncio.BaseTransport) -> float:
+        sock = transport.get_extra_info("socket")
+        info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_RTT.size)
+        return float(_TCP_INFO_RTT.unpack(info)[0]) / 1e6
 
 
 def _detect_dead_peers(sock: socket.socket) -> None:

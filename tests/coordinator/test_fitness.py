@@ -1,0 +1,58 @@
+"""When a replica leaves its work to the others, in virtual time."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from hopfleet.coordinator.config import read_config
+from hopfleet.coordinator.detours import Junction
+from hopfleet.coordinator.fitness import Fitness
+from tests.coordinator.test_config import EXAMPLE
+from tests.coordinator.test_mandate import Control
+from tests.support.simulated_loop import simulate
+
+
+def judge(cluster, delay_s=0.001, cuts=(), fit="bc"):
+    """How `a` fares after a minute of that."""
+
+    async def scenario():
+        config = read_config(EXAMPLE)
+        places = zip(config.replicas, cluster.addresses, strict=True)
+        replicas = tuple(replace(each, address=address) for each, address in places)
+        config = replace(config, data=cluster.root, replicas=replicas)
+        config.store_dir("a").mkdir(parents=True)
+        await (await cluster.start()).settle()
+        for index, (_, server, _) in cluster.running.items():
+            Junction(cluster.switch.network(f"r{index}"), cluster.addresses).mount(server)
+        view = SimpleNamespace(config=config, replica="a", control=Control(fit))
+        view.network, view.store = cluster.switch.network("r0"), cluster.client(beside=0)
+        running = asyncio.create_task((fitness := Fitness(view)).run())
+        await asyncio.sleep(10)
+        cluster.switch.delay_s = delay_s
+        for other in cuts:
+            cluster.switch.cut("r0", other)
+        await asyncio.sleep(60)
+        running.cancel()
+        return fitness
+
+    return simulate(scenario())
+
+
+@pytest.mark.parametrize(("delay_s", "is_far"), [(0.15, False), (0.28, True)])
+def test_a_replica_that_is_too_far_for_agents_stands_aside(cluster, delay_s, is_far):
+    fitness = judge(cluster, delay_s)
+    assert (fitness.stands_aside, fitness.is_too_far) == (is_far, is_far)
+
+
+def test_one_broken_link_is_named_and_costs_no_role(cluster):
+    fitness = judge(cluster, cuts=["r1"])
+    assert (fitness.flaw, fitness.cut_from) == (None, ["b"])
+
+
+@pytest.mark.parametrize("fit", ["b", ""])
+def test_a_replica_without_a_majority_stands_aside_only_for_one_that_is_fit(cluster, fit):
+    fitness = judge(cluster, cuts=["r1", "r2"], fit=fit)
+    assert "no majority" in fitness.flaw
+    assert fitness.stands_aside == bool(fit)
