@@ -14,12 +14,14 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import Edit, Survey, fingerprint, look
 from hopfleet.coordinator.forecast import forecast
 from hopfleet.coordinator.state import Phase, Round, State
+from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Copy, Job, Schedule, Standing
 from hopfleet.core.restraints import lifted
 from hopfleet.core.status import Forecast
 from hopfleet.maps.reader import Map
 from hopfleet.net import Client, Refused, Unavailable
+from hopfleet.shard.barring import confined
 from hopfleet.store import NotKept
 
 SURVEY_TIMEOUT_S = 10.0
@@ -74,7 +76,7 @@ def revised(job: Job, wanted: Job) -> Job:
     names = {vantage.name for vantage in job.vantages}
     return dataclasses.replace(
         wanted,
-        targets=job.targets,
+        targets=confined(job.targets, Blocklist(wanted.blocklist)),
         watched=job.watched,
         vantages=job.vantages + tuple(each for each in wanted.vantages if each.name not in names),
         settings=replace(

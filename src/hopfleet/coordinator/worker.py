@@ -36,6 +36,7 @@ from hopfleet.net import (
 )
 from hopfleet.net.ports import reserve
 from hopfleet.relay.trunks import Trunks
+from hopfleet.shard.barring import needs_new_plan, without_barred_ends
 from hopfleet.shard.keeper import FOLLOWED, RESOLVE_S, Keeper
 from hopfleet.shard.reports import Advice
 from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
@@ -131,12 +132,14 @@ class _Worker:
                 gc.freeze()
 
     async def _revise(self) -> None:
-        """A planner's vantages are fixed. So return if they change: a successor will know them."""
+        """A planner's vantages and targets are fixed. So return if they change, for a successor."""
         while True:
             if (revision := self.mandate.state.revision) != self.mandate.revision:
-                vantages, self.job = self.job.vantages, await self._load_job()
-                if self.job.vantages != vantages:
+                before, self.job = self.job, await self._load_job()
+                if self.job.vantages != before.vantages:
                     return log.info("stopping: there are new vantages")
+                if self.vacancy.role != KEEPER and needs_new_plan(before, self.job):
+                    return log.info("stopping: other targets are blocked")
                 self.planner.revise(self.job)
                 self.mandate.revision = revision
             await asyncio.sleep(REPORT_S)
@@ -190,7 +193,7 @@ class _ShardWorker(_Worker):
     async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
         duty, index, epoch = self.duty, self.place - 1, self.mandate.tenure.epoch
         self._log = None if duty.standby else await self.store.take_over(duty.round, index, epoch)
-        saved = self._log.saved if self._log else ()
+        saved = without_barred_ends(self._log.saved if self._log else (), self.job)
         self.planner = Shard(self.job, duty.round, index, epoch, monotonic(), saved, previous)
         self._traces = 0
         self._waits: Counter[str] = Counter()

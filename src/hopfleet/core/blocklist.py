@@ -43,8 +43,12 @@ class Blocklist:
 
     def covers(self, addresses: NDArray[np.uint8]) -> NDArray[np.bool_]:
         """Which rows of an (n, 16) array are blocked."""
+        return self.meets(addresses, addresses)
+
+    def meets(self, firsts: NDArray[np.uint8], lasts: NDArray[np.uint8]) -> NDArray[np.bool_]:
+        """Which of these ranges hold a blocked address."""
         if not self:
-            return np.zeros(len(addresses), bool)
-        keys = np.ascontiguousarray(addresses).view("S16").ravel()
-        after = np.array(self._firsts, "S16").searchsorted(keys, side="right")
-        return (after > 0) & (keys <= np.array(self._lasts, "S16")[after - 1])
+            return np.zeros(len(firsts), bool)
+        low, high = (np.ascontiguousarray(each).view("S16").ravel() for each in (firsts, lasts))
+        after = np.array(self._firsts, "S16").searchsorted(high, side="right")
+        return (after > 0) & (low <= np.array(self._lasts, "S16")[after - 1])

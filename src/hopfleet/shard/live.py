@@ -2,7 +2,7 @@
 
 from itertools import pairwise
 
-from hopfleet.core.addresses import is_identity
+from hopfleet.core.addresses import is_identity, text
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Task
@@ -26,6 +26,8 @@ async def trace_live(prober: Dispatcher, flow: Flow, name: str) -> list[Result] 
         if results[-1].responder is not None or await _still_hears(prober, flow, results):
             return results
     except _Unsent:
+        if flow.target in prober.blocklist:
+            return HopfleetError(f"{text(flow.target)} is on the blocklist")
         if prober.desk.is_alive(flow.vantage):
             return HopfleetError(f"the agent of {name} cannot send there; its log says why")
         return HopfleetError(f"the agent of {name} is down")

@@ -1,0 +1,81 @@
+"""A reload that blocks targets in mid-round costs those targets alone."""
+
+from collections import Counter
+from dataclasses import replace
+
+import pytest
+
+from hopfleet.coordinator.loading import revised
+from hopfleet.core.errors import HopfleetError
+from hopfleet.core.job import Prefix
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.simulator import Conditions, simulate
+from hopfleet.lab.simulator.faults import Incident, Mishap
+from hopfleet.shard.barring import needs_new_plan, without_barred_ends
+from hopfleet.shard.notebook import gather
+from hopfleet.shard.shard import Shard
+from tests.support.scripted import Round
+
+DRAWING = Drawing(vantages=6).sites("core a# b# c# d# edge#", count=2, targets=12)
+
+
+def blocking(job, *prefixes):
+    return revised(job, replace(job, blocklist=prefixes))
+
+
+def whole(job, prefix):
+    return Prefix(bytes(job.targets.network[prefix]), int(job.targets.length[prefix]))
+
+
+@pytest.mark.parametrize("share", [0.15, 0.3, 0.45, 0.6, 0.9])
+def test_the_neighbours_of_a_blocked_leader_keep_their_paths(tmp_path, share):
+    network = DRAWING.network()
+    job = network.job()
+    plain = Round(network, job, tmp_path / "plain", DRAWING.names)
+    ((leader, _),) = Counter(gather(plain.run.batches)["hops"]["prefix"].to_pylist()).most_common(1)
+    later = blocking(job, whole(job, leader))
+    assert needs_new_plan(job, later)
+
+    def make_shard(_, round, index, epoch, now, saved, previous):
+        now_job = job if epoch == 1 else later
+        return Shard(
+            now_job, round, index, epoch, now, without_barred_ends(saved, now_job), previous
+        )
+
+    stop = Conditions(incidents=(Incident(share * plain.run.round_s, Mishap.CRASH, "shard"),))
+    result = Round(
+        network, job, tmp_path / "map", DRAWING.names, make_shard=make_shard, conditions=stop
+    )
+    assert result.run.finished and not result.run.manifest.partial
+    assert result.run.manifest.missing.targets in ({}, {"blocked": 1})
+    pairs = [(v, p) for v in range(6) for p in range(len(job.targets)) if p != leader]
+    assert [result.path(*pair) for pair in pairs] == [plain.path(*pair) for pair in pairs]
+
+
+def test_no_flow_varies_into_a_newly_blocked_address():
+    job = DRAWING.network().job()
+    later = blocking(job, Prefix(bytes(job.targets.address[3])[:14] + b"\x80\0", 113))
+    assert job.targets.free_bits[3] == 16 and needs_new_plan(job, later)
+    assert (later.targets.free_bits != job.targets.free_bits).nonzero()[0].tolist() == [3]
+    assert later.targets.free_bits[3] == 0
+    assert not needs_new_plan(job, blocking(job, Prefix(b"\x2f" + bytes(15), 16)))
+
+
+def test_a_live_trace_that_is_blocked_on_its_way_says_so(tmp_path):
+    network, shards, traces = DRAWING.network(), [], []
+    job = network.job()
+
+    def make_shard(*arguments):
+        shards.append(Shard(*arguments))
+        return shards[-1]
+
+    def look(*_):
+        if not traces:
+            traces.append(shards[0].trace("v000", network.target(0)))
+            shards[0].revise(blocking(job, whole(job, 0)))
+
+    simulate(
+        network, job, tmp_path, make_shard=make_shard, progress=look, progress_every_s=1, limit_s=3
+    )
+    assert isinstance(traces[0].value, HopfleetError)
+    assert str(traces[0].value).endswith("is on the blocklist")
