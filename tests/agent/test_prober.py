@@ -3,8 +3,9 @@ from random import Random
 
 import pytest
 
-from hopfleet.agent.prober import FLAP_S, MENDED_S, REMEMBER_S, Prober
+from hopfleet.agent.prober import REMEMBER_S, Prober
 from hopfleet.agent.session import Session
+from hopfleet.agent.troubles import FLAP_S, MENDED_S
 from hopfleet.core.probes import SLOT_WIDTH_S, Method, Outcome, Probe
 from hopfleet.packets.probes import MAX_TAG, flow_port
 from hopfleet.packets.replies import Reply
@@ -133,3 +134,34 @@ def test_a_send_error_is_for_good_only_while_it_outlasts_a_flap(bench, error, la
         bench.prober.failed(bench.prober.due(at), error, at)
     outcomes = [outcome for _, outcome in bench.outcomes]
     assert outcomes == [Outcome.NOT_SENT, Outcome.NOT_SENT, lasting, Outcome.NOT_SENT]
+
+
+def test_a_standing_reject_route_leaves_other_targets_their_grace(bench):
+    for id, (at, target) in enumerate([(0, ROUTER), (10, ROUTER), (11, TARGET), (12, TARGET)]):
+        bench.session.clock.observe(at, at, at, at)
+        bench.prober.schedule(bench.session, [Probe(id, Method.UDP, target, 0, 5, at, 0.2)])
+        bench.prober.failed(bench.prober.due(at), errno.ENETUNREACH, at)
+    outcomes = [outcome for _, outcome in bench.outcomes]
+    assert outcomes == [Outcome.NOT_SENT, Outcome.UNSENDABLE, Outcome.NOT_SENT, Outcome.NOT_SENT]
+
+
+def overflow(bench, id, at):
+    bench.send(id, at)
+    bench.prober.deafened(at + 0.1)
+    bench.prober.expire(at + 1)
+
+
+def full_buffer(bench, id, at):
+    bench.lease(id, at)
+    bench.prober.failed(bench.prober.due(at), errno.ENOBUFS, at)
+
+
+@pytest.mark.parametrize("spoil", [overflow, full_buffer])
+def test_a_probe_is_not_planned_again_for_ever(bench, spoil):
+    for id in range(30):
+        spoil(bench, id, 2 * id)
+    outcomes = [outcome for _, outcome in bench.outcomes]
+    assert set(outcomes[:10]) == {Outcome.NOT_SENT}
+    assert set(outcomes[20:]) == {Outcome.UNSENDABLE}
+    spoil(bench, 30, 1000)
+    assert bench.outcomes[-1] == (30, Outcome.NOT_SENT)

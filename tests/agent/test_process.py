@@ -22,7 +22,7 @@ from hopfleet.net import Client, Role, Server
 from hopfleet.relay.calls import LINE, Parcel
 from hopfleet.relay.relay import Relay
 from hopfleet.relay.trunks import Trunks
-from hopfleet.shard.desk import Desk
+from hopfleet.shard.desk import OVERDUE_S, Desk
 from tests.support.network import Switch
 
 SOURCE, TARGET = addresses.parse("2001:db8:a::1"), addresses.parse("2001:db8:f::1")
@@ -211,3 +211,25 @@ def test_receipts_hold_only_hops_and_survive_a_torn_line(tmp_path):
         probe | {"hop_limit": 4, "responder": "2001:db8:a::1", "rtt_ms": 1.234},
         probe | {"hop_limit": 5, "responder": None, "rtt_ms": None},
     ]
+
+
+def test_an_agent_that_was_started_twice_still_gets_its_leases():
+    async def scenario(vantage):
+        fleet = Fleet(vantage)
+        coordinators = [await fleet.coordinator("a")]
+        await fleet.shard("shard", round=1, epoch=1)
+        networks = [fleet.switch.network("oslo", Role.AGENT) for _ in range(2)]
+        twins = [asyncio.create_task(run_agent(vantage, coordinators, each)) for each in networks]
+        await fleet.probe(1)
+        await asyncio.sleep(2)
+        before = fleet.desk.counters.copy()
+        for hop in range(2, 20):
+            await fleet.probe(hop)
+        await asyncio.sleep(OVERDUE_S + 1)
+        lost = fleet.desk.counters - before
+        assert (lost["leases_restarted"], lost["leases_overdue"]) == (0, 0)
+        assert lost["asks_from_twins"]
+        for twin in twins:
+            twin.cancel()
+
+    play(scenario)

@@ -255,3 +255,26 @@ def test_an_agent_unsure_of_the_time_is_not_alive(bench):
     bench.join("v1", delay_s=0.4)
     bench.wait(5)
     assert bench.desk.alive == [0]
+
+
+def test_an_agent_that_was_started_twice_has_one_holder_until_that_falls_silent(bench):
+    first, second = bench.session, bench.join("v0")
+
+    def both_speak(seconds, *sessions):
+        for _ in range(round(seconds / 0.2)):
+            for session in sessions:
+                bench.sessions["v0"] = session, 0.0
+                bench.ask()
+            bench.wait(0.2, asking=False)
+
+    first.unsaved.append(result(7))
+    bench.lease(1)
+    both_speak(2, first, second)
+    assert ([probe.id for probe in bench.leased], bench.expired) == ([1], [])
+    bench.save()
+    both_speak(0.2, first, second)
+    assert bench.received == bench.saved == [7]
+    both_speak(2 * DEAD_AFTER_S, first)
+    bench.lease(2)
+    both_speak(0.2, first)
+    assert [probe.id for probe in bench.leased] == [1, 2]

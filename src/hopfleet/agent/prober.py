@@ -11,6 +11,7 @@ import msgspec
 
 from hopfleet.agent.clock import MAX_DRIFT
 from hopfleet.agent.session import Session
+from hopfleet.agent.troubles import Troubles
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import SLOT_WIDTH_S, Outcome, Probe, Result
 from hopfleet.packets.probes import MAX_TAG, flow_port
@@ -19,8 +20,6 @@ from hopfleet.packets.replies import Reply
 REMEMBER_S = 20.0  # after its wait ends, so that a late error is still charged to its router
 MAX_PROBES = 200_000  # waiting, in flight and remembered; further leases are NOT_SENT
 GATHER_S = SLOT_WIDTH_S / 2  # waking up costs far more than sending
-# A send error that outlasts a link's flap is for good, until it has long not been seen.
-FLAP_S, MENDED_S = 3.0, 60.0
 
 _CONGESTION = errno.EAGAIN, errno.ENOBUFS, errno.ENOMEM
 _WINDOW_S = SLOT_WIDTH_S * (1 - MAX_DRIFT)
@@ -51,7 +50,7 @@ class Prober:
         self._remembered: deque[tuple[float, bytes]] = deque()
         self._flights: dict[bytes, Flight | None] = {}  # by `_key`; None unless a reply is awaited
         self._deaf_at = -math.inf
-        self._failing: dict[int, tuple[float, float]] = {}  # by errno: since when, and when last
+        self._troubles = Troubles()
 
     @property
     def send_at(self) -> float:
@@ -108,13 +107,14 @@ class Prober:
     def failed(self, flight: Flight, error: int, now: float) -> None:
         """The kernel refused the packet, with this errno."""
         self.counters["send_errors"] += 1
-        since, last = self._failing.get(error, (now, now))
-        since = now if now > last + MENDED_S else since
-        self._failing[error] = since, now
-        if error in _CONGESTION or now < since + FLAP_S:
-            self.missed(flight)
+        if error in _CONGESTION:
+            is_lasting = self._troubles.is_jammed(flight.probe, now)
         else:
+            is_lasting = self._troubles.is_refused(flight.probe, error, now)
+        if is_lasting:
             self._give_up(flight, Outcome.UNSENDABLE, error)
+        else:
+            self.missed(flight)
 
     def receive(self, reply: Reply, at: float) -> None:
         flight = self._flights.get(key := _key(reply.target, reply.tag))
@@ -162,9 +162,14 @@ class Prober:
         timeouts, remembered = self._timeouts, self._remembered
         while timeouts and timeouts[0][0] <= now:
             flight = self._remember()
-            if not flight.reported:
-                heard = flight.sent_at > self._deaf_at
-                _report_silence(flight, Outcome.UNANSWERED if heard else Outcome.NOT_SENT)
+            if flight.reported:
+                continue
+            if flight.sent_at > self._deaf_at:
+                _report_silence(flight, Outcome.UNANSWERED)
+            elif self._troubles.is_jammed(flight.probe, now):
+                _report_silence(flight, Outcome.UNSENDABLE, errno.ENOBUFS)
+            else:
+                _report_silence(flight, Outcome.NOT_SENT)
         forgotten = now - REMEMBER_S
         while remembered and remembered[0][0] < forgotten:
             del self._flights[remembered.popleft()[1]]

@@ -17,6 +17,7 @@ from hopfleet.packets.probes import KEY_BYTES, build
 from hopfleet.packets.replies import Reply, parse
 
 GLANCE_S = 0.2  # at the pacer, for probes that nothing answers
+MOST_PACKETS = 2_000  # read at once, so that a flood fills neither memory nor the event loop
 TIMER_S = 0.001  # the event loop's resolution
 
 log = logging.getLogger(__name__)
@@ -60,6 +61,7 @@ class Sender:
         """Bring every session's results up to date."""
         prober, now = self.prober, clock()
         packets = self._link.receive()
+        heard_until = packets[-1][1] if len(packets) == MOST_PACKETS else now
         for ticket, at, error in self._link.pacer.take():  # second, so that it covers every reply
             if error:
                 self._fail(self._paced.pop(ticket), error, now)
@@ -71,11 +73,13 @@ class Sender:
                 prober.receive(reply, at)
             else:
                 prober.counters[reply.value] += 1
-        # However long we were paused, a reply that came by `now` was read or counted as lost.
-        if prober.timeout_at <= now and self._link.overflowed():
+        # However long we were paused, a reply that came by then was read or counted as lost.
+        if prober.timeout_at <= heard_until and self._link.overflowed():
             prober.deafened(clock())
+            if not self._overflowed:
+                log.warning("packets come faster than they can be read, and some were dropped")
             self._overflowed = True
-        prober.expire(now)
+        prober.expire(min(heard_until, now))
 
     def close(self) -> None:
         if self._timer:

@@ -5,7 +5,7 @@ import heapq
 import math
 from collections.abc import Callable
 from functools import partial
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from msgspec import Raw
 
@@ -26,16 +26,34 @@ from hopfleet.relay.stream import Stream
 
 TICK_S = 0.01
 TRUNK_MESSAGES_PER_S = 1_000  # to all shards together
+FORGET_S = 5.0  # a connection that is in use speaks far more often
 GLANCE_S = 0.05  # between looks at the directory
 
 
-class _Line:
-    """One agent."""
+class _Agent(NamedTuple):
+    peer: Peer
+    send: Callable[[Delivery[Raw]], None]
+    heard_at: float
 
-    def __init__(self, send: Callable[[Delivery[Raw]], None], clock: Callable[[], float]) -> None:
-        self.send, self._clock = send, clock
+
+class _Line:
+    """One vantage. If its agent was started twice, both get everything, and each takes its own."""
+
+    def __init__(self, clock: Callable[[], float]) -> None:
+        self._clock = clock
+        self._agents: list[_Agent] = []
         self.outbox: Outbox[Parcel[Raw]] = Outbox(self._deliver)
         self.due_at = math.inf
+
+    def heard(self, peer: Peer, send: Callable[[Delivery[Raw]], None]) -> None:
+        """Each connection has a Peer of its own."""
+        now = self._clock()
+        others = [a for a in self._agents if a.peer is not peer and now < a.heard_at + FORGET_S]
+        self._agents = [*others, _Agent(peer, send, now)]
+
+    def send(self, delivery: Delivery[Raw]) -> None:
+        for agent in self._agents:
+            agent.send(delivery)
 
     def _deliver(self, grants: list[Parcel[Raw]]) -> None:
         now, self.due_at = self._clock(), math.inf
@@ -110,10 +128,9 @@ class Relay:
     def _hear_asks(
         self, asks: list[Parcel[Raw]], peer: Peer, send: Callable[[Delivery[Raw]], None]
     ) -> None:
-        if line := self._lines.get(peer.name):
-            line.send = send
-        else:
-            self._lines[peer.name] = _Line(send, self._loop.time)
+        if peer.name not in self._lines:
+            self._lines[peer.name] = _Line(self._loop.time)
+        self._lines[peer.name].heard(peer, send)
         if not asks:
             return send(Delivery([], self._announced))
         for ask in asks:

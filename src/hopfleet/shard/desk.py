@@ -128,9 +128,15 @@ class Desk:
         if ask.epoch != self.epoch or ask.round != self.round or (ask.heard and not session):
             send(self._grant(_Session(ask, send, now), now))
             return seat.vantage, []
-        if session is None or session is not seat.session:
+        # The newest process holds the seat for as long as it speaks, or twins would trade it.
+        if session is None or not (seat.alive or session is seat.session):
             session = self._switch(seat, session or _Session(ask, send))
         session.ask, session.send, session.heard_at = ask, send, now
+        if session is not seat.session:
+            self.counters["asks_from_twins"] += 1
+            fresh = self._take(seat, session, now)
+            send(self._next_grant(session, now))
+            return seat.vantage, fresh
         if now - self._ticked_at > STALL_S:
             self._note_stall(now)
         seat.heard_at = now - self._stalled_s
@@ -139,6 +145,14 @@ class Desk:
             seat.alive = True
             self.alive = sorted([*self.alive, seat.vantage])
             seat.transit_s = _least_transit_s(seat) + LEAD_MARGIN_S
+        fresh = self._take(seat, session, now)
+        if ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
+            self._send(seat, now)
+            self.counters["grants"] += 1
+        return seat.vantage, fresh
+
+    def _take(self, seat: _Seat, session: _Session, now: float) -> list[Result]:
+        ask = session.ask
         fresh = ask.results[session.received - ask.first :] if ask.first <= session.received else []
         if fresh:
             session.received += len(fresh)
@@ -149,10 +163,7 @@ class Desk:
                 seat.open.pop(result.id, None)
                 if result.responder and result.responder != result.target:
                     result.responder = shared(result.responder)
-        if ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
-            self._send(seat, now)
-            self.counters["grants"] += 1
-        return seat.vantage, fresh
+        return fresh
 
     def dispatch(self, now: float) -> None:
         due, self._due = self._due, {}
@@ -204,12 +215,8 @@ class Desk:
     def _send(self, seat: _Seat, now: float, spare_s: float = 0.0) -> None:
         session = seat.session
         assert session
-        session.serial += 1
         seat.sent_at = now
-        if session.told < session.saved:
-            session.told, session.told_in = session.saved, session.serial
-        grant = self._grant(session, now)
-        grant.saved = session.saved
+        grant = self._next_grant(session, now)
         if probes := seat.queued:
             slack_s = seat.first_slot - seat.transit_s - now
             if slack_s < spare_s:
@@ -218,9 +225,17 @@ class Desk:
                 probes = self._sift(seat, now - SLOT_WIDTH_S)
             grant.probes, seat.queued, seat.first_slot = probes, [], math.inf
         grant.spare_s = spare_s
+        session.send(grant)
+
+    def _next_grant(self, session: _Session, now: float) -> Grant:
+        session.serial += 1
+        if session.told < session.saved:
+            session.told, session.told_in = session.saved, session.serial
+        grant = self._grant(session, now)
+        grant.saved = session.saved
         if session.ask.first > session.received:
             grant.resend_from = session.received
-        session.send(grant)
+        return grant
 
     def _grant(self, session: _Session, now: float) -> Grant:
         return Grant(
