@@ -72,6 +72,10 @@ class DetailedRoute(msgspec.Struct):
     like: str | None  # the prefix whose traces stand for this one
     hops: list[DetailedHop]
 
+    @property
+    def stops_short(self) -> bool:
+        return bool(self.hops) and self.hops[-1].evidence == "unknown"
+
 
 class Link(msgspec.Struct):
     near: Interface

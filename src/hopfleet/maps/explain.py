@@ -52,13 +52,19 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         )
     prefixes = index.prefixes
     tree, ending = prefixes.tree[prefix], int(prefixes.ending[prefix])
+    code = int(prefixes.code[prefix]) if ending == Ending.UNREACHABLE else None
+    if is_traced(prefixes.ending[prefix]) and hops and hops[-1].evidence == "unknown":
+        # The prefix's ending is another vantage's, and this one may have been turned away.
+        refusals = replies.outcome(replies_of(replies, np.array([source]), np.array([prefix]))[1])
+        if Outcome.UNREACHABLE in refusals:
+            ending, code = Ending.UNREACHABLE, None
     return DetailedRoute(
         vantage,
         prefix=map_.prefix_texts(np.array([prefix]))[0],
         asn=int(prefixes.asn[prefix]) or None,
         status="traced" if is_traced(prefixes.ending[prefix]) else "unfinished",
         ending=ending_word(ending, map_.manifest.cancelled),
-        code=int(prefixes.code[prefix]) if ending == Ending.UNREACHABLE else None,
+        code=code,
         like=None if tree in (prefix, NONE) else map_.prefix_texts(np.array([tree]))[0],
         hops=details,
     )

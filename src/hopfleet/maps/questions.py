@@ -114,24 +114,30 @@ def _unmeasured(map_: Map, vantage: int, prefix: int, route: Route) -> list[int]
 
     Evidence cannot tell: it speaks of all branches, and of the longest, where one flow was traced.
     """
-    replies, hops = map_.index.replies, np.arange(1, len(route.hops) + 1)
-    _, rows = replies_of(replies, np.array([vantage]), np.array([prefix]))
-    if len(rows) and map_.texts(replies.address[rows[-1:]])[0] in route.hops[-1].addresses:
-        hops = hops[: replies.hop(rows[-1])]
+    index, router = map_.index, map_.index.addresses.router
+    _, rows = replies_of(index.replies, np.array([vantage]), np.array([prefix]))
+    heard, senders = index.replies.hop(rows), index.replies.address[rows]
+    last_hop = index.prefixes.last_hop[prefix]
+    is_last = np.isin(map_.texts(senders), route.hops[-1].addresses if route.hops else ())
+    is_last |= (last_hop != NONE) & (router[senders] == router[last_hop])
+    hops = np.arange(1, len(route.hops) + 1)[: heard[is_last].min(initial=len(route.hops))]
     silences = ix.reply_key(np.array([prefix]), vantage, hops, Outcome.UNANSWERED)
-    is_met = find(map_.index.misses.key, silences) != NONE
-    unmet = hops[~is_met & (find(map_.index.dead_ends.key, silences) == NONE)]
-    return [int(hop) for hop in np.setdiff1d(unmet, replies.hop(rows))]
+    # A silence after the pair's last reply may be an outage's, or a filter's.
+    is_met = (find(index.misses.key, silences) != NONE) & (hops < heard.max(initial=0))
+    unknown = [hop.hop for hop in route.hops[: len(hops)] if hop.evidence == "unknown"]
+    return sorted({*np.setdiff1d(hops[~is_met], heard).tolist(), *unknown})
 
 
 def _watched(map_: Map, route: Route, unmeasured: list[int]) -> WatchedPath:
     detailed = detailed_route(map_, route.vantage, route.prefix)
     last = next((hop for hop in reversed(detailed.hops) if hop.interfaces), None)
+    is_anothers = detailed.stops_short and detailed.status == "traced"
+    is_anothers &= detailed.ending != "unreachable"
     return WatchedPath(
         route.vantage,
         route.prefix,
         detailed.status,
-        detailed.ending,
+        "inconclusive" if is_anothers else detailed.ending,
         hops=len(route.hops),
         unmeasured=unmeasured,
         last_hop=last.interfaces[0] if last else None,
