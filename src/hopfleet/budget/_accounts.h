@@ -8,6 +8,7 @@
 #define WINDOW_S 0.1 /* how far beyond its earliest slot a claim may book */
 #define MOST_DEBT_S 3.0
 #define UNLIKELY 0.25 /* such claims cost a router less than a slot, and go first there */
+#define SCOUTS 16 /* probes toward an origin, after which it may have no router that answers */
 #define REMOTE 0.15
 #define SLIGHT_S 0.002 /* a booking that costs less passes an account's queue */
 #define CALIBRATING_REPLIES 30
@@ -65,7 +66,7 @@ typedef struct {
     PyObject *family, *block;
     unsigned long long bits; /* see `bloom` */
     double replies, queued, review_replies, review_load, reserve;
-    double room, rush, rush_at;
+    double room, tightness, rush, rush_at;
     Interface *face;
 } Account;
 
@@ -91,7 +92,7 @@ typedef struct {
     PyObject_HEAD PyObject *interfaces, *pools, *bunches, *hops, *gates, *to_serve,
         *to_review, *watched;
     double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, scouting,
-        least_narrow_doubt, reserve, until, replies, answering;
+        least_narrow_doubt, ramp, tightness, frail_slot_s, reserve, until, replies, answering;
     long long serial;
     Index by_address, by_hash; /* of `interfaces` and `pools` */
 } Clerk;

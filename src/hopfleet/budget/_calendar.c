@@ -161,11 +161,13 @@ static void learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries 
         Account *pool = o->pools[i];
         /* A narrow one also corrects a chance that may be far too low. */
         int is_stray = answered && answered->chance <= (is_narrow(o, i) ? UNLIKELY : 0);
-        if (is_stray || (answered && is_place(o, i)))
+        int is_kept = answered && answered->account->frail && is_origin(o, i) && is_blind(o);
+        if (is_stray || is_kept || (answered && is_place(o, i)))
             note_stray((Stray){pool, responder, is_stray ? 1 : doubt, !i});
         double rest = foresee_by_pool(entries, o, i, doubt);
         pool->unspent += answered ? 0 : doubt;
         pool->heard++;
+        pool->replies += answered && !answered->account->is_shadow;
         pool->trials += doubt;
         pool->passed += answered && !answered->chance;
         pool->recent = recent_trials(clerk, pool, now);
@@ -183,6 +185,8 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries 
     /* A pool may have learned of the router only after this booking. */
     int was_booked = claim && is_booked_at(claim, router) && (entry->chance || entry->precaution);
     if (was_booked) {
+        double chance = larger(entry->chance, entry->precaution);
+        owe(router, router->slot_s * (1 - chance * (router->frail ? 1 : router->caution)), now);
         tally(router, 0, entry->chance > entry->precaution);
     } else { /* a surprise, for which the router's booked probes make way */
         owe(router, cost_s(router, 1), now);
@@ -191,6 +195,8 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries 
     }
     if (router->is_shadow) return 0;
     if (claim && !was_booked) sound_alarm(claim, router, now);
+    clerk->tightness = larger(clerk->tightness, router->tightness);
+    if (router->frail) clerk->frail_slot_s = larger(clerk->frail_slot_s, router->slot_s);
     clerk->answering += !responder->replies++;
     router->replies++;
     clerk->replies++;
@@ -330,7 +336,7 @@ static PyMethodDef clerk_methods[] = {
 };
 
 TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, allowance_s),
-     NUMBER(Account, caution), NUMBER(Account, room), FLAG(Account, is_shadow),
+     NUMBER(Account, caution), NUMBER(Account, room), NUMBER(Account, tightness), FLAG(Account, is_shadow),
      NUMBER(Account, token_s), NUMBER(Account, theta), NUMBER(Account, growth),
      NUMBER(Account, opens_at), NUMBER(Account, reserve), OBJECT(Account, face),
      NUMBER(Account, replies), NUMBER(Account, queued), NUMBER(Account, review_replies),
@@ -349,7 +355,8 @@ TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, 
      NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen),
      NUMBER(Clerk, narrow_unseen), NUMBER(Clerk, unseen_price), NUMBER(Clerk, memory_s),
      NUMBER(Clerk, least_doubt), NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, scouting),
-     NUMBER(Clerk, least_narrow_doubt), NUMBER(Clerk, reserve), NUMBER(Clerk, until));
+     NUMBER(Clerk, least_narrow_doubt), NUMBER(Clerk, ramp), NUMBER(Clerk, tightness), NUMBER(Clerk, frail_slot_s),
+     NUMBER(Clerk, reserve), NUMBER(Clerk, until));
 
 static PyMethodDef functions[] = {
     {"pack", pack, METH_VARARGS}, {"pack_answers", pack_answers, METH_VARARGS}, {NULL}};

@@ -32,6 +32,7 @@ class Account:
     face: Interface  # names it in pools
     reserve: float  # its pace's
     room: float  # likewise
+    tightness: float  # by which narrow pools slow down, once it has been heard
     is_shadow: bool  # see `core.bookings.shadow`
     replies: float
     queued: float  # the chances of claims that have no slot yet
@@ -81,6 +82,9 @@ class Clerk:
     unseen_price: float
     memory_s: float
     least_doubt: float
+    ramp: float
+    frail_slot_s: float  # the longest of any frail router that has been heard
+    tightness: float  # the highest of any router that has been heard
     least_narrow_doubt: float
     most_unforeseen: float  # that one probe is charged at a pool
     scouting: float  # what the first probe of a hop limit costs at `hops`, in probes

@@ -110,6 +110,7 @@ static void beware(Entries *entries, Interface *interface, double chance) {
 }
 
 static int is_place(const Outlook *o, int pool) { return pool == o->pooled - 3; }
+static int is_origin(const Outlook *o, int pool) { return pool == o->pooled - 4; }
 static int is_blind(const Outlook *o) { return o->doubt > 1 - UNLIKELY; }
 
 /* The planner's own pool, and that of its likeliest router if there is one. Without a likely router,
@@ -185,7 +186,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     for (int i = 0; i < routers; i++) {
         Entry *entry = &entries->at[i], *other;
         Account *router = entry->account;
-        if (router->allowance_s > router->slot_s) unproven += entry->chance * came_true(router);
+        if (router->allowance_s > router->slot_s) unproven += entry->chance / UNLIKELY;
         entry->chance = larger(entry->chance, entry->precaution);
         /* A learned limit is no promise, and must not hold up probes that will hardly go there. */
         if (router->crawls && entry->chance < REMOTE) {
@@ -213,11 +214,17 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         Account *pool = o->pools[i];
         double recent = recent_trials(clerk, pool, now);
         double chance = doubts[i] * clerk->unseen_price * clerk->unseen / (recent + clerk->unseen);
-        if (is_narrow(o, i))
-            chance = larger(chance, narrow_doubt(clerk, o) * clerk->narrow_unseen /
-                                        (recent + clerk->narrow_unseen));
+        if (is_narrow(o, i)) {
+            double lately = clerk->narrow_unseen / (recent + clerk->narrow_unseen);
+            double ever = clerk->tightness / sqrt(1 + pool->heard / (clerk->ramp * o->doubt));
+            chance = larger(chance, narrow_doubt(clerk, o) * larger(lately, ever));
+        }
         if (pool->left_out) chance += doubts[i] * pool->left_out / pool->trials;
-        entry_of(entries, pool)->chance = smaller(chance, clerk->most_unforeseen);
+        chance = smaller(chance, larger(clerk->most_unforeseen, clerk->tightness));
+        /* All probes toward a new origin may end at one frail router, so they go one by one. */
+        if (is_origin(o, i) && is_blind(o) && !pool->replies && pool->heard < SCOUTS)
+            chance = larger(chance, clerk->frail_slot_s / pool->slot_s);
+        entry_of(entries, pool)->chance = chance;
     }
     if (o->pooled) {
         /* One vantage's probes toward one prefix: at one hop, and at any, as in a loop. */

@@ -72,17 +72,26 @@ static int is_likely(const Account *pool, const Interface *face) {
     return 0;
 }
 
+static int is_common(const Account *pool, const Interface *face, double count) {
+    return count && (face->router->frail || count >= LEAST_SHARE * pool->trials);
+}
+
+static int goes_before(Chance a, Chance b) {
+    int frailer = a.interface->router->frail - b.interface->router->frail;
+    return frailer ? frailer > 0 : a.chance > b.chance;
+}
+
 /* Of the routers that it names, and of any `newcomer`, go on naming the commonest. */
 static void choose(Account *pool, Interface *newcomer) {
     Chance common[MOST_LIKELY + 1];
     int found = 0;
     for (int i = 0; i < pool->likely_count + !!newcomer; i++) {
         Interface *face = i < pool->likely_count ? pool->likely[i].interface : newcomer;
-        double count = count_of(pool->counts, face)->count;
-        if (!count || count < LEAST_SHARE * pool->trials) continue;
+        Chance each = {face, count_of(pool->counts, face)->count};
+        if (!is_common(pool, face, each.chance)) continue;
         int at = found++;
-        for (; at && common[at - 1].chance < count; at--) common[at] = common[at - 1];
-        common[at] = (Chance){face, count};
+        for (; at && goes_before(each, common[at - 1]); at--) common[at] = common[at - 1];
+        common[at] = each;
     }
     if (found > MOST_LIKELY) pool->left_out = larger(pool->left_out, common[--found].chance);
     forget_likely(pool); /* `counts` holds on to those that stay */
@@ -128,7 +137,7 @@ static void count_stray(const Clerk *clerk, Stray stray, double now) {
     if (4 * pool->counts->used >= 3 * room) rehash(pool, room, 2 * room);
     Count *count = count_of(pool->counts, face);
     if (!count->face) *count = (Count){(Interface *)Py_NewRef(face), 0, pool->counts->used++};
-    if ((count->count += stray.weight) < larger(LEAST_SHARE * pool->trials, least)) {
+    if ((count->count += stray.weight) < least || !is_common(pool, face, count->count)) {
         double price = surprise_price(clerk, router, now);
         pool->left_out = larger(pool->left_out, smaller(count->count, 1) + larger(count->count - 1, 0) * price);
     } else if (!is_likely(pool, face))

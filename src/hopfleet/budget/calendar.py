@@ -76,7 +76,7 @@ class Calendar:
         clerk.hops = [Account() for _ in range(256)]
         clerk.bunches = [Account() for _ in range(BUNCHES)]
         clerk.gates = self._gates
-        clerk.unseen, clerk.memory_s = pools.UNSEEN, pools.MEMORY_S
+        clerk.unseen, clerk.ramp = pools.UNSEEN, pools.RAMP
         clerk.narrow_unseen, clerk.least_doubt = pools.NARROW_UNSEEN, pools.LEAST_DOUBT
         clerk.to_serve, clerk.to_review, clerk.watched = [], [], []
         self._pace_clerk(job)
@@ -190,6 +190,8 @@ class Calendar:
         tightest = min([usual.budget.rate, *(each.budget.rate for each in job.inventory)])
         price = min(usual.budget.rate / tightest, pools.MOST_UNSEEN_PRICE)
         self._clerk.unseen_price, self._clerk.reserve = price, usual.reserve
+        self._clerk.memory_s = max(pools.MEMORY_S, pools.MEMORY_TRIALS / usual.reserve)
+        self._clerk.tightness, self._clerk.frail_slot_s = 1, 0
         # A frail router may lie anywhere, so the first probe of each hop limit goes alone.
         paces = {pace(each.budget, job.settings.share) for each in job.inventory}
         frail = [each.slot_s / usual.slot_s for each in paces if each.room < LEAST_ROOM]

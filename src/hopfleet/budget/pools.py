@@ -10,9 +10,13 @@ from hopfleet.budget._calendar import Account
 # After n probes have missed a router, it is taken to get this many in every n.
 UNSEEN = 6.0
 NARROW_UNSEEN = 18.0  # in the planner's own pools, whose probes come in waves
+# Those probes are alike only as far as the planner can tell. So such a pool's rate grows no faster
+# than the root of its results, counted in so many; probes that are sure count for more.
+RAMP = 200.0
 # That router may be the inventory's tightest. But one that lies on no path must not set the pace.
 MOST_UNSEEN_PRICE = 2.5
 MEMORY_S = 3.0  # of a pool's trials: about as long as a slow reply takes to be heard
+MEMORY_TRIALS = 60  # at the starting rate, at least; or under a tight budget none would speed up
 LEAST_DOUBT = 0.1  # even of a probe whose planner is sure
 # Probes that a pool spaces evenly may have this part of a router's rate, even where its bucket is
 # too small for any random arrivals.

@@ -39,6 +39,8 @@ NEW_REPLIES, BLOCK_BYTES, BLOCK_ADDRESSES = 10, 6, 400
 # whole slot, and at a router with time to spare, one of a sixteenth does.
 LEAST_CAUTION, MOST_CAUTION = 4.0, 16.0
 
+# Probes start at what fits beside the tightest router that has answered. But a large round must end.
+MOST_TIGHTNESS = 5.0
 LEAST_ROOM = 3  # for surprises; a listed router with less is frail
 
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
@@ -254,6 +256,7 @@ class Routers(dict[Address, Interface]):
         router.crawls = any(limit.rate <= CRAWLING_RATE for limit in learned)
         router.frail = bool(router.name) and full.room < LEAST_ROOM
         router.reserve, router.room = router.pace.reserve, router.pace.room
+        router.tightness = min(router.pace.slot_s / self.usual.slot_s, MOST_TIGHTNESS)
         self.set_pace(router, full)
         spare = self.hottest_s / load_s if load_s > 0 else math.inf
         router.caution = min(LEAST_CAUTION * max(spare, 1), MOST_CAUTION)

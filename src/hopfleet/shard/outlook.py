@@ -6,7 +6,7 @@ from collections.abc import Hashable
 import msgspec
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import ALIAS, BEYOND, ECHO, LIVE, Chances, Pools, shadow
+from hopfleet.core.bookings import ALIAS, BEYOND, ECHO, LIVE, SHADOW, Chances, Pools, shadow
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Method, Outcome, Result
@@ -28,6 +28,7 @@ class Outlook:
         # By router: the probes that went past it, and those of them that it answered.
         self._passed: defaultdict[Address, int] = defaultdict(int)
         self._refused: defaultdict[Address, int] = defaultdict(int)
+        self._met: set[bytes] = set()  # origins toward which some router has answered
         self.revise(job)
 
     def revise(self, job: Job) -> None:
@@ -55,15 +56,13 @@ class Outlook:
         if beyond > LIKELY:
             flags |= BEYOND
         # Probes that name a router say nothing of those that do not.
-        is_blind = named < LIKELY
+        origin, is_blind = self._origin(flow), named < LIKELY
+        # Nor do those toward an origin that has been met, of those toward a new one.
+        kind = is_blind + (is_blind and origin not in self._met)
         # Whatever the planner says, probes with one guess go wrong in one way, paths converge near
         # their destination and near their vantage, and a step moves from hop to hop as a wave.
-        wide = (
-            self._origin(flow) + bytes([is_blind]),
-            flow.vantage << 8 | hop,
-            _encode((like[0], hop, is_blind)),
-            -1 - is_blind,
-        )
+        place, step = flow.vantage << 8 | hop, _encode((like[0], hop, is_blind))
+        wide = origin + bytes([is_blind]), place, step, -1 - kind
         own = _encode((like, is_blind))
         return (own, guess, *wide) if guess and surest < SURE else (own, *wide), flags
 
@@ -84,6 +83,8 @@ class Outlook:
 
     def count(self, request: Request, router: Address | None) -> None:
         """Take who answered, once no late error is likely any more."""
+        if router and not router.startswith(SHADOW):
+            self._met.add(self._origin(request.flow))
         if last := self._last_before(request):
             self._passed[last[0]] += 1
             if router and self._gauges.are_one(router, last[0]):
