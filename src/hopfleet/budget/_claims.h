@@ -19,7 +19,9 @@ static int read_outlook(Clerk *clerk, const Wish *wish, Outlook *o) {
     for (o->named = 0; o->named < wish->named; o->named++) {
         const Guess *guess = guesses_of(wish) + o->named;
         if (!(o->footprint[o->named].interface = interface_at(clerk, guess->address))) return -1;
-        foreseen += larger(o->footprint[o->named].chance = smaller(guess->chance, 1), 0);
+        o->footprint[o->named].chance = smaller(guess->chance, 1);
+        /* A router that has not answered in this round may no longer be there. */
+        if (o->footprint[o->named].interface->router->replies) foreseen += larger(guess->chance, 0);
     }
     o->doubt = larger(1 - foreseen, clerk->least_doubt);
     return 0;
@@ -214,11 +216,12 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         Account *pool = o->pools[i];
         double recent = recent_trials(clerk, pool, now);
         double chance = doubts[i] * clerk->unseen_price * clerk->unseen / (recent + clerk->unseen);
-        if (is_narrow(o, i)) {
-            double lately = clerk->narrow_unseen / (recent + clerk->narrow_unseen);
-            double ever = clerk->tightness / sqrt(1 + pool->heard / (clerk->ramp * o->doubt));
-            chance = larger(chance, narrow_doubt(clerk, o) * larger(lately, ever));
-        }
+        /* Any pool starts as if all its probes were wrong. */
+        double start = clerk->narrow_unseen;
+        start /= start + (is_narrow(o, i) ? recent : pool->heard);
+        if (is_narrow(o, i))
+            start = larger(start, clerk->tightness / sqrt(1 + pool->heard / clerk->ramp / o->doubt));
+        chance = larger(chance, narrow_doubt(clerk, o) * start);
         if (pool->left_out) chance += doubts[i] * pool->left_out / pool->trials;
         chance = smaller(chance, larger(clerk->most_unforeseen, clerk->tightness));
         /* All probes toward a new origin may end at one frail router, so they go one by one. */

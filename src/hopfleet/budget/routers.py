@@ -156,7 +156,6 @@ class Routers(dict[Address, Interface]):
         for each in job.inventory:
             router = self[each.addresses[0]].router
             router.pace, router.name = pace(each.budget, self._share), each.name
-            router.limits, router.limited = None, False  # the inventory is believed
         for shadow in self._shadows.values():
             self.set_pace(shadow.router, self.usual)
         self.hottest_s = 0.0
