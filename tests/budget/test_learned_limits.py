@@ -36,14 +36,14 @@ def answer(limits, replies, binding):
         limits.relax([kind for kind in binding if kind in limits.learned], next(_times) / 20)
 
 
-def test_losses_lead_down_the_ladder_and_are_then_put_down_to_another_cause():
+def test_losses_lead_down_the_ladder_and_keep_a_router_at_its_foot():
     limits = Limits(100)
     assert [lose_until_noticed(limits) for _ in range(5)] == [
         {Kind.TOTAL: 10},
         {Kind.TOTAL: 10, Kind.SOURCE: 1},
         {Kind.TOTAL: 1},
-        {},
-        None,
+        {Kind.TOTAL: 1},
+        {Kind.TOTAL: 1},
     ]
 
 
@@ -123,20 +123,25 @@ def test_what_one_piece_of_a_router_has_outrun_is_no_limit_of_another():
 
 
 def test_an_excuse_ends_if_most_probes_then_draw_nothing():
-    limits = Limits(100)
+    limits = Limits(100, replies=1_000)
     assert [lose_until_noticed(limits) for _ in range(4)][-1] == {}
     assert any(limits.miss(at := next(_times), False, USUAL_LOSS, at) for _ in range(20))
-    assert [lose_until_noticed(limits) for _ in range(5)] == [{Kind.TOTAL: 10}] * 5
+    assert limits.standing == {Kind.TOTAL: Limit(10)}
+    assert lose_until_noticed(limits) == {Kind.TOTAL: 10, Kind.SOURCE: 1}
 
 
-def test_a_rung_that_does_not_stop_the_misses_is_left_for_the_first():
+def test_a_rung_that_does_not_stop_the_misses_is_left_only_by_outrunning_it():
     limits = Limits(100)
     for reply in range(20):
         limits.time(reply / 5, vantage=reply)
-    assert [lose_until_noticed(limits) for _ in range(3)][1:] == [
-        {Kind.TOTAL: 10, Kind.SOURCE: 1},
-        {Kind.TOTAL: 10},
-    ]
+    held = {Kind.TOTAL: 10, Kind.SOURCE: 1}
+    assert [lose_until_noticed(limits) for _ in range(3)][1:] == [held, held]
+    answer(limits, LEAST_PATIENCE, [Kind.SOURCE])
+    for reply in range(20):
+        assert not limits.miss(at := next(_times), False, USUAL_LOSS, at)
+        limits.time(100 + reply / 5, vantage=0)
+    limits.relax([], 0)
+    assert limits.standing[Kind.SOURCE].rate == 10
 
 
 def test_a_busy_router_with_few_misses_is_not_kept_at_the_first_rung():

@@ -13,7 +13,7 @@ static void release(Outlook *o) {
 }
 
 static int read_outlook(Clerk *clerk, const Wish *wish, Outlook *o) {
-    double foreseen = 0;
+    double foreseen = 0, surest = 0;
     for (o->pooled = 0; o->pooled < wish->pooled; o->pooled++)
         if (!(o->pools[o->pooled] = pool_at(clerk, pools_of(wish)[o->pooled]))) return -1;
     for (o->named = 0; o->named < wish->named; o->named++) {
@@ -21,9 +21,10 @@ static int read_outlook(Clerk *clerk, const Wish *wish, Outlook *o) {
         if (!(o->footprint[o->named].interface = interface_at(clerk, guess->address))) return -1;
         o->footprint[o->named].chance = smaller(guess->chance, 1);
         /* A router that has not answered in this round may no longer be there. */
-        if (o->footprint[o->named].interface->router->replies) foreseen += larger(guess->chance, 0);
+        if (o->footprint[o->named].interface->router->replies && guess->chance > 0)
+            foreseen += guess->chance, surest = larger(surest, guess->chance);
     }
-    o->doubt = larger(1 - foreseen, clerk->least_doubt);
+    o->doubt = larger(1 - smaller(foreseen, (1 + surest) / 2), clerk->least_doubt);
     return 0;
 }
 
@@ -195,7 +196,8 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
             entry->chance = 0;
             continue;
         }
-        entry->tier = entry->chance < UNLIKELY ? 1 : 2;
+        /* At a frail router they cost much too, and would keep it idle for minutes. */
+        entry->tier = (entry->chance < UNLIKELY) != router->frail ? 1 : 2;
         int flags = i ? claim->flags & ~(ALIAS | ECHO) : claim->flags; /* the target's is first */
         if ((router->limited || flags & (ALIAS | ECHO)) &&
             add_gates(clerk, claim, entry, flags, entries))

@@ -37,7 +37,7 @@ LEAST_PATIENCE = 40  # several bursts
 TRIAL_S, TRIAL_GAIN = 6.0, 4  # enough to outrun a rung and its burst, at the default share
 REFUSING_MEMORY = 10  # replies
 REVOKING_MISSES = 12  # more than replies, which a link that loses 30% gives once in 26,000 tries
-DRAINED_MISSES = 0.05  # for each reply, at least, at a router that is kept at the first rung
+DRAINED_MISSES = 0.05  # for each reply, at least, at a router that stays on its rung although they go on
 LARGEST_BURST = 10  # of a bucket that gains 1 token a second
 
 
@@ -66,6 +66,7 @@ class Limits:
         self._clean = 0  # replies since the last change
         self._raised: tuple[Kind, Limit] | None = None  # the last, and what it was
         self._trial_ends: float | None = None  # of that
+        self._misses_before = 0  # that trial
         self._drawn: dict[Kind | tuple[Kind, int], float] = {}  # until when such a bucket refills
         self._outrun: set[tuple[Kind, float]] = set()  # rungs that it has answered faster than
         self._excess: float | None = None  # of misses over replies, since the ladder gave out
@@ -112,6 +113,8 @@ class Limits:
         self._misses += refused is not None
         if at <= self._lowered_at:
             return False
+        if self._trial_ends and self._raised and self._raised[1].rate < FAST_RATE:
+            return False  # replies alone decide it, or a bad link would keep a router crawling
         if self._excused:
             return refused is not None and self._revoke(booked_until)
         if refused is not None:
@@ -124,7 +127,8 @@ class Limits:
             return False
         if self._raised:
             self._lower_again(FAILED_PATIENCE)
-        elif not self._step_down() and not self._stays_limited():
+        elif not self._step_down() and self._misses <= DRAINED_MISSES * self._replies:
+            # A busy router beside a per-packet balancer's silent branch has a few misses too.
             self.excuse()
             self._excess = 0.0
         self._lowered_at, self._clean, self._nats = booked_until, 0, 0.0
@@ -141,7 +145,7 @@ class Limits:
             if self._has_outrun(*self._raised):
                 self._raised = self._trial_ends = None
             elif booked_until > self._trial_ends:
-                self._lower_again(0)
+                self._lower_again(FAILED_PATIENCE * (self._misses > self._misses_before))
                 self._lowered_at, self._clean, self._nats = booked_until, 0, 0.0
             return not self._trial_ends
         if self._clean >= FAILED_PATIENCE:
@@ -152,7 +156,7 @@ class Limits:
                 self.learned[kind] = Limit(2 * limit.rate, limit.patience)
                 if not self._has_outrun(kind, limit):
                     self.learned[kind] = Limit(max(TRIAL_GAIN * limit.rate, FAST_RATE))
-                    self._trial_ends = booked_until + TRIAL_S
+                    self._trial_ends, self._misses_before = booked_until + TRIAL_S, self._misses
                 if self.learned[kind].rate >= self._configured:
                     del self.learned[kind]
                 return True
@@ -167,7 +171,7 @@ class Limits:
         return (KEEN_LOSS, KEEN_NATS) if is_keen else (LIMITED_LOSS, GUILTY_NATS)
 
     def _has_outrun(self, kind: Kind, limit: Limit) -> bool:
-        return self.is_believed or (limit.rate < FAST_RATE and (kind, 1.0) in self._outrun)
+        return (kind, 1.0) in self._outrun if limit.rate < FAST_RATE else self.is_believed
 
     def _lower_again(self, least_patience: int) -> None:
         assert self._raised
@@ -184,17 +188,7 @@ class Limits:
         if self._excess < REVOKING_MISSES:
             return False
         self.learned[Kind.TOTAL] = Limit(FAST_RATE)
-        self._outrun.update(LADDER[1:])
         self._excused, self._excess, self._lowered_at, self._clean = 0, None, booked_until, 0
-        return True
-
-    def _stays_limited(self) -> bool:
-        """No lower rung has stopped the misses, but they are too many to let it be flooded. A busy
-        router beside a per-packet balancer's silent branch has some too, in few of its flows."""
-        if self._misses <= DRAINED_MISSES * self._replies or LADDER[-1] not in self._outrun:
-            return False
-        self._outrun.update(LADDER[1:])
-        self.learned.pop(Kind.SOURCE, None)
         return True
 
     def _rate(self, kind: Kind) -> float:

@@ -95,6 +95,8 @@ class Dispatcher:
         while self._sleepers and self._sleepers[0][0] <= now:
             self.tasks.resolve(heapq.heappop(self._sleepers)[2], None)
         self._witness.tick(now)
+        self._unclaimed += self._witness.repeats
+        self._witness.repeats.clear()
 
     def booking(self, now: float, may_claim: bool) -> Booking | None:
         claims = self._claims(now) if may_claim and self.booker.is_ready else []

@@ -10,12 +10,14 @@ from hopfleet.core.bookings import ALIAS, BEYOND, ECHO, LIVE, SHADOW, Chances, P
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.planner.census.trace import distance
 from hopfleet.planner.probing import Flow, Footprint
-from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.gauges import NEAR_HOPS, Gauges
 from hopfleet.shard.requests import Request, spender
 
 LIKELY = 0.25
 SURE = 0.85
+NEARER = 1  # hop, that another vantage's way to a router may well be
 PROVING_PROBES = 12  # past a router, until which it is taken to refuse them all
 
 _ECHOES = frozenset({Method.ICMP, Method.TOO_BIG, Method.BIG_ECHO})
@@ -28,6 +30,8 @@ class Outlook:
         # By router: the probes that went past it, and those of them that it answered.
         self._passed: defaultdict[Address, int] = defaultdict(int)
         self._refused: defaultdict[Address, int] = defaultdict(int)
+        # By prefix: a listed router that has refused it, and how far away that was.
+        self._refusers: dict[int, tuple[Address, int]] = {}
         self._met: set[bytes] = set()  # origins toward which some router has answered
         self.revise(job)
 
@@ -57,11 +61,11 @@ class Outlook:
             flags |= BEYOND
         # Probes that name a router say nothing of those that do not.
         origin, is_blind = self._origin(flow), named < LIKELY
-        # Nor do those toward an origin that has been met, of those toward a new one.
-        kind = is_blind + (is_blind and origin not in self._met)
+        # Nor do those toward an origin that has been met, of those toward a new one, or to routers.
+        kind = 3 if flags & ALIAS else is_blind + (is_blind and origin not in self._met)
         # Whatever the planner says, probes with one guess go wrong in one way, paths converge near
         # their destination and near their vantage, and a step moves from hop to hop as a wave.
-        place, step = flow.vantage << 8 | hop, _encode((like[0], hop, is_blind))
+        place, step = flow.vantage << 8 | hop, _encode((like[0], hop, kind))
         wide = origin + bytes([is_blind]), place, step, -1 - kind
         own = _encode((like, is_blind))
         return (own, guess, *wide) if guess and surest < SURE else (own, *wide), flags
@@ -79,16 +83,31 @@ class Outlook:
                 passed, refused = self._passed.get(last[0], 0), self._refused.get(last[0], 0)
                 refusing = refused / passed if passed >= PROVING_PROBES else 1
                 precautions += (shadow(*last), -doubt), (last[0], -doubt * refusing)
+        refuser, hops = self._refusers.get(flow.prefix, (None, 0))
+        if refuser and request.hop_limit >= hops - NEARER:
+            surest = max([chance for address, chance in footprint if address], default=0)
+            precautions += ((refuser, surest - 1),) if surest < SURE else ()
         return precautions + footprint, flags
+
+    def take_refusal(self, flow: Flow, result: Result) -> None:
+        """All probes that get as far will end there, whatever their planner expects beyond."""
+        if result.responder in self._listed and result.responder and flow.prefix != NO_PREFIX:
+            self._refusers[flow.prefix] = result.responder, distance(result)
 
     def count(self, request: Request, router: Address | None) -> None:
         """Take who answered, once no late error is likely any more."""
-        if router and not router.startswith(SHADOW):
+        if router and not router.startswith(SHADOW) and request.hop_limit > NEAR_HOPS:
             self._met.add(self._origin(request.flow))
         if last := self._last_before(request):
             self._passed[last[0]] += 1
             if router and self._gauges.are_one(router, last[0]):
                 self._refused[last[0]] += 1
+
+    def may_have_dropped(self, request: Request, address: Address) -> bool:
+        """Whether a silence there could show a limit that nobody has listed."""
+        last = self._last_before(request)
+        is_past = last and self._gauges.are_one(address, last[0]) and not self._refused.get(last[0])
+        return not is_past and address not in self._listed
 
     def shadow_after_router(self, request: Request) -> Address | None:
         """Who a silent probe may have cost a token, if its flow shows."""

@@ -15,7 +15,17 @@ _ERRORS = frozenset(
 
 
 class Request(Future[Result | None]):
-    __slots__ = ("claim", "flags", "flow", "footprint", "hop_limit", "pools", "slot", "wait_s")
+    __slots__ = (
+        "claim",
+        "flags",
+        "flow",
+        "footprint",
+        "hop_limit",
+        "is_twin",
+        "pools",
+        "slot",
+        "wait_s",
+    )
     flow: Flow
     hop_limit: int
     wait_s: float
@@ -24,6 +34,7 @@ class Request(Future[Result | None]):
     footprint: Chances
     claim: int  # its latest
     slot: float
+    is_twin: bool  # its flow had been asked at that hop before
 
 
 def bunch(flow: Flow) -> int:

@@ -1,10 +1,12 @@
 """What results tell the calendar: who answered, who may be one router, and who lost a reply."""
 
 import heapq
+from collections import Counter
+from dataclasses import replace
 
 from hopfleet.budget.routers import BLOCK_BYTES
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import ALIAS
+from hopfleet.core.bookings import ALIAS, LIVE
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.shard.booker import Booker
 from hopfleet.shard.gauges import Gauges
@@ -20,11 +22,16 @@ MEMORY_S = 20.0
 # from one block are likelier to be one router's, and are suspected for longer.
 NEW_REPLIES, YOUNG_REPLIES = 10, 100
 NO_CLAIM = -1
+# Most drops would never show as misses, since the planner has no use for a twin. So a silent probe
+# that an unlisted router may have dropped is repeated, for as long as that pays at that router.
+SUSPECT, VAIN_REPEATS, REPEATS_FOR_MISS = 0.1, 4, 4
 
 
 class Witness:
     def __init__(self, booker: Booker, gauges: Gauges, outlook: Outlook, now: float) -> None:
         self._booker, self._gauges, self._outlook = booker, gauges, outlook
+        self.repeats: list[Request] = []  # for the dispatcher to take
+        self._vain: Counter[Address] = Counter()  # repeats, by identity
         self._forget_at = now
         self._silent: list[tuple[float, int, Request]] = []  # a heap, by when each is judged
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
@@ -36,7 +43,9 @@ class Witness:
     def tick(self, now: float) -> None:
         while self._silent and self._silent[0][0] < now:
             _, probe_id, request = heapq.heappop(self._silent)
-            if probe_id not in self._answered_late and not self._tell_silence(request, now):
+            if probe_id not in self._answered_late and not self._tell_silence(
+                request, probe_id, now
+            ):
                 heapq.heappush(self._silent, (now + 1, probe_id, request))
         if now >= self._forget_at:
             self._forget_at = now + MEMORY_S
@@ -49,7 +58,7 @@ class Witness:
     def take(self, request: Request, result: Result, now: float) -> None:
         """Call before the result goes into its flow."""
         flow, twin = request.flow, request.flow.results.get(result.hop_limit)
-        router = self._outlook.spender(flow, result)
+        router, request.is_twin = self._outlook.spender(flow, result), twin is not None
         self._gauges.take(flow, result, router, now)
         if result.outcome is Outcome.UNANSWERED:
             self._unanswered[0][result.id] = request
@@ -58,6 +67,8 @@ class Witness:
                 self._miss(request, twin)
             return
         self._tell(request, router, result.outcome is Outcome.UNREACHABLE)
+        if result.outcome is Outcome.UNREACHABLE:
+            self._outlook.take_refusal(flow, result)
         if router and not request.flags & ALIAS:
             self._relate(request, result, router)
             if result.outcome is Outcome.TIME_EXCEEDED:
@@ -117,20 +128,39 @@ class Witness:
         waited_s = max(request.wait_s, self._gauges.wait_s)
         router = self._outlook.spender(request.flow, twin)
         if router and twin.rtt_ms < 1000 * waited_s:
+            self._vain[self._gauges.identities.get(router, router)] -= REPEATS_FOR_MISS
             self._booker.miss(router, twin.outcome is Outcome.UNREACHABLE, request.slot)
 
-    def _tell_silence(self, request: Request, now: float) -> bool:
+    def _tell_silence(self, request: Request, probe_id: int, now: float) -> bool:
         """A router that is never heard may have spent a token on it. Whether it could be told."""
         flow, expected = request.flow, [a for a, chance in request.footprint if chance >= SURE]
         unheard = self._outlook.shadow_after_router(request)
         if not (unheard or expected or request.flags & ALIAS) and now < request.slot + LONGEST_S:
             return False
         self._tell(request, unheard or self._outlook.shadow_on_way(request), False)
+        self._repeat(request, probe_id)
         # The silence of a sure probe is a sign of a limit, if probes like it were answered.
         met = self._last_met.get(request.pools[0])
         if met and met in expected and self._gauges.heard_at[flow.vantage] >= request.slot:
             self._booker.miss(met, None, request.slot)
         return True
+
+    def _repeat(self, request: Request, probe_id: int) -> None:
+        flow, hop = request.flow, request.hop_limit
+        chance, address = max([(c, a) for a, c in request.footprint if a], default=(0, None))
+        if not address or chance < SUSPECT or request.flags & (ALIAS | LIVE) or request.is_twin:
+            return
+        silence, router = flow.results.get(hop), self._gauges.identities.get(address, address)
+        is_open = (
+            silence and silence.id == probe_id and self._outlook.may_have_dropped(request, address)
+        )
+        if silence and is_open and self._vain[router] < VAIN_REPEATS:
+            self._vain[router] += 1
+            twin = Request()
+            twin.flow = replace(flow, rank=0, results={hop: silence})
+            twin.hop_limit, twin.wait_s, twin.footprint = hop, request.wait_s, ((address, 1.0),)
+            twin.pools, twin.flags = self._outlook.sort(flow, hop, twin.footprint, ("twin",))
+            self.repeats.append(twin)
 
     def _tell(self, request: Request, router: Address | None, refused: bool) -> None:
         self._outlook.count(request, router)
