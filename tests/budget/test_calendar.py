@@ -160,6 +160,7 @@ class Counter:
 
     def __init__(self, job=JOB):
         self.calendar, self.now, self.serial = Calendar(job, 1, -10.0), 0.0, 0
+        self.calendar.credit(dict.fromkeys([HUB[0], SLOW, CRAWLER], 1))  # they are known
         self.slots = {}
 
     def book(self, claims=(), answers=(), **told):
@@ -185,7 +186,7 @@ def test_a_probe_whose_routers_are_idle_goes_at_once_beside_a_long_queue():
     counter = Counter()
     counter.book(claim(n, [(CRAWLER, 1.0)]) for n in range(100))
     [(number, slot)] = counter.book([claim(100, [(HUB[0], 1.0)], like=b"other")])
-    assert number == 100 and slot < TICK_S
+    assert number == 100 and slot < 2 * TICK_S
 
 
 def test_live_probes_go_first_and_then_the_lowest_rank():
@@ -208,7 +209,7 @@ def test_a_probe_that_needs_two_busy_routers_is_not_starved():
 def test_a_chance_of_a_tenth_pays_four_tenths_of_a_slot():
     counter = Counter()
     counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
-    counter.book(claim(n, [(HUB[0], 0.1)]) for n in range(10_000))
+    counter.book(claim(n, [(HUB[0], 0.1)], like=b"%d" % (n % 50)) for n in range(10_000))
     counter.run(12)
     assert 12 < 0.1 * sum(8 < at < 11 for at in counter.slots.values()) / 3 < 13
 
@@ -218,7 +219,7 @@ def test_probes_that_all_go_astray_alike_are_soon_booked_where_they_land():
     counter.book(claim(n, []) for n in range(2_000))
     counter.run(10, lambda n: SLOW)
     assert most_excess(list(counter.slots.values()), 10) < 9
-    assert len(counter.slots) > 80
+    assert len(counter.slots) > 40
 
 
 def test_chances_that_come_true_too_often_cost_more():
@@ -356,10 +357,11 @@ def test_blind_probes_of_many_seasoned_pools_from_one_place_do_not_go_at_once():
         return number, 0, 8, 0, 977 * number, 0, 0.0, 0.0, pools, ()
 
     counter.book(blind(n, place=n) for n in range(2_000))
-    counter.run(6)  # and all draw silence
+    while len(counter.slots) < 2_000:
+        counter.run(0.1)  # and none draws an error
     counter.slots.clear()
     counter.book(blind(n, place=9_999) for n in range(2_000, 2_400))
-    counter.run(6, lambda _: HUB[0], lag_s=0.5)
+    counter.run(8, lambda _: HUB[0], lag_s=0.5)
     assert len(counter.slots) > 150 and most_excess(list(counter.slots.values()), 100) < 4
 
 

@@ -26,7 +26,7 @@ def lose_until_noticed(limits, refused=False):
 
 def fast(replies=0):
     limits = Limits(100, replies)
-    limits.is_believed = True
+    limits.is_believed = limits.is_fast = True
     return limits
 
 
@@ -123,8 +123,8 @@ def test_what_one_piece_of_a_router_has_outrun_is_no_limit_of_another():
 
 
 def test_an_excuse_ends_if_most_probes_then_draw_nothing():
-    limits = Limits(100, replies=1_000)
-    assert [lose_until_noticed(limits) for _ in range(4)][-1] == {}
+    limits = Limits(100)
+    limits.excuse()
     assert any(limits.miss(at := next(_times), False, USUAL_LOSS, at) for _ in range(20))
     assert limits.standing == {Kind.TOTAL: Limit(10)}
     assert lose_until_noticed(limits) == {Kind.TOTAL: 10, Kind.SOURCE: 1}
@@ -142,6 +142,13 @@ def test_a_rung_that_does_not_stop_the_misses_is_left_only_by_outrunning_it():
         limits.time(100 + reply / 5, vantage=0)
     limits.relax([], 0)
     assert limits.standing[Kind.SOURCE].rate == 10
+
+
+def test_an_excuse_lifts_only_what_has_been_outrun():
+    limits = Limits(100, replies=1_000)
+    assert [lose_until_noticed(limits) for _ in range(5)][-1] == {Kind.TOTAL: 1}
+    limits.excuse()
+    assert limits.standing == {Kind.TOTAL: Limit(1)}
 
 
 def test_a_busy_router_with_few_misses_is_not_kept_at_the_first_rung():

@@ -114,7 +114,9 @@ def test_a_router_of_one_a_second_is_spared_once_it_has_been_met(play):
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: the first probes to a very tight router"
+    strict=True,
+    raises=AssertionError,
+    reason="known issue: the first probes to a very tight router",
 )
 def test_a_router_of_one_a_second_is_spared_when_it_is_first_met(play):
     drawing = behind_a_crawler()

@@ -49,6 +49,7 @@ static int has_bounced_enough(const Account *a, int bounces, double horizon, dou
  */
 static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
     Entries entries;
+    claim->outlook.doubt = doubt_of(clerk, &claim->outlook);
     if (price(clerk, claim, now, &entries)) return FAILED;
     double horizon = horizon_of(claim, now), from = turn ? horizon : soonest(claim, now);
     /* One that two busy routers pass back and forth looks ever further ahead. */

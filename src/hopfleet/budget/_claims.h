@@ -13,19 +13,24 @@ static void release(Outlook *o) {
 }
 
 static int read_outlook(Clerk *clerk, const Wish *wish, Outlook *o) {
-    double foreseen = 0, surest = 0;
     for (o->pooled = 0; o->pooled < wish->pooled; o->pooled++)
         if (!(o->pools[o->pooled] = pool_at(clerk, pools_of(wish)[o->pooled]))) return -1;
     for (o->named = 0; o->named < wish->named; o->named++) {
         const Guess *guess = guesses_of(wish) + o->named;
         if (!(o->footprint[o->named].interface = interface_at(clerk, guess->address))) return -1;
         o->footprint[o->named].chance = smaller(guess->chance, 1);
-        /* A router that has not answered in this round may no longer be there. */
-        if (o->footprint[o->named].interface->router->replies && guess->chance > 0)
-            foreseen += guess->chance, surest = larger(surest, guess->chance);
     }
-    o->doubt = larger(1 - smaller(foreseen, (1 + surest) / 2), clerk->least_doubt);
     return 0;
+}
+
+/* A router that has not answered in this round may no longer be there. And the more routers a guess
+ * is spread over, the likelier it is to be wrong as a whole. */
+static double doubt_of(const Clerk *clerk, const Outlook *o) {
+    double foreseen = 0, surest = 0;
+    for (const Chance *each = o->footprint; each < o->footprint + o->named; each++)
+        if (each->chance > 0 && each->interface->router->replies)
+            foreseen += each->chance, surest = larger(surest, each->chance);
+    return larger(1 - smaller(foreseen, (1 + surest) / 2), clerk->least_doubt);
 }
 
 static int review_if_due(Clerk *clerk, Account *router) {
@@ -222,7 +227,8 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         double start = clerk->narrow_unseen;
         start /= start + (is_narrow(o, i) ? recent : pool->heard);
         if (is_narrow(o, i))
-            start = larger(start, clerk->tightness / sqrt(1 + pool->heard / clerk->ramp / o->doubt));
+            start = larger(start, (o->doubt > REMOTE ? clerk->tightness : 1) /
+                                      sqrt(1 + pool->heard / clerk->ramp / o->doubt));
         chance = larger(chance, narrow_doubt(clerk, o) * start);
         if (pool->left_out) chance += doubts[i] * pool->left_out / pool->trials;
         chance = smaller(chance, larger(clerk->most_unforeseen, clerk->tightness));

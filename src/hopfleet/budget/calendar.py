@@ -85,9 +85,8 @@ class Calendar:
         self.routers.revise(job)
         for router in self.routers.by_identity.values():
             if router.name and router.limits:  # the inventory is believed
-                router.limits.excuse()
-                self._impose(router)
                 router.limits, router.limited = None, False
+                self._impose(router)
         self._pools.revise(self.routers.usual.reserve)
         self._paced_for = -1.0
         self._pace_clerk(job)
@@ -118,7 +117,7 @@ class Calendar:
 
     def excuse(self, address: Address) -> None:
         """One flow's packets take several paths here, so a miss says nothing of a limit."""
-        if limits := self._limits_of(router := self._router(address)):
+        if (limits := self._limits_of(router := self._router(address))) and not limits.is_excused:
             had_any = bool(limits.standing)
             limits.excuse()
             if had_any:
@@ -233,11 +232,12 @@ class Calendar:
         if router.limits is None and router.name is None:
             router.limits, router.limited = Limits(router.pace.budget.rate, router.replies), True
         if router.limits:
-            router.limits.is_believed = self._believes(router)
+            self._judge(router, router.limits)
         return router.limits
 
-    def _believes(self, router: Router) -> bool:
-        return router.is_fast or len(self._missed) < COMMON_MISSES * len(self.routers.by_identity)
+    def _judge(self, router: Router, limits: Limits) -> None:
+        are_rare = len(self._missed) < COMMON_MISSES * len(self.routers.by_identity)
+        limits.is_fast, limits.is_believed = router.is_fast, router.is_fast or are_rare
 
     def _miss(self, miss: Miss, now: float) -> None:
         address, refused, at = miss
@@ -258,7 +258,7 @@ class Calendar:
         limits = router.limits
         if limits is None:
             return
-        limits.is_believed = self._believes(router)
+        self._judge(router, limits)
         limits.hear(refused)
         limits.time(self.routers.now, vantage, refused)
         if not limits.in_question:
@@ -274,8 +274,8 @@ class Calendar:
             self._impose(router)
 
     def _impose(self, router: Router) -> None:
-        assert router.limits
         self.routers.review(router)
+        standing = router.limits.standing if router.limits else {}
         for kind in Kind:
-            rate, patience = router.limits.standing.get(kind) or (None, 0)
+            rate, patience = standing.get(kind) or (None, 0)
             self.limits_changed.append((router.face.address, kind, rate, patience))

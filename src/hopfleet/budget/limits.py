@@ -36,8 +36,8 @@ COMMON_MISSES = 0.05  # of the routers
 LEAST_PATIENCE = 40  # several bursts
 TRIAL_S, TRIAL_GAIN = 6.0, 4  # enough to outrun a rung and its burst, at the default share
 REFUSING_MEMORY = 10  # replies
-REVOKING_MISSES = 12  # more than replies, which a link that loses 30% gives once in 26,000 tries
-DRAINED_MISSES = 0.05  # for each reply, at least, at a router that stays on its rung although they go on
+REVOKING_MISSES, MISSES_FOR_REPLY = 12, 2  # more than so many for each reply end an excuse
+FEW_MISSES = 0.05  # for each reply
 LARGEST_BURST = 10  # of a bucket that gains 1 token a second
 
 
@@ -58,6 +58,7 @@ class Limits:
         self.refusing = 0.0  # the part of its recent replies that were Unreachables
         # It has outrun FAST_RATE, or limits are rare in this network. The calendar tells.
         self.is_believed = False
+        self.is_fast = False  # the first of those
         self._configured = configured
         self._misses, self._replies = 0, replies
         self._nats = 0.0
@@ -69,12 +70,16 @@ class Limits:
         self._misses_before = 0  # that trial
         self._drawn: dict[Kind | tuple[Kind, int], float] = {}  # until when such a bucket refills
         self._outrun: set[tuple[Kind, float]] = set()  # rungs that it has answered faster than
-        self._excess: float | None = None  # of misses over replies, since the ladder gave out
+        self._excess = 0  # of misses over replies, while it is excused
         self._excused = 0  # replies for which misses are put down to another cause
 
     @property
     def in_question(self) -> bool:
         return bool(self.standing or self._nats or self._excused)
+
+    @property
+    def is_excused(self) -> bool:
+        return self._excused > 0
 
     @property
     def standing(self) -> dict[Kind, Limit]:
@@ -85,7 +90,7 @@ class Limits:
         self._clean += 1
         self._replies += 1
         self._excused = max(self._excused - 1, 0)
-        self._excess = max(self._excess - 1, 0.0) if self._excess else self._excess
+        self._excess = max(self._excess - MISSES_FOR_REPLY, 0)
         self.refusing += (refused - self.refusing) / REFUSING_MEMORY
         is_aside = self._refusals_only and not (refused or self.is_believed)
         weight = 1 / REFUSING_MEMORY if is_aside else 1
@@ -116,7 +121,7 @@ class Limits:
         if self._trial_ends and self._raised and self._raised[1].rate < FAST_RATE:
             return False  # replies alone decide it, or a bad link would keep a router crawling
         if self._excused:
-            return refused is not None and self._revoke(booked_until)
+            return self._revoke(booked_until)
         if refused is not None:
             self._refusals_only = refused and (self._refusals_only or not self._nats)
             self._nats += max(math.log(self._test[0] / max(usual_loss, LEAST_USUAL_LOSS)), 0)
@@ -127,17 +132,17 @@ class Limits:
             return False
         if self._raised:
             self._lower_again(FAILED_PATIENCE)
-        elif not self._step_down() and self._misses <= DRAINED_MISSES * self._replies:
-            # A busy router beside a per-packet balancer's silent branch has a few misses too.
-            self.excuse()
-            self._excess = 0.0
+        elif not self._step_down() and self.is_fast and self._misses <= FEW_MISSES * self._replies:
+            self.excuse()  # as beside a per-packet balancer's silent branch
         self._lowered_at, self._clean, self._nats = booked_until, 0, 0.0
         return True
 
     def excuse(self) -> None:
-        """Its misses have another cause: a bad link, or a per-packet balancer."""
-        self.learned, self._raised, self._trial_ends = {}, None, None
-        self._excused, self._excess = MOST_PATIENCE, None
+        """Its misses may have another cause: a bad link, or a per-packet balancer. But a limit that
+        it has never outrun may be true all the same, and stays until its trial."""
+        kept = {kind: it for kind, it in self.standing.items() if not self._is_refuted(kind, it)}
+        self.learned, self._raised, self._trial_ends = kept, None, None
+        self._excused = MOST_PATIENCE
 
     def relax(self, binding: list[Kind], booked_until: float) -> bool:
         """Whether a trial ends, or a limit that probes wait for has held, and is raised."""
@@ -170,6 +175,9 @@ class Limits:
         is_keen = self._misses > 1 and not self.is_believed
         return (KEEN_LOSS, KEEN_NATS) if is_keen else (LIMITED_LOSS, GUILTY_NATS)
 
+    def _is_refuted(self, kind: Kind, limit: Limit) -> bool:
+        return self.is_fast if limit.rate >= FAST_RATE else self._has_outrun(kind, limit)
+
     def _has_outrun(self, kind: Kind, limit: Limit) -> bool:
         return (kind, 1.0) in self._outrun if limit.rate < FAST_RATE else self.is_believed
 
@@ -182,13 +190,11 @@ class Limits:
 
     def _revoke(self, booked_until: float) -> bool:
         """A bad link lets most replies through, and a drained bucket does not."""
-        if self._excess is None:
-            return False
         self._excess += 1
         if self._excess < REVOKING_MISSES:
             return False
-        self.learned[Kind.TOTAL] = Limit(FAST_RATE)
-        self._excused, self._excess, self._lowered_at, self._clean = 0, None, booked_until, 0
+        self.learned.setdefault(Kind.TOTAL, Limit(FAST_RATE))
+        self._excused, self._excess, self._lowered_at, self._clean = 0, 0, booked_until, 0
         return True
 
     def _rate(self, kind: Kind) -> float:

@@ -39,7 +39,7 @@ NEW_REPLIES, BLOCK_BYTES, BLOCK_ADDRESSES = 10, 6, 400
 # whole slot, and at a router with time to spare, one of a sixteenth does.
 LEAST_CAUTION, MOST_CAUTION = 4.0, 16.0
 
-# Probes start at what fits beside the tightest router that has answered. But a large round must end.
+# Probes start at what fits beside the tightest router that has answered. But a round must end.
 MOST_TIGHTNESS = 5.0
 LEAST_ROOM = 3  # for surprises; a listed router with less is frail
 
