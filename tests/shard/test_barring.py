@@ -2,6 +2,7 @@
 
 from collections import Counter
 from dataclasses import replace
+from itertools import compress
 
 import pytest
 
@@ -11,7 +12,10 @@ from hopfleet.core.job import Prefix
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import Conditions, simulate
 from hopfleet.lab.simulator.faults import Incident, Mishap
-from hopfleet.shard.barring import needs_new_plan, without_barred_ends
+from hopfleet.maps.build import build
+from hopfleet.maps.paths import routes
+from hopfleet.maps.reader import Map
+from hopfleet.shard.barring import needs_new_plan, without_barred
 from hopfleet.shard.notebook import gather
 from hopfleet.shard.shard import Shard
 from tests.support.scripted import Round
@@ -38,9 +42,7 @@ def test_the_neighbours_of_a_blocked_leader_keep_their_paths(tmp_path, share):
 
     def make_shard(_, round, index, epoch, now, saved, previous):
         now_job = job if epoch == 1 else later
-        return Shard(
-            now_job, round, index, epoch, now, without_barred_ends(saved, now_job), previous
-        )
+        return Shard(now_job, round, index, epoch, now, without_barred(saved, now_job), previous)
 
     stop = Conditions(incidents=(Incident(share * plain.run.round_s, Mishap.CRASH, "shard"),))
     result = Round(
@@ -79,3 +81,39 @@ def test_a_live_trace_that_is_blocked_on_its_way_says_so(tmp_path):
     )
     assert isinstance(traces[0].value, HopfleetError)
     assert str(traces[0].value).endswith("is on the blocklist")
+
+
+def late_paths(out, last_hops):
+    """Vantage 5 joins once one origin's trees are finished, and the first one's leader is blocked.
+    Returns the manifest, the pairs without a whole path, and the trees' leaders."""
+    network = Drawing(vantages=6).sites("core a b edge#", count=last_hops, targets=8).network()
+    job, away = network.job(), Conditions(incidents=(Incident(0, Mishap.CRASH, "agent", 5, 1e6),))
+    job.targets.asn[:] = job.targets.asn[0]
+    before = simulate(network, job, out / "before", conditions=away).batches
+    trees = gather(before)["trees"].to_pylist()
+    leader = min(row["tree"] for row in trees if row["base"] is None)
+    later = blocking(job, whole(job, leader))
+
+    def make_shard(_, round, index, epoch, now, saved, previous):
+        return Shard(later, round, index, epoch + 1, now, without_barred(before, later), previous)
+
+    after = simulate(network, later, out / "after", make_shard=make_shard).batches
+    manifest = build(later, before + after, out / "map", 1, 0, 1, False)
+    pairs = [(v, p) for v in range(6) for p in range(len(job.targets)) if p != leader]
+    paths = routes(Map(out / "map"), *map(list, zip(*pairs, strict=True)))
+    unknown = [any(hop.evidence == "unknown" for hop in path.hops) for path in paths]
+    return manifest, list(compress(pairs, unknown)), {row["tree"] for row in trees}
+
+
+@pytest.mark.parametrize("last_hops", [1, 3])
+def test_a_late_vantage_gets_the_paths_of_a_blocked_leaders_members(tmp_path, last_hops):
+    manifest, lost, leaders = late_paths(tmp_path, last_hops)
+    assert set(lost) <= {(5, leader) for leader in leaders}
+    assert manifest.partial or not lost
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: a late vantage after a block"
+)
+def test_a_late_vantage_gets_every_path_of_a_blocked_leaders_class(tmp_path):
+    assert late_paths(tmp_path, last_hops=3)[1] == []

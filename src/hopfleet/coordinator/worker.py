@@ -36,7 +36,7 @@ from hopfleet.net import (
 )
 from hopfleet.net.ports import reserve
 from hopfleet.relay.trunks import Trunks
-from hopfleet.shard.barring import needs_new_plan, without_barred_ends
+from hopfleet.shard.barring import needs_new_plan, without_barred
 from hopfleet.shard.keeper import FOLLOWED, RESOLVE_S, Keeper
 from hopfleet.shard.reports import Advice
 from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
@@ -193,7 +193,7 @@ class _ShardWorker(_Worker):
     async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
         duty, index, epoch = self.duty, self.place - 1, self.mandate.tenure.epoch
         self._log = None if duty.standby else await self.store.take_over(duty.round, index, epoch)
-        saved = without_barred_ends(self._log.saved if self._log else (), self.job)
+        saved = without_barred(self._log.saved if self._log else (), self.job)
         self.planner = Shard(self.job, duty.round, index, epoch, monotonic(), saved, previous)
         self._traces = 0
         self._waits: Counter[str] = Counter()

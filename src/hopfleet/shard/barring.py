@@ -7,6 +7,7 @@ was unfinished, as after any failover.
 
 from collections.abc import Iterable
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pyarrow as pa
@@ -35,19 +36,33 @@ def needs_new_plan(old: Job, new: Job) -> bool:
     return bool((was != is_now).any() or (old.targets.free_bits != new.targets.free_bits).any())
 
 
-def without_barred_ends(saved: Iterable[Findings], job: Job) -> list[Findings]:
-    """Forget the ends of blocked targets that no finished tree holds, lest one lead the next."""
+def without_barred(saved: Iterable[Findings], job: Job) -> list[Findings]:
+    """What a successor may build on.
+
+    A blocked target that no finished tree holds loses its end, lest it lead the next tree. A tree
+    that one has led can take in no late vantage, so its other members are placed anew.
+    """
     batches = list(saved)
     barred = np.flatnonzero(Blocklist(job.blocklist).covers(job.targets.address))
     if not len(barred):
         return batches
-    tables = gather(batches)
-    members, trees = tables["members"], tables["trees"]["tree"]
-    placed = members["prefix"].filter(pc.is_in(members["tree"], trees))
-    loose = pa.array(np.setdiff1d(barred, np.concatenate([placed.to_numpy(), trees.to_numpy()])))
+    tables, is_barred = gather(batches), partial(pc.is_in, value_set=pa.array(barred))
+    members, trees = tables["members"], tables["trees"]
+    placed = members["prefix"].filter(pc.is_in(members["tree"], trees["tree"]))
+    leaders = trees["tree"].to_numpy()
+    loose = np.zeros(len(job.targets), bool)
+    loose[barred] = True
+    moves = ~loose
+    loose[placed.to_numpy()] = loose[leaders] = moves[leaders] = False
+    closed = trees["tree"].filter(pc.or_(is_barred(trees["tree"]), is_barred(trees["base"])))
 
-    def kept(ends: pa.Table) -> pa.Table:
-        is_loose = pc.and_(pc.is_in(ends["prefix"], loose), pc.is_valid(ends["last_hop"]))
-        return ends.filter(pc.invert(is_loose))
+    def kept(name: str, table: pa.Table) -> pa.Table:
+        if name == "ends":
+            gone = pc.and_(pc.is_valid(table["last_hop"]), loose[table["prefix"].to_numpy()])
+        elif name == "members":
+            gone = pc.and_(pc.is_in(table["tree"], closed), moves[table["prefix"].to_numpy()])
+        else:
+            return table
+        return table.filter(pc.invert(gone))
 
-    return [{**each, "ends": kept(each["ends"])} if "ends" in each else each for each in batches]
+    return [{name: kept(name, table) for name, table in batch.items()} for batch in batches]
