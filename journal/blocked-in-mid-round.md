@@ -26,12 +26,17 @@ every part. It forgets the ends of blocked targets that no finished tree holds, 
 tree. Flows no longer vary within a block of addresses that the new list touches. A live trace names
 the blocklist.
 
+A vantage that joins late is traced toward each finished tree's leader, so it lacked all 11 paths of
+a tree whose leader had been blocked. The members of such a tree are now placed anew. The leaders of
+its tails are not: a tree is named after its leader, so a second tree under that name would mix with
+the saved rows of the first. The late vantage still lacks one path for each further last hop of that
+class, and the map is then `partial`. A test that is expected to fail shows it.
+
 ## Test
 
 `tests/shard/test_barring.py`, and `tests/fleet/test_blocked_in_mid_round.py` with real processes.
 
 ## Cost
 
-Such a reload costs every shard a failover. Its time was not measured. A vantage that joins only
-after a tree is finished still needs that tree's leader, so if the leader is blocked by then, it
-gets no paths there.
+Such a reload costs every shard a failover, and a finished tree whose leader it blocks is traced
+again. The time was not measured.
