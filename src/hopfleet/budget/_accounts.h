@@ -9,6 +9,7 @@
 #define MOST_DEBT_S 3.0
 #define UNLIKELY 0.25 /* such claims cost a router less than a slot, and go first there */
 #define SCOUTS 16 /* probes toward an origin, after which it may have no router that answers */
+#define COUNTED 0.5 /* of a router's caution is for a pool's chances, which were counted */
 #define REMOTE 0.15
 #define SLIGHT_S 0.002 /* a booking that costs less passes an account's queue */
 #define CALIBRATING_REPLIES 30
@@ -117,7 +118,7 @@ struct Claim {
 
 typedef struct {
     Account *account;
-    double chance, precaution, level_chance, cost_s;
+    double chance, named, precaution, level_chance, cost_s;
     int tier;
 } Entry;
 typedef struct {

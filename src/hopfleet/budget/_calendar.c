@@ -187,11 +187,12 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries 
     int was_booked = claim && is_booked_at(claim, router) && (entry->chance || entry->precaution);
     if (was_booked) {
         double chance = larger(entry->chance, entry->precaution);
-        owe(router, router->slot_s * (1 - chance * (router->frail ? 1 : router->caution)), now);
+        double paid = router->frail ? chance : part_paid(router, chance, entry->named);
+        owe(router, router->slot_s * (1 - paid), now);
         tally(router, 0, entry->chance > entry->precaution);
     } else { /* a surprise, for which the router's booked probes make way */
-        owe(router, cost_s(router, 1), now);
-        if (router->family) owe((Account *)router->family, cost_s((Account *)router->family, 1), now);
+        owe(router, cost_s(router, 1, 1), now);
+        if (router->family) owe((Account *)router->family, cost_s((Account *)router->family, 1, 1), now);
         router->recent = recent_trials(clerk, router, now) + 1, router->tried_at = now;
     }
     if (router->is_shadow) return 0;

@@ -87,10 +87,15 @@ static Claim *take_kept(Claim **kept, int room, long long id) {
 /* A router's replies for each that was booked, if they are more. */
 static double came_true(const Account *a) { return a->booked ? larger(a->heard / a->booked, 1) : 1; }
 
-static double cost_s(const Account *a, double chance) {
+/* Of a slot. `named` is the part of the chance that no pool has counted. */
+static double part_paid(const Account *a, double chance, double named) {
+    return smaller(a->caution * larger(named, COUNTED * chance) * came_true(a), 1);
+}
+
+static double cost_s(const Account *a, double chance, double named) {
     if (!a->theta) return chance * a->slot_s;
     double expected = smaller(chance * came_true(a), 1);
-    double cost = larger(smaller(a->caution * expected, 1) * a->slot_s, expected * a->allowance_s);
+    double cost = larger(part_paid(a, chance, named) * a->slot_s, expected * a->allowance_s);
     if (cost < a->token_s) /* its effective bandwidth at the bucket */
         cost = larger(cost, log1p(expected * a->growth) / a->theta * a->token_s);
     return cost;
@@ -149,6 +154,8 @@ static void foresee_by_planner(Entries *entries, const Outlook *o) {
             beware(entries, each->interface, -each->chance);
         else
             foresee(entries, each->interface, each->chance);
+    for (int i = 0; i < entries->count; i++)
+        entries->at[i].named = larger(entries->at[i].chance, entries->at[i].precaution);
 }
 
 /* What a probe counts for there. Like probes may all be wrong at once, however sure each is. */
@@ -171,7 +178,7 @@ static int add_gates(Clerk *clerk, const Claim *claim, const Entry *entry, int f
     if (!gates) return -1;
     for (Py_ssize_t i = 0; i < PyList_GET_SIZE(gates); i++) {
         Entry *gate = entry_of(entries, (Account *)PyList_GET_ITEM(gates, i));
-        gate->chance = entry->chance, gate->tier = entry->tier;
+        gate->chance = entry->chance, gate->named = entry->named, gate->tier = entry->tier;
     }
     Py_DECREF(gates);
     return 0;
@@ -198,7 +205,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         entry->chance = larger(entry->chance, entry->precaution);
         /* A learned limit is no promise, and must not hold up probes that will hardly go there. */
         if (router->crawls && entry->chance < REMOTE) {
-            entry->chance = 0;
+            entry->chance = entry->named = 0;
             continue;
         }
         /* At a frail router they cost much too, and would keep it idle for minutes. */
@@ -207,10 +214,11 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         if ((router->limited || flags & (ALIAS | ECHO)) &&
             add_gates(clerk, claim, entry, flags, entries))
             return -1;
-        if (flags & ALIAS && flags & ECHO) entry->chance = 0; /* it draws no error there */
+        if (flags & ALIAS && flags & ECHO) entry->chance = entry->named = 0; /* it draws no error there */
         if (router->family && entry->chance) {
             other = entry_of(entries, (Account *)router->family);
             other->chance = smaller(other->chance + entry->chance, 1);
+            other->named = smaller(other->named + entry->named, 1);
             other->tier = other->chance < UNLIKELY ? 1 : 2;
         }
     }
@@ -250,7 +258,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     for (int i = 0; i < entries->count; i++) {
         Entry *entry = &entries->at[i];
         fetch_timeline(entry->account, now);
-        entry->cost_s = cost_s(entry->account, entry->chance);
+        entry->cost_s = cost_s(entry->account, entry->chance, entry->named);
         if (claim->flags & LIVE) entry->tier = 0;
     }
     return 0;

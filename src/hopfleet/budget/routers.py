@@ -257,7 +257,7 @@ class Routers(dict[Address, Interface]):
         router.reserve, router.room = router.pace.reserve, router.pace.room
         router.tightness = min(router.pace.slot_s / self.usual.slot_s, MOST_TIGHTNESS)
         self.set_pace(router, full)
-        spare = self.hottest_s / load_s if load_s > 0 else math.inf
+        spare = self.hottest_s / 2 / load_s if load_s > 0 else math.inf
         router.caution = min(LEAST_CAUTION * max(spare, 1), MOST_CAUTION)
         if router.name is None and replies < NEW_REPLIES:
             router.block = self._blocks[block := router.identity[:BLOCK_BYTES]]
