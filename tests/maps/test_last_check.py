@@ -98,3 +98,14 @@ def test_probes_join_no_two_routers_of_the_inventory(tmp_path):
     sketch.add("aliases", 2, 1, 3)
     map_ = sketch.build(tmp_path)
     assert map_.router_id("a") != map_.router_id("b")
+
+
+def test_a_path_turns_off_where_it_first_meets_a_router_of_its_tail(tmp_path):
+    sketch = Sketch(2, vantages=1)
+    sketch.route(0, 0, [1, 60, 5, 4])
+    sketch.add("aliases", 60, 1, 61)
+    sketch.link([5, 61, 9])
+    sketch.onward(1, [5, 61, 9])
+    sketch.add("trees", 1, 0)
+    sketch.add("members", 1, 1)
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 60 9"

@@ -1,12 +1,13 @@
 """Paths end where their own prefix does, and as far away."""
 
 from dataclasses import replace
+from itertools import product
 
 import pytest
 
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.maps.paths import routes
 from hopfleet.maps.questions import watched
 from hopfleet.maps.reader import Map
@@ -102,3 +103,26 @@ def test_a_watched_pair_waits_out_an_outage(tmp_path):
     result = play(drawing, tmp_path, watched=tuple((1, prefix) for prefix in range(16)))
     found = routes(Map(result.run.map_dir), [1] * 16, range(16))
     assert {hop.evidence for route in found for hop in route.hops} == {"measured"}
+
+
+def test_a_filter_before_one_vantage_makes_no_two_last_hops_one(tmp_path):
+    drawing = Drawing(4, "gw# up# isp# core").sites("core pe border agg# edge#", 6, targets=2)
+    result = play(drawing.set("isp3", filters=Filter.DROPS_PROBES), tmp_path, one_origin=True)
+    assert [result.path(0, prefix).split()[-2:] for prefix in range(12)] == [
+        [f"agg{prefix // 2}", f"edge{prefix // 2}"] for prefix in range(12)
+    ]
+
+
+def test_last_hops_that_share_some_prefixes_are_not_listed_for_all(tmp_path):
+    """A prefix that differs in one branch of two is now and then not told apart."""
+    wrong = 0
+    for seed in range(6):
+        drawing = Drawing(4, seed=seed).link("core pe border e0|e1|e2|e3")
+        for n in range(3):
+            drawing.sites(f"e{n}|e{n + 1} wall{n}", targets=3, fates=[Fate.ANSWERS])
+        drawing.set("wall#", silent=True)
+        result = play(drawing, tmp_path / str(seed), seed, one_origin=True)
+        for vantage, prefix in product(range(4), range(9)):
+            listed = {*result.path(vantage, prefix).split()[-1].split("|")}
+            wrong += not listed <= {f"e{prefix // 3}", f"e{prefix // 3 + 1}"}
+    assert wrong < 6 * 36 / 10

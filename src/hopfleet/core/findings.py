@@ -114,8 +114,6 @@ SCHEMAS: dict[str, pa.Schema] = {
     "stand_ins": _schema(address=ADDRESS, shown=ADDRESS),
     # Trees that have a path for every vantage. `base` is null or a tree without a base.
     "trees": _schema(tree=_U32, base=_U32),
-    # Trees whose paths end at several routers, as those to an anycast prefix do.
-    "scattered": _schema(tree=_U32),
     # The last row of a prefix stands.
     "members": _schema(prefix=_U32, tree=_U32),
     # Two branches of a balancer: one vantage saw both at one hop toward one prefix. When

@@ -12,7 +12,7 @@ from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
 from hopfleet.maps import compact, spines
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, gather, strings, to_numpy
+from hopfleet.maps.arrays import NONE, Array, distinct, gather, strings
 from hopfleet.maps.branching.learning import with_branches
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.compact import AddressBook
@@ -63,7 +63,7 @@ def build(
         book, labels = numbering.result(), labelling.result()
         bare, identity, tally = _index(job, found, selection, book, labels, out_dir, pool, aside)
         del selection
-        bare, cut_off = withdraw_short_ends(bare)
+        bare, cut_off = withdraw_short_ends(spines.with_turn_offs(bare))
 
         def write_draft() -> dict[str, pa.Table]:
             ix.write_fleet(out_dir, job)
@@ -79,7 +79,7 @@ def build(
             return write_checksums(out_dir, pool)
 
         drafting = aside.submit(write_draft)
-        index = with_branches(bare, identity, to_numpy(found["scattered"]["tree"]), pool)
+        index = with_branches(bare, identity, pool)
         index = with_traces(index, job.watched)
         writing = aside.submit(write_rest)
         missing = find_missing(index, job.vantages, tally.probes, tally.answers, cut_off, cancelled)

@@ -1,7 +1,5 @@
 """Ends of paths that lie short of the last hop. Without its end, a path closes with `unknown`."""
 
-from dataclasses import replace
-
 import numpy as np
 
 from hopfleet.core.findings import Ending
@@ -10,6 +8,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, octets
 from hopfleet.maps.branching.arcs import rows_under
 from hopfleet.maps.labels import is_traced
+from hopfleet.maps.spines import with_onward
 from hopfleet.maps.walk import chunks, is_complete, lengths, walk
 
 # Whose paths end at a router that is nobody's last hop. Fewer may be its customers, behind silent
@@ -30,11 +29,8 @@ def withdraw_short_ends(index: ix.Index) -> tuple[ix.Index, Array]:
     if not len(short):
         return index, np.zeros(0, np.int64)
 
-    key, far, gap = (np.delete(each, short) for each in (onward.key, onward.far, onward.gap))
-    following = find(key, ix.pair_key(ix.high(key), far)).astype(np.int32)
-    step = find(key, ix.pair_key(ix.high(index.crossings.key), index.crossings.address))
-    crossings = replace(index.crossings, step=step.astype(np.int32))
-    index = replace(index, onward=ix.Onward(key, far, gap, following), crossings=crossings)
+    steps = (np.delete(column, short) for column in (onward.key, onward.far, onward.gap))
+    index = with_onward(index, *steps)
 
     replies, dropped = index.replies, ends[is_dropped]
     owners, met = rows_under(replies.key, ix.high(dropped))
@@ -47,7 +43,7 @@ def _are_dropped(index: ix.Index, ends: Array) -> Array:
     prefixes, router = index.prefixes, index.addresses.router
     tree, at = ix.high(ends), router[ix.low(ends)]
     last_hops = prefixes.last_hop[is_traced(prefixes.ending) & (prefixes.last_hop != NONE)]
-    is_odd = ~np.isin(at, router[last_hops]) & np.isin(at, router[index.links.near])
+    is_odd = ~np.isin(at, router[last_hops])
     is_odd &= prefixes.ending[tree] != Ending.UNREACHABLE
     network = hashed(*octets(index.addresses.address[prefixes.last_hop[tree]])[:, :6].T)
     networks = distinct(ix.pair_key(at, (network >> np.uint64(32)).astype(np.int64))[is_odd])

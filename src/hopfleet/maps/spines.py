@@ -5,7 +5,7 @@ A round's vantages begin their paths with `heads` and `joins`, or with `approach
 """
 
 from concurrent.futures import Future
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pyarrow as pa
@@ -14,6 +14,7 @@ from hopfleet.core.findings import Findings
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, last_rows
+from hopfleet.maps.branching.arcs import rows_under
 from hopfleet.maps.compact import AddressBook
 
 Columns = dict[str, Array]
@@ -55,6 +56,35 @@ def onward(table: pa.Table, silences: Silences, book: AddressBook) -> ix.Onward:
     key, far = key[rows], found["far"][rows]
     following = find(key, ix.pair_key(ix.high(key), far))
     return ix.Onward(key, far, found["gap"][rows], following.astype(np.int32))
+
+
+def with_turn_offs(index: ix.Index) -> ix.Index:
+    """Give a tail's step from a router to the other interfaces of it that paths come in by. They
+    would pass it, meet the tail further on, and come back."""
+    onward, router, base = index.onward, index.addresses.router, index.prefixes.base
+    tree, near = ix.high(onward.key), ix.low(onward.key)
+    rows = np.flatnonzero((base[tree] != NONE) & (index.addresses.inventory[near] == NONE))
+    aliased = np.flatnonzero(np.bincount(router, minlength=len(router))[router] > 1)
+    aliases = np.sort(ix.pair_key(router[aliased], aliased))
+    owners, found = rows_under(aliases, router[near[rows]])
+    rows, alias = rows[owners], ix.low(aliases[found])
+    key = ix.pair_key(tree[rows], alias)
+    is_passed = find(onward.key, ix.pair_key(base[tree[rows]], alias)) != NONE
+    is_passed |= np.isin(alias, ix.low(index.approaches.key))
+    lacking = np.flatnonzero(is_passed & (find(onward.key, key) == NONE))
+    lacking = lacking[first_rows(key[lacking])]
+    rows = np.append(np.arange(len(tree)), rows[lacking])
+    key = np.append(onward.key, key[lacking])
+    order = key.argsort(kind="stable")
+    return with_onward(index, key[order], onward.far[rows[order]], onward.gap[rows[order]])
+
+
+def with_onward(index: ix.Index, key: Array, far: Array, gap: Array) -> ix.Index:
+    """With other steps, in order of `key`."""
+    following = find(key, ix.pair_key(ix.high(key), far)).astype(np.int32)
+    step = find(key, ix.pair_key(ix.high(index.crossings.key), index.crossings.address))
+    crossings = replace(index.crossings, step=step.astype(np.int32))
+    return replace(index, onward=ix.Onward(key, far, gap, following), crossings=crossings)
 
 
 def beginnings(found: Findings, silences: Silences, book: AddressBook) -> Beginnings:

@@ -38,9 +38,11 @@ class Arrivals:
 
     def __init__(self, tracer: Tracer, tree: Tree) -> None:
         self._tracer, self._tree = tracer, tree
-        self._tried: set[_Arrival] = set()  # of those that the census found
+        self._met: dict[_Arrival, int] = {}  # toward another prefix, by the census or a witness
+        self._tried: set[_Arrival] = set()  # of those
         self._last_hops: set[Interface] = set()  # that have had a witness
         self._witnesses = 0
+        self._credit = 0  # probes that a hot router may still get: one for each prefix
         self._differences: list[_Difference] = []
 
     async def strangers(self, ends: Mapping[int, End]) -> list[int]:
@@ -54,11 +56,9 @@ class Arrivals:
         if tree.prefix in own:
             self._tried.add(own.pop(tree.prefix))
         prefixes = tracer.random.sample(list(own), len(own))
-        found = {arrival: p for p in prefixes if (arrival := own[p]) not in self._tried}
-        self._tried.update(found)
-        tests: list[Work[object]] = [
-            self._compare(p, arrival, is_trees=False) for arrival, p in found.items()
-        ]
+        self._credit += len(prefixes)
+        self._met |= {own[prefix]: prefix for prefix in prefixes}
+        tests: list[Work[None]] = []
         ways_in = self._ways_in()
         # Each last hop is set against the tree's other ends, and some prefixes against any.
         for last_hop, prefix in {own[p].at: p for p in prefixes}.items():
@@ -72,6 +72,9 @@ class Arrivals:
             self._witnesses += 1
             tests.append(self._witness(prefix, own[prefix].at, tracer.random.choice(ways_in)))
         await tracer.tasks.gather(tests)
+        found = {arrival: p for arrival, p in self._met.items() if arrival not in self._tried}
+        self._tried.update(found)
+        await tracer.tasks.gather(self._compare(p, k, is_trees=False) for k, p in found.items())
 
         ranked = sorted(self._differences, key=lambda each: -each.flows)
         clearest = [*{(each.arrival.at, each.is_trees): each for each in ranked}.values()]
@@ -89,12 +92,12 @@ class Arrivals:
         return list(compress(prefixes, verdicts))
 
     def _ways_in(self) -> list[Link]:
-        """A link into each interface at which its flows have ended."""
-        tree, end = self._tree, self._tracer.graph.end.node
+        """A link into each interface of the routers at which it ends."""
+        tree = self._tree
         tree.refresh()
-        last = [node for node, arcs in tree.next.items() if arcs[0].far is end]
+        last = filter(tree.ends_at, tree.next)
         links = (link for node in last for arc in tree.ways_in(node) for link in arc.links)
-        return list({link.far: link for link in links if link.far in tree.answered}.values())
+        return list({link.far: link for link in links}.values())
 
     async def _witness(self, prefix: int, last_hop: Interface, link: Link) -> None:
         tracer, tree = self._tracer, self._tree
@@ -103,9 +106,7 @@ class Arrivals:
             return
         arrival = _Arrival(place[0], place[1] + link.arc.length, link.far)
         if await self._compare(prefix, arrival, is_trees=True) and link.far is not last_hop:
-            # The two were taken for one router because paths to one prefix end at both.
-            tracer.prober.note("scattered", tree.prefix)
-            tracer.graph.set_apart(link.far)
+            tracer.graph.set_apart(link.far)  # the two may have been taken for one router
 
     async def _compare(self, prefix: int, arrival: _Arrival, *, is_trees: bool) -> bool:
         """Whether only one of the two arrives so. If few of its flows do, that cannot be told."""
@@ -133,15 +134,25 @@ class Arrivals:
             sent += wave
         return False
 
+    def _is_hot(self, at: Interface) -> bool:
+        return self._tracer.prober.heat(at.address) > constants.SAMPLED_HEAT
+
     async def _hits(self, prefix: int, arrival: _Arrival, flows: int) -> int:
         tracer, (vantage, hop, at) = self._tracer, arrival
         rank = tracer.rank(self._tree.destination, Stage.GRAFT)
         footprint = [(at.address, constants.PASSING)]
+        self._credit -= flows
+        if self._credit < 0 and not self._differences and self._is_hot(at):
+            raise Unsent
 
         async def meets() -> bool | None:
             with suppress(Unsent):
                 flow = tracer.flows.draw(vantage, prefix, rank)
-                return await tracer.ask(flow, hop, footprint, "arrive") is at
+                reply = await tracer.ask(flow, hop, footprint, "arrive")
+                is_new = prefix != self._tree.prefix and reply not in self._tree.answered
+                if reply and is_new and tracer.graph.is_leaf(reply.node):
+                    self._met.setdefault(_Arrival(vantage, hop, reply), prefix)
+                return reply is at
             return None
 
         if None in (verdicts := await tracer.tasks.gather(meets() for _ in range(flows))):

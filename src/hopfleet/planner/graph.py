@@ -67,11 +67,21 @@ class Node:
 
 
 class Interface:
-    __slots__ = ("_is_shared", "address", "after", "before", "identity", "node", "seen_by")
+    __slots__ = (
+        "_is_shared",
+        "address",
+        "after",
+        "before",
+        "identity",
+        "node",
+        "origin",
+        "seen_by",
+    )
 
     def __init__(self, address: Address, identity: Address, node: Node) -> None:
         self.address, self.identity, self.node = address, identity, node
         self.seen_by = 0  # a bit for each vantage
+        self.origin: int | None = None  # the rank of the first block with a path that ends here
         self.before: list[Link] = []
         self.after: dict[tuple[Interface, Between], Link] = {}
         self._is_shared: bool | None = None  # until a link to it changes
@@ -187,7 +197,7 @@ class Graph:
         for interface in changed:
             interface.identity = identities[interface.address]
         for node in dict.fromkeys(interface.node for interface in changed):
-            if not (node.is_egress or self._is_leaf(node)):
+            if not (node.is_egress or self.is_leaf(node)):
                 [(identity, _)] = Counter(each.identity for each in node.interfaces).most_common(1)
                 node.key = key_of(identity)
                 for each in [each for each in node.interfaces if each.identity != identity]:
@@ -202,15 +212,15 @@ class Graph:
             self._move([interface], Node(interface.address))
 
     def join_leaves(self, a: Interface, b: Interface) -> bool:
-        """Take two ends of the paths to one prefix for one router, until either leads on."""
+        """Take two interfaces for one router, until either leads on."""
         if a.node is b.node or a.address in self._listed or b.address in self._listed:
             return False
-        if {a, b} & self._apart or not (self._is_leaf(a.node) and self._is_leaf(b.node)):
+        if {a, b} & self._apart or not (self.is_leaf(a.node) and self.is_leaf(b.node)):
             return False
         self._merge(a.node, b.node).is_tentative = True
         return True
 
-    def _is_leaf(self, node: Node) -> bool:
+    def is_leaf(self, node: Node) -> bool:
         return all(far is self.end.node for far, _ in node.arcs)
 
     def _seat(self, interface: Interface, links: list[Link]) -> None:

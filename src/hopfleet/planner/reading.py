@@ -85,7 +85,13 @@ class Reading:
         has_gap = hop + 1 < self.beyond <= constants.LONGEST_PATH and not faces_goal
         has_gap &= hop > 0  # the tracer has insisted on the first hop
         is_lossy = at.address in tree.destination.lossy_after
-        tries = constants.MOST_TRIES if is_lossy else 2 * constants.FEW_TRIES * has_gap
+        # Lost replies must not end a tree short of its last hop, or at a router that leads on.
+        is_short = goal is not None and goal.node not in tree.next
+        is_short |= not self._tracer.graph.is_leaf(at.node)
+        is_doubtful = has_gap or (
+            is_short and hop > 0 and not (faces_goal or tree.loops or nameless)
+        )
+        tries = constants.MOST_TRIES if is_lossy else 2 * constants.FEW_TRIES * is_doubtful
         if goal and not await self._stays_silent(at, hop + 1, goal, tries):
             return False
         is_plausible = self._is_plausible(at, hop, is_last_hop)

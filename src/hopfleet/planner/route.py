@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from dataclasses import dataclass
+from itertools import takewhile
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Task, Work
@@ -27,7 +28,6 @@ class Site:
     searched: Future[None]
     written: Task[None]
     arrivals: Arrivals
-    number: int = 0  # in the order in which its route made them
     has_loop: bool = False
 
 
@@ -78,7 +78,7 @@ class Route:
     def add_site(self, tail: Tree, prefixes: int, name: Hashable = None) -> Site:
         searched: Future[None] = Future()
         written = self._tracer.tasks.spawn(self._grow_tail(tail, prefixes, searched))
-        site = Site(tail, searched, written, Arrivals(self._tracer, tail), len(self._sites))
+        site = Site(tail, searched, written, Arrivals(self._tracer, tail))
         self._sites[name or tail.goal] = site
         return site
 
@@ -105,11 +105,13 @@ class Route:
         return [prefix for prefix in ends if self._trees[prefix] == site.tree.prefix]
 
     def _first_like(self, site: Site) -> Site:
-        """Two interfaces of a last hop may each get a tree before they are tied. The later one is
-        spared the search, and so lacks the branches to the other interface."""
-        aliases = site.tree.goal.node.interfaces if site.tree.goal else []
-        alike = [self._sites[each] for each in aliases if each in self._sites]
-        return min([site, *(each for each in alike if not each.tree.loops)], key=lambda s: s.number)
+        """Two interfaces of a last hop may each get a tree. The later one is spared the search,
+        and so lacks the branches to the other interface."""
+        if not (goal := site.tree.goal):
+            return site
+        earlier = takewhile(lambda each: each is not site, self._sites.values())
+        alike = (k for k in earlier if not k.tree.loops and k.tree.has_ended_at(goal))
+        return next(alike, site)
 
     def _note_member(self, prefix: int, tree: Tree) -> None:
         """Unless its end has been revised, and it has joined another tree meanwhile."""

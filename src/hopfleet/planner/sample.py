@@ -60,7 +60,9 @@ class Sample:
 
     async def run(self) -> None:
         width = max(len(self._pairs) // constants.SAMPLE_TURNS, constants.FEWEST_SAMPLED_AT_ONCE)
-        await self._prober.tasks.each(self._pairs, self._trace_pair, width)
+        for _ in range(2):  # a vantage that was cut off may be back by the end
+            pairs, self._pairs = self._pairs, []
+            await self._prober.tasks.each(pairs, self._trace_pair, width)
 
     async def _trace_pair(self, pair: tuple[int, int, bool]) -> None:
         vantage, prefix, is_watched = pair
@@ -81,7 +83,9 @@ class Sample:
                     if _is_blank(flow, *ends)
                 )
                 await self._prober.tasks.gather(proofs)
-            self._prober.note("full_traces", *pair)
+            return self._prober.note("full_traces", *pair)
+        if vantage in self._prober.alive:
+            self._pairs.append(pair)
 
     def _draw(self, vantage: int, prefix: int) -> Flow:
         """A predecessor's flows come first, in the order in which it drew them."""

@@ -97,7 +97,13 @@ class Spines:
             return arc, far
         leading = {link.near for link in then.links}
         far = max(
-            arc.links, key=lambda k: (k.near is at, k.far in leading, k.far in tree.answered)
+            arc.links,
+            key=lambda k: (
+                k.near is at,
+                k.far in leading,
+                k.far in tree.answered,
+                k.far is tree.goal,
+            ),
         ).far
         if far in leading:
             self._chosen[at, arc, then] = far

@@ -100,4 +100,5 @@ async def _take(
     elif tracer.grow(tree, link, Evidence.MEASURED):
         tracer.stretches.learn(link.arc, None, None)
     tree.sight(link.near, (flow.vantage, hop - link.arc.length))
+    tree.join_ends(link)
     return [link, *onward]

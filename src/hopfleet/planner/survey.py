@@ -45,11 +45,6 @@ class Survey:
         self.census = Census(
             prober, job, tracer.flows, random, saved, previous, tracer.vantages, tracer.proving.loss
         )
-        for a, b, is_terminal in zip(
-            *(c.to_pylist() for c in saved["siblings"].columns), strict=True
-        ):
-            if is_terminal:  # no link leads on from a last hop to tie its interfaces again
-                tracer.graph.join_leaves(tracer.graph.interface(a), tracer.graph.interface(b))
         spanning = Spanning(tracer)
         self._crew = Crew(tracer, self.census, spanning, Spines(tracer), _placed(saved))
         self._absentees = Absentees(tracer, spanning, self._crew.spines, saved)

@@ -190,6 +190,26 @@ class Tree:
             else:
                 self.loose.append(far)
 
+    def ends_at(self, node: Node) -> bool:
+        return (arcs := self.next.get(node)) is not None and arcs[0].far is self._graph.end.node
+
+    def has_ended_at(self, last_hop: Interface) -> bool:
+        """Whether its flows have, or its own last hop is the same router."""
+        is_own = self.goal is not None and self.goal.node is last_hop.node
+        return is_own or (last_hop in self.answered and self.ends_at(last_hop.node))
+
+    def join_ends(self, link: Link) -> None:
+        """Ends that follow one router are parallel links or faces, as a rule. Those that follow
+        different routers may be anycast sites, filters or providers, and stay apart."""
+        self.refresh()
+        if self.loops or not self.ends_at(link.far.node):
+            return
+        arcs = self.next.get(link.near.node, ())
+        ends = [k.links[0].far for k in arcs if k.between == link.between and self.ends_at(k.far)]
+        for end in ends:
+            self._graph.join_leaves(end, link.far)
+        self.refresh()
+
     def spine(self, node: Node) -> Iterator[Arc]:
         """One flow's way from `node`, as far as it is known."""
         for _ in range(constants.LONGEST_PATH):

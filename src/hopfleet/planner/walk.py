@@ -221,13 +221,21 @@ class Walk:
             between.pop()
         return _Leg(at, self._graph.end, tuple(between), Evidence.MEASURED, hop)
 
+    def _share_budget(self, end: Interface, goal: Interface) -> None:
+        """Two ends of the paths to one prefix may be one router. But a filter, at which the paths
+        to every origin end, must not make one of all their last hops."""
+        tracer, graph = self._tracer, self._graph
+        if end.node is not goal.node and graph.is_leaf(end.node) and graph.is_leaf(goal.node):
+            if end.origin is None:
+                end.origin = self._tree.destination.rank
+            if end.origin == self._tree.destination.rank:
+                tracer.prober.note("siblings", end.address, goal.address, True)
+
     def _commit(self, legs: list[_Leg]) -> list[Link]:
         tracer, tree, graph = self._tracer, self._tree, self._graph
         links = [_equivalent(*leg[:3]) or graph.link(*leg[:3]) for leg in legs]
         if legs and legs[-1].far is graph.end and tree.goal and not tree.loops:
-            last_hop = legs[-1].near
-            if graph.join_leaves(last_hop, tree.goal):
-                tracer.prober.note("siblings", last_hop.address, tree.goal.address, True)
+            self._share_budget(legs[-1].near, tree.goal)
         tree.refresh()
         arc = earlier = None
         for link, leg in zip(links, legs, strict=True):
@@ -242,6 +250,8 @@ class Walk:
             tracer.promote(tree, link)
         for link in links:
             tree.mend(link.far)
+        for link in links[-2:]:
+            tree.join_ends(link)
         return [link for link, leg in zip(links, legs, strict=True) if leg.hop is not None]
 
 

@@ -3,8 +3,6 @@
 from concurrent.futures import Executor
 from dataclasses import replace
 
-import numpy as np
-
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.branching.arcs import find_arcs, find_entrances
@@ -16,12 +14,11 @@ from hopfleet.maps.branching.nodes import find_nodes
 from hopfleet.maps.branching.steps import find_steps, find_taken, last_hops
 
 
-def with_branches(index: ix.Index, identity: Array, scattered: Array, pool: Executor) -> ix.Index:
-    """`identity` is equal for the addresses that the budget took for one router. The paths of
-    `scattered` trees end at several."""
+def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
+    """`identity` is equal for the addresses that the budget took for one router."""
     ends = last_hops(index)
     views = index.replies.views(pool)
-    node = find_nodes(index, identity, ends[~np.isin(ix.high(ends), scattered)], views)
+    node = find_nodes(index, identity, ends, views)
     arcs, bundles = find_arcs(index.links, node)
     faces, has_faces = find_faces(node, index.links, views)
     index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)

@@ -1,12 +1,11 @@
 """Spines that stop short, where the planner lost a step with a late change of aliases."""
 
-from dataclasses import replace
-
 import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, last_rows
 from hopfleet.maps.branching.arcs import gap_of, rows_at, rows_under
+from hopfleet.maps.spines import with_onward
 
 
 def mend(index: ix.Index, flows: Array) -> ix.Index:
@@ -28,11 +27,7 @@ def mend(index: ix.Index, flows: Array) -> ix.Index:
         )
         loose = distinct(ix.pair_key(ix.high(near), ahead)[ahead != NONE])
         loose = loose[find(key, loose) == NONE]
-    if len(key) == len(onward.key):
-        return index
-    following = find(key, ix.pair_key(ix.high(key), far)).astype(np.int32)
-    crossings = replace(crossings, step=find(key, joined).astype(np.int32))
-    return replace(index, onward=ix.Onward(key, far, gap, following), crossings=crossings)
+    return index if len(key) == len(onward.key) else with_onward(index, key, far, gap)
 
 
 def _likeliest(index: ix.Index, flows: Array, places: Array) -> tuple[Array, Array]:

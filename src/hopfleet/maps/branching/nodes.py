@@ -60,7 +60,8 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     router = _joined(kinds.router, a[is_ingress], b[is_ingress])
     generous = _joined(generous, np.arange(len(router)), identity)
     alike = _alike(router[near], far, generous, (gap == 0) & np.isin(far, after))
-    router = _with_last_hops(kinds, _joined(router, *alike), near, ends)
+    # Last hops stay apart. Two that one tree ends at may each serve prefixes of their own too.
+    router = _joined(router, *alike)
 
     a, b = _faces(index, router, identity, views)
     router = _joined(router, a, b)
