@@ -159,9 +159,11 @@ class Counter:
     """One shard, right beside the calendar."""
 
     def __init__(self, job=JOB):
-        self.calendar, self.now, self.serial = Calendar(job, 1, -10.0), 0.0, 0
+        self.calendar, self.now, self.serial = Calendar(job, 1, -10.0), -10.0, 0
         self.calendar.credit(dict.fromkeys([HUB[0], SLOW, CRAWLER], 1))  # they are known
         self.slots = {}
+        self.book()
+        self.now = 0.0
 
     def book(self, claims=(), answers=(), **told):
         packed = pack(list(claims)), pack_answers(list(answers))
@@ -270,11 +272,20 @@ def test_a_lower_share_applies_to_probes_that_already_wait():
 def test_a_repeated_booking_is_booked_once():
     calendar = Calendar(JOB, 1, -10.0)
     book = partial(calendar.book, now=0.0, authority_until=math.inf)
-    book(Booking(0, 1, 1, 0, 0.0, 0.0))
+    book(Booking(0, 1, 1, 0, 0.0, 0.0), now=-10.0)
     booking = Booking(0, 1, 1, 1, 0.0, 0.0, pack([claim(1, [(CRAWLER, 1.0)])]))
     assert book(booking).slots == book(booking).slots == [(1, 0.0)]
     assert not calendar.queues
     assert not book(Booking(0, 1, 1, 3, 0.0, 0.0)).known
+
+
+def test_a_slot_lies_between_a_predecessors_last_and_the_first_of_a_keeper_that_has_waited():
+    calendar, slots = Calendar(JOB, 1, -10.0), []
+    claims = pack([claim(1, [(CRAWLER, 1.0)])])
+    for turn in range(50):
+        booking = Booking(0, 1, 1, turn, 0.0, 0.0, b"" if turn else claims)
+        slots += calendar.book(booking, turn / 10, math.inf if turn >= 10 else -math.inf).slots
+    assert [at for _, at in slots] == pytest.approx([1 + 2], abs=0.15)
 
 
 def test_no_router_is_left_with_a_host_that_was_merged_away():

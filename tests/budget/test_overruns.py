@@ -8,7 +8,7 @@ import pytest
 from hopfleet.core.addresses import parse
 from hopfleet.core.job import Budget, Router, Settings
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate, Filter, PortReply
+from hopfleet.lab.emulator.tables import Fate, Filter, PortReply, Source
 from hopfleet.lab.simulator import Conditions, simulate
 
 WIDE_AREA = Conditions(delay_s=0.1, jitter_s=0.02)
@@ -146,3 +146,28 @@ def test_a_route_change_overruns_nothing(play):
 def test_a_route_change_between_rounds_overruns_nothing(play):
     first, drawing = play(with_a_detour(at_s=1e6), out="first"), with_a_detour(at_s=0)
     assert not overrun(drawing, play(drawing, previous_map=first.map_dir, limit_s=40))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a hub in pieces")
+def test_an_unlisted_hub_that_nothing_gives_away(play):
+    drawing = Drawing(12).sites("core agg# hub next# edge#", 200, targets=5)
+    drawing.set("hub next#", source=Source.TO_DESTINATION).set("core gw# up#", inventory=True)
+    assert not overrun(drawing, play(drawing))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="known issue: a tight router that is never heard"
+)
+def test_a_tight_routers_replies_are_filtered_on_their_way_back(play):
+    drawing = Drawing(6).sites("core firewall hidden edge#", 20, targets=10)
+    drawing.set("hidden", inventory=True, rate=10, burst=5)
+    drawing.set("firewall", filters=Filter.DROPS_TIME_EXCEEDED)
+    assert not overrun(drawing, play(drawing))
+
+
+def test_tight_routers_that_nobody_listed_are_spared_in_the_next_round(play):
+    drawing = Drawing(seed=2).sites("core agg# edge#", 6, targets=40)
+    drawing.set("edge0 edge1 edge2", rate=6, burst=3)
+    drawing.set("edge3 edge4 edge5", rate=1, burst=6, per_source=True)
+    second = play(drawing, previous_map=play(drawing, out="first").map_dir)
+    assert second.score.load.tight_drops.share < 0.02

@@ -54,3 +54,11 @@ def test_live_traces_to_a_routers_own_address_keep_its_budget(tmp_path):
     run, traces = trace_live(network, [(n % 12, loopback) for n in range(36)], tmp_path)
     assert len(traces) == 36 and all(hop.responder for trace in traces for hop in trace)
     assert not len(run.counters.overruns)
+
+
+def test_a_live_trace_that_has_timed_out_asks_no_further_hop(tmp_path, monkeypatch):
+    monkeypatch.setattr("hopfleet.shard.live.TRACE_TIMEOUT_S", 2, raising=False)
+    drawing = Drawing().sites(" ".join(["core", *(f"r{n}" for n in range(30))]))
+    network = drawing.set("r#", late_s=1).network()
+    run, [trace] = trace_live(network, [(0, network.target(0))], tmp_path)
+    assert str(trace) == "the trace did not end in time" and run.counters.probes < 15

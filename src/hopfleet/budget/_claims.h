@@ -232,7 +232,7 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         double recent = recent_trials(clerk, pool, now);
         double chance = doubts[i] * clerk->unseen_price * clerk->unseen / (recent + clerk->unseen);
         /* Any pool starts as if all its probes were wrong. */
-        double start = clerk->narrow_unseen;
+        double start = is_narrow(o, i) ? clerk->narrow_unseen : clerk->unseen;
         start /= start + (is_narrow(o, i) ? recent : pool->heard);
         if (is_narrow(o, i))
             start = larger(start, (o->doubt > REMOTE ? clerk->tightness : 1) /

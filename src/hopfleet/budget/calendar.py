@@ -63,7 +63,7 @@ class Calendar:
     def __init__(self, job: Job, epoch: int, now: float) -> None:
         self.routers = Routers(job, now)
         self.limits_changed: list[LimitRow] = []
-        self._epoch, self._born = epoch, now
+        self._epoch, self._is_open = epoch, False
         self._shards: dict[int, _Shard] = {}
         self._pools = pools.Pools(self.routers.usual.reserve, now)
         self._aliasing, self._paced_for = Account(), -1.0
@@ -145,6 +145,9 @@ class Calendar:
         # All that wait aim at one time of arrival, or those from afar would leave gaps.
         shard.queue_lead_s = self._lead_s = booking.queue_lead_s + LONGEST_DELAY_S
         self.routers.now, clerk = now, self._clerk
+        if not self._is_open and authority_until > now:
+            self._is_open = True
+            self.routers.open(now)
         clerk.until = authority_until - LATEST_SEND_S
         self._settle(shard, booking, now)
         clerk.submit(shard, booking.claims, now)

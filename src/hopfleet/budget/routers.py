@@ -108,7 +108,7 @@ class Routers(dict[Address, Interface]):
     """By interface. An unknown one becomes a router of its own."""
 
     def __init__(self, job: Job, now: float) -> None:
-        self.now = self._born = now
+        self.now = self._opened_at = now
         self.by_identity: dict[Address, Router] = {}
         self.hottest_s = 0.0
         self._hottest: Router | None = None
@@ -161,6 +161,12 @@ class Routers(dict[Address, Interface]):
         self.hottest_s = 0.0
         for router in self.by_identity.values():
             self.review(router)
+
+    def open(self, now: float) -> None:
+        """The calendar's authority has begun, and an earlier one's may have lasted until now."""
+        self._opened_at = now
+        for router in self.by_identity.values():
+            router.opens_at = now + router.slot_s
 
     def identify(self, identities: Mapping[Address, Address]) -> None:
         """Move interfaces to their new identities. The inventory goes before any evidence."""
@@ -275,7 +281,7 @@ class Routers(dict[Address, Interface]):
         account.slot_s, account.caution = full.slot_s, LEAST_CAUTION
         account.token_s, account.theta = full.token_s, full.theta
         account.growth = math.expm1(full.theta)
-        account.opens_at = self._born + full.slot_s  # an earlier calendar may have taken that
+        account.opens_at = self._opened_at + full.slot_s  # an earlier calendar may have taken that
 
     def _heat(self, router: Router, slot_s: float) -> float:
         whole = router.whole

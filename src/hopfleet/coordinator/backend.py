@@ -13,6 +13,7 @@ from hopfleet.coordinator.state import State
 from hopfleet.coordinator.status import gather_status
 from hopfleet.coordinator.view import View
 from hopfleet.core import addresses
+from hopfleet.core.bookings import TRACE_TIMEOUT_S
 from hopfleet.core.errors import InputError
 from hopfleet.core.probes import Result
 from hopfleet.core.status import FleetStatus
@@ -61,7 +62,7 @@ class FleetBackend:
             raise Unavailable("no shard is running just now, so nothing can lease the probes")
         try:
             return await self._view.client(seat.address).call(
-                calls.TRACE, calls.Trace(vantage, target), calls.TRACE_TIMEOUT_S + REFUSAL_S
+                calls.TRACE, calls.Trace(vantage, target), TRACE_TIMEOUT_S + REFUSAL_S
             )
         except Refused as error:
             raise InputError(str(error)) from None

@@ -15,7 +15,6 @@ from hopfleet.shard.reports import Advice, Report
 
 MAX_NEWS_BYTES = 256 << 20
 MAX_LISTING_BYTES = 256 << 20
-TRACE_TIMEOUT_S = 60.0
 
 _STAFF = Role.COORDINATOR, Role.OPERATOR
 

@@ -20,7 +20,7 @@ from hopfleet.coordinator.mandate import Mandate
 from hopfleet.coordinator.processes import Died, Helper
 from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
 from hopfleet.core._heap import use_huge_pages
-from hopfleet.core.bookings import Slots
+from hopfleet.core.bookings import TRACE_TIMEOUT_S, Slots
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Result
@@ -241,7 +241,7 @@ class _ShardWorker(_Worker):
             results = self.planner.trace(trace.vantage, trace.target)
         except InputError as error:
             raise Refused(str(error)) from None
-        deadline = monotonic() + calls.TRACE_TIMEOUT_S
+        deadline = monotonic() + TRACE_TIMEOUT_S
         self._traces += 1
         while not results.done and monotonic() < deadline:
             await asyncio.sleep(TICK_S)

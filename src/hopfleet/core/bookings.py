@@ -14,6 +14,7 @@ ALIAS = 2  # it is sent to the first router of its footprint
 BEYOND = 4  # it is expected to pass the last router, which may refuse it
 ECHO = 8  # it is an Echo Request to the first router of its footprint; with ALIAS, no error there
 
+TRACE_TIMEOUT_S = 60.0  # after which a live trace asks no further hop
 LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it took this
 
 Pools: TypeAlias = tuple[bytes | int, ...]  # the narrowest first; see `shard.outlook`

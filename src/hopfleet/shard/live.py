@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 from hopfleet.core.addresses import is_identity, text
+from hopfleet.core.bookings import TRACE_TIMEOUT_S
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Task
@@ -25,6 +26,8 @@ async def trace_live(prober: Dispatcher, flow: Flow, name: str) -> list[Result] 
         results = await _walk(prober, flow)
         if results[-1].responder is not None or await _still_hears(prober, flow, results):
             return results
+    except TimeoutError:
+        return HopfleetError("the trace did not end in time")
     except _Unsent:
         if flow.target in prober.blocklist:
             return HopfleetError(f"{text(flow.target)} is on the blocklist")
@@ -54,8 +57,10 @@ def _sent(result: Result | None) -> Result:
 async def _walk(prober: Dispatcher, flow: Flow) -> list[Result]:
     asked: list[Task[Result | None]] = []
     results: list[Result] = []
-    asked_at = 0.0
+    asked_at, until = 0.0, prober.now + TRACE_TIMEOUT_S
     while len(results) < LONGEST_PATH and not _has_ended(results):
+        if prober.now > until:
+            raise TimeoutError
         if len(results) < len(asked) and asked[len(results)].done:
             results.append(_sent(asked[len(results)].value))
         elif _may_go_on(asked) and (
