@@ -61,12 +61,12 @@ def test_late_unreachables_are_charged_before_they_come(tmp_path):
 
 
 def test_a_bottleneck_gets_its_share_and_is_named_in_the_status(tmp_path):
-    drawing = Drawing().sites("core edge#", 1, targets=300).set("edge#", inventory=True, rate=20)
+    drawing = Drawing().sites("core edge#", 1, targets=600).set("edge#", inventory=True, rate=20)
     drawing.set("gw# up# core", inventory=True)  # so that no allowance holds it up
     loads = []
 
     def watch(now, statuses):
-        loads.extend(load for load in statuses[0].hottest[:1] if 32 < now < 42)
+        loads.extend(load for load in statuses[0].hottest[:1] if 50 < now < 60)
 
     check(play(drawing, tmp_path, 3, progress=watch, progress_every_s=2))
     assert loads and all(load.name and load.waiting and load.replies_per_s >= 8 for load in loads)
