@@ -1,0 +1,36 @@
+# Unlisted tight routers were overrun again in later rounds
+
+## Who found it
+
+An independent tester of odd networks, a model, and the project's own records.
+
+## How it showed
+
+On `field`, such routers dropped 3 to 4% of their requests in a second round. Last hops of 6 a
+second dropped a third.
+
+## Cause
+
+Most drops were never repeated, so they showed no miss. And a router whose misses went on at the
+foot of the ladder was excused: all its limits were lifted, and it was flooded.
+
+## Fix
+
+The shard repeats a silent probe that an unlisted router may have dropped, for as long as that pays.
+An excuse lifts only limits that the router has outrun, and ends when most probes draw nothing.
+Replies alone decide a trial at 1 a second. On `small` `field`, seeds 77101 and 77102, second rounds
+dropped 1.5 and 1.3%. Repeats without the other changes gave 3.8 and 11%.
+
+A limit is still learned only by overdrawing it, and one that seldom bites stays unknown.
+
+## Test
+
+`tests/budget/test_overruns.py`:
+`test_tight_routers_that_nobody_listed_are_spared_in_the_next_round`. In
+`tests/budget/test_learned_limits.py`, three tests that expected a limit to be lifted without being
+outrun now expect it to stay; `test_an_excuse_lifts_only_what_has_been_outrun` is new.
+
+## Cost
+
+Seed 77101 took 974 s in place of 306 in its first round, in virtual time. More limits are found,
+and are kept.
