@@ -27,7 +27,9 @@ def test_customers_that_one_provider_has_numbered_stay_apart():
 def test_origins_that_share_an_allocation_get_trees_of_their_own(tmp_path, shards):
     network = tiny(4, prefixes=300, origins=30, routers=200)
     job = network.job(asn=False, settings=Settings(shards=shards))
-    batches = Round(network, job, tmp_path).check_promises().run.batches
+    result = Round(network, job, tmp_path).check_promises()
+    assert result.score.paths.accuracy.share > 0.95
+    batches = result.run.batches
     trees, members = (
         dict(row.values() for batch in batches if name in batch for row in batch[name].to_pylist())
         for name in ("trees", "members")

@@ -54,4 +54,4 @@ def test_a_hot_router_that_answers_from_its_egress_shows_its_links(tmp_path):
     script.set("hub", source=Source.TO_DESTINATION)
     result = script.run(tmp_path).check_promises()
     assert result.score.links.recall.whole > 10 * 24
-    assert result.score.links.recall.share > 0.9
+    assert result.score.links.recall.share > 0.99

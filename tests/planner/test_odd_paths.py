@@ -176,7 +176,7 @@ def test_a_path_through_a_per_packet_diamond_fits_one_flow(tmp_path):
     assert result.score.paths.accuracy.share == 1
 
 
-@pytest.mark.parametrize("seed", [2, 4, 6])
+@pytest.mark.parametrize("seed", range(8))
 def test_a_steady_vantage_settles_ends_behind_a_rare_long_branch(tmp_path, seed):
     chains = "v a", *["a c"] * 7, "a b1 b2 b3 c", "w c", "c d e f g"
     script = Script(*chains, vantages="v w", prefixes={"g": 90}).set("a", hashed=Hashed.PACKET)
@@ -185,7 +185,7 @@ def test_a_steady_vantage_settles_ends_behind_a_rare_long_branch(tmp_path, seed)
     assert "|" not in result.path(vantage=1)
 
 
-@pytest.mark.parametrize("seed", [0, 1, 15])
+@pytest.mark.parametrize("seed", range(16))
 def test_per_packet_branches_of_unequal_length_end_no_path_early(tmp_path, seed):
     script = Script("v a", "a c", "a b c", "c d", vantages="v v", prefixes={"c": 30, "d": 60})
     job = {"settings": Settings(seed=seed)}

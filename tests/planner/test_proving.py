@@ -97,6 +97,8 @@ def test_a_per_packet_balancer_makes_no_link_up(paths, seed):
         bench.see(hop, hop + 1, vantage)
     real = pairs(*(f"{a} {b} 0" for path in paths for a, b in itertools.pairwise(path.split())))
     assert bench.proving.proven <= real
+    are_equally_long = len({len(path.split()) for path in paths}) == 1
+    assert bench.proving.proven or not are_equally_long  # else no hop past the fork is steady
     assert bench.proving.doubted or "*" in paths[0]
 
 

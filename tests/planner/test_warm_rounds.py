@@ -41,8 +41,8 @@ def test_paths_follow_a_network_that_has_changed_a_great_deal(tmp_path, seed):
     _, warm = two_rounds(tmp_path, network, evolve(network))
     assert warm.score.load.overruns == warm.score.links.false == 0
     assert warm.score.targets.last_hops.share == 1
-    assert warm.score.links.recall.share > 0.97
-    assert warm.score.paths.accuracy.share > 0.93
+    assert warm.score.links.recall.share > 0.99
+    assert warm.score.paths.accuracy.share > 0.95
 
 
 def test_every_link_and_every_hop_of_a_path_answered_in_this_round(tmp_path):
@@ -94,7 +94,7 @@ def test_targets_and_vantages_may_be_new(tmp_path):
     cold = simulate(network, part, tmp_path / "cold")
     warm = Round(network, job, tmp_path / "warm", previous_map=cold.map_dir).check_promises()
     assert warm.score.targets.last_hops.share == 1
-    assert warm.score.paths.accuracy.share > 0.93
+    assert warm.score.paths.accuracy.share > 0.95
 
 
 def test_links_are_seen_again_by_their_old_flows_and_proved_anew(tmp_path):

@@ -52,7 +52,7 @@ def test_an_unlisted_hub_of_forty_interfaces_keeps_one_budget(tmp_path, sites, w
     result = check(play(hub(sites, width, 600 // sites, **traits), tmp_path, shards=2))
     rows = [row for row in result.rows("interfaces") if result.name(row["address"]) == "hub"]
     confirmed = max(Counter(row["router"] for row in rows).values())
-    assert confirmed >= 30 if traits else confirmed == 1
+    assert confirmed == (len(rows) if traits else 1)
 
 
 def test_late_unreachables_are_charged_before_they_come(tmp_path):
