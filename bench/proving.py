@@ -66,6 +66,9 @@ class FullTraces:
         proofs = (self._proving.prove(next(copies), *hops) for hops in pairwise(answered[1:]))
         await self._prober.tasks.gather(proofs)
 
+    async def catch_up(self) -> bool:
+        return False
+
     def follow(self, table: str, rows: Any) -> None:
         if table == "links":
             self._proving.follow(rows)

@@ -78,6 +78,9 @@ class LeasedDoubletree:
             path[hop] = router
         return router
 
+    async def catch_up(self):
+        return False
+
     def follow(self, table, rows):
         if table == "links":
             self._proving.follow(rows)

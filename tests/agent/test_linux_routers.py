@@ -64,6 +64,12 @@ def test_every_method_works_through_the_kernel(lab):
     assert split[2] is not None
 
 
+def test_a_dead_gateway_draws_no_reply(lab):
+    """The agent's own kernel says Address Unreachable once neighbour discovery gives up."""
+    lab.run("east", "ip", "-6", "address", "flush", "dev", "to-agents")
+    assert send(lab, [(Method.UDP, 2)]) == [(Outcome.UNANSWERED, None, None)]
+
+
 def test_the_drop_counters_notice_a_burst(lab):
     burst = """
 import socket

@@ -44,6 +44,15 @@ def test_router_forwards_expired_packets(judge, shape):
     judge(Drawing().sites(shape, 3).set("X#", quirks=Quirk.FORWARDS_EXPIRED), also)
 
 
+@shapes(two="X0# X1#", three="X0# X1# X2#")
+def test_routers_in_a_row_forward_expired_packets(judge, shape):
+    def also(result):
+        assert result.path().split()[4:] == ["*"] * len(shape.split()) + ["pop0", "edge0"]
+
+    drawing = Drawing().sites(f"core agg# {shape} pop# edge#", 3)
+    judge(drawing.set("X#", quirks=Quirk.FORWARDS_EXPIRED), also)
+
+
 @shapes(in_the_prefix=Fate.ANSWERS_AS_SIBLING, outside_it=Fate.ANSWERS_AS_STRANGER)
 def test_target_answers_from_another_address(judge, shape):
     judge(Drawing().sites("core agg# edge#", 3, fates=[shape, Fate.DARK]))

@@ -57,6 +57,10 @@ def test_time_exceeded(method):
     assert read(error(probe(method))) == Reply(*NAME, Outcome.TIME_EXCEEDED, R, 0, 1, 61)
 
 
+def test_the_vantages_own_kernel_is_no_router():
+    assert read(error(probe(), ICMPv6DestUnreach(code=3), source=AGENT)) is Discard.UNRELATED
+
+
 @pytest.mark.parametrize("code", [0, 1, 3, 4])
 def test_unreachable_keeps_its_code(code):
     reply = read(error(probe(), ICMPv6DestUnreach(code=code)))

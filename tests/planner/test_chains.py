@@ -2,7 +2,7 @@
 
 from random import Random
 
-from hopfleet.core.probes import Outcome
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
 from hopfleet.planner.reading import Reading
@@ -20,7 +20,7 @@ def bench(way, goal):
     """`way(flow)` names the routers that a flow passes. Other flows keep the vantages hearing."""
 
     def answer(flow, hop, _):
-        tracer.vantages.heard(flow)
+        tracer.vantages.heard(flow, Result(0, flow.method, flow.target, 0, 1, Outcome.REACHED))
         if (name := [*way(flow).split()[hop - 1 :], "*"][0]) == "*":
             return None
         return {"outcome": Outcome.TIME_EXCEEDED, "responder": address(name), "quoted_hop_limit": 1}

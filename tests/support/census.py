@@ -30,7 +30,7 @@ class TimedProber:
         self.routers, self.rows = Routers(network, seed), defaultdict(list)
         self.kinds, self.unforeseen = Counter(), Counter()
         self.router_of, self.replied = {}, defaultdict(set)
-        self._blocklist = Blocklist(job.blocklist)
+        self.blocklist = Blocklist(job.blocklist)
         self._events, self._order, self._free_at = [], itertools.count(), defaultdict(float)
 
     def at(self, time, call, *args):
@@ -47,7 +47,7 @@ class TimedProber:
         return future
 
     def _send(self, future, flow, hop_limit, footprint, like, wait_s):
-        if flow.vantage not in self.alive or flow.target in self._blocklist:
+        if flow.vantage not in self.alive or flow.target in self.blocklist:
             return self.tasks.resolve(future, None)
         self.kinds[like[-1]] += 1
         asked = 0, flow.method, flow.target, flow.number, hop_limit
@@ -58,7 +58,8 @@ class TimedProber:
         if answer and answer.rtt_s < took_s:
             took_s = answer.rtt_s
             if answer.router != HOST:
-                self.router_of[flow.prefix, answer.responder] = answer.router
+                heard = self.router_of.setdefault((flow.prefix, flow.vantage, answer.responder), {})
+                heard[hop_limit] = answer.router
             reply = answer.outcome, answer.responder, 1000 * took_s, answer.code
             result = Result(*asked, *reply, answer.quoted_hop_limit, answer.reply_hop_limit)
         self.at(self.now + took_s, self._answer, future, flow, result)
@@ -127,7 +128,8 @@ class Count:
 
     def _is_last(self, truth, prefix):
         end, network = self.ends[prefix], self.network
-        router = self.prober.router_of.get((prefix, end.last_hop))
+        heard = self.prober.router_of.get((prefix, end.vantage, end.last_hop), {0: None})
+        router = heard.get(end.hop, heard[max(heard)])  # several may share the address
         if router == network.prefixes["router"][prefix]:
             return True
         layers = truth.layers(end.vantage, prefix)

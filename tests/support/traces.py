@@ -59,6 +59,9 @@ class Survey:
         prober.note("ends", prefix, ending, 0, flow.vantage, near_hop, near)
         self._ended.add(prefix)
 
+    async def catch_up(self) -> bool:
+        return False
+
     def follow(self, table: str, rows: Sequence[Row]) -> None:
         self._links.update(rows)
 

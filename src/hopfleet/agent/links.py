@@ -23,6 +23,7 @@ SENDS_BETWEEN_READS = 32  # so that a burst's replies do not overflow the socket
 # Linux constants that Python lacks.
 _SO_ATTACH_FILTER, _SO_TIMESTAMPNS, _SO_MEMINFO = 26, 35, 55
 _ETH_P_IPV6 = 0x86DD
+_SKF_HATYPE, _ARPHRD_LOOPBACK = 0xFFFFF000 + 28, 772  # a filter's way to the device's kind
 _MEMINFO_DROPS = struct.Struct("32xI")
 _TIMESPEC = struct.Struct("ll")
 _ANCILLARY_BYTES = socket.CMSG_SPACE(_TIMESPEC.size)
@@ -122,10 +123,15 @@ def socket_address(family: int, host: bytes, port: Any = 0, flow: Any = 0, scope
 
 
 def _reply_filter(source: Address) -> bytes:
-    """Classic BPF that keeps the machine's other traffic from filling the socket."""
+    """Classic BPF that keeps the machine's other traffic from filling the socket.
+
+    That includes the errors that its own kernel makes, from any of its addresses, while a link is
+    down: they come over the loopback device.
+    """
     load_word, load_half, load_byte, jump_if_equal, finish = 0x20, 0x28, 0x30, 0x15, 0x06
     drop, keep = (finish, 0, 0, 0), (finish, 0, 0, MAX_PACKET_BYTES)
-    program = []  # of (code, instructions to skip if equal, to skip if not, operand)
+    # Of (code, instructions to skip if equal, to skip if not, operand).
+    program = [(load_word, 0, 0, _SKF_HATYPE), (jump_if_equal, 0, 1, _ARPHRD_LOOPBACK), drop]
     for index, word in enumerate(struct.unpack("!4I", source)):
         program += [(load_word, 0, 0, 24 + 4 * index), (jump_if_equal, 1, 0, word), drop]
     program += [(load_byte, 0, 0, 6), (jump_if_equal, 0, 1, wire.UDP), drop]

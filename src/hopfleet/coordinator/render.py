@@ -17,6 +17,8 @@ def status(fleet: FleetStatus) -> Iterator[str]:
         agents += f"; missing {_some(missing)}"
     if deaf := [agent.name for agent in fleet.agents if agent.deaf]:
         agents += f"; no replies reach {_some(deaf)}"
+    if blind := [agent.name for agent in fleet.agents if agent.blind]:
+        agents += f"; a filter blinds {_some(blind)}"
     upcoming = _moment(fleet.next_round) if fleet.next_round else "on request"
     rows = [
         ("latest map", fleet.version or "none"),

@@ -37,3 +37,4 @@ class ShardStatus(msgspec.Struct):
     counters: dict[str, int]
     hottest: list[RouterLoad]
     deaf: list[str] = []  # vantages that send probes, and hear no replies
+    blind: list[str] = []  # and those whose probes are stopped on their own way

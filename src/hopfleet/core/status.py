@@ -18,6 +18,7 @@ class AgentStatus(msgspec.Struct):
     name: str
     alive: bool
     deaf: bool = False  # it sends probes, and hears no replies
+    blind: bool = False  # a router near it stops its probes, or hides what lies beyond
 
 
 class RoundStatus(msgspec.Struct, kw_only=True):

@@ -17,7 +17,14 @@ from hopfleet.maps.branching.learning import with_branches
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.estimate import estimate
-from hopfleet.maps.hops import Tally, add_up, find_witnesses, write_hops
+from hopfleet.maps.hops import (
+    Tally,
+    add_up,
+    find_witnesses,
+    recognise_hosts,
+    restore_quotes,
+    write_hops,
+)
 from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage
 from hopfleet.maps.limits import write_limits
 from hopfleet.maps.links import judge
@@ -59,7 +66,8 @@ def build(
         labelling = aside.submit(_labels, job)
         found = compact.collect(batches)
         numbering = aside.submit(AddressBook, dict(found), job, pool)
-        selection = select(found.pop("hops"), job, pool)
+        found["hops"] = recognise_hosts(found["hops"], found["expiring"])
+        selection = select(restore_quotes(found.pop("hops"), found["lowering"]), job, pool)
         book, labels = numbering.result(), labelling.result()
         bare, identity, tally = _index(job, found, selection, book, labels, out_dir, pool, aside)
         del selection

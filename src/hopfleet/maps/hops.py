@@ -69,6 +69,31 @@ class _Part:
     habits: Habits
 
 
+def restore_quotes(hops: pa.Table, lowering: pa.Table) -> pa.Table:
+    """The results with each quoted hop limit as it reached the router."""
+    for code in lowering["code"].unique():
+        addresses = lowering.filter(pc.equal(lowering["code"], code))["address"]
+        refused = pc.and_(
+            pc.equal(hops["outcome"], Outcome.UNREACHABLE.value), pc.equal(hops["code"], code)
+        )
+        lowered = pc.and_(refused, pc.is_in(hops["responder"], addresses.combine_chunks()))
+        quoted = pc.add(hops["quoted_hop_limit"], lowered.cast(pa.uint8()))
+        place = hops.schema.get_field_index("quoted_hop_limit")
+        hops = hops.set_column(place, "quoted_hop_limit", quoted)
+    return hops
+
+
+def recognise_hosts(hops: pa.Table, expiring: pa.Table) -> pa.Table:
+    """The results with a host's own Time Exceeded as a sign that it was reached."""
+    if not len(expiring):
+        return hops
+    is_own = pc.equal(hops["responder"], hops["target"]).fill_null(False)
+    is_own = pc.and_(is_own, pc.is_in(hops["prefix"], expiring["prefix"].combine_chunks()))
+    is_own = pc.and_(is_own, pc.equal(hops["outcome"], Outcome.TIME_EXCEEDED.value))
+    outcome = pc.if_else(is_own, pa.scalar(Outcome.REACHED.value, pa.uint8()), hops["outcome"])
+    return hops.set_column(hops.schema.get_field_index("outcome"), "outcome", outcome)
+
+
 def write_hops(
     map_dir: Path,
     selection: Selection,
@@ -266,7 +291,7 @@ def _write_part(
     heard = answers_of(table, responder, flows)
     sightings, habits = sight(Answers(*(column[purpose != Purpose.SAMPLE] for column in heard)))
     return _Part(
-        routers=responder[routed],
+        routers=responder[routed & (elsewhere | (purpose == Purpose.ALIAS))],
         errors=responder[error],
         replies=ix.Replies(
             key[mapped], responder[mapped], rtt_ms[mapped], (flows[mapped] >> 32).astype(np.uint32)

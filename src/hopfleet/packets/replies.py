@@ -53,7 +53,8 @@ def parse(packet: bytes, vantage: Address, key: bytes) -> Reply | Discard:
         return Discard.MALFORMED
     if packet[24:40] != vantage:
         return Discard.FOREIGN
-    if protocol not in (wire.ICMPV6, wire.TCP):
+    # The vantage's own kernel sends errors while its link is down, and is no router.
+    if protocol not in (wire.ICMPV6, wire.TCP) or packet[8:24] == vantage:
         return Discard.UNRELATED
     responder, segment = packet[8:24], packet[start:end]
     if len(segment) < 8 or responder[0] == 0xFF:  # nothing may come from a multicast address

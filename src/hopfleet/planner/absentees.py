@@ -48,9 +48,20 @@ class Absentees:
             ]
             self._lacks.append(_Lack(absent, leads))
 
+    @property
+    def vantages(self) -> set[int]:
+        return set().union(*(lack.vantages for lack in self._lacks))
+
     async def catch_up(self, present: set[int], at_once: int) -> None:
-        lacks = [_Lack(back, k.leads) for k in self._lacks if (back := k.vantages & present)]
-        await self._tracer.tasks.each(lacks, self._fill, min(at_once, len(lacks)))
+        """Each gets one try for each class, unless its agent is lost again meanwhile."""
+
+        async def fill(lack: _Lack) -> None:
+            back = lack.vantages & present
+            await self._fill(_Lack(back, lack.leads))
+            lack.vantages.difference_update(back.intersection(self._tracer.prober.alive))
+
+        lacks = [lack for lack in self._lacks if not present.isdisjoint(lack.vantages)]
+        await self._tracer.tasks.each(lacks, fill, min(at_once, len(lacks)))
 
     async def prove_ways_out(self, bad: Iterable[int]) -> None:
         """No tree has the links that lead from a bad vantage to whatever blinds it."""

@@ -17,7 +17,3 @@ class Loss:
     @property
     def at_most(self) -> float:
         return (self._lost + 1) / (self._repeats + 100)
-
-    @property
-    def at_least(self) -> float:
-        return self._lost / (self._repeats + 100)

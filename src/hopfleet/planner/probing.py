@@ -7,6 +7,7 @@ from random import Random
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import MAX_FLOW, Method, Result
@@ -47,8 +48,12 @@ class Prober(Protocol):
     def now(self) -> float: ...
 
     @property
+    def blocklist(self) -> Blocklist:
+        """As it is now, after any reload."""
+
+    @property
     def alive(self) -> Sequence[int]:
-        """The vantages that have an agent."""
+        """The vantages that have an agent, or whose agent is waited for while most are away."""
 
     def probe(
         self,
@@ -59,7 +64,8 @@ class Prober(Protocol):
         wait_s: float = 0.0,
     ) -> Future[Result | None]:
         """Send one probe when every router that may answer can afford it, and save its result,
-        which also goes into `flow.results`. None means blocked, or that the agent stays away.
+        which also goes into `flow.results`. None means blocked, past a bound, or that the agent
+        stays away.
 
         Probes with equal `like` tend to go astray together, so the budget learns from each where
         the next may. It is a tuple that starts with the planner's step, such as ("census", 7).
@@ -80,12 +86,16 @@ class Progress(NamedTuple):
     targets: int
     targets_done: int
     done: float  # of the whole work, from 0 to 1
+    blind: Sequence[int] = ()  # vantages that are stopped on their own way
 
 
 class Plan(Protocol):
     """What a planner offers its shard."""
 
     async def run(self) -> None: ...
+
+    async def catch_up(self) -> bool:
+        """After `run`, serve the vantages that have come back. Whether others are still away."""
 
     def follow(self, table: str, rows: Sequence[Row]) -> None:
         """Take rows that another shard has saved."""

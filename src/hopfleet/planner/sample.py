@@ -171,8 +171,9 @@ class Sample:
             if len(fresh) < len(unasked):
                 break
             check = replace(flows[0], purpose=Purpose.MAP)  # its probes are no part of the sample
-            if any(each.responder for each in fresh):
-                self._vantages.heard(check)
+            for each in fresh:
+                if each.responder:
+                    self._vantages.heard(check, each)
             if all(each.responder for each in fresh) or await self._vantages.was_hearing(
                 check, since
             ):

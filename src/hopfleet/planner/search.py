@@ -63,6 +63,7 @@ class Search:
         # Flows that were last heard at a router, with that hop.
         self._resting: defaultdict[Node, list[tuple[Flow, int]]] = defaultdict(list)
         self._judged: set[Arc] = set()
+        self._endless: set[Node] = set()  # after which every flow meets another address
         self._revisions = tree.revisions
         self._group = Group(tracer.tasks)
 
@@ -246,6 +247,8 @@ class Search:
         arcs = self._tree.next.get(tally.at.node)
         if not arcs or self._tallies.get(tally.at.node) is not tally:  # merged into another
             return 0
+        if self._endless and not self._endless.isdisjoint(self._around(tally.at.node)):
+            return 0
         effort = self._tracer.effort
         spent = 0 if at_any_cost else tally.missed + tally.waste
         cost = 1 + spent / (tally.hits + math.sqrt(effort.care))
@@ -262,6 +265,9 @@ class Search:
         if unpaired := sum([(far, ()) not in tally.at.node.arcs for far in tally.lacks]):
             lacking = max(lacking, stopping_point(width + unpaired) - tally.passed)
         return lacking - tally.pending
+
+    def _around(self, node: Node) -> list[Node]:
+        return [node, *(arc.near for arc in self._tree.ways_in(node))]
 
     async def _send(self, aimed: _Tally, place: Place) -> None:
         """A new flow."""
@@ -294,8 +300,12 @@ class Search:
                         tallies[node].passed += 1
                         tallies[node].vantages |= 1 << vantage
                     passed.add(node)
+                    arcs = self._tree.next.get(node, ())
+                    if sum([len(arc.interfaces) for arc in arcs]) > constants.MOST_NEXT_HOPS:
+                        self._endless.add(node)
                 last = tracer.hear(flow, flow.results[hop := max(flow.results)])
-                if not last or last.node in passed:
+                # A router that loops packets to itself answers at every hop, and makes no link.
+                if not last or last.node in passed or hop >= constants.LONGEST_PATH:
                     break
                 tally = tallies.get(last.node)
                 if not tally or (self._lacks(tally) <= 0 and not self._is_unlike(tally, vantage)):

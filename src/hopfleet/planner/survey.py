@@ -75,12 +75,21 @@ class Survey:
         if self._encore:
             await self._encore.run()
         self._is_mapped = True
+        await self.census.redeem()
         await self._absentees.catch_up(set(self.census.trusted()), self._at_once)
         await self._absentees.prove_ways_out(self.census.vantages.bad)
         await sample
         await leads
         await tracer.pairings.finish()
         await tracer.proving.finish()
+
+    async def catch_up(self) -> bool:
+        tracer, absentees = self._tracer, self._absentees
+        if back := absentees.vantages.intersection(self.census.trusted()):
+            await absentees.catch_up(back, self._at_once)
+            await tracer.pairings.finish()
+            await tracer.proving.finish()
+        return bool(absentees.vantages - self.census.vantages.bad)
 
     async def _check(self) -> None:
         while not self._is_mapped and self.progress().done < constants.SAMPLE_FROM:
@@ -131,7 +140,7 @@ class Survey:
         """The census, the spanning and the search each take about a third of the probes."""
         ended, blocks = self.census.ended, max(self._count, 1)
         done = ended / max(self._targets, 1) + (self._sorted + self._done) / blocks
-        return Progress(self._targets, ended, done / 3)
+        return Progress(self._targets, ended, done / 3, sorted(self.census.vantages.bad))
 
 
 def _placed(saved: Findings) -> set[int]:

@@ -91,7 +91,7 @@ class Tracer:
             if (result := await prober.probe(flow, hop, footprint, like)) is None:
                 raise Unsent
             if result.responder:
-                vantages.heard(flow)
+                vantages.heard(flow, result)
                 break
             if await vantages.was_hearing(flow, since):
                 return await self._ask_gateway(flow) if hop == 1 else None
@@ -118,14 +118,16 @@ class Tracer:
 
     async def _place(self, flow: Flow, hop: int, address: Address) -> None:
         """A quoted hop limit of 0 is a habit of some routers. From others it means that the
-        router before has forwarded an expired packet, and they answer the next hop too."""
-        for _ in range(constants.TRIES):
-            if address in self._stands_in:
-                return
+        routers before have forwarded an expired packet, and they answer up to their own hop."""
+        misses = 0
+        while address not in self._stands_in and misses < constants.TRIES:
             after = await self.prober.probe(flow, hop + 1, [(address, 0.9)], ("place",))
-            if after and after.responder:
-                is_again = after.responder == address
-                self._stands_in[address] = is_again and bool(after.quoted_hop_limit)
+            if not (after and after.responder):
+                misses += 1
+            elif after.responder == address and not after.quoted_hop_limit:
+                hop += 1
+            else:
+                self._stands_in[address] = after.responder == address
         self._stands_in.setdefault(address, False)
 
     def is_early(self, result: Result) -> bool:

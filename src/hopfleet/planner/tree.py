@@ -221,6 +221,9 @@ class Tree:
     def sight(self, interface: Interface, place: Place) -> None:
         self._sightings.setdefault(interface, []).append(place)
 
+    def sightings(self, interface: Interface) -> list[Place]:
+        return self._sightings.get(interface, [])
+
     def draw_place(self, node: Node, random: Random) -> Place | None:
         """Where to meet a router: where a flow has, or else by a random way back to a door."""
         met = [self._sightings[each] for each in node.interfaces if each in self._sightings]

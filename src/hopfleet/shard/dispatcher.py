@@ -12,15 +12,16 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe, Result
 from hopfleet.core.tasks import Future, Tasks
 from hopfleet.planner.probing import Flow, Footprint
+from hopfleet.shard.attendance import Attendance
 from hopfleet.shard.booker import MOST_CLAIMS, Booker
+from hopfleet.shard.bounds import Bounds
 from hopfleet.shard.desk import Desk
 from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.meanings import Meanings
 from hopfleet.shard.notebook import Notebook
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request, bunch
 from hopfleet.shard.witness import Witness
-
-GRACE_S = 10.0  # that a probe waits for an absent agent
 
 _NO_HOP = {  # and their counters
     Outcome.LATE: "late_errors",
@@ -46,7 +47,8 @@ class Dispatcher:
         self._claimed: dict[int, Request] = {}
         self._leased: dict[int, Request] = {}
         self._witness = Witness(self.booker, self.gauges, self._outlook, now)
-        self._absent_since = dict.fromkeys(range(len(job.vantages)), now)
+        self.attendance = Attendance(desk, len(job.vantages), now)
+        self._meanings, self._bounds = Meanings(self), Bounds(len(job.vantages), len(job.targets))
         self._held: defaultdict[int, list[Request]] = defaultdict(list)
         self._sleepers: list[tuple[float, int, Future[None]]] = []
 
@@ -57,7 +59,7 @@ class Dispatcher:
 
     @property
     def alive(self) -> Sequence[int]:
-        return self.desk.alive
+        return self.attendance.expected
 
     @property
     def waiting(self) -> int:
@@ -72,7 +74,10 @@ class Dispatcher:
         request.flow, request.hop_limit, request.wait_s = flow, hop_limit, wait_s
         request.footprint = tuple(footprint)
         request.pools, request.flags = self._outlook.sort(flow, hop_limit, footprint, like)
-        if request.flags & LIVE:
+        if not self._bounds.admit(flow, hop_limit):
+            self.desk.counters["out_of_bounds"] += 1
+            self.tasks.resolve(request, None)
+        elif request.flags & LIVE:
             self._unclaimed.appendleft(request)
         else:
             self._unclaimed.append(request)
@@ -88,9 +93,8 @@ class Dispatcher:
         for probe_id in desk.expire(now):
             if request := self._leased.pop(probe_id, None):
                 self._unclaimed.append(request)
-        for vantage in [v for v in self._absent_since if desk.is_alive(v)]:
-            del self._absent_since[vantage]
-        for vantage in [v for v in self._held if v not in self._absent_since or self._is_lost(v)]:
+        self.attendance.tick(now)
+        for vantage in [v for v in self._held if not self.attendance.is_awaited(v, now)]:
             self._unclaimed += self._held.pop(vantage)
         while self._sleepers and self._sleepers[0][0] <= now:
             self.tasks.resolve(heapq.heappop(self._sleepers)[2], None)
@@ -137,13 +141,22 @@ class Dispatcher:
             if request := self._leased.pop(result.id, None):
                 flow = request.flow
                 self._witness.take(request, result, self.now)
-                flow.results[result.hop_limit] = result
-                self.tasks.resolve(request, result)
+                if self._meanings.is_in_doubt(flow, result):
+                    self.tasks.spawn(self._hand_over_later(request, result))
+                else:
+                    self._hand_over(request, result)
                 if flow.purpose is not None:
                     self._notebook.hops.add(vantage, flow.prefix, flow.purpose, result)
             elif not result.live:
                 # Leased by an earlier owner, or given up on. The agent will be told it is saved.
                 self._notebook.hops.add(vantage, NO_PREFIX, Purpose.MAP, result)
+
+    def _hand_over(self, request: Request, result: Result) -> None:
+        request.flow.results[result.hop_limit] = result
+        self.tasks.resolve(request, result)
+
+    async def _hand_over_later(self, request: Request, result: Result) -> None:
+        self._hand_over(request, await self._meanings.settle(request.flow, result))
 
     def _take_failure(self, vantage: int, result: Result) -> None:
         self.desk.counters[_NO_HOP[result.outcome]] += 1
@@ -155,8 +168,10 @@ class Dispatcher:
             else:
                 self.tasks.resolve(request, None)
 
-    def _is_lost(self, vantage: int) -> bool:
-        return self._absent_since.setdefault(vantage, self.now) + GRACE_S < self.now
+    def _may_wait(self, request: Request) -> bool:
+        """For its agent. Another will do for an alias, and a user waits for a live trace."""
+        is_awaited = self.attendance.is_awaited(request.flow.vantage, self.now)
+        return is_awaited and not request.flags & (LIVE if self.attendance.is_outage else ALIAS)
 
     def _claims(self, now: float) -> list[Claim]:
         desk, delay_s, blocklist = self.desk, self.gauges.delay_s, self.blocklist or ()
@@ -185,8 +200,8 @@ class Dispatcher:
                         chances,
                     )
                 )
-            elif request.flags & ALIAS or self._is_lost(vantage):
-                self.tasks.resolve(request, None)
-            else:
+            elif self._may_wait(request):
                 self._held[vantage].append(request)
+            else:
+                self.tasks.resolve(request, None)
         return claims

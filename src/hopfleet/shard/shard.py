@@ -37,6 +37,7 @@ STEPS_AT_ONCE = 4  # between looks at the time; most take 50 µs, but some take 
 MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
 GATHER_S = 2.0  # without a further agent, after which the plan starts with those that came
 DESERTED_S = 300.0  # without any
+LINGER_S = 0.5  # between a finished shard's looks for agents that have returned
 ALIAS_GRACE_S = 15.0  # for which the resolver may outlast the plans
 REPEATED_BATCHES = 2  # whose news an earlier owner may not have passed on
 RATE_WINDOW_S = 2.0
@@ -76,6 +77,7 @@ class Shard:
         tables = gather(batches)
         prober.sent = len(tables["hops"])
         prober.gauges.restore(tables["hops"])
+        prober.attendance.expect(tables["hops"]["vantage"].unique().to_pylist())
         random = Random(f"{job.settings.seed} {round} {index} {epoch}")
         self.plan = make_plan(prober, *_part(job, index), random, tables, previous)
         for name in SHARED:  # the keeper passes on only the other shards'
@@ -88,6 +90,7 @@ class Shard:
         aliases = to_rows(tables["aliases"])
         self._aliasing = Aliasing(prober, random, aliases) if resolves else None
         self._tracing = prober.tasks.spawn(self._run())
+        self._lingering = prober.tasks.spawn(self._linger())
 
     async def _run(self) -> None:
         prober, agents, came_at = self.prober, 0, self.prober.now
@@ -96,9 +99,15 @@ class Shard:
             and prober.now < came_at + (GATHER_S if agents else DESERTED_S)
         ):
             await prober.sleep(TICK_S)
-            if len(prober.alive) > agents:
-                agents, came_at = len(prober.alive), prober.now
+            if len(self._desk.alive) > agents:
+                agents, came_at = len(self._desk.alive), prober.now
         await self.plan.run()
+
+    async def _linger(self) -> None:
+        """An agent that returns while any shard is still tracing gets its paths from all."""
+        await self._tracing
+        while await self.plan.catch_up() and not self._liaison.has_heard_all:
+            await self.prober.sleep(LINGER_S)
 
     def tick(self, now: float, has_time: Callable[[], bool] = lambda: True) -> None:
         """Plan, while it `has_time`. Call every TICK_S, or at once if `busy`."""
@@ -164,7 +173,7 @@ class Shard:
     def done(self) -> bool:
         """All work is finished and saved, and the agents have been told so."""
         aliased = self._aliasing is None or (self._liaison.has_heard_all and self._aliasing.idle)
-        return self._tracing.done and aliased and self._is_saved and not self._desk.unsaved_acks
+        return self._lingering.done and aliased and self._is_saved and not self._desk.unsaved_acks
 
     def status(self, now: float) -> ShardStatus:
         prober, progress, counted = self.prober, self.plan.progress(), self._counted
@@ -185,6 +194,7 @@ class Shard:
             counters=dict(self._desk.counters + self._liaison.counters)
             | {f"probes_{step}": count for step, count in prober.counters.items()},
             hottest=self._liaison.loads,
+            blind=[names[vantage] for vantage in progress.blind],
             deaf=[names[vantage] for vantage in prober.gauges.deaf(now)],
         )
 

@@ -181,7 +181,8 @@ def _draw_troubles(numbered: Numbered, shape: Shape, rng: np.random.Generator) -
     routers["drained"] = _deal(count, rng, {True: shape.drained})
     tunnels = rng.random(routers["domain"].max() + 1) < shape.mpls
     routers["mpls"] = tunnels[routers["domain"]] & (routers["first_exit"] == routers["end_edge"])
-    routers["quirks"] = _deal(count, rng, dict.fromkeys(~Quirk.AS_DESTINATION, shape.odd_replies))
+    dealt = ~(Quirk.AS_DESTINATION | Quirk.LOWERS_FIRST | Quirk.HOSTS_EXPIRE)
+    routers["quirks"] = _deal(count, rng, dict.fromkeys(dealt, shape.odd_replies))
     routers["mpls"] |= routers["quirks"] == Quirk.BAD_EXTENSION
 
     anonymous = routers["quirks"] == Quirk.ANONYMOUS

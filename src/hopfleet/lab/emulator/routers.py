@@ -35,6 +35,7 @@ DROPPED, WHOLE = -2, -1  # verdicts; the others are fragment ids
 _EXPIRED, _DELIVERED, _ARRIVED = map(int, Stop)
 _DARK, _LOOP, _NO_ROUTE = map(int, (Fate.DARK, Fate.LOOP, Fate.NO_ROUTE))
 _ANSWERING = frozenset((Fate.ANSWERS, Fate.ANSWERS_AS_SIBLING, Fate.ANSWERS_AS_STRANGER))
+_AFTER_LOWERING = Fate.UNREACHABLE, Fate.LATE_UNREACHABLE
 _ALL_SOURCES, _UNREACHABLES = -1, -2  # a router's buckets, besides those for each vantage
 _TIME_EXCEEDED, _TOO_BIG = Outcome.TIME_EXCEEDED, Method.TOO_BIG
 
@@ -161,6 +162,10 @@ class Routers:
             chance() < shape.loss / 2,
         )
         if by_host:
+            if hops_left == 2 and traits.quirks & Quirk.HOSTS_EXPIRE and method != _TOO_BIG:
+                answer.responder, answer.router, answer.need = target, HOST, NOTHING
+                answer.quoted_hop_limit = 1
+                return answer
             return _from_host(answer, method, target, fate)
         if stop == _ARRIVED:
             return self._from_router_itself(answer, method, traits)
@@ -168,6 +173,8 @@ class Routers:
             return None
         if stop != _EXPIRED or fate == _NO_ROUTE:
             _refuse(answer, fate, code)
+            if traits.quirks & Quirk.LOWERS_FIRST and fate in _AFTER_LOWERING:
+                answer.quoted_hop_limit = max(hops_left - 1, 0)
         else:
             if traits.mpls:
                 answer.mpls_labels = (16 + (traits.salt ^ int.from_bytes(target[:6])) % 1_000_000,)

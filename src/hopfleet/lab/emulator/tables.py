@@ -63,6 +63,8 @@ class Quirk(IntFlag):
     SLOW = 128
     STRAYS = 256  # adds messages that answer no probe
     AS_DESTINATION = 512  # sends Time Exceeded from the probe's destination address
+    LOWERS_FIRST = 1024  # as Linux does, before it seeks a neighbour or applies a `reject` rule
+    HOSTS_EXPIRE = 2048  # those behind it say Time Exceeded to a hop limit of 1
 
 
 class Filter(IntFlag):

@@ -1,7 +1,7 @@
-"""The census: every prefix's last hop, for little more than one reply from that router.
+"""The census: every prefix's last hop, for about two replies from that router.
 
-`block` gives each prefix to a vantage's `view` of its block. The view probes through an `asker`
-until its `trace` holds up, and `opinions` makes sure that other vantages see no further.
+`block` opens an `inquiry` into each prefix, which asks the block's `views`, one for each vantage in
+use. A `view` probes through an `asker` until its `trace` holds up, and `opinions` are then weighed.
 """
 
 from hopfleet.planner.census.census import Census

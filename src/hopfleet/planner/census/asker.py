@@ -30,12 +30,12 @@ class Context:
     random: Random
     vantages: Vantages
     proofs_loss: Loss | None = None
-    is_cold: bool = True
     identities: dict[Address, Address] = field(default_factory=dict)
     lossy_after: set[Address] = field(default_factory=set)  # silence past these has misled
     usual_start: float = constants.FIRST_GUESS
     own_loss: Loss = field(default_factory=Loss)  # of repeats, each at another router
     ended: set[int] = field(default_factory=set)  # prefixes
+    routed: dict[int, int] = field(default_factory=dict)  # a traced prefix, by block
 
     def __post_init__(self) -> None:
         self.bulk = Turnstile(self.prober.tasks, constants.BULK_WINDOW)
@@ -49,8 +49,8 @@ class Context:
         proofs = self.proofs_loss
         if proofs is None:
             return self.own_loss.share
-        # Proofs are many in a cold round, so only the first blocks pay for that caution.
-        return max(self.own_loss.share, proofs.at_most if self.is_cold else proofs.at_least)
+        # Proofs are many, so only the first blocks pay for that caution.
+        return max(self.own_loss.share, proofs.at_most)
 
 
 class _Odds:
@@ -91,10 +91,11 @@ class Asker:
         self._traces = 0
         self.first: tuple[Flow, Result] | None = None  # the farthest router of its first answers
 
-    def new_trace(self, prefix: int, *, roam: bool = False) -> Trace:
+    def new_trace(self, prefix: int, *, roam: bool = False, is_begun: bool = False) -> Trace:
+        """A prefix that another vantage has begun goes first: a crash would lose that work."""
         self._traces += 1
         is_bulk = self._traces > 2 * constants.FIRST_ENDS  # which no other probe waits for
-        rank = self._rank + constants.LAST_RANK * is_bulk
+        rank = self._rank + (constants.LAST_RANK - is_begun) * is_bulk
         flows = self.context.flows
         return Trace((flows.draw if roam else flows.steady)(self.vantage, prefix, rank))
 
@@ -107,7 +108,7 @@ class Asker:
         wait_s: float = 0.0,
     ) -> None:
         """Probe several hops at once. `guess` is a likely last hop and its distance."""
-        address, at = guess
+        (address, at), router = guess, self.context.router
         late = 0.0 if wait_s or trace.awaited > at else constants.LATE_SHARE
         keys = [(kind, hop - at, address is None) for hop in hops]
         # A footprint is fixed while its probe queues, so few go before their odds are known.
@@ -116,8 +117,15 @@ class Asker:
         try:
             asks = []
             for hop, key in zip(hops, keys, strict=True):
-                odds, prior = self._odds[key], 1.0 if hop == at else 2 * constants.LATE_SHARE
-                asks.append((hop, odds.footprint(address, late, prior), key, odds))
+                # Until probes that wait have shown otherwise, each may draw a late refusal.
+                odds, prior = (
+                    self._odds[key],
+                    1 if hop == at or wait_s else 2 * constants.LATE_SHARE,
+                )
+                footprint = odds.footprint(address, late, prior)
+                if address and trace.twin and router(trace.twin) != router(address):
+                    footprint = *footprint, (trace.twin, footprint[0][1])
+                asks.append((hop, footprint, key, odds))
             await self._send(trace, asks, wait_s, address)
         finally:
             window.width += constants.WINDOW_GROWTH
@@ -156,7 +164,7 @@ class Asker:
     ) -> None:
         prober, vantages, flow = self.context.prober, self.context.vantages, trace.flow
         router = self.context.router
-        since, is_answered, wait_s = prober.now, False, wait_s or self._least_wait_s
+        since, has_missed, wait_s = prober.now, False, max(wait_s, self._least_wait_s)
         futures = [
             prober.probe(flow, hop, footprint, ("census", self._block, self.vantage, key), wait_s)
             for hop, footprint, key, _ in asks
@@ -165,19 +173,20 @@ class Asker:
             if (result := await future) is None:
                 raise Unsent
             if spender := result.responder:
-                is_answered = True
-                vantages.heard(flow)
+                vantages.heard(flow, result)
                 if result.outcome is not Outcome.TIME_EXCEEDED:
                     spender = None if is_from_host(result) else spender
                 elif hop in trace.misses and result.rtt_ms > 1000 * constants.FRESH_S:
                     self._least_wait_s = constants.DISCOVERY_S  # it answers too late for others
-            elif wait_s:
-                trace.awaited = max(trace.awaited, hop)
+            else:
+                has_missed = True
+                if wait_s >= constants.DISCOVERY_S:
+                    trace.awaited = max(trace.awaited, hop)
             trace.take(result)
             if odds:
                 odds.count(spender and router(spender), guess and router(guess))
         # A trace that is revisited has dropped its old results.
         if self.first is None and (top := flow.results.get(trace.top)) and top.responder:
             self.first = replace(flow, results={}), top
-        if not (is_answered or await vantages.was_hearing(flow, since)):
+        if has_missed and not await vantages.was_hearing(flow, since):
             raise Unheard

@@ -1,19 +1,21 @@
 """One block's prefixes, traced from one vantage for as long as it serves."""
 
+import math
 from bisect import bisect, insort
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
-from hopfleet.planner.census.opinions import Views
+from hopfleet.planner.census.inquiry import Inquiry, Precedents
+from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.trace import End, Trace, distance
-from hopfleet.planner.census.view import Shunned, View
+from hopfleet.planner.census.view import View
+from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Unsent
 
 SIFTED_AT_ONCE = 300  # ends, some 5 ms of work; a shard that stalls misses its slots
@@ -32,14 +34,18 @@ class Block:
         self._context, self._prober, self._prefixes = context, context.prober, prefixes
         self._rank, self._hint, self._on_end = rank, hint, on_end
         self._views = Views(context, prefixes, rank)
+        self._precedents = Precedents(context)
         self._twins = Group(self._prober.tasks)
         self._announced: dict[int, End] = {}
         self._in_order: list[int] = []  # of those
         self._noted: dict[int, End] = {}
         self._open: dict[int, tuple[View, Trace]] = {}  # ends that later replies may revise
+        self._suspects: dict[int, End] = {}
         self._behind: Counter[Address] = Counter()
 
-    async def run(self, saved: dict[int, End]) -> None:
+    async def run(self, saved: dict[int, End], suspects: dict[int, End]) -> None:
+        """A predecessor has found the `saved` ends, and the `suspects`, which need a review."""
+        self._suspects = suspects
         self._noted |= saved
         self._context.ended.update(saved)
         for prefix, end in saved.items():
@@ -51,6 +57,7 @@ class Block:
         if again := [p for p, end in self._noted.items() if end.ending is Ending.INCONCLUSIVE]:
             await self._prober.sleep(constants.OUTAGE_S)
             self._views.forget()
+            self._precedents = Precedents(self._context)
             await self._survey_all(again[: constants.FEW_TRIES])
             if any(self._noted[prefix].last_hop for prefix in again):
                 await self._survey_all(again[constants.FEW_TRIES :])
@@ -86,15 +93,25 @@ class Block:
     async def _review(self) -> None:
         """Ask past the doubtful ends again, until a whole sweep finds nothing. A router with a
         tight limit would have answered at least one probe of it."""
-        if self._context.loss > constants.SLIGHT_LOSS:
+        loss = min(self._context.loss, 0.5)
+        looks = math.log(constants.FALSE_END_RISK, loss) if loss > constants.SLIGHT_LOSS else 1
+        for _ in range(min(math.ceil(looks) - 1, constants.FEW_TRIES)):
             for view in {view for view, _ in self._open.values()}:
                 view.doubt_all()
+            await self._sweep()
+        await self._sweep()
+        # The others' ends may have changed the reading of a loop.
+        for prefix, (view, trace) in list(self._open.items()):
+            if view.is_a_guess(trace):
+                self._save(prefix, End(Ending.INCONCLUSIVE, None, 0, view.vantage), 0)
+            else:
+                self._note(view, trace)
+
+    async def _sweep(self) -> None:
         while doubtful := await self._doubtful(widely=False) or await self._doubtful(widely=True):
             self._context.random.shuffle(doubtful)
             await self._prober.sleep(constants.REFILL_S)
             await self._prober.tasks.each(doubtful, self._revisit, constants.LARGE_BLOCK)
-        for view, trace in list(self._open.values()):
-            self._note(view, trace)  # the others' ends may have changed the reading of a loop
 
     async def _doubtful(self, *, widely: bool) -> list[int]:
         async def sift(first: int) -> list[int]:
@@ -106,45 +123,27 @@ class Block:
         return [prefix for part in parts for prefix in part]
 
     async def _revisit(self, prefix: int) -> None:
-        view, trace = self._open[prefix]
+        (view, trace), first = self._open[prefix], None
         with suppress(Unsent, Unheard):
             if await view.ask_again(trace):
                 return
             if trace.refusal:  # it may have taken the token that another path's refusal needed
                 self._views.doubt_ends_at(distance(trace.refusal) - 1)
             await view.finish(trace)
-            if await self._views.holds(view, trace):
-                return self._conclude(view, trace)
+            first = Opinion.of(view, trace)
         del self._open[prefix]
-        self._views.discard(trace)
-        await self._survey(prefix)
+        await self._survey(prefix, first)
 
-    async def _survey(self, prefix: int) -> None:
-        """Trace a prefix from one vantage after another, until one's view holds."""
-        views, last, tried = self._views, self._hint(prefix), list[int]()
-        failure = Ending.NO_VANTAGE
-        while len(tried) < constants.OPINIONS and (view := await views.best(tried, last)):
-            hint = last if last and last.vantage == view.vantage else None
-            try:
-                trace = await views.trace(view, prefix, hint, self._between_neighbours)
-            except Shunned:
-                continue
-            except Unsent:
-                if view.asker.new_trace(prefix).flow.target in Blocklist(
-                    self._context.job.blocklist
-                ):
-                    failure = Ending.BLOCKED
-                    break
-                if view.vantage in self._prober.alive:  # a lost agent says nothing of the prefix
-                    tried.append(view.vantage)
-                continue
-            end = view.end_of(trace)
-            if end.last_hop and (end == hint or await views.holds(view, trace, self._announce)):
-                return self._conclude(view, trace)
-            tried.append(view.vantage)
-            if failure is not Ending.INCONCLUSIVE:
-                failure = Ending.INCONCLUSIVE if end.last_hop else Ending.NO_REPLY
-        self._save(prefix, End(failure, None, 0, tried[0] if tried else 0), 0)
+    async def _survey(self, prefix: int, first: Opinion | None = None) -> None:
+        guesses = self._hint(prefix), self._between_neighbours
+        inquiry = Inquiry(self._context, self._views, self._precedents, prefix, *guesses)
+        saved = self._suspects.pop(prefix, None)
+        verdict = await (inquiry.resume(saved) if saved else inquiry.run(first))
+        if isinstance(verdict, Opinion):
+            self._context.routed[self._prefixes[0]] = prefix
+            self._conclude(verdict.view, verdict.trace)
+        else:
+            self._save(prefix, verdict, 0)
 
     def _between_neighbours(self, prefix: int, vantage: int) -> End | None:
         """A prefix between two with one last hop often has it too."""

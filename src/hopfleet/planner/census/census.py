@@ -17,6 +17,7 @@ from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
 from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.vantages import Vantages
+from hopfleet.planner.census.views import Views
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flows, Prober
 
@@ -36,9 +37,7 @@ class Census:
         proofs_loss: Loss | None = None,
     ) -> None:
         self.vantages = vantages or Vantages(prober, len(job.vantages), random)
-        self._context = Context(
-            prober, job, flows, random, self.vantages, proofs_loss, previous is None
-        )
+        self._context = Context(prober, job, flows, random, self.vantages, proofs_loss)
         self.lossy_after = self._context.lossy_after
         self._hint = _last_ends(Map(previous), job) if previous else lambda _: None
         self._blocks: dict[int, Block] = {}  # by first prefix
@@ -67,10 +66,10 @@ class Census:
         saved = {prefix: self._saved.pop(prefix) for prefix in prefixes if prefix in self._saved}
         key, suspects = hash((prefixes[0], len(prefixes))), self._suspects.intersection(saved)
         self._suspects -= suspects
-        if key not in self._reviewed:  # ends are saved at once, and revised when the block is done
-            saved = {prefix: end for prefix, end in saved.items() if prefix not in suspects}
+        # Ends are saved at once, and revised when the block is done.
+        open_ends = {} if key in self._reviewed else {p: saved.pop(p) for p in sorted(suspects)}
         block = self._blocks[prefixes[0]] = Block(self._context, prefixes, rank, self._hint, on_end)
-        await block.run(saved)
+        await block.run(saved, open_ends)
         self._context.prober.note("searched", [key])
 
     async def regroup(
@@ -95,6 +94,18 @@ class Census:
                 on_origins(origins)
 
         await self._context.prober.tasks.each(range(len(blocks)), count, at_once)
+
+    async def redeem(self) -> None:
+        """Try the bad vantages on prefixes of several blocks that others have traced. One that
+        gets through to any lacks only some routes, or did for a while."""
+        context = self._context
+        routed = list(context.routed.values())
+        prefixes = context.random.sample(routed, min(len(routed), constants.MOST_TRIES))
+        await context.prober.tasks.gather(
+            Views(context, [prefix], 0).retry(vantage)
+            for vantage in sorted(self.vantages.bad)
+            for prefix in prefixes
+        )
 
     async def has_rerouted(self, prefixes: list[int]) -> bool:
         """Whether a block's route has changed since its census began. Each block is asked once."""

@@ -1,15 +1,15 @@
 """Paths that loop, and their last router: the last one that is new to the path."""
 
+import math
 from collections import Counter
 from collections.abc import Callable
+from itertools import pairwise
 
 from hopfleet.core.addresses import Address, share_a_link
-from hopfleet.core.findings import Purpose
-from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker
-from hopfleet.planner.census.trace import Trace, distance, is_from_host
-from hopfleet.planner.probing import Flow, Footprint
+from hopfleet.planner.census.trace import Trace, WayBack
+from hopfleet.planner.census.way_back import way_back
 
 
 class Loops:
@@ -37,12 +37,15 @@ class Loops:
             if turn[0] == 1 or await self._router(trace, turn[0] - 1, way_in) == way_in:
                 if is_unbroken or await self._goes_on(trace, top, turn):
                     trace.routers, trace.turn = walked.routers | routers, turn
-                    trace.is_way_back = walked.is_way_back
+                    trace.way_back = walked.way_back
                     trace.flow.results |= walked.flow.results
                 return
-        turn = await self._first_turn(trace, top, period)
-        if await self._goes_on(trace, top, turn):
-            trace.is_way_back = await self._is_way_back(trace, turn)
+        entry = await self._entry(trace, top - period, period, is_fickle=False)
+        if await self._goes_on(trace, top, range(entry, entry + period)):
+            turn = await self._first_turn(trace, entry)
+            if turn[0] > 2:
+                await self._router(trace, turn[0] - 2, None)
+            trace.way_back = await way_back(self._asker.context, trace, turn)
             trace.turn, self._walked[members] = turn, (turn, trace)
 
     async def _goes_on(self, trace: Trace, top: int, turn: range) -> bool:
@@ -52,51 +55,44 @@ class Loops:
         far = top + period * max(-((top - turn[0] - constants.LONG_LOOK) // period), 0)
         return far > constants.LONGEST_PATH or await self._router(trace, far, router) == router
 
-    async def _is_way_back(self, trace: Trace, turn: range) -> bool | None:
-        """In `a b c b c`, whether `c` is on the router of `a`, by probes toward `c` itself. It is
-        not if they pass `a`, or `b` where the trace did, and it is if they arrive as the trace
-        arrived at `a`. Another route may pass `b` on its way to either."""
-        hop, own, context = turn[0] - 1, trace.flow, self._asker.context
-        a, b, c = (trace.routers.get(each) for each in (hop, turn[-2], turn[-1]))
-        if not (a and c and trace.names_router(a) and trace.names_router(c)):
-            return None
-        flow = Flow(own.vantage, own.method, c, own.number, purpose=Purpose.ALIAS, rank=own.rank)
+    async def _first_turn(self, trace: Trace, start: int) -> range:
+        """`start` is a hop in the loop. Silent routers and lost replies can make a period seem a
+        multiple of the true one, so it is taken from a stretch in which every hop was asked."""
+        routers = trace.routers
+        for hop in range(start, min(start + constants.LONG_LOOK, constants.LONGEST_PATH)):
+            await self._router(trace, hop, routers.get(hop - 2))
+        seen = sorted((address, hop) for hop, address in routers.items() if hop >= start)
+        gaps = [b[1] - a[1] for a, b in pairwise(seen) if a[0] == b[0]]
+        members, period = {address for address, _ in seen}, math.gcd(*gaps)
+        # Behind a per-packet balancer each hop may show any of them, or a router before them.
+        is_fickle = len(members) > period or (period == 1 and len(members) > 1)
+        if period == 1:
+            period = min((gap for gap in gaps if gap > 1), default=2)
+        entry = await self._entry(trace, start, period, is_fickle=is_fickle)
+        return range(entry, entry + period)
 
-        async def ask(hop: int, footprint: Footprint) -> Result | None:
-            result = await context.prober.probe(flow, hop, footprint, ("census", "loop"))
-            return result if result and result.responder else None
-
-        for further in range(constants.FEW_TRIES):  # another flow may take a longer branch
-            result = await ask(hop + further, [(a, 0.9)])
-            if result is None or result.outcome is not Outcome.TIME_EXCEEDED:
-                break
-            if result.responder == a or (result.responder, result.hop_limit) == (b, turn[-2]):
-                return False
-        if result is None or not is_from_host(result) or min(hop, distance(result)) < 2:
-            return None
-        way_in = await ask(distance(result) - 1, [])
-        if way_in is None or way_in.outcome is not Outcome.TIME_EXCEEDED or not way_in.responder:
-            return None
-        if way_in.responder in (a, b):
-            return False if way_in.responder == a or way_in.hop_limit == turn[-2] else None
-        if b and share_a_link(b, c):
-            return distance(result) == hop or None
-        before = await self._router(trace, hop - 1, None)
-        return bool(before and context.router(before) == context.router(way_in.responder)) or None
-
-    async def _first_turn(self, trace: Trace, top: int, period: int) -> range:
-        routers, entry = trace.routers, top - period
-        members = {await self._router(trace, hop, None) for hop in range(entry, top)}
-        # Lost replies can make a period seem a multiple of the true one.
-        again = (n for n in range(2, period) if routers.get(top - n) == routers[top])
-        period = next(again, period)
+    async def _entry(self, trace: Trace, entry: int, period: int, *, is_fickle: bool) -> int:
+        """Go back from a hop in the loop, for as long as its routers answer."""
+        routers = trace.routers
+        for hop in range(entry, entry + period):
+            await self._router(trace, hop, None)
+        members = {address for hop, address in routers.items() if hop >= entry}
         while entry > 1:
             expected = routers.get(entry - 1 + period)
             found = await self._router(trace, entry - 1, expected)
-            if found != expected and not (found and found in members):
+            if found not in members and is_fickle:
+                found = await self._hunt(trace, entry - 1, members)
+            if found not in members and found != expected:
                 break
             entry -= 1
-        return range(entry, entry + period)
+        return entry
+
+    async def _hunt(self, trace: Trace, hop: int, members: set[Address]) -> Address | None:
+        for _ in range(constants.MOST_TRIES):
+            await self._asker.ask_of(trace, [(hop, [(each, 0.3) for each in members])], "hunt")
+            if trace.routers.get(hop) in members:
+                break
+        return trace.routers.get(hop)
 
     async def _router(self, trace: Trace, hop: int, expected: Address | None) -> Address | None:
         tries = constants.FEW_TRIES if expected else 1
@@ -122,12 +118,12 @@ def last_of_loop(
     *earlier, last = (hop for hop in turn if hop in routers)
     if last != turn[-1] or turn[0] - 1 not in routers:
         return last
-    if trace.is_way_back is not None:
-        return [turn[0] - 1, *earlier][-1] if trace.is_way_back else last
     # Identities are generous, and the loop itself gives `a` and `c` a common successor.
     is_alike = _come_back_alike(trace, turn[0] - 1, last)
-    if is_alike is False:
+    if is_alike is False or trace.way_back is WayBack.NO:
         return last
+    if trace.way_back is WayBack.YES:
+        return [turn[0] - 1, *earlier][-1]
     a, c = routers[turn[0] - 1], routers[last]
     ends_at_c = last in ends_of(c) or ends_of(c).total() >= constants.USUAL_ENDS
     if not earlier:  # `b` is silent
@@ -137,6 +133,21 @@ def last_of_loop(
     b = routers[earlier[-1]]
     is_way_back = len(turn) > 2 or share_a_link(b, c)
     return last if ends_at_c and not (ends_of(b) and is_way_back) else earlier[-1]
+
+
+def is_a_guess(
+    trace: Trace, ends_of: Callable[[Address], Counter[int]], router: Callable[[Address], Address]
+) -> bool:
+    """Whether two readings of a loop are equally likely. Other prefixes decide by ending at just
+    one of the two routers."""
+    if trace.way_back is not WayBack.TORN or not (turn := trace.turn):
+        return False
+    a, c = trace.routers[turn[0] - 1], trace.routers[turn[-1]]
+    if router(a) == router(c) or _come_back_alike(trace, turn[0] - 1, turn[-1]) is False:
+        return False
+    chosen = trace.routers[last_of_loop(trace, ends_of, router)]
+    other = c if chosen != c else trace.routers.get(turn[-2], a)
+    return not ends_of(chosen) or bool(ends_of(other))
 
 
 def _come_back_alike(trace: Trace, first: int, second: int) -> bool | None:

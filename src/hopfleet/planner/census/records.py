@@ -15,7 +15,7 @@ class Record:
     end_hops: Counter[int] = field(default_factory=Counter)
     passes: int = 0
     onward: Counter[tuple[int, Address]] = field(default_factory=Counter)  # by hops further
-    look_at: int = 0  # the count of ends at which a long look past it is due again; 0 before one
+    is_trusted: bool = False  # a first end at it has held up
     first_looks: Turnstile | None = None
     recoveries: int = 0  # paths that went on, after a probe had found nothing there
     recovering: float = 0.0  # their share of the latest retries
@@ -23,15 +23,12 @@ class Record:
     is_patchy: bool = False  # it answered a probe, and then not the same one
     has_host: bool = False  # a destination's own quote has put it right behind
     has_refused: bool = False
-    verdict: Task[bool] | None = None  # on whether other vantages see no further
+    is_on_every_way: Task[bool] | None = None
 
     @property
     def is_strained(self) -> bool:
         """Whether a router after it drops too many replies for silence to mean much."""
         return self.recoveries > 1 + self.passes / 10
-
-    def trust(self) -> None:
-        self.look_at = constants.RECHECK_GROWTH * (self.ends + 1)
 
     def tries(self, missing: float) -> float:
         """The silences that make an end, if this share of probes find nothing where paths go on.

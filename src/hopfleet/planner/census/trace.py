@@ -1,5 +1,6 @@
 """What one flow has shown of the end of its path."""
 
+from enum import Enum, auto
 from typing import NamedTuple
 
 from hopfleet.core.addresses import Address, is_identity
@@ -16,11 +17,26 @@ class End(NamedTuple):
     vantage: int
 
 
-def is_from_host(result: Result) -> bool:
-    """For a reply other than Time Exceeded. A host may answer from any of its addresses."""
+class WayBack(Enum):
+    """Whether a loop's first turn ends in the router before it, by probes toward both."""
+
+    UNTOLD = auto()
+    YES = auto()
+    NO = auto()
+    TORN = auto()  # they were answered, and make neither likelier
+
+
+def is_from_host(result: Result, flow: Flow | None = None) -> bool:
+    """For a reply other than Time Exceeded. A host may answer from any of its addresses. But a
+    firewall may say that a port is unreachable too, and the `flow` may have met it as a router."""
     if result.outcome is Outcome.REACHED or result.responder == result.target:
         return True
-    return result.outcome is Outcome.UNREACHABLE and result.code == PORT_UNREACHABLE
+    if result.outcome is not Outcome.UNREACHABLE or result.code != PORT_UNREACHABLE:
+        return False
+    met = flow.results.values() if flow else ()
+    return not any(
+        r.outcome is Outcome.TIME_EXCEEDED and r.responder == result.responder for r in met
+    )
 
 
 def distance(result: Result) -> int:
@@ -35,12 +51,15 @@ class Trace:
         "asked_at",
         "awaited",
         "flow",
-        "is_way_back",
+        "looked_past",
         "misses",
         "refusal",
         "routers",
+        "sweeps",
         "top",
         "turn",
+        "twin",
+        "way_back",
     )
 
     def __init__(self, flow: Flow) -> None:
@@ -51,16 +70,19 @@ class Trace:
         self.refusal: Result | None = None  # a router's Unreachable or Packet Too Big
         self.arrival: Result | None = None  # the nearest reply from the destination
         self.turn: range | None = None  # the hops of a loop's first turn
-        self.is_way_back: bool | None = None  # if known: that turn ends in the router before it
+        self.way_back = WayBack.UNTOLD
         self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
+        self.looked_past = 0  # a hop, after which a predecessor has taken the long look
+        self.twin: Address | None = None  # another vantage's last hop, which may be this one's
         self.asked_at = 0.0  # when a silence past the top was last put to the test again
+        self.sweeps = 0  # that have done so since its router last spent a token
 
     def take(self, result: Result) -> None:
         hop = result.hop_limit
         if result.responder and result.outcome is Outcome.TIME_EXCEEDED:
             self.routers[hop] = result.responder
             self.top = max(self.top, hop)
-        elif result.responder and not is_from_host(result):
+        elif result.responder and not is_from_host(result, self.flow):
             self.refusal = result
         else:
             self.misses[hop] = self.misses.get(hop, 0) + 1
@@ -68,6 +90,8 @@ class Trace:
                 self.arrival and distance(self.arrival) < distance(result)
             ):
                 self.arrival = result
+        if self.arrival and not is_from_host(self.arrival, self.flow):
+            self.arrival, self.refusal = None, self.arrival
 
     @property
     def has_two_lengths(self) -> bool:
@@ -84,9 +108,21 @@ class Trace:
         """Whether only silence or the destination says that the top router is the last."""
         return 0 < self.top < LONGEST_PATH and not (self.refusal or self.turn)
 
+    def ends_at(self, top: int) -> bool:
+        """Whether it is open, and has come no further."""
+        return self.top == top and self.is_open()
+
     def is_at_host(self) -> bool:
         """Whether the destination is right behind the top router."""
         return self.arrival is not None and distance(self.arrival) == self.top + 1
+
+    def is_at_target(self) -> bool:
+        """And has said so from its own address, for which no firewall is taken."""
+        return (
+            self.is_at_host()
+            and self.arrival is not None
+            and self.arrival.responder == self.flow.target
+        )
 
     def period(self) -> int:
         """How many hops earlier the top router has answered too, or 0. The hop just before does
@@ -97,9 +133,12 @@ class Trace:
 
     def has_lost_refusal(self) -> bool:
         """Whether a probe that went as far as a prompt refusal drew nothing."""
-        if (refusal := self.refusal) is None or refusal.rtt_ms > 1000 * REFILL_S:
+        if self.refusal is None or self.is_late():
             return False
-        return max(self.misses, default=0) >= distance(refusal)
+        return max(self.misses, default=0) >= distance(self.refusal)
+
+    def is_late(self) -> bool:
+        return self.refusal is not None and self.refusal.rtt_ms > 1000 * REFILL_S
 
     def is_quoted(self) -> bool:
         """Whether the destination has said how much of the hop limit was left."""
@@ -121,7 +160,8 @@ class Trace:
         if refusal := self.refusal:
             too_big = refusal.outcome is Outcome.PACKET_TOO_BIG
             ending = Ending.PACKET_TOO_BIG if too_big else Ending.UNREACHABLE
-            if any(hop < top and routers[hop] == refusal.responder for hop in routers):
+            met = [hop for hop, address in routers.items() if address == refusal.responder]
+            if met and (min(met) < top or self.names_router(routers[top])):
                 return End(ending, routers[top], top, vantage)
             return End(ending, refusal.responder, distance(refusal), vantage)
         if not top:

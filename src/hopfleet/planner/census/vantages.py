@@ -6,8 +6,10 @@ from dataclasses import dataclass, field, replace
 from random import Random
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
+from hopfleet.planner.census.trace import distance
 from hopfleet.planner.probing import Flow, Prober
 
 
@@ -20,6 +22,18 @@ class _Record:
     answering: set[int] = field(default_factory=set)  # the hops that have answered any check
     flow: Flow | None = None  # for checks; one that draws no reply may end before any router
     strikes: int = 0
+    # An outage may lie beyond its own routers. So replies from at least the mean distance count
+    # apart, and the latest of them, by prefix, can be asked for again.
+    far_at: float = -math.inf
+    far: dict[int, tuple[Flow, Result]] = field(default_factory=dict)
+    hops: int = 0  # the sum, over so many `replies` from past its own routers
+    replies: int = 0
+    cut_since: float = math.inf  # when those stopped answering
+
+    def hear_far(self, now: float) -> None:
+        if self.cut_since < math.inf:  # the outage may have lasted until just now
+            self.deaf_at, self.cut_since = now, math.inf
+        self.heard_at = self.far_at = now
 
 
 class Vantages:
@@ -48,24 +62,40 @@ class Vantages:
         else:
             self.bad.discard(vantage)
 
-    def heard(self, flow: Flow) -> None:
-        record = self._records[flow.vantage]
-        record.heard_at, record.flow = self._prober.now, record.flow or flow
+    def heard(self, flow: Flow, reply: Result) -> None:
+        record, now = self._records[flow.vantage], self._prober.now
+        record.heard_at, record.flow = now, record.flow or flow
+        if reply.outcome is not Outcome.TIME_EXCEEDED:
+            is_prompt = reply.quoted_hop_limit and reply.rtt_ms < 1000 * constants.FRESH_S
+            if is_prompt and distance(reply) * record.replies > record.hops:
+                record.hear_far(now)
+        elif (hop := reply.hop_limit) > constants.OWN_HOPS:
+            record.hops, record.replies = record.hops + hop, record.replies + 1
+            if hop >= record.hops // record.replies:
+                record.hear_far(now)
+                record.far[flow.prefix] = flow, reply
+                if len(record.far) > constants.FAR_CHECKS:
+                    del record.far[next(iter(record.far))]
 
     async def was_hearing(self, flow: Flow, since: float) -> bool:
         """Whether the silence that a probe has just met means anything. A vantage without other
-        replies asks its nearest routers, once for all who want to know."""
+        replies asks routers that have answered it, once for all who want to know."""
         record = self._records[flow.vantage]
-        if self._prober.now - record.heard_at > constants.FRESH_S:
+        heard_at = record.far_at if record.far else record.heard_at
+        if self._prober.now - heard_at > constants.FRESH_S:
             if record.check is None or record.check.done:
                 record.check = self._prober.tasks.spawn(self._check(flow, record))
             await record.check
         return record.deaf_at < since
 
     async def recovers(self, flow: Flow) -> bool:
-        """Wait out an outage. A vantage that is deaf while others hear is not waited for."""
+        """Wait out an outage. A vantage that stays deaf, or always was, while others hear is not
+        waited for."""
         prober, record = self._prober, self._records[flow.vantage]
         while not await self.was_hearing(flow, prober.now):
+            if record.far and flow.vantage in prober.alive:
+                await prober.sleep(constants.REFILL_S)
+                continue
             latest = max(self._started, *(other.heard_at for other in self._records))
             if latest > record.deaf_at - constants.FRESH_S or flow.vantage not in prober.alive:
                 return prober.now - record.heard_at <= constants.FRESH_S
@@ -75,6 +105,34 @@ class Vantages:
         return True
 
     async def _check(self, flow: Flow, record: _Record) -> bool:
+        if record.far and await self._check_far(record):
+            return True
+        now = self._prober.now
+        if record.far and now - record.cut_since <= constants.OUTAGE_S:
+            record.deaf_at, record.cut_since = now, min(record.cut_since, now)
+            return False
+        # What has lasted so long may be the network's new shape.
+        record.far, record.hops, record.replies, record.cut_since = {}, 0, 0, math.inf
+        return await self._check_near(flow, record)
+
+    async def _check_far(self, record: _Record) -> bool:
+        """The coolest router first. Then all of them, and the least hop that counts as far."""
+        prober, least = self._prober, record.hops // record.replies
+        known = sorted(record.far.values(), key=lambda each: prober.heat(each[1].responder or b""))
+        again = [(flow, reply.hop_limit, reply.responder) for flow, reply in known]
+        nearer = [(flow, least, None) for flow, hop, _ in again if hop > least]
+        for asks in again[:1], again + nearer:
+            asked = []
+            for flow, hop, router in asks:
+                footprint, like = [(router, 1.0)] * bool(router), ("check", "far", bool(router))
+                asked.append(prober.probe(replace(flow, results={}, rank=0), hop, footprint, like))
+            for future in asked:
+                if (result := await future) and result.responder:
+                    record.hear_far(prober.now)
+                    return True
+        return prober.now - record.far_at <= constants.FRESH_S
+
+    async def _check_near(self, flow: Flow, record: _Record) -> bool:
         prober, flow = self._prober, replace(record.flow or flow, results={}, rank=0)
         first = record.nearest[0] if record.nearest else 1
         if record.nearest and prober.heat(record.nearest[1]) > constants.SPARED_HEAT:

@@ -1,12 +1,14 @@
 """Last hops as one vantage sees them in one block.
 
 A trace starts just past the likely end, where probes cost no budget, and comes down until a router
-answers. Silence past that router must then hold up, for as many probes as its record demands.
+answers. Silence past that router must then hold up: over a long look, since any one prefix may go
+on behind silent routers, and for as many probes as the router's record demands.
 """
 
 import math
 from collections import Counter
 from collections.abc import Callable, Sequence
+from functools import partial
 from itertools import pairwise
 
 from hopfleet.core.addresses import Address
@@ -14,7 +16,7 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker, Unheard
-from hopfleet.planner.census.loops import Loops, last_of_loop
+from hopfleet.planner.census.loops import Loops, is_a_guess, last_of_loop
 from hopfleet.planner.census.records import Record
 from hopfleet.planner.census.trace import End, Trace, distance
 from hopfleet.planner.probing import Footprint, Unsent
@@ -50,42 +52,58 @@ class View:
             self._records[key] = self._records.setdefault(first, Record())
         return self._records[key]
 
+    def leads(self, near: Address, far: Address) -> bool:
+        """Whether a path has gone on from one router to the other."""
+        router, record = self._context.router, self._records.get(near)
+        return record is not None and any(router(each) == router(far) for _, each in record.onward)
+
     def end_of(self, trace: Trace) -> End:
         if not trace.turn:
             return trace.end()
-        hop = last_of_loop(trace, lambda a: self.record(trace, a, 0).end_hops, self._context.router)
-        return End(Ending.LOOP, trace.routers[hop], hop, self.vantage)
+        hop = last_of_loop(trace, partial(self._ends_of, trace), self._context.router)
+        address, turn = trace.routers[hop], trace.turn
+        if trace.names_router(address):  # a period may be a multiple of the true one
+            hop = next((h for h in turn if h < hop and trace.routers.get(h) == address), hop)
+        return End(Ending.LOOP, address, hop, self.vantage)
 
-    async def approach(self, trace: Trace, guess: End | None, *, is_sure: bool = False) -> None:
+    def is_a_guess(self, trace: Trace) -> bool:
+        return is_a_guess(trace, partial(self._ends_of, trace), self._context.router)
+
+    def _ends_of(self, trace: Trace, address: Address) -> Counter[int]:
+        return self.record(trace, address, 0).end_hops
+
+    async def approach(self, trace: Trace, guess: End | None, *, is_late: bool = False) -> None:
         """Come down to a router that answers, and go up from there while routers answer.
 
-        `is_sure` says that `guess` is this very prefix's end in the last map.
+        `is_late` says that another vantage has had to wait for this prefix's refusal.
         """
         ask, at = self.asker.ask, (guess.last_hop, guess.hop) if guess else (None, 0)
         hop = guess.hop + 1 if guess else self.start or round(self._context.usual_start)
-        if guess and is_sure:
-            hops = [hop, hop - 1] if guess.ending <= Ending.REACHED else [hop]
-            is_late = self._is_large and guess.ending is Ending.UNREACHABLE
-            await ask(trace, hops, guess.ending, at, constants.DISCOVERY_S * is_late)
+        # Coming down during neighbour discovery would draw more errors from the last hop.
+        is_patient = is_late or (self._is_large and self.window.width > constants.LARGE_BLOCK)
+        await ask(trace, [hop], ("first", is_late), at, constants.DISCOVERY_S * is_patient)
+        await self._descend(trace, at)
+        await self._climb(trace)
+        if hop := self.end_of(trace).hop:
+            self._learn_length(hop)
         else:
-            # Coming down during neighbour discovery would draw more errors from the last hop.
-            is_patient = self._is_large and self.window.width > constants.LARGE_BLOCK
-            await ask(trace, [hop], "first", at, constants.DISCOVERY_S * is_patient)
+            self.widen()  # nothing will be learned here by going slowly
+
+    async def _descend(self, trace: Trace, at: tuple[Address | None, int]) -> None:
         while not (trace.top or trace.refusal):
             hop, is_placed = min(trace.misses) - 1, False
             if trace.arrival and trace.arrival.quoted_hop_limit:
                 hop = min(hop, distance(trace.arrival) - 1)
                 is_placed = hop == distance(trace.arrival) - 1
             if hop < 1:
-                return self.widen()  # nothing will be learned here by going slowly
+                return
             is_near = is_placed or (self._lengths and hop >= min(self._lengths) - 1)
             # Others wait for a view's first traces, and one short path is no guide for them.
             is_astray = len(trace.misses) > constants.HOPS_AT_ONCE and not is_placed
             is_astray &= trace.flow.rank < constants.LAST_RANK
             count = 1 if is_near and not is_astray else constants.HOPS_AT_ONCE
-            await ask(trace, range(hop, max(hop - count, 0), -1), ("down", is_placed), at)
-        await self._climb(trace)
-        self._learn_length(self.end_of(trace).hop)
+            hops = range(hop, max(hop - count, 0), -1)
+            await self.asker.ask(trace, hops, ("down", is_placed), at)
 
     def widen(self) -> None:
         self.window.width += constants.WINDOW_GROWTH
@@ -103,32 +121,24 @@ class View:
         while trace.is_open():
             if len(trace.routers) > 1:
                 await self._loops.follow(trace)
-            if not trace.is_open() or trace.top + 1 in trace.misses or trace.is_at_host():
+            if not trace.is_open() or trace.top + 1 in trace.misses or trace.is_at_target():
                 return
             await self._ask_past(trace, [trace.top + 1])
 
-    async def finish(self, trace: Trace, *, as_before: bool = False) -> None:
-        """Probe until the end holds up. `as_before` says that the last map has the same end."""
+    async def finish(self, trace: Trace) -> None:
+        """Probe until the end holds up."""
         while trace.is_open():
             top, record = trace.top, self._record_at_top(trace)
             self._is_fickle |= trace.has_two_lengths
-            is_spared = as_before and self._context.random.random() > 1 / constants.RECHECK_GROWTH
-            if not record.look_at and (is_spared or (trace.is_at_host() and not record.passes)):
+            if not record.is_trusted and trace.is_at_host() and not record.passes:
                 await self._ask_host_again(trace, record)
-                if trace.top != top:
-                    await self._climb(trace)
-                    continue
-                record.trust()
-            if not record.look_at:
-                await self._look_first(trace, record)
-            await self._insist(trace, top, 1, 1 if as_before else constants.SHORT_LOOK)
-            is_due = record.ends >= record.look_at and not (trace.arrival or as_before)
-            if is_due and trace.top == top and trace.is_open():
-                record.trust()
-                await self._look_far(trace)
+                record.is_trusted |= trace.top == top
+            await self._ask_for_refusal(trace, top)
+            if record.is_trusted or not await self._look_first(trace, top, record):
+                await self._look_far(trace, top)
+            await self._insist(trace, top, 1, constants.SHORT_LOOK)
             if trace.top == top:
                 break
-            as_before = False
             await self._climb(trace)
         self._learn(trace)
 
@@ -141,33 +151,50 @@ class View:
     def _record_at_top(self, trace: Trace) -> Record:
         return self.record(trace, trace.routers[trace.top], trace.top)
 
-    async def _look_first(self, trace: Trace, record: Record) -> None:
+    async def _ask_for_refusal(self, trace: Trace, top: int) -> None:
+        """The furthest probe of a long look goes first and alone. If the path ends in a refusal,
+        however late, all the others would draw one too."""
+        if trace.ends_at(top) and not trace.arrival and top != trace.looked_past:
+            address = trace.routers[top]
+            is_awaited = trace.awaited > top and not self._record_at_top(trace).has_refused
+            guess = address if trace.names_router(address) and not is_awaited else None
+            hops, wait_s = self._long_look(trace)[-1:], constants.DISCOVERY_S * (not is_awaited)
+            await self.asker.ask(trace, hops, ("far", guess), (guess, top), wait_s)
+
+    async def _look_first(self, trace: Trace, top: int, record: Record) -> bool:
         """No path is known to end at this router. One trace at a time finds out, so that a
-        successor with a tight limit can answer, and more once it has."""
+        successor with a tight limit can answer, and more once it has. False if another has."""
+        if not trace.ends_at(top):
+            return True
         gate = record.first_looks = record.first_looks or Turnstile(self._prober.tasks, 1)
-        top = trace.top
         await gate.enter(0)
         try:
-            if record.look_at:
-                return
-            if record.onward or gate.width > 1:
-                await self._insist(trace, top, 1, constants.SHORT_LOOK)
-            if trace.top == top and trace.is_open():
-                await self._look_far(trace)
-            if trace.top == top and trace.is_open():
+            if record.is_trusted:
+                return False
+            await self._look_far(trace, top)
+            if trace.ends_at(top):
                 await self._repeat(trace)
             await self._insist(trace, top, constants.FEW_TRIES, 1)
-            if trace.top == top and trace.is_open():
-                record.trust()
+            record.is_trusted |= trace.ends_at(top)
+            return True
         finally:
-            gate.width = 1 if record.is_strained and not record.look_at else gate.width + 1
+            gate.width = 1 if record.is_strained and not record.is_trusted else gate.width + 1
             gate.leave()
 
-    async def _look_far(self, trace: Trace) -> None:
+    async def _look_far(self, trace: Trace, top: int) -> None:
         """Look past a long silence, and wait for late replies."""
-        first, last = trace.top + 1, min(trace.top + constants.LONG_LOOK, self._horizon(trace))
-        hops = [hop for hop in range(first, last + 1) if hop == first or hop not in trace.misses]
-        await self._ask_past(trace, hops, constants.DISCOVERY_S)
+        await self._insist(trace, top, 1, constants.SHORT_LOOK)  # a loop would answer many more
+        if not trace.ends_at(top) or top == trace.looked_past:
+            return
+        near = top + constants.SHORT_LOOK
+        hops = [hop for hop in self._long_look(trace) if hop <= near or hop not in trace.misses]
+        if hops:
+            await self._ask_past(trace, hops, constants.DISCOVERY_S)
+
+    def _long_look(self, trace: Trace) -> range:
+        """All the way to a destination that has answered."""
+        last = self._horizon(trace) if trace.arrival else trace.top + constants.LONG_LOOK
+        return range(trace.top + 1, min(last, constants.LONGEST_PATH) + 1)
 
     async def _repeat(self, trace: Trace) -> None:
         """Check that the path still is what it was before the silences."""
@@ -184,7 +211,7 @@ class View:
         raise Unheard
 
     async def _insist(self, trace: Trace, top: int, least: int, look: int) -> None:
-        while trace.top == top and trace.is_open() and (hops := self._wanted(trace, least, look)):
+        while trace.ends_at(top) and (hops := self._wanted(trace, least, look)):
             self._is_fickle |= trace.has_two_lengths
             self.is_shunned = self.is_shunned or (self._is_fickle and self._may_yield())
             if self.is_shunned:  # it would take dozens of silences to make an end
@@ -235,8 +262,14 @@ class View:
             return True
         if trace.turn:
             return False
-        is_stale = trace.asked_at < self._record_at_top(trace).rested_at
-        return is_stale or bool(self._wanted(trace, 1, 1))
+        record = self._record_at_top(trace)
+        if trace.asked_at < record.rested_at:
+            trace.sweeps = 0
+            return True
+        # Other work may keep a small bucket of refusals drained for a while.
+        is_limited = record.has_refused and trace.top - 1 in self._lossy_hops
+        sweeps = 2 * constants.FEW_TRIES * is_limited
+        return trace.sweeps < sweeps or bool(self._wanted(trace, 1, 1))
 
     def doubt_all(self) -> None:
         self._doubted_at = self._prober.now
@@ -250,13 +283,11 @@ class View:
         if turn := trace.turn:
             return [hop for hop in (turn[0] - 1, *turn) if hop and hop not in trace.routers]
         top, onward = trace.top, self._record_at_top(trace).onward
-        look = min(constants.SHORT_LOOK, max(self._lengths, default=0) - top)
-        if self._doubted_at > -math.inf and self._record_at_top(trace).ends <= constants.FEW_TRIES:
-            look = constants.SHORT_LOOK  # one lost reply may have hidden the only longer path
-        further = {1, look, *(further for further, _ in onward)}
-        if look > 0 and top + constants.SHORT_LOOK + 1 not in trace.misses:
-            further.add(constants.SHORT_LOOK + 1)
-        return [top + n for n in sorted(further) if 0 < n <= self._horizon(trace) - top]
+        # One lost reply may have hidden the rest of the path.
+        if trace.asked_at < self._doubted_at and top != trace.looked_past:
+            return list(self._long_look(trace))
+        further = {1, constants.SHORT_LOOK, *(further for further, _ in onward)}
+        return [top + n for n in sorted(further) if n <= self._horizon(trace) - top]
 
     async def ask_again(self, trace: Trace) -> bool:
         """Whether the end still holds. If not, the trace goes on, or is void if it loops."""
@@ -264,6 +295,7 @@ class View:
             raise Shunned
         top, record, hops = trace.top, self._record_at_top(trace), self._silent_hops(trace)
         trace.asked_at = self._prober.now
+        trace.sweeps += 1
         if not hops:
             return True
         if trace.turn:
@@ -274,7 +306,7 @@ class View:
             raise Unheard
         await self._ask_past(trace, hops)
         await self._insist(trace, top, 1, 1)
-        if trace.top == top and trace.is_open():
+        if trace.ends_at(top):
             return True
         record.ends = max(record.ends - 1, 0)
         await self._climb(trace)
@@ -290,7 +322,8 @@ class View:
         passing = record.passing(is_retry=bool(missed))
         # Late errors come together or not at all, so each of several probes is charged for all.
         may_be_late = not trace.arrival and top >= trace.awaited and top > constants.OWN_HOPS
-        own = address, min(len(hops) * constants.LATE_SHARE, 1.0) * may_be_late
+        share = len(hops) if may_be_late else record.has_refused and not trace.arrival
+        own = address, min(share * constants.LATE_SHARE, 1.0)
         footprints: list[tuple[int, Footprint]] = [
             (hop, [own, *record.successors(hop - top, passing), (None, 1 - passing)])
             for hop in hops
@@ -314,12 +347,13 @@ class View:
         record = self.record(trace, end.last_hop, end.hop)
         record.ends += 1
         record.end_hops[end.hop] += 1
-        record.has_host |= trace.is_at_host() and trace.is_quoted()
+        record.has_host |= trace.is_at_target() and trace.is_quoted()
         record.has_refused |= trace.refusal is not None
+        if trace.refusal:  # it may have taken the token that a path which seems dark needed
+            record.rested_at = self._prober.now + constants.REFILL_S
         if trace.has_lost_refusal():
             self._lossy_hops.add(end.hop - 1)
-        if trace.refusal and not record.look_at:
-            record.trust()
+        record.is_trusted |= trace.refusal is not None
         hops = trace.routers | {end.hop: end.last_hop}
         for (hop, near), (far_hop, far) in pairwise(sorted(hops.items())):
             if far_hop <= end.hop and near != far:

@@ -1,0 +1,196 @@
+"""Asking vantages about one prefix, until its end is more than one of them says."""
+
+from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeAlias
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Ending
+from hopfleet.core.tasks import Future
+from hopfleet.planner import constants
+from hopfleet.planner.census.asker import Context, Unheard
+from hopfleet.planner.census.opinions import Jury, Opinion
+from hopfleet.planner.census.trace import End
+from hopfleet.planner.census.view import Shunned, View
+from hopfleet.planner.census.views import Views
+from hopfleet.planner.probing import Unsent
+
+Guess: TypeAlias = Callable[[int, int], End | None]  # by prefix and vantage
+
+
+class Precedents:
+    """What a block's inquiries have found. All is keyed by the last hop of a first opinion."""
+
+    def __init__(self, context: Context) -> None:
+        self.jury = Jury(context.router)
+        self.counterparts: dict[tuple[Address, int], End] = {}  # as another vantage saw it
+        self.rivals: dict[Address, int] = {}  # the vantage that had the best other opinion
+        # With a second opinion's last hop: that of the winner, once a third was heard.
+        self.disputes: dict[tuple[Address, Address], Future[Address | None]] = {}
+
+
+class Inquiry:
+    """`last` is the prefix's end in the last map, which says only where to begin."""
+
+    def __init__(
+        self,
+        context: Context,
+        views: Views,
+        precedents: Precedents,
+        prefix: int,
+        last: End | None,
+        guess: Guess,
+    ) -> None:
+        self._context, self._views, self._prefix = context, views, prefix
+        self._precedents, self._jury = precedents, precedents.jury
+        self._last, self._guess = last, guess
+        self._tried: list[int] = []
+        self._failure = Ending.NO_VANTAGE
+
+    async def run(self, first: Opinion | None = None) -> Opinion | End:
+        """The opinion that holds, or an end that says why none does."""
+        self._tried += [first.view.vantage] if first else []
+        if first := first or await self._hear(None):
+            self._failure = Ending.INCONCLUSIVE
+            if verdict := first if first.is_certain else await self._confirm(first):
+                self._views.vouch(verdict.view)
+                return verdict
+        return End(self._failure, None, 0, self._tried[0] if self._tried else 0)
+
+    async def resume(self, saved: End) -> Opinion | End:
+        """A predecessor's end has had its long look and second opinion, but not its review."""
+        if (view := self._views.best([], saved.vantage)) and view.vantage == saved.vantage:
+            trace = view.asker.new_trace(self._prefix)
+            trace.looked_past = trace.awaited = saved.hop
+            with suppress(Unsent, Unheard):
+                await view.approach(trace, saved)
+                await view.finish(trace)
+                if (opinion := Opinion.of(view, trace)) and opinion.end == saved:
+                    return opinion
+        return await self.run()
+
+    async def _confirm(self, first: Opinion) -> Opinion | None:
+        jury, disputes = self._jury, self._precedents.disputes
+        if not (second := await self._hear(first)):
+            is_alone = len(self._context.job.vantages) == 1 and not first.trace.is_rewritten()
+            return first if is_alone else await self._decide([first])
+        if jury.agree(first, second) and not first.is_odd:
+            jury.networks.add(first.network)
+            self._views.vouch(second.view)
+            return first
+        if not jury.is_usual(first, second):
+            return await self._argue(first, second)
+        if (pair := (first.address, second.address)) not in disputes:
+            disputes[pair] = Future()
+            verdict = await self._argue(first, second)
+            self._context.prober.tasks.resolve(disputes[pair], verdict.address if verdict else None)
+            return verdict
+        winner = await disputes[pair]
+        if winner == first.address:
+            if jury.agree(first, second) or not await self._views.is_blind(second):
+                return first
+        elif winner == second.address and not second.is_brief:
+            return second
+        return await self._argue(first, second)
+
+    async def _argue(self, first: Opinion, second: Opinion) -> Opinion | None:
+        others = [second, *filter(None, [await self._hear(first)])]
+        if verdict := await self._decide([first, *others]):
+            rival = verdict if verdict is not first else await self._best_witness(others)
+            self._precedents.rivals[first.address] = rival.view.vantage
+        return verdict
+
+    async def _best_witness(self, opinions: list[Opinion]) -> Opinion:
+        return self._jury.best(await self._sound(opinions) or opinions)
+
+    async def _sound(self, opinions: list[Opinion]) -> list[Opinion]:
+        are_blind = await self._context.prober.tasks.gather(map(self._views.is_blind, opinions))
+        return [each for each, is_blind in zip(opinions, are_blind, strict=True) if not is_blind]
+
+    async def _decide(self, opinions: list[Opinion]) -> Opinion | None:
+        jury, views, tasks = self._jury, self._views, self._context.prober.tasks
+        first, *others = opinions
+        if others and all(jury.agree(first, each) for each in others):
+            return first
+        sound = await self._sound(opinions)
+        if all(each.is_brief for each in sound):  # a router on everyone's way can be a last hop too
+            pairs = [(a, b) for a in opinions for b in opinions if a is not b]
+            return next((a for a, b in pairs if jury.agree(a, b) and not a.is_brief), None)
+        if len(sound) > 1:
+            await tasks.gather(map(self._look_back, sound))
+        verdict = jury.best(sound)
+        for each in opinions:
+            if each not in sound and each.end.hop < verdict.end.hop:
+                views.strike(each.view)
+        return verdict
+
+    async def _look_back(self, opinion: Opinion) -> None:
+        """Its path may pass the router at which another's ends."""
+        view, trace, end, _ = opinion
+        hops = range(max(end.hop - constants.SHORT_LOOK, 1), end.hop)
+        if unasked := [h for h in hops if h not in trace.routers and h not in trace.misses]:
+            with suppress(Unsent, Unheard):
+                await view.asker.ask(trace, unasked, "back")
+
+    async def _hear(self, first: Opinion | None) -> Opinion | None:
+        """That of the next vantage that meets a router."""
+        context, tried, last = self._context, self._tried, self._last
+        wanted = self._precedents.rivals.get(first.address) if first else last and last.vantage
+        while len(tried) < constants.OPINIONS and (view := self._views.best(tried, wanted)):
+            try:
+                opinion = await self._trace(view, first)
+            except Shunned:
+                continue
+            except Unsent:
+                if context.flows.address(self._prefix) in context.prober.blocklist:
+                    self._failure = Ending.BLOCKED
+                    return None
+                if view.vantage in context.prober.alive:  # a lost agent says nothing of the prefix
+                    tried.append(view.vantage)
+                continue
+            tried.append(view.vantage)
+            if opinion:
+                return opinion
+            if self._failure is Ending.NO_VANTAGE:
+                self._failure = Ending.NO_REPLY
+        return None
+
+    async def _trace(self, view: View, first: Opinion | None) -> Opinion | None:
+        """None if no router answers, or the vantage stays cut off."""
+        counterparts, is_late = self._precedents.counterparts, bool(first and first.trace.is_late())
+        for _ in range(constants.FEW_TRIES):
+            trace = view.asker.new_trace(self._prefix, is_begun=first is not None)
+            trace.twin = first.address if first and trace.names_router(first.address) else None
+            try:
+                await view.window.enter(0)
+                try:
+                    await view.approach(trace, self._likely_end(view, first), is_late=is_late)
+                finally:
+                    view.window.leave()
+                is_brief = bool(first and self._adds_nothing(first, Opinion.of(view, trace)))
+                if not is_brief:
+                    await view.finish(trace)
+            except Unheard:
+                if not await self._context.vantages.recovers(trace.flow):
+                    view.widen()  # nothing will be learned here by going slowly
+                    break
+            else:
+                if (opinion := Opinion.of(view, trace, is_brief=is_brief)) and first:
+                    counterparts[first.address, view.vantage] = opinion.end
+                return opinion
+        return None
+
+    def _adds_nothing(self, first: Opinion, other: Opinion | None) -> bool:
+        """Whether it has come to a router past which a long look has been taken already."""
+        if other is None or not self._jury.is_usual(first, other):
+            return False
+        dispute = self._precedents.disputes.get((first.address, other.address))
+        has_lost = dispute is not None and dispute.done and dispute.value == first.address
+        return has_lost or self._jury.agree(first, other)
+
+    def _likely_end(self, view: View, first: Opinion | None) -> End | None:
+        if first:
+            return self._precedents.counterparts.get((first.address, view.vantage))
+        if self._last and self._last.vantage == view.vantage:
+            return self._last
+        return self._guess(self._prefix, view.vantage)

@@ -1,0 +1,104 @@
+"""A block's views: which vantage to ask next, and whether one is stopped on its own way."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+
+from hopfleet.planner import constants
+from hopfleet.planner.census.asker import Asker, Context, Unheard
+from hopfleet.planner.census.opinions import Opinion
+from hopfleet.planner.census.trace import End
+from hopfleet.planner.census.view import View
+from hopfleet.planner.probing import Unsent
+
+
+class Views:
+    def __init__(self, context: Context, prefixes: list[int], rank: int) -> None:
+        self._context, self._prober, self._vantages = context, context.prober, context.vantages
+        self._prefixes, self._rank = prefixes, rank
+        self._views: dict[int, View] = {}  # the best first
+        self._has_yielded = False
+        self._struck: set[int] = set()
+
+    def askers(self) -> list[Asker]:
+        return [view.asker for view in self._views.values()]
+
+    def doubt_ends_at(self, hop: int) -> None:
+        for view in self._views.values():
+            view.doubt_ends_at(hop)
+
+    def forget(self) -> None:
+        self._views = {}
+
+    def best(self, tried: Sequence[int], wanted: int | None) -> View | None:
+        """Of those not yet tried, and that of the `wanted` vantage if it will do."""
+        prober, bad = self._prober, self._vantages.bad
+        shunned = [view.vantage for view in self._views.values() if view.is_shunned]
+        if shunned and (tried or self._vantages.pick(shunned) is not None):
+            tried = [*tried, *shunned]
+        elif shunned:
+            self._views[shunned[0]].is_shunned = False
+        known = self._views if wanted is None else [wanted, *self._views]
+        usable = (v for v in known if v not in tried and v not in bad and v in prober.alive)
+        vantage = next(usable, None)
+        if vantage is None and (vantage := self._vantages.pick(tried)) is None:
+            return None
+        return self._view_of(vantage)
+
+    def _view_of(self, vantage: int) -> View:
+        if vantage not in self._views:
+            asker = Asker(self._context, vantage, self._prefixes[0], self._rank)
+            self._views[vantage] = View(asker, len(self._prefixes), self._may_yield)
+        return self._views[vantage]
+
+    def _may_yield(self) -> bool:
+        """Once for each block, since the balancer may lie on every vantage's way."""
+        may, self._has_yielded = not self._has_yielded and len(self._vantages.trusted()) > 1, True
+        return may
+
+    def vouch(self, view: View) -> None:
+        """It has seen a path's true end."""
+        self._vantages.judge(view.vantage, saw_less=False)
+        if not view.is_vouched:
+            view.is_vouched = True
+            self._views = dict(sorted(self._views.items(), key=lambda each: not each[1].is_vouched))
+
+    def strike(self, view: View) -> None:
+        """It was stopped on its own way toward a prefix that another has traced."""
+        if not (view.is_vouched or view.vantage in self._struck):
+            self._struck.add(view.vantage)
+            self._vantages.judge(view.vantage, saw_less=True)
+
+    async def retry(self, vantage: int) -> None:
+        """Give a bad vantage the block's first prefix."""
+        view, self._has_yielded = self._view_of(vantage), True
+        with suppress(Unsent, Unheard):
+            trace = view.asker.new_trace(self._prefixes[0])
+            await view.approach(trace, None)
+            opinion = Opinion.of(view, trace)
+            if opinion and not await self.is_blind(opinion):
+                self.vouch(view)
+
+    async def is_blind(self, opinion: Opinion) -> bool:
+        """Whether the vantage may be stopped there whatever the prefix."""
+        view, trace, end, _ = opinion
+        record = view.record(trace, opinion.address, end.hop)
+        if trace.is_rewritten() or opinion.is_certain or record.has_host:
+            return trace.is_rewritten()
+        if record.is_on_every_way is None:
+            record.is_on_every_way = self._prober.tasks.spawn(self._is_on_every_way(view, end))
+        return await record.is_on_every_way
+
+    async def _is_on_every_way(self, view: View, end: End) -> bool:
+        """Whether the vantage meets this router on its way to other blocks too."""
+        count, own = len(self._context.job.targets), set(self._prefixes)
+        drawn = (self._context.random.randrange(count) for _ in range(constants.MOST_TRIES))
+        elsewhere = [prefix for prefix in drawn if prefix not in own][: constants.FEW_TRIES]
+        if end.hop <= constants.OWN_HOPS or not elsewhere:
+            return end.hop <= constants.OWN_HOPS
+        for prefix in elsewhere:
+            control = view.asker.new_trace(prefix)
+            with suppress(Unsent, Unheard):
+                await view.asker.ask(control, [end.hop], "control")
+            if control.end().last_hop != end.last_hop:
+                return False
+        return True

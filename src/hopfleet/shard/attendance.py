@@ -1,0 +1,46 @@
+"""Which absent agents are waited for."""
+
+from collections.abc import Iterable, Sequence
+
+from hopfleet.shard.desk import Desk
+
+GRACE_S = 10.0  # that a probe waits for an absent agent, while the others are there
+
+
+class Attendance:
+    """A lone absent agent must not hold the round up. But when most of those that have served it
+    are away, the fault is not theirs, and a round that went on would make a gutted map."""
+
+    def __init__(self, desk: Desk, vantages: int, now: float) -> None:
+        self.is_outage = False
+        self._desk, self._alive = desk, desk.alive
+        self._served: list[int] = []
+        self._absent_since = dict.fromkeys(range(vantages), now)
+
+    @property
+    def expected(self) -> Sequence[int]:
+        """The vantages to plan for."""
+        return self._served if self._are_most_away() else self._desk.alive
+
+    def expect(self, vantages: Iterable[int]) -> None:
+        """Those that have served this shard's earlier owners."""
+        self._served = sorted({*self._served, *vantages})
+
+    def tick(self, now: float) -> None:
+        desk = self._desk
+        if desk.alive is not self._alive:
+            self._alive = desk.alive
+            self.expect(desk.alive)
+        was_outage, self.is_outage = self.is_outage, self._are_most_away()
+        if was_outage:  # agents return one by one
+            self._absent_since = dict.fromkeys(self._absent_since, now)
+        for vantage in [v for v in self._absent_since if desk.is_alive(v)]:
+            del self._absent_since[vantage]
+
+    def is_awaited(self, vantage: int, now: float) -> bool:
+        if self._desk.is_alive(vantage):
+            return False
+        return self._absent_since.setdefault(vantage, now) + GRACE_S >= now or self.is_outage
+
+    def _are_most_away(self) -> bool:
+        return 2 * len(self._desk.alive) < len(self._served)

@@ -1,0 +1,101 @@
+"""Replies whose meaning takes a further probe. Planners get them only once it is known, and in the
+usual form. The map's builder rewrites them alike, by the findings that are noted here.
+
+Some routers lower a probe's hop limit before they refuse it, and quote it so. Linux does, for a
+`reject` rule and for neighbour discovery, and RFC 4443 allows either. They seem a hop too far.
+
+Some hosts say Time Exceeded to a probe that reaches them with a hop limit of 1. They look like the
+routers that answer from the probe's destination.
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import TypeAlias
+
+from msgspec import structs
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.core.tasks import Task, Work
+from hopfleet.planner import constants
+from hopfleet.planner.census.trace import distance, is_from_host
+from hopfleet.planner.probing import Flow, Footprint, Prober
+
+_Test: TypeAlias = Callable[[Flow, Result], Work[bool]]
+
+
+class Meanings:
+    def __init__(self, prober: Prober) -> None:
+        self._prober = prober
+        self._verdicts: dict[tuple[object, ...], Task[bool]] = {}  # by the row that one would note
+        self._own: set[Flow] = set()
+
+    def is_in_doubt(self, flow: Flow, reply: Result) -> bool:
+        if reply.outcome is Outcome.UNREACHABLE:
+            is_odd = 0 < reply.quoted_hop_limit <= reply.hop_limit and not is_from_host(reply)
+        else:
+            is_odd = reply.responder == reply.target and reply.outcome is Outcome.TIME_EXCEEDED
+        return is_odd and flow.prefix != NO_PREFIX and flow not in self._own
+
+    async def settle(self, flow: Flow, reply: Result) -> Result:
+        if reply.outcome is Outcome.UNREACHABLE:
+            if await self._verdict(
+                self._lowers, flow, reply, "lowering", reply.responder, reply.code
+            ):
+                return structs.replace(reply, quoted_hop_limit=reply.quoted_hop_limit + 1)
+        elif await self._verdict(self._is_host, flow, reply, "expiring", flow.prefix):
+            return structs.replace(reply, outcome=Outcome.REACHED)
+        return reply
+
+    def _verdict(
+        self, test: _Test, flow: Flow, reply: Result, table: str, *row: object
+    ) -> Task[bool]:
+        async def judge(own: Flow) -> bool:
+            self._own.add(own)
+            if holds := await test(own, reply):
+                self._prober.note(table, *row)
+            self._own.remove(own)
+            return holds
+
+        if row not in self._verdicts:
+            own = replace(flow, results={}, purpose=Purpose.MAP, rank=0)
+            self._verdicts[row] = self._prober.tasks.spawn(judge(own))
+        return self._verdicts[row]
+
+    async def _is_host(self, flow: Flow, reply: Result) -> bool:
+        """Then its Port Unreachable for the next hop limit says that one hop was to spare."""
+        if flow.method is not Method.UDP:  # its answers to the others quote nothing
+            return False
+        after = await self._ask(flow, reply.hop_limit + 1, [], 0.0, tries=2)
+        return after == (reply.target, Outcome.UNREACHABLE, 2)
+
+    async def _lowers(self, flow: Flow, refusal: Result) -> bool:
+        """A router that gets a hop limit of 1 either refuses the probe or says Time Exceeded. If
+        it seems to do both, the refused probe came with 2."""
+        address, hop = refusal.responder, distance(refusal)
+        if hop == 1:
+            return False
+        if refusal.quoted_hop_limit > 1:
+            last = await self._ask(flow, hop, [(address, 1.0)], constants.DISCOVERY_S)
+            if last != (address, Outcome.UNREACHABLE, 1):
+                return False
+        before = await self._ask(flow, hop - 1, [(address, 0.5)], constants.REFILL_S)
+        return before == (address, Outcome.TIME_EXCEEDED, 1)
+
+    async def _ask(
+        self,
+        flow: Flow,
+        hop: int,
+        footprint: Footprint,
+        wait_s: float,
+        tries: int = 2 * constants.FEW_TRIES,
+    ) -> tuple[Address, Outcome, int] | None:
+        """The first answer's sender, kind and quote. A bucket refills during each wait."""
+        for _ in range(tries):
+            result = await self._prober.probe(flow, hop, footprint, ("meaning", wait_s), wait_s)
+            if result is None:
+                break
+            if result.responder:
+                return result.responder, result.outcome, result.quoted_hop_limit
+        return None
