@@ -15,6 +15,7 @@ Nothing compared which control store the replicas follow.
 ## Fix
 
 A replica takes office on a store without a current record only if a majority follows the same kind of store.
+`status` names the difference. An API without a record takes the latest map from the result store alone.
 
 ## Test
 

@@ -60,6 +60,7 @@ def test_an_old_record_is_brought_up_to_the_last_good_map(cluster, old):
     assert (state.version, state.empty, state.latest_round) == (3, 4, 5)
     assert state.phase is Phase.PROBING
     assert state.revision != old.revision
+    assert state.unchecked == bool(old.round)  # without a record, the leader sees to that
 
 
 def test_a_record_that_is_up_to_date_stays_as_it_is(cluster):
@@ -162,6 +163,7 @@ def test_empty_maps_neither_pile_up_nor_take_the_places_of_good_ones(cluster, ma
     async def scenario():
         store = await rounds(cluster, *(int(kind == "G") for kind in maps))
         await Catalogue(store).prune(len(maps), keep_maps=2)
+        assert await Catalogue(store).latest() == maps.rindex("G") + 1
         return await cluster.client().versions(len(maps))
 
     assert simulate(scenario()) == sorted(kept)

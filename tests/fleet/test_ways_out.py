@@ -10,6 +10,7 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 
+from hopfleet.client import Client
 from hopfleet.coordinator.config import read_config
 from hopfleet.maps.manifest import read_manifest
 from hopfleet.net import free_addresses
@@ -141,6 +142,12 @@ def test_a_leader_whose_disk_turns_read_only_hands_over(site):
     assert {each.name: each.state for each in status.replicas}[leader] == "disk failing"
 
 
+def test_two_maps_do_not_share_one_out(site):
+    site.start(*MAP, *SLOW)
+    site.pid_of("v000")
+    assert "out is in use" in site.run(*MAP, "--state=other", status=2)
+
+
 def test_too_low_a_limit_on_open_files_is_refused(site):
     lower = partial(resource.setrlimit, resource.RLIMIT_NOFILE, (20, 20))
     fleet = site.start(*MAP, preexec_fn=lower, stderr=subprocess.PIPE)
@@ -168,6 +175,7 @@ def test_a_replica_alone_on_another_control_store_does_not_lead(site):
     fleet.replicas["a"].wait()
     (site.directory / "a.toml").write_text(config.read_text().replace('"etcd"', '"embedded"'))
     site.start("coordinator", "--config=a.toml", "--name=a")
-    fleet.until(lambda status: {each.state for each in status.replicas} == {"up"})
+    others = Client([fleet.apis["b"], fleet.apis["c"]])
+    site.eventually(lambda: "differ in `control`" in (others.status().problem or ""))
     alone = f"--coordinator={read_config(config).addresses[0]}", "--credentials=credentials"
     assert "the fleet has no leader" in site.run("status", *alone, status=1)

@@ -8,7 +8,7 @@ import pytest
 
 from hopfleet.store import KeptMaps, Lost, files
 from tests.support.maps import Sketch
-from tests.support.store import batch, flip_bit, numbers, stalls
+from tests.support.store import batch, flip_bit, map_text, numbers, stalls
 
 
 async def test_a_backup_of_a_stopped_replica_is_not_taken_for_a_clean_stop(cluster):
@@ -78,3 +78,22 @@ async def test_a_replica_that_stops_first_takes_the_map_that_it_lacks(cluster):
     await replica.fill_gaps()
     replica.close()
     assert KeptMaps([cluster.back_up(2)]).versions() == [1]
+
+
+async def test_a_replica_with_another_fleets_maps_is_refused_and_keeps_them(cluster):
+    backups = []
+    for text in "ours", "theirs":
+        for index in range(3):
+            cluster.wipe(index)
+        await (await cluster.start()).client().publish(1, 1, cluster.built(text), epoch=1)
+        await asyncio.sleep(10)
+        cluster.stop()
+        backups.append(cluster.back_up(0))
+    await (await cluster.start()).settle()
+    cluster.crash(0)
+    cluster.restore(0, backups[0])
+    await cluster.start(0)
+    await asyncio.sleep(60)
+    assert not cluster.serving(0)
+    assert await map_text(cluster.client(), 1) == "theirs"
+    assert (KeptMaps([cluster.directory(0)]).directory(1) / "manifest").read_text() == "ours"

@@ -9,7 +9,6 @@ from pathlib import Path
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
-from hopfleet.coordinator.state import State
 from hopfleet.coordinator.status import gather_status
 from hopfleet.coordinator.view import View
 from hopfleet.core import addresses
@@ -31,15 +30,13 @@ class FleetBackend:
     def __init__(self, config: Config, name: str) -> None:
         self._view = View(config, name)
         self._catalogue = Catalogue(self._view.store)
-        self._started = time.monotonic()
 
     async def latest(self) -> Manifest | None:
-        state = await self._state()
-        return await self._catalogue.manifest(state.version) if state.version else None
+        version = await self._version()
+        return await self._catalogue.manifest(version) if version else None
 
     async def versions(self) -> Sequence[int]:
-        state = await self._state()
-        return await self._view.store.versions(state.version)
+        return await self._view.store.versions(await self._version())
 
     def open_map(self, version: int) -> AbstractAsyncContextManager[Path]:
         return self._view.store.open_map(version)
@@ -67,10 +64,9 @@ class FleetBackend:
         except Refused as error:
             raise InputError(str(error)) from None
 
-    async def _state(self) -> State:
-        """Linearizable. Readers that come while the fleet starts wait, and are not refused."""
-        while time.monotonic() < self._started + START_S:
-            with suppress(Unavailable):
-                return await self._view.current()
-            await asyncio.sleep(RETRY_S)
-        return await self._view.current()
+    async def _version(self) -> int:
+        """By the record if there is one, so that whoever sees a map finds its round over."""
+        try:
+            return (await self._view.current()).version
+        except Unavailable:
+            return await self._catalogue.latest()

@@ -44,6 +44,7 @@ class Health(msgspec.Struct):
     disk_bytes: int | None = None
     trouble: str | None = None  # why it leaves its work to others, or a child of it keeps failing
     cut_from: list[str] = []  # replicas that are running, and that it cannot reach
+    control: str | None = None
 
 
 class Passed(msgspec.Struct, array_like=True):

@@ -20,16 +20,30 @@ class Catalogue:
             self._last = msgspec.json.decode(content, type=Manifest)
         return self._last
 
+    async def latest(self) -> int:
+        """The version that readers get as the latest, or 0."""
+        versions = await self._versions()
+        for version in reversed(versions):
+            if not await self._check_empty(version):
+                return version
+        return max(versions, default=0)
+
     async def prune(self, round: int, keep_maps: int) -> None:
         """Let go of the batches before that round's, and of the maps not `worth_keeping`."""
-        versions = await self._store.versions((await self._store.highest()).version)
-        for version in set(versions) - self._is_empty.keys():
+        is_empty = {each: await self._check_empty(each) for each in await self._versions()}
+        kept = worth_keeping(is_empty, keep_maps)
+        await self._store.prune(round, min(kept, default=0), is_empty.keys() - kept)
+
+    async def _versions(self) -> list[int]:
+        return await self._store.versions((await self._store.highest()).version)
+
+    async def _check_empty(self, version: int) -> bool:
+        if version not in self._is_empty:
             try:
                 self._is_empty[version] = (await self.manifest(version)).is_empty
             except (NotKept, msgspec.DecodeError):  # it may have been the latest
                 self._is_empty[version] = False
-        kept = worth_keeping({each: self._is_empty[each] for each in versions}, keep_maps)
-        await self._store.prune(round, min(kept, default=0), set(versions) - kept)
+        return self._is_empty[version]
 
 
 def worth_keeping(is_empty: Mapping[int, bool], keep_maps: int) -> set[int]:

@@ -195,7 +195,13 @@ class Leader:
             raise
 
     async def _open_round(self) -> None:
-        round, schedule, *_ = await self._chore("loader", loading.prepare, self._state)
+        try:
+            round, schedule, *_ = await self._chore("loader", loading.prepare, self._state)
+        except Died:  # if that was after it had saved the job, the round has begun
+            found = await squared(self._state, self._store, self._config)
+            if found.phase is not Phase.PROBING:
+                raise
+            round, schedule = found.round, found.schedule
         assert round
         await self._change(
             partial(

@@ -37,6 +37,8 @@ async def squared(state: State, store: Store, config: Config) -> State:
         state = await _with_maps(state, store, highest.version)
     if highest.round > state.latest_round and highest.round >= used:
         state = await _with_round(state, store, highest)
+        if used and state.phase is Phase.PROBING:  # its job may be from before a reload
+            state = replace(state, unchecked=config.source is not None)
     if used > state.latest_round:
         state = state.without(used)
 

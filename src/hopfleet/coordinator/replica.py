@@ -24,6 +24,7 @@ from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
 from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.coordinator.worker import run_worker
+from hopfleet.core.directory import Directory
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Copy
 from hopfleet.core.status import Forecast
@@ -77,7 +78,7 @@ class _Replica:
         view, store = self._view, self._store
         server = Server(view.network)
         store.mount(server)
-        relay = Relay(self._name, view.network, view.directory)
+        relay = Relay(self._name, view.network, self._directory)
         relay.mount(server)
         Junction(view.network, self._config.addresses).mount(server)
         server.handle(calls.HEALTH, lambda *_: self._health())
@@ -116,6 +117,9 @@ class _Replica:
         except TimeoutError:
             log.error("stopping before it has copied all that the others hold: take no backup now")
 
+    def _directory(self) -> Directory | None:
+        return None if self._fitness.is_too_far else self._view.directory()
+
     async def _health(self) -> calls.Health:
         directory, serving = self._config.store_dir(self._name), await self._is_serving()
         # etcd needs room for a whole log segment, and stops well before the disk is quite full.
@@ -127,7 +131,7 @@ class _Replica:
         else:
             health = calls.Health("up" if serving else "catching up")
         health.trouble = self._fitness.flaw or self._children.failing
-        health.cut_from = self._fitness.cut_from
+        health.cut_from, health.control = self._fitness.cut_from, self._config.control
         with suppress(OSError):
             health.disk_bytes, _, health.disk_free_bytes = shutil.disk_usage(directory)
         return health

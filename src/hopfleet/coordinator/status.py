@@ -95,6 +95,8 @@ def _problem(
     named = [(replica.name, health) for replica, health in zip(replicas, healths, strict=True)]
     troubles = [f"on {name}: {health.trouble}" for name, health in named if health.trouble]
     cuts = [f"{name} cannot reach {other}" for name, health in named for other in health.cut_from]
+    if len({health.control for health in healths} - {None}) > 1:
+        troubles.append("the replicas differ in `control`, and only a majority's counts")
     stuck = None if state.round and state.round.unbuilt else state.stuck
     lesser = "; ".join(filter(None, [stuck or state.outage, *troubles, *cuts]))
     return state.problem or lack_of_room(replicas, healths) or lesser or None

@@ -65,6 +65,7 @@ def map_once(order: Order, watch: Callable[[Config], object] | None = None) -> M
     _check(order, vantages)
     with ExitStack() as stack:
         stack.enter_context(exclusive(order.state / "lock"))
+        stack.enter_context(exclusive(order.out))
         record_path = order.state / RECORD
         record = _read_record(record_path, order.replicas)
         record.begun = _next_version(record, order)

@@ -32,6 +32,7 @@ from hopfleet.coordinator.processes import (
 )
 from hopfleet.coordinator.replica import Note
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.store.files import opened
 
 POLL_S = 0.1
 STOP_POLL_S = 0.005
@@ -70,11 +71,13 @@ def _children(pid: int) -> list[int]:
 
 @contextmanager
 def exclusive(lock: Path) -> Iterator[None]:
-    with lock.open("w") as file:
+    """`lock` is a directory, or a file that stands for its directory."""
+    place, flags = (lock, os.O_RDONLY) if lock.is_dir() else (lock.parent, os.O_WRONLY | os.O_CREAT)
+    with opened(lock, flags) as descriptor:
         try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise InputError(f"{lock.parent} is in use by another hopfleet") from None
+            raise InputError(f"{place} is in use by another hopfleet") from None
         yield
 
 

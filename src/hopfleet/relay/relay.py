@@ -80,9 +80,10 @@ class _Trunk:
 
 
 class Relay:
-    """`find` gives the directory, or raises Unavailable. Make it inside the event loop."""
+    """`find` gives the directory, raises Unavailable, or gives None if agents should use another
+    relay. Make it inside the event loop."""
 
-    def __init__(self, name: str, network: Network, find: Callable[[], Directory]) -> None:
+    def __init__(self, name: str, network: Network, find: Callable[[], Directory | None]) -> None:
         self.name, self._network, self._find = name, network, find
         self._loop, self._tasks = asyncio.get_running_loop(), asyncio.TaskGroup()
         self._found, self._announced = Directory(), Reach()
@@ -100,11 +101,11 @@ class Relay:
         async with self._tasks:
             while True:
                 try:
-                    self._follow(self._find())
+                    self._follow((found := self._find()) or Directory())
                 except Unavailable:
                     self._announce(is_fresh=False)
                 else:
-                    self._announce(is_fresh=True)
+                    self._announce(is_fresh=found is not None)
                 await asyncio.sleep(GLANCE_S)
 
     def _follow(self, found: Directory) -> None:

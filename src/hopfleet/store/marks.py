@@ -120,6 +120,10 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
                 merged.incarnations[replica] = max(number, merged.incarnations.get(replica, 0))
         return merged
 
+    def contradicts(self, other: "Marks") -> bool:
+        """One version never has two contents, so these would be the marks of two fleets."""
+        return any(other.maps.get(version, ours) != ours for version, ours in self.maps.items())
+
     def keeps(self, item: Log | Bundle) -> bool:
         if item.kind == DRAFT:
             return item.number > max(self.maps, default=0)

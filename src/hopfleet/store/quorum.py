@@ -7,7 +7,7 @@ from functools import reduce
 from operator import or_
 from typing import TypeVar
 
-from hopfleet.net import Client, Network
+from hopfleet.net import Client, Network, Refused
 from hopfleet.store.errors import PASSING
 from hopfleet.store.marks import Marks
 from hopfleet.store.protocol import CALL_S, MERGE, Holdings, Vote
@@ -76,6 +76,8 @@ class Replicas:
             try:
                 vote = await call(self.clients[replica])
             except PASSING as error:
+                if isinstance(error, Refused) and obstacles.get(replica) != str(error):
+                    log.warning("%s refuses: %s", self.clients[replica].address, error)
                 obstacles[replica] = str(error)
                 return None
             obstacles[replica] = "answered" if vote.serving else "catching up"

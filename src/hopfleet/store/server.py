@@ -11,7 +11,7 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
-from hopfleet.net import Client, Method, Network, Peer, Server, Unavailable
+from hopfleet.net import Client, Method, Network, Peer, Refused, Server, Unavailable
 from hopfleet.net.wire import Reply, Request
 from hopfleet.store import protocol, transfer
 from hopfleet.store.disk import Disk
@@ -127,6 +127,8 @@ class StoreServer:
         return reply
 
     async def _merge(self, disk: Disk, marks: Marks) -> Holdings:
+        if disk.marks.contradicts(marks):
+            raise Refused("its maps differ from the caller's: one has another fleet's `data`")
         await disk.remember(marks)
         return Holdings(
             serving=self.serving,
