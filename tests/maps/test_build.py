@@ -152,7 +152,7 @@ def test_findings_come_back_for_a_warm_round(tmp_path):
     sketch.rows["heads"] = [(0, -1, 2, 2, 1, 1), (1, 0, 2, 4, 2, 1), (2, 1, 2, 5, 3, 0)]
     sketch.add("joins", 1, 2, 1)
     for_successors = {"identities", "hosts", "passages", "searched", "claimed", "crossed", "faces"}
-    of_this_round = {"hops", "checks", "full_traces", "limits", "outdated"}
+    of_this_round = {"hops", "checks", "full_traces", "limits", "outdated", "afresh", "kept"}
     for name in SCHEMAS.keys() - of_this_round - for_successors:
         saved = pa.concat_tables(batch[name] for batch in sketch.batches() if name in batch)
         assert map_.findings(name) == saved, name

@@ -97,11 +97,16 @@ SCHEMAS: dict[str, pa.Schema] = {
     "expiring": _schema(prefix=_U32),
     # Its route changed in mid-round, so results up to this `id` say nothing of its path.
     "outdated": _schema(prefix=_U32, id=pa.int64()),
+    # So many routes changed that the shard began again, after the probe with this `id`.
+    "afresh": _schema(id=pa.int64()),
+    # Trees that the second release took over from the last map. Its successors begin again too.
+    "kept": _schema(tree=_U32, like=_U32),
     # Confirmed adjacencies. `per_packet` marks those where one flow took several paths.
     "links": _schema(near=ADDRESS, far=ADDRESS, gap=_U8, per_packet=pa.bool_()),
     # `far` answered at `hop`. `near` is null at the vantage. The first row of a key stands.
     "approaches": _schema(vantage=_U16, hop=_U8, far=ADDRESS, near=ADDRESS, gap=_U8),
-    # `far` is null where the path ends. The first row of a (tree, near) stands.
+    # `far` is null where the path ends. The first row of a (tree, near) stands. A row without
+    # `near` takes back the tree's earlier ones.
     "onward": _schema(tree=_U32, near=ADDRESS, far=ADDRESS, gap=_U8),
     # The last row of a (tree, vantage) stands.
     "crossings": _schema(tree=_U32, vantage=_U16, hop=_U8, address=ADDRESS),
@@ -111,7 +116,7 @@ SCHEMAS: dict[str, pa.Schema] = {
         id=pa.int64(), parent=pa.int64(), vantage=_U16, hop=_U8, address=ADDRESS, gap=_U8
     ),
     # The vantage's path in the tree is this head, and then the tree's steps from its address.
-    # The last row of a (tree, vantage) stands, also over any crossing.
+    # The last row of a (tree, vantage) stands, also over any crossing. -1 is no head.
     "joins": _schema(tree=_U32, vantage=_U16, head=pa.int64()),
     # A made-up address in 100::/64, by which `heads` and `onward` name a router that answers from
     # no address of its own. `shown` is null for one that answers from the probe's target.

@@ -91,9 +91,7 @@ def build(
         index = with_traces(index, job.watched)
         writing = aside.submit(write_rest)
         missing = find_missing(index, job.vantages, tally.probes, tally.answers, cut_off, cancelled)
-        quality = estimate(
-            index, len(job.vantages), found["full_traces"], tally, missing, book, pool
-        )
+        quality = estimate(index, len(job.vantages), found, tally, missing, book, pool)
         tables, checksum = drafting.result(), writing.result()
     manifest = Manifest(
         format=FORMAT,
@@ -150,8 +148,8 @@ def _index(
     links = judge(tally.sightings, tally.habits, found, book, router)
     merges = pool.submit(find_merges, links, tally.replies)
     silences = spines.Silences(links, stand_ins)
-    begun = pool.submit(spines.beginnings, found, silences, book)
-    onward = pool.submit(spines.onward, found["onward"], silences, book)
+    begun = pool.submit(spines.beginnings, found, prefixes, silences, book)
+    onward = pool.submit(spines.onward, found["onward"], prefixes, silences, book)
     crossings = pool.submit(spines.crossings, begun, onward)
     passages = compact.passages(found["passages"], links, book)
     approaches = begun.result().approaches

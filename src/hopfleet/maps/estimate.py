@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 
-from hopfleet.core.findings import Ending
+from hopfleet.core.findings import Ending, Findings
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, to_numpy
 from hopfleet.maps.compact import AddressBook
@@ -41,18 +41,23 @@ def wilson(hits: float, trials: int) -> Interval:
 def estimate(
     index: ix.Index,
     vantage_count: int,
-    full_traces: pa.Table,
+    found: Findings,
     tally: Tally,
     missing: Missing,
     book: AddressBook,
     pool: Executor,
 ) -> Estimate | None:
     """None if the round traced no pair of its sample."""
+    full_traces, outdated = found["full_traces"], found["outdated"]
     pairs = distinct(_pair_keys(full_traces)[~to_numpy(full_traces["watched"])])
     if not len(pairs):
         return None
     pair = find(pairs, _pair_keys(tally.sample))
-    sample, pair = tally.sample.filter(pair != NONE), pair[pair != NONE]
+    since = np.full(len(index.prefixes.key) + 1, NONE, np.int64)
+    np.maximum.at(since, to_numpy(outdated["prefix"]), to_numpy(outdated["id"]))
+    since = since.take(to_numpy(tally.sample["prefix"]), mode="clip")
+    counts = (pair != NONE) & (to_numpy(tally.sample["id"]) > since)
+    sample, pair = tally.sample.filter(counts), pair[counts]
     responder = book.ids(sample["responder"])
     flow = flow_hashes(sample)
     answers = answers_of(sample, responder, flow)

@@ -242,10 +242,9 @@ def _write_part(
     key = ix.reply_key(*(to_numpy(table[name]) for name in keys))
     # A reply from before a route change still vouches for a last hop, but places no router.
     is_old = to_numpy(table["id"]) <= since.take(to_numpy(table["prefix"]), mode="clip")
-    is_old &= key & 0xFF == Outcome.TIME_EXCEEDED
-    key[is_old] += Outcome.LATE - Outcome.TIME_EXCEEDED
+    key[is_old & (key & 0xFF == Outcome.TIME_EXCEEDED)] += Outcome.LATE - Outcome.TIME_EXCEEDED
     order = key.view(np.uint64).argsort()  # unsigned, so that NO_PREFIX sorts last
-    key, table = key[order], table.take(order)
+    key, table, is_old = key[order], table.take(order), is_old[order]
     prefix, vantage, _, outcome = (to_numpy(table[name]) for name in keys)
     responders, targets = (
         table[name].combine_chunks().dictionary_encode() for name in ("responder", "target")
@@ -287,6 +286,8 @@ def _write_part(
     routed = error & (elsewhere | (outcome == Outcome.TIME_EXCEEDED) | (purpose == Purpose.ALIAS))
     mapping = (purpose == Purpose.MAP) & (prefix != NO_PREFIX)
     mapped = routed & mapping
+    current = ~is_old & (prefix != NO_PREFIX)
+    mapping &= current
     flows = flow_hashes(table)
     heard = answers_of(table, responder, flows)
     sightings, habits = sight(Answers(*(column[purpose != Purpose.SAMPLE] for column in heard)))
@@ -298,7 +299,7 @@ def _write_part(
         ),
         expired=heard.expired[mapped],
         misses=_misses(key[mapping], heard.flow[mapping], answered[mapping]),
-        dead_ends=_dead_ends(key[prefix != NO_PREFIX], heard.flow[prefix != NO_PREFIX]),
+        dead_ends=_dead_ends(key[current], heard.flow[current]),
         sightings=sightings,
         habits=habits,
     )

@@ -136,7 +136,7 @@ def _reopen(
     length = lengths(cells)
     paths = places // WIDTH
     beyond = (places % WIDTH >= length[paths]) & ~index.prefixes.loops(prefixes[paths])
-    if not beyond.any():
+    if not (beyond.any() and len(index.nodes.node)):  # the first release's maps have no branches
         return
     paths, addresses = paths[beyond], addresses[beyond]
     owners, _, listed = answering(cells)
@@ -144,9 +144,8 @@ def _reopen(
     listed = np.append(listed, ix.low(known))
     is_new = np.ones(len(paths), bool)
     for group in index.addresses.router, index.nodes.node:
-        if len(group):
-            passed = np.sort(ix.pair_key(owners, group[listed]))
-            is_new &= find(passed, ix.pair_key(paths, group[addresses])) == NONE
+        passed = np.sort(ix.pair_key(owners, group[listed]))
+        is_new &= find(passed, ix.pair_key(paths, group[addresses])) == NONE
     cells[paths[is_new], length[paths[is_new]]] = UNKNOWN
 
 

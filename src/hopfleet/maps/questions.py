@@ -119,7 +119,8 @@ def _unmeasured(map_: Map, vantage: int, prefix: int, route: Route) -> list[int]
     heard, senders = index.replies.hop(rows), index.replies.address[rows]
     last_hop = index.prefixes.last_hop[prefix]
     is_last = np.isin(map_.texts(senders), route.hops[-1].addresses if route.hops else ())
-    is_last |= (last_hop != NONE) & (router[senders] == router[last_hop])
+    if last_hop != NONE:
+        is_last |= router[senders] == router[last_hop]
     hops = np.arange(1, len(route.hops) + 1)[: heard[is_last].min(initial=len(route.hops))]
     silences = ix.reply_key(np.array([prefix]), vantage, hops, Outcome.UNANSWERED)
     # A silence after the pair's last reply may be an outage's, or a filter's.

@@ -49,13 +49,26 @@ def stand_ins(table: pa.Table, book: AddressBook) -> ix.StandIns:
     return ix.StandIns(**_take(found, last_rows(found["address"])))
 
 
-def onward(table: pa.Table, silences: Silences, book: AddressBook) -> ix.Onward:
-    found = silences.steps(book.columns(table))
+def onward(
+    table: pa.Table, prefixes: ix.Prefixes, silences: Silences, book: AddressBook
+) -> ix.Onward:
+    found = silences.steps(_standing(book.columns(table), prefixes))
     key = ix.pair_key(found["tree"], found["near"])
     rows = first_rows(key)
     key, far = key[rows], found["far"][rows]
     following = find(key, ix.pair_key(ix.high(key), far))
     return ix.Onward(key, far, found["gap"][rows], following.astype(np.int32))
+
+
+def _standing(steps: Columns, prefixes: ix.Prefixes) -> Columns:
+    """Without those that were taken back, or whose tree has lost all its members to newer ones."""
+    if not len(erasures := np.flatnonzero(steps["near"] == NONE)):
+        return steps
+    since = np.full(len(prefixes.key), NONE)
+    np.maximum.at(since, steps["tree"][erasures], erasures)
+    trees = distinct(prefixes.tree[prefixes.tree != NONE])
+    is_used = np.isin(steps["tree"], np.append(trees, prefixes.base[trees]))
+    return _take(steps, is_used & (np.arange(len(is_used)) > since[steps["tree"]]))
 
 
 def with_turn_offs(index: ix.Index) -> ix.Index:
@@ -87,9 +100,12 @@ def with_onward(index: ix.Index, key: Array, far: Array, gap: Array) -> ix.Index
     return replace(index, onward=ix.Onward(key, far, gap, following), crossings=crossings)
 
 
-def beginnings(found: Findings, silences: Silences, book: AddressBook) -> Beginnings:
+def beginnings(
+    found: Findings, prefixes: ix.Prefixes, silences: Silences, book: AddressBook
+) -> Beginnings:
     steps, joins = _from_approaches(found, silences, book)
     heads, joined = _from_heads(found, silences, book)
+    joined = _take(joined, prefixes.base[ix.high(joined["key"])] == NONE)  # it has become a tail
     for rows in heads["previous"], joined["approach"]:
         rows[rows != NONE] += len(steps["key"])
     steps, joins = _stack(steps, heads), _stack(joins, joined)

@@ -145,6 +145,13 @@ WITNESSES = 16  # tests of the prefixes behind a last hop, whether they arrive a
 MISSED_ARRIVAL = 0.001  # the chance that one which does seems not to
 MOST_ROUTES = 8  # in a block; few origins have more providers
 
+# Route changes
+
+MILESTONES = 1_000  # walks of a shard that are asked again at the end
+REROUTED = (
+    0.005  # of those, above which tracing it all again gains more paths than other errors cost
+)
+
 # Warm rounds
 
 ROTATION = 8  # rounds, in which each small identity of the budget is formed anew once

@@ -27,6 +27,8 @@ class Spines:
     def write(self, tree: Tree) -> set[Interface]:
         """Returns the interfaces that its paths show."""
         tree.refresh()
+        if tree.destination.is_afresh:
+            self._erase(tree)
         passes: dict[Node, int] = {}
         for door in tree.doors:
             for arc in tree.spine(door.node):
@@ -44,10 +46,18 @@ class Spines:
     def write_tail(self, tail: Tree, base: Tree, shown: set[Interface]) -> None:
         """A path leaves the base at the first of its interfaces that the tail has a step for."""
         tail.refresh()
+        if tail.destination.is_afresh:
+            self._erase(tail)
         written: set[Interface] = set()
         for interface in [each for node in tail.next for each in node.interfaces if each in shown]:
             self._write_onward(tail, interface, written)
         self._note("trees", tail.prefix, base.prefix)
+
+    def _erase(self, tree: Tree) -> None:
+        """Take back what has been written under its id."""
+        self._note("onward", tree.prefix, None, None, 0)
+        for vantage in () if tree.base else self._vantages.values():
+            self._note("joins", tree.prefix, vantage, -1)
 
     def _write_head(
         self,

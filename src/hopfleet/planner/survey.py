@@ -7,7 +7,7 @@ from random import Random
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import Findings
+from hopfleet.core.findings import SCHEMAS, Findings
 from hopfleet.core.job import Job
 from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.maps.reader import Map
@@ -41,12 +41,31 @@ class Survey:
         saved: Findings,
         previous: Path | None,
     ) -> None:
+        self._given = prober, job, index, random, previous
+        self._identities: dict[Address, Address] = {}
+        self._outdated: int | None = pc.max(saved["afresh"]["id"]).as_py()  # results up to this id
+        if self._outdated is None and len(saved["kept"]):
+            self._begin_afresh(pc.max(saved["hops"]["id"]).as_py())
+        else:
+            self._begin(saved)
+
+    def _begin_afresh(self, outdated: int) -> None:
+        self._outdated = outdated
+        self._begin({name: schema.empty_table() for name, schema in SCHEMAS.items()})
+        self._tracer.prober.note("afresh", outdated)
+        self.identify(self._identities)
+
+    def _begin(self, saved: Findings) -> None:
+        prober, job, index, random, previous = self._given
         self._tracer = tracer = Tracer(prober, job, random, index)
         self.census = Census(
             prober, job, tracer.flows, random, saved, previous, tracer.vantages, tracer.proving.loss
         )
         spanning = Spanning(tracer)
-        self._crew = Crew(tracer, self.census, spanning, Spines(tracer), _placed(saved))
+        spanning.milestones.restore(saved["hops"])
+        self._crew = Crew(
+            tracer, self.census, spanning, Spines(tracer), _placed(saved, self._outdated)
+        )
         self._absentees = Absentees(tracer, spanning, self._crew.spines, saved)
         blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
         self._blocks = [block for block in blocks if job.targets.asn[block[0]]]
@@ -61,6 +80,14 @@ class Survey:
         self._sorting = Turnstile(tracer.tasks, self._at_once)
 
     async def run(self) -> None:
+        await self._run()
+        if self._outdated is None and (
+            change := await self._crew.spanning.milestones.find_change()
+        ):
+            self._begin_afresh(change)
+            await self._run()
+
+    async def _run(self) -> None:
         tracer = self._tracer
         sample, blocks = tracer.tasks.spawn(self._check()), Group(tracer.tasks)
         leads = tracer.tasks.spawn(follow_leads(tracer, lambda: self._is_mapped))
@@ -105,11 +132,15 @@ class Survey:
         # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.
         relative = len(prefixes) * self._count / self._targets
         doubt = constants.DOUBT / min(max(relative, constants.LIGHTEST), constants.HEAVIEST)
-        origin = Origin(self._crew, prefixes, Destination(rank + Stage.SPAN * self._at_once, doubt))
+        is_afresh = self._outdated is not None
+        destination = Destination(rank + Stage.SPAN * self._at_once, doubt, is_afresh)
+        origin = Origin(self._crew, prefixes, destination)
         await origin.sort()
         self._sorting.leave()
         self._sorted += 1
         await origin.place()
+        for prefix in prefixes if is_afresh else ():
+            self._tracer.prober.note("outdated", prefix, self._outdated)
         self._done += 1
         for route in origin.routes:
             self._absentees.note(route)
@@ -133,6 +164,7 @@ class Survey:
                 tracer.searched.update(keys)
 
     def identify(self, identities: Mapping[Address, Address]) -> None:
+        self._identities |= identities
         self._tracer.graph.identify(identities)
         self.census.identify(identities)
 
@@ -143,7 +175,11 @@ class Survey:
         return Progress(self._targets, ended, done / 3, sorted(self.census.vantages.bad))
 
 
-def _placed(saved: Findings) -> set[int]:
-    """The prefixes that a predecessor has put in a tree that it has finished."""
+def _placed(saved: Findings, outdated: int | None) -> set[int]:
+    """The prefixes that a predecessor has put in a tree that it has finished. If it has begun
+    again, only those of the blocks that it has finished since."""
     members, trees = saved["members"], saved["trees"]["tree"]
+    if outdated is not None:
+        redone = saved["outdated"].filter(pc.field("id") >= outdated)["prefix"]
+        members = members.filter(pc.is_in(members["prefix"], redone))
     return set(members["prefix"].filter(pc.is_in(members["tree"], trees)).to_pylist())

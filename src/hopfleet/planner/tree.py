@@ -27,6 +27,7 @@ class Destination:
 
     rank: int  # of their probes
     doubt: float  # that is worth a probe at an idle router
+    is_afresh: bool = False  # its trees replace earlier ones
     last_hops: dict[Interface, None] = field(default_factory=dict)  # by the census
     lossy_after: Container[Address] = ()  # routers past which the census was misled by silence
     leaders: set[int] = field(default_factory=set)  # the prefixes that name its trees

@@ -3,6 +3,9 @@
 from concurrent.futures import Executor
 from dataclasses import replace
 
+import numpy as np
+
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.branching.arcs import find_arcs, find_entrances
@@ -14,12 +17,20 @@ from hopfleet.maps.branching.nodes import find_nodes
 from hopfleet.maps.branching.steps import find_steps, find_taken, last_hops
 
 
+def _current(index: ix.Index) -> ix.Links:
+    """Without the links into an address that answered only before a route change."""
+    replies, count = index.replies, len(index.addresses.router)
+    old = np.bincount(replies.address[replies.key & 0xFF == Outcome.LATE], minlength=count)
+    is_gone = (old > 0) & (old == np.bincount(replies.address, minlength=count))
+    return index.links.take(~is_gone[index.links.far])
+
+
 def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     """`identity` is equal for the addresses that the budget took for one router."""
     ends = last_hops(index)
     views = index.replies.views(pool)
     node = find_nodes(index, identity, ends, views)
-    arcs, bundles = find_arcs(index.links, node)
+    arcs, bundles = find_arcs(_current(index), node)
     faces, has_faces = find_faces(node, index.links, views)
     index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)
     index = replace(index, entrances=find_entrances(index.links, len(node)))

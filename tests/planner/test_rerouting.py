@@ -1,0 +1,61 @@
+"""Routes that change in mid-round leave no path that is partly old and partly new."""
+
+import pytest
+
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Hashed
+from hopfleet.lab.simulator import Conditions
+from hopfleet.lab.simulator.faults import Incident, Mishap
+from hopfleet.shard.notebook import to_findings
+from hopfleet.shard.shard import Shard
+from tests.support.scripted import Round
+
+
+def rerouted(at_s, seed=0):
+    """The way in and its distance stay the same, so the census sees nothing."""
+    drawing = Drawing(4, seed=seed).link("core a b join").sites("join agg# edge#", 12, targets=3)
+    return drawing.reroute("core a b join", "core p q join", at_s)
+
+
+def play(drawing, out, **options):
+    network = drawing.network()
+    return Round(network, network.job(), out, drawing.names, **options).check_promises()
+
+
+def ways(result):
+    return {" ".join(result.path(v, p).split()[3:5]) for v in range(4) for p in range(36)}
+
+
+def restarts(result):
+    return sum(len(batch["afresh"]) for batch in result.run.batches if "afresh" in batch)
+
+
+@pytest.mark.parametrize("at_s", [8, 12, 16, 20])
+def test_all_paths_take_the_new_way(tmp_path, at_s):
+    result = play(rerouted(at_s), tmp_path)
+    assert ways(result) == {"p q"}
+    assert result.score.paths.accuracy.share == 1
+
+
+@pytest.mark.parametrize("share", [0.35, 0.6, 0.85])
+def test_a_successor_notices_or_finishes_it(tmp_path, share):
+    whole = play(rerouted(16), tmp_path / "whole")
+    crash = Incident(share * whole.run.round_s, Mishap.CRASH, "shard")
+    result = play(rerouted(16), tmp_path / "crashed", conditions=Conditions(incidents=(crash,)))
+    assert (result.run.failovers, restarts(result), ways(result)) == (1, 1, {"p q"})
+
+
+def test_a_per_packet_balancer_is_no_route_change(tmp_path):
+    drawing = Drawing(4).link("core a|b|c join").sites("join agg# edge#", 12, targets=3)
+    assert restarts(play(drawing.set("core", hashed=Hashed.PACKET), tmp_path)) == 0
+
+
+def test_trees_that_an_earlier_release_kept_from_its_last_map_are_traced_again(tmp_path):
+    drawing = Drawing(4).link("core a b join").sites("join agg# edge#", 12, targets=3)
+    stale = play(drawing, tmp_path / "stale").run.batches
+    stale.append(to_findings({"kept": [(0, 0)]}))
+
+    def resumed(job, round, index, epoch, now, saved, previous):
+        return Shard(job, round, index, epoch, now, stale, previous)
+
+    assert restarts(play(drawing, tmp_path / "resumed", make_shard=resumed)) == 1
