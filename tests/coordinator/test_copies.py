@@ -229,6 +229,17 @@ def test_a_restored_round_waits_for_the_one_replica_with_the_edit(fleet):
     assert fleet.reload().source == "c" and fleet.blocks(P)
 
 
+def test_a_reload_reaches_the_job_that_a_failed_start_left(fleet):
+    recorded = fleet.state
+    fleet.start()
+    begun, fleet.state = fleet.state, recorded
+    fleet.block("a", P)
+    fleet.reload()
+    fleet.state, fleet.down = msgspec.structs.replace(begun, unchecked=True), {"a"}
+    fleet.resume()
+    assert fleet.blocks(P)
+
+
 def test_a_lost_control_store_waits_for_no_replica(fleet):
     fleet.state, fleet.down = msgspec.structs.replace(fleet.state, unchecked=True), {"c"}
     assert fleet.resume().source is None

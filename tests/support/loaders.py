@@ -53,6 +53,9 @@ class Jobs:
     async def save_job(self, round, job, epoch):
         self.saved[round] = await self.stage_job(round, job)
 
+    async def fence_job(self, round, epoch):
+        return round in self.saved
+
     async def load_job(self, round):
         return await self.staged_job(self.saved[round]) if round in self.saved else None
 

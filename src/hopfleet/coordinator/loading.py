@@ -47,9 +47,13 @@ async def prepare(config: Config, replica: str, epoch: int, state: State) -> Loa
     number = max(state.latest_round + 1, config.only_round or 0)
     loader = _Loader(config, replica, state)
     job, source, _ = await loader.wanted(await loader.saved(), asked=False)
-    job = dataclasses.replace(job, settings=replace(job.settings, started=(started := time.time())))
-    await config.store(replica).save_job(number, job, epoch)
-    return Loaded(Round(number, Phase.PROBING, started, job.settings.shards), job.schedule, source)
+    await config.store(replica).save_job(number, job := _starting(job), epoch)
+    round = Round(number, Phase.PROBING, job.settings.started, job.settings.shards)
+    return Loaded(round, job.schedule, source)
+
+
+def _starting(job: Job) -> Job:
+    return dataclasses.replace(job, settings=replace(job.settings, started=time.time()))
 
 
 async def revise(
@@ -131,6 +135,9 @@ class _Loader:
     async def save(self, saved: Job | None, wanted: Wanted, epoch: int) -> Loaded:
         """What a round under way can take from the inputs, and with it the whole for the next."""
         job, store = wanted.job, self._store
+        # A start that failed may have left a job, which a later leader would run.
+        if await store.fence_job(self._round + 1, epoch):
+            await store.save_job(self._round + 1, _starting(job), epoch)
         if self._state.round and saved:
             standing = job.standing and replace(
                 job.standing, whole=await store.stage_job(self._round, job)

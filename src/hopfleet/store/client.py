@@ -18,7 +18,7 @@ from hopfleet.store.batches import Batches
 from hopfleet.store.errors import PASSING, Corrupt, Lost, NotKept, raise_if_unwritable
 from hopfleet.store.jobs import read_job, write_job
 from hopfleet.store.logs import Logs, Writer
-from hopfleet.store.marks import DRAFT, JOB, MAP, Bundle, Log, Marks, Pause
+from hopfleet.store.marks import DRAFT, JOB, MAP, Bundle, Log, Marks, Pause, Term
 from hopfleet.store.protocol import (
     CALL_S,
     INSTALL_S,
@@ -90,6 +90,11 @@ class Store:
         name = await self.stage_job(round, job)
         _, writer = await self._logs.take_over(Log(JOB, round), epoch)
         await writer.append(name.encode())
+
+    async def fence_job(self, round: int, epoch: int) -> bool:
+        """Keep earlier leaders from beginning that round. Say whether it has been begun."""
+        await self._merge(Marks(epoch=epoch, fences={Log(JOB, round): Term(epoch, 0)}))
+        return (await self.highest()).round >= round
 
     async def stage_job(self, round: int, job: Job) -> str:
         """Copy a job to a majority, for as long as the round is kept. Return a name for it."""
