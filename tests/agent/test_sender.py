@@ -86,3 +86,17 @@ def test_a_stepped_wall_clock_loses_no_hop_and_gives_no_absurd_rtt(monkeypatch, 
     result, _, _ = after_a_pause(lambda probe: [time_exceeded(probe)])
     assert result.outcome == Outcome.TIME_EXCEEDED
     assert 0 <= result.rtt_ms < 60_000
+
+
+def test_a_flood_is_read_in_bounded_parts_and_hides_no_reply(monkeypatch):
+    monkeypatch.setattr("hopfleet.agent.sender.MOST_PACKETS", 3)
+    settle, parts = Sender.settle, []
+
+    def settle_twice(sender):
+        for _ in range(2):
+            settle(sender)
+            parts.append(sender.prober.counters["malformed"])
+
+    monkeypatch.setattr(Sender, "settle", settle_twice)
+    result, _, _ = after_a_pause(lambda probe: [b"junk"] * 4 + [time_exceeded(probe)])
+    assert (parts[-2:], result.outcome) == ([3, 4], Outcome.TIME_EXCEEDED)

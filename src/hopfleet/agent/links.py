@@ -5,6 +5,7 @@ import socket
 import struct
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -52,18 +53,17 @@ class Link:
         """The pacer will say how it went."""
         self.pacer.add(ticket, packet, self._next_hop(packet[24:40]), at, deadline)
 
-    def receive(self) -> list[tuple[bytes, float]]:
-        """Every waiting packet, with the time at which the kernel got it."""
-        packets = []
+    def receive(self, most: int) -> list[tuple[bytes, float]]:
+        """The first `most` waiting packets, each with the time at which the kernel got it."""
+        packets: list[tuple[bytes, float]] = []
         # Stamps are wall time. Only their age is used, so a step spoils only those now waiting.
         ahead_s = time.time_ns() / 1e9 - clock()
-        try:
-            while True:
+        with suppress(BlockingIOError):
+            while len(packets) < most:
                 packet, ancillary, _, _ = self.receiver.recvmsg(MAX_PACKET_BYTES, _ANCILLARY_BYTES)
                 seconds, nanoseconds = _TIMESPEC.unpack(ancillary[0][2])
                 packets.append((packet, seconds + nanoseconds / 1e9 - ahead_s))
-        except BlockingIOError:
-            now = clock()
+        now = clock()
         return [(packet, at if at < now else now) for packet, at in packets]
 
     def overflowed(self) -> bool:

@@ -60,7 +60,7 @@ class Sender:
     def settle(self) -> None:
         """Bring every session's results up to date."""
         prober, now = self.prober, clock()
-        packets = self._link.receive()
+        packets = self._link.receive(MOST_PACKETS)
         heard_until = packets[-1][1] if len(packets) == MOST_PACKETS else now
         for ticket, at, error in self._link.pacer.take():  # second, so that it covers every reply
             if error:
