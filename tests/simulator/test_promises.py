@@ -8,7 +8,8 @@ import sys
 def test_rounds_under_faults_keep_every_promise(pytestconfig):
     command = [sys.executable, "-m", "bench.simulated_faults", "--seeds=12", "--jobs=2"]
     done = subprocess.run(command, cwd=pytestconfig.rootpath, capture_output=True, text=True)
-    assert done.stdout.startswith("0 of 12 failed"), done.stdout + done.stderr
+    assert done.returncode == 0, done.stdout + done.stderr
+    assert done.stdout.splitlines()[-1].startswith("0 of 12 failed")
 
 
 def test_the_command_runs_a_cold_and_a_warm_round(tmp_path):
