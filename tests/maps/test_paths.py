@@ -85,6 +85,15 @@ def test_a_probe_past_the_end_of_its_flow_bears_out_no_silence(sketch, tmp_path)
     assert path_of(sketch.build(tmp_path / "went on"), 0, 1).split()[5] == "*"
 
 
+@pytest.mark.parametrize(("vantage", "hop", "shown"), [(0, 14, "*"), (0, 13, "?"), (1, 14, "?")])
+def test_a_flow_that_was_broken_off_is_no_dead_end_if_another_went_far_beyond(
+    sketch, tmp_path, vantage, hop, shown
+):
+    sketch.hop(0, 1, 6, None)
+    sketch.hop(vantage, 1, hop, 41, flow=1)
+    assert path_of(sketch.build(tmp_path), 0, 1).split()[5] == shown
+
+
 def test_a_silence_past_a_sighting_of_the_last_hop_is_in_doubt(sketch, tmp_path):
     last = int(path_of(sketch.build(tmp_path / "before"), 0, 1).split()[-1].strip("!"))
     sketch.hop(0, 1, 3, last)

@@ -36,6 +36,7 @@ HOPS = "hops.parquet"
 # Where replies are being lost, fewer unanswered probes among answers are no sign of a silence.
 LEAST_MISSES, LEAST_MISSED_SHARE = 2, 0.1
 LOSSY_SHARE = 2e-4  # of probes, that went unanswered where their own flow was answered
+FAR_BEYOND = 8  # hops; no two flows of one pair are taken to differ so much in length
 
 _GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # Knuth's multiplicative hash
 _ERRORS = (Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG)
@@ -192,9 +193,14 @@ def _dead_ends(keys: Array, flows: Array) -> Array:
     """Of reply keys in order. Only Time Exceeded shows that a path goes on: a late Unreachable may
     have been the answer to the nearer probe too."""
     place = flows >> np.uint64(8) << np.uint64(8) | ix.hop_of(keys).astype(np.uint64)
-    passed = np.append(np.sort(place[keys & 0xFF == Outcome.TIME_EXCEEDED]), ~np.uint64(0))
+    is_expired = keys & 0xFF == Outcome.TIME_EXCEEDED
+    passed = np.append(np.sort(place[is_expired]), ~np.uint64(0))
     unheard = np.flatnonzero(keys & 0xFF == Outcome.UNANSWERED)
     goes_on = passed[search(passed, place[unheard] + np.uint64(1))] ^ place[unheard] < 1 << 8
+    # A takeover breaks flows off. The pair's others then show that its path goes on.
+    expired = np.append(keys[is_expired], -1)
+    far = expired[search(expired[:-1], keys[unheard] + (FAR_BEYOND << 8) & ~0xFF)]
+    goes_on |= far >> 16 == keys[unheard] >> 16
     starts = run_starts(keys[unheard])
     dead: Array = keys[unheard[starts[np.add.reduceat(goes_on, starts) == 0]]]
     return dead

@@ -209,8 +209,8 @@ class Misses:
 
 @dataclass(frozen=True)
 class DeadEnds:
-    """Hops at which a pair's probes drew nothing, and no router answered those flows further on.
-    They may be past the end of its path. In order, and with the sample's."""
+    """Hops at which a pair's probes drew nothing, and no router answered those flows further on,
+    nor any other far beyond. They may be past the end of its path. In order, with the sample's."""
 
     key: Array = field(default_factory=_no_rows)  # reply_key
 
