@@ -100,6 +100,17 @@ def test_a_replaced_replica_brings_no_old_files_back(behind):
     assert behind.reload().source == "a" and behind.blocks(Q)
 
 
+@pytest.mark.parametrize("files", [BARE, OLD])
+def test_a_lift_does_not_make_a_laxer_leftover_suspect(fleet, files):
+    fleet.edit("a", "fleet.toml", "0.5", "0.4")
+    fleet.block("a", P)
+    fleet.reload()
+    fleet.edit("a", "fleet.toml", "0.4", "0.45")
+    assert "raise share" in fleet.reload().notes[0]
+    fleet.replace("b", files)
+    assert fleet.start().source is None and fleet.job.settings.share == 0.45
+
+
 def test_a_replaced_replica_brings_no_old_targets_back(fleet):
     fleet.write("a", {"targets.txt": f"{P}\n{Q}"})
     fleet.reload()

@@ -41,3 +41,14 @@ def test_an_edit_on_one_replica_holds_after_it_and_the_leader_are_gone(site):
     rows = pq.read_table(site.directory / "map" / "destinations.parquet").to_pylist()
     assert len(rows) == 10
     assert [row["prefix"] for row in rows if row["reason"] == "blocked"] == [blocked]
+
+
+def test_an_edit_is_taken_from_a_replica_whose_disk_is_full(site):
+    ballast = site.small_disk("data/c", 400)
+    fleet = Deployment(site, "abc", "embedded", every_hours=0, apart=True)
+    fleet.until(lambda status: {each.state for each in status.replicas} == {"up"})
+    fleet.round("reload")
+    site.fill(ballast)
+    fleet.until(lambda status: any(r.leader and r.name != "c" for r in status.replicas))
+    (site.directory / "c" / "blocklist.txt").write_text("2001:db8::/32")
+    assert "Reloaded the files on c" in fleet.round("reload")

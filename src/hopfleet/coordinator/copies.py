@@ -157,8 +157,9 @@ class Survey:
             return standing
         gone = [Past(p, value) for p, value in self._in_force.items() if value != taken.parts[p]]
         past = {(each.part, each.value): each for each in (*self._past.values(), *gone)}
+        loosened = {each.part for each in gone if lifts}
         kept = [
-            replace(each, may_be_stricter=True) if lifts and each.part in RESTRAINTS else each
+            replace(each, may_be_stricter=True) if each.part in loosened else each
             for each in past.values()
             if each.value != taken.parts[each.part]
         ]
@@ -187,10 +188,18 @@ class Survey:
     def _is_leftover(self, name: str, changed: Parts) -> bool:
         return all(
             item in self._past
-            and not self._past[item].may_be_stricter
+            and not self._may_be_stricter(self._past[item])
             and not self._was_current(name, item[0])
             for item in changed.items()
         )
+
+    def _may_be_stricter(self, past: Past) -> bool:
+        if past.part not in RESTRAINTS:
+            return False
+        now = self._in_force.get(past.part)
+        if isinstance(past.value, int | float) and isinstance(now, int | float):
+            return past.value < now
+        return past.may_be_stricter
 
     def _doubt(self, holders: list[str], wanted: Parts, asked: bool) -> str | None:
         """Refuse what may undo an earlier edit, unless its contents can show that it does not."""
@@ -224,7 +233,8 @@ class Survey:
         edits = "; ".join(f"{', '.join(changed)} on {name}" for name, changed in changes.items())
         return InputError(
             f"no replica with input files has every edit ({edits}); "
-            f"make them all on {' or '.join(self.complete)}"
+            f"make them all on {' or '.join(self.complete)}, "
+            "or if one is no edit but an old value, bring it up to date"
         )
 
     def unanswered(self, situation: str) -> InputError:
@@ -251,7 +261,7 @@ def _in_parts(standing: Standing, copies: Mapping[str, Copy]) -> Standing:
     for name in sorted(standing.copies.keys() & copies.keys() - seen.keys()):
         if standing.copies[name] == fingerprint(held := copies[name].parts):
             seen[name] = replace(copies[name], tenancy=0)
-            past += [Past(p, held[p], p in RESTRAINTS) for p in held if held[p] != parts.get(p)]
+            past += [Past(p, held[p], True) for p in held if held[p] != parts.get(p)]
         elif standing.copies[name] == standing.fingerprint:
             seen[name] = Copy(parts, {}, 0)
     return replace(standing, parts=parts, seen=seen, past=past)

@@ -2,9 +2,12 @@
 
 import asyncio
 import dataclasses
+import logging
+import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
+from pathlib import Path
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,11 +25,14 @@ from hopfleet.core.status import Forecast
 from hopfleet.maps.reader import Map
 from hopfleet.net import Client, Refused, Unavailable
 from hopfleet.shard.barring import confined
-from hopfleet.store import NotKept
+from hopfleet.store import NotKept, Store
 
 SURVEY_TIMEOUT_S = 10.0
 STAGE_TIMEOUT_S = 600.0
 SETTLE_S = 10.0  # for which files must have been left alone, unless a reload vouches for them
+MEMORY = "/dev/shm"
+
+log = logging.getLogger(__name__)
 
 
 class Loaded(NamedTuple):
@@ -101,7 +107,16 @@ async def dry_run(config: Config, replica: str, state: State) -> Forecast:
 
 async def stage(config: Config, replica: str, round: int) -> str:
     """Put this replica's files where the leader can take them. That alone changes nothing."""
-    return await config.store(replica).stage_job(round, _read_files(config, replica))
+    job = _read_files(config, replica)
+    try:
+        return await config.store(replica).stage_job(round, job)
+    except OSError as error:  # the others' disks make a majority, and this may be the only copy
+        log.warning("staging the files from memory: %s", error)
+    with (
+        tempfile.TemporaryDirectory(dir=MEMORY) as cache,
+        closing(Store(config.network(), config.addresses, Path(cache))) as store,
+    ):
+        return await store.stage_job(round, job)
 
 
 def _read_files(config: Config, replica: str) -> Job:

@@ -80,7 +80,7 @@ class Past(msgspec.Struct, frozen=True, array_like=True):
 
     part: str
     value: Value
-    may_be_stricter: bool = False  # than the present one
+    may_be_stricter: bool = False  # its part has since been changed by an edit that lifted anything
 
 
 class Standing(msgspec.Struct, frozen=True):
