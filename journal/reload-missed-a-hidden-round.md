@@ -20,6 +20,8 @@ that point is not enough, since the replica with the edit may be the one that fa
 A reload first fences earlier leaders off the next round's job. If that round has been begun, it
 saves the new inputs there too.
 
+A new leader also fences its predecessors' loaders before it looks at the store, so that no round begins unseen.
+
 ## Test
 
 `tests/coordinator/test_copies.py`: `test_a_reload_reaches_the_job_that_a_failed_start_left`;

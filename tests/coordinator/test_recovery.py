@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from hopfleet.control.store import MAX_SWAP_BYTES
 from hopfleet.coordinator.catalogue import Catalogue, worth_keeping
 from hopfleet.coordinator.config import read_config
-from hopfleet.coordinator.recovery import squared
+from hopfleet.coordinator.recovery import fence_loaders, squared
 from hopfleet.coordinator.state import Phase, Round, State, decode_state, encode_state
 from hopfleet.maps.manifest import FORMAT, Manifest, Missing, write_manifest
-from hopfleet.store import NotKept, Pause
+from hopfleet.store import Fenced, NotKept, Pause
 from tests.coordinator.test_config import EXAMPLE
 from tests.support.maps import Sketch
 from tests.support.simulated_loop import simulate
@@ -189,5 +189,17 @@ def test_a_restored_fleet_keeps_clear_of_the_epochs_that_followed_its_backup(clu
         assert (epoch := (await store.highest()).epoch) > 1_000
         await squared(state, store, CONFIG)
         assert (await store.highest()).epoch == epoch
+
+    simulate(scenario())
+
+
+def test_a_deposed_leaders_loader_begins_no_round(cluster):
+    async def scenario():
+        store = await rounds(cluster, 1)
+        await fence_loaders(store, epoch=2)
+        with pytest.raises(Fenced):
+            await cluster.client().save_job(2, Sketch().job, epoch=1)
+        assert (await store.highest()).round == 1
+        await store.save_job(2, Sketch().job, epoch=2)
 
     simulate(scenario())

@@ -16,7 +16,7 @@ from hopfleet.coordinator import chores, loading
 from hopfleet.coordinator.calls import Command, Obeyed
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.processes import Crashed, Died, ForkServer
-from hopfleet.coordinator.recovery import squared
+from hopfleet.coordinator.recovery import fence_loaders, squared
 from hopfleet.coordinator.state import (
     STATE_KEY,
     Phase,
@@ -277,6 +277,7 @@ class Leader:
         state = decode_state(record) or State(unchecked=self._config.source is not None)
         if state.era != era:
             state = replace(state, revision=secrets.randbits(63))
+        await fence_loaders(self._store, self._tenure.epoch)
         state = await squared(state, self._store, self._config)
         if record is None and self._config.only_round and state.phase is Phase.PROBING:
             try:  # an interrupted round goes on under this run's budgets and blocklist

@@ -22,6 +22,13 @@ EPOCHS_LOST = 1_000  # a round takes one for each start of a worker
 log = logging.getLogger(__name__)
 
 
+async def fence_loaders(store: Store, epoch: int) -> None:
+    """An earlier leader's may still be at work, and would begin a round that nobody knows of."""
+    last = (await store.highest()).round
+    for round in last, last + 1:
+        await store.fence_job(round, epoch)
+
+
 async def squared(state: State, store: Store, config: Config) -> State:
     highest, before = await store.highest(), state.duty
     used = state.latest_round

@@ -151,9 +151,11 @@ class Logs:
 
     async def take_over(self, log: Log, epoch: int) -> tuple[Snapshot, Writer]:
         # Of two in one epoch the later wins, though the wall clock steps back. Either is safe.
-        last = merged((await self._replicas.merge(Marks())).values()).fences.get(log, Term(0, 0))
+        marks = merged((await self._replicas.merge(Marks())).values())
+        last = marks.fences.get(log, Term(0, 0))
         tiebreak = max(time.time_ns(), last.tiebreak + 1 + secrets.randbits(24))
         segment = Segment(log, Term(epoch, tiebreak))
+        marks.check_writer(segment)  # or one who is too late would still begin a round
         round = 0 if log.kind == MAP else log.number
         fence = Marks(round=round, epoch=epoch, fences={log: segment.term})
         snapshot = await self._snapshot(fence, log.__eq__, lambda seen: seen.check_writer(segment))
