@@ -11,19 +11,19 @@ and was not slowing down.
 
 ## Cause
 
-Each new address was a node with a search of its own, which found further ones. Only each node's
-flows were bounded.
+Each new address was a node with a search of its own, which found further ones. It was also a lead,
+whose 12 flows found 12 more. Only each node's flows were bounded.
 
 ## Fix
 
 A search stops at a router with over 128 next hops in its tree, and at those next hops. The rest of
-the tree is still searched. For whatever else may run away, the shard refuses more than 50,000
-probes toward one prefix, plus 1,000 for each vantage.
+the tree is still searched. That alone did not end the tester's round: leads too now bring at most
+128 new interfaces after one router. For whatever else may run away, the shard refuses more than
+50,000 probes toward one prefix, plus 1,000 for each vantage.
 
 ## Test
 
-`tests/planner/test_bounds.py`: `test_a_router_whose_address_follows_the_destination`. It now ends
-after 8,663 probes, and had not after 64,000.
+`tests/planner/test_bounds.py`: `test_a_router_whose_address_follows_the_destination`.
 
 ## Cost
 

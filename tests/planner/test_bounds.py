@@ -1,5 +1,7 @@
 """Routers that would keep the planner probing for ever."""
 
+import pytest
+
 from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
@@ -27,17 +29,20 @@ def test_a_router_that_loops_packets_to_itself(tmp_path, monkeypatch):
     assert max(row["hop_limit"] for row in result.rows("hops")) <= MAX_HOP_LIMIT
 
 
-def test_a_router_whose_address_follows_the_destination(tmp_path, monkeypatch):
-    drawing, draft = Drawing().sites("core odd# agg# edge#", 2, targets=8), Routers.draft
+@pytest.mark.parametrize("odd", ["odd#", "odd0"])
+def test_a_router_whose_address_follows_the_destination(tmp_path, monkeypatch, odd):
+    """Toward the first site only."""
+    drawing, draft = Drawing().sites(f"core {odd} mid agg# edge#", 2, targets=8), Routers.draft
+    site = drawing.network().target(0)[:4]
 
     def vary(self, vantage, method, target, label, ports, hop_limit, sent_s):
         answer = draft(self, vantage, method, target, label, ports, hop_limit, sent_s)
-        if answer and answer.router in drawing.routers("odd0"):
+        if answer and hop_limit == 4 and target.startswith(site):
             answer.responder = answer.responder[:14] + target[14:]
         return answer
 
     monkeypatch.setattr(Routers, "draft", vary)
     result = play(drawing, tmp_path)
     assert result.run.finished
-    assert result.ends() == {(end, f"edge{n}", 6) for n in (0, 1) for end in ("dark", "reached")}
-    assert result.path(prefix=8) == "gw0 up0 core odd1 agg1 edge1"
+    assert result.ends() == {(end, f"edge{n}", 7) for n in (0, 1) for end in ("dark", "reached")}
+    assert result.path(prefix=8).endswith("mid agg1 edge1")

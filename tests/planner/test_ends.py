@@ -159,3 +159,9 @@ def test_a_firewalls_port_unreachable_is_not_the_targets(tmp_path, quirks):
     result = Round(network, network.job(), tmp_path, drawing.names).check_promises()
     assert result.ends() == {("unreachable", "edge", 5)}
     assert result.path() == "gw0 up0 core agg edge"
+
+
+def test_a_shards_status_names_a_vantage_that_a_filter_blinds(tmp_path):
+    drawing = Drawing().sites("core agg# edge#", 15, 4).set("up1", filters=Filter.DROPS_PROBES)
+    [shard] = play(drawing, tmp_path).run.shards
+    assert shard.status(shard.prober.now).blind == [drawing.network().vantage_name(1)]

@@ -1,5 +1,7 @@
 """Rounds that most agents leave for a while, in virtual time."""
 
+import math
+
 import pytest
 
 from hopfleet.core.job import Settings
@@ -7,6 +9,8 @@ from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.shard.keeper import Keeper
+from hopfleet.shard.shard import Shard
 from tests.support.lab import tiny
 from tests.support.scripted import Round
 
@@ -75,3 +79,21 @@ def test_an_outage_beyond_the_vantages_own_routers_is_waited_out(
     score = Round(network, network.job(), tmp_path, drawing.names).check_promises().score
     assert score.targets.last_hops.share == score.paths.accuracy.share == 1
     assert score.links.recall.share == 1
+
+
+def test_a_pause_does_not_count_as_waiting_for_agents():
+    job = Drawing().sites("core edge").network().job()
+    shard, keeper = Shard(job, 1, 0, 1, 0.0), Keeper(job, 1, 0.0, [], None)
+
+    def run(start, stop, authority_until):
+        for now in range(start, stop):
+            keeper.tick(now)
+            shard.tick(now)
+            if booking := shard.booking(now, authority_until):
+                shard.lease(keeper.book(booking, now, authority_until), now, authority_until)
+            shard.follow(keeper.exchange(shard.report(now), now), now)
+        return shard.status(stop).targets_done
+
+    assert run(0, 1_000, authority_until=0) == 0
+    assert run(1_000, 1_200, math.inf) == 0
+    assert run(1_200, 1_600, math.inf) == len(job.targets)

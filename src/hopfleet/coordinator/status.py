@@ -61,6 +61,7 @@ async def gather_status(view: View) -> FleetStatus:
     shards = [worker.shard for worker in workers]
     alive = {name for shard in shards for name in shard.agents}
     deaf = {name for shard in shards for name in shard.deaf}
+    blind = {name for shard in shards for name in shard.blind}
     now, every_s = time.time(), (state.schedule or config.schedule).every_s
     return FleetStatus(
         time=now,
@@ -71,7 +72,7 @@ async def gather_status(view: View) -> FleetStatus:
         problem=_problem(state, config.replicas, healths),
         share=workers[0].share if workers else config.job.share,
         agents=[
-            AgentStatus(name, name in alive, name in deaf)
+            AgentStatus(name, name in alive, name in deaf, name in blind)
             for each in workers[:1]
             for name in each.vantages
         ],

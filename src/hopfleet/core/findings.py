@@ -91,6 +91,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     ),
     # Where a prefix's path ends, seen from one vantage. The last row of a prefix stands.
     "ends": _schema(prefix=_U32, ending=_U8, code=_U8, vantage=_U16, hop=_U8, last_hop=ADDRESS),
+    # One vantage's silent end, which has had its long look and still awaits a second opinion.
+    "glimpses": _schema(prefix=_U32, ending=_U8, vantage=_U16, hop=_U8, last_hop=ADDRESS),
     # Its Unreachables with this code quote a hop limit that it has already lowered.
     "lowering": _schema(address=ADDRESS, code=_U8),
     # Its hosts say Time Exceeded to a probe that reaches them with a hop limit of 1.

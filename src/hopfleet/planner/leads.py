@@ -1,5 +1,6 @@
 """Replies that no link explains, and that no walk has followed up."""
 
+from collections import Counter
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import replace
@@ -8,7 +9,7 @@ from itertools import takewhile
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.census import End
-from hopfleet.planner.graph import Interface, key_of
+from hopfleet.planner.graph import Interface, Node, key_of
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.tracer import Lead, Tracer
 from hopfleet.planner.tree import Tree
@@ -44,13 +45,14 @@ async def pass_last_hops(tracer: Tracer, tail: Tree, base: Tree) -> None:
 async def follow_leads(tracer: Tracer, is_mapped: Callable[[], bool]) -> None:
     """A flow that has met an unknown interface crosses a new link, however few others do.
     Searches come across most of these anyway, so they get some time first."""
-    leads, group = tracer.leads, Group(tracer.tasks)
+    leads, group, found = tracer.leads, Group(tracer.tasks), Counter[Node]()
 
     def start(until_s: float) -> None:
         for far in [*takewhile(lambda each: leads[each].at_s <= until_s, leads)]:
             flow, hop, _ = leads.pop(far)
             if not far.before and tracer.claim(key_of(far.address)):
-                group.start(_follow(tracer, far, replace(flow, results={**flow.results}), hop))
+                own = replace(flow, results={**flow.results})
+                group.start(_follow(tracer, far, own, hop, found))
 
     while not is_mapped():
         await tracer.prober.sleep(constants.REPRICE_S)
@@ -60,23 +62,31 @@ async def follow_leads(tracer: Tracer, is_mapped: Callable[[], bool]) -> None:
         await group.finish()
 
 
-async def _follow(tracer: Tracer, far: Interface, flow: Flow, hop: int) -> None:
+async def _follow(
+    tracer: Tracer, far: Interface, flow: Flow, hop: int, found: Counter[Node]
+) -> None:
+    """`found` counts the new interfaces that leads have brought, by the router before them."""
     with suppress(Unsent):
         if not await _link(tracer, flow, hop - 1):
+            return
+        near = far.before[0].near.node
+        if found[near] > constants.MOST_NEXT_HOPS:  # every flow meets another address there
             return
         # It may be one of a bundle, and the start of a branch.
         siblings = [
             tracer.flows.draw(flow.vantage, flow.prefix, flow.rank)
             for _ in range(constants.AIMED_TRIES)
         ]
-        await tracer.tasks.gather(_look(tracer, each, hop, far) for each in siblings)
+        met = await tracer.tasks.gather(_look(tracer, each, hop, far) for each in siblings)
+        found[near] += len({each for each in met if each and not each.before})
         if not far.after:
             await _link(tracer, flow, hop)
 
 
-async def _look(tracer: Tracer, flow: Flow, hop: int, like: Interface) -> None:
+async def _look(tracer: Tracer, flow: Flow, hop: int, like: Interface) -> Interface | None:
     with suppress(Unsent):
-        await tracer.ask(flow, hop, [(like.address, constants.PASSING)], "lead")
+        return await tracer.ask(flow, hop, [(like.address, constants.PASSING)], "lead")
+    return None
 
 
 async def _link(tracer: Tracer, flow: Flow, hop: int) -> bool:

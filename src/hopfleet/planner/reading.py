@@ -96,7 +96,7 @@ class Reading:
             return False
         is_plausible = self._is_plausible(at, hop, is_last_hop)
         after = flow.results.get(hop + 1) if hop and self.beyond == hop + 1 else None
-        if after and is_from_host(after) and after.id > flow.results[hop].id:
+        if after and is_from_host(after, flow) and after.id > flow.results[hop].id:
             return True
         if not is_plausible:
             return False
@@ -130,7 +130,7 @@ class Reading:
         pass the target's own address only."""
         flow, tracer = self._flow, self._tracer
         final = flow.results[self.beyond]
-        is_refused = not is_from_host(final)
+        is_refused = not is_from_host(final, flow)
         if hop in flow.results and final.id < flow.results[hop].id:
             footprint = [(at.address if is_refused else None, 0.9)]
             if await tracer.ask(flow, hop + 1, footprint, self._step):

@@ -36,7 +36,7 @@ STEPS_PER_TICK = 200  # of tasks, so that agents and the calendar are answered i
 STEPS_AT_ONCE = 4  # between looks at the time; most take 50 µs, but some take 10 ms
 MOST_UNSAVED = 500_000  # findings; probing waits when the store cannot keep up
 GATHER_S = 2.0  # without a further agent, after which the plan starts with those that came
-DESERTED_S = 300.0  # without any
+DESERTED_S = 300.0  # without any, and not counting a pause
 LINGER_S = 0.5  # between a finished shard's looks for agents that have returned
 ALIAS_GRACE_S = 15.0  # for which the resolver may outlast the plans
 REPEATED_BATCHES = 2  # whose news an earlier owner may not have passed on
@@ -72,6 +72,7 @@ class Shard:
         self._taken_at = self._noted_at = now  # the last batch, and the one before it
         self._counted: deque[tuple[float, int]] = deque()  # times, and the probes until then
         self._heard_all_at = math.inf
+        self._may_probe = False
 
         batches = list(saved)
         tables = gather(batches)
@@ -99,7 +100,7 @@ class Shard:
             and prober.now < came_at + (GATHER_S if agents else DESERTED_S)
         ):
             await prober.sleep(TICK_S)
-            if len(self._desk.alive) > agents:
+            if len(self._desk.alive) > agents or not (agents or self._may_probe):
                 agents, came_at = len(self._desk.alive), prober.now
         await self.plan.run()
 
@@ -126,7 +127,8 @@ class Shard:
 
     def booking(self, now: float, authority_until: float) -> Booking | None:
         """For the calendar, after each tick. Hand the answer to `lease` before asking again."""
-        may_claim = now < authority_until and len(self._notebook) < MOST_UNSAVED
+        self._may_probe = now < authority_until
+        may_claim = self._may_probe and len(self._notebook) < MOST_UNSAVED
         return self.prober.booking(now, may_claim)
 
     def lease(self, slots: Slots, now: float, authority_until: float) -> None:

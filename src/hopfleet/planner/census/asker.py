@@ -10,7 +10,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Tasks, Turnstile
 from hopfleet.planner import constants
-from hopfleet.planner.census.trace import Trace, is_from_host
+from hopfleet.planner.census.trace import End, Trace, is_from_host
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
@@ -35,6 +35,7 @@ class Context:
     usual_start: float = constants.FIRST_GUESS
     own_loss: Loss = field(default_factory=Loss)  # of repeats, each at another router
     ended: set[int] = field(default_factory=set)  # prefixes
+    glimpses: dict[int, End] = field(default_factory=dict)  # a predecessor's, by prefix
     routed: dict[int, int] = field(default_factory=dict)  # a traced prefix, by block
 
     def __post_init__(self) -> None:

@@ -137,8 +137,11 @@ class Block:
     async def _survey(self, prefix: int, first: Opinion | None = None) -> None:
         guesses = self._hint(prefix), self._between_neighbours
         inquiry = Inquiry(self._context, self._views, self._precedents, prefix, *guesses)
-        saved = self._suspects.pop(prefix, None)
-        verdict = await (inquiry.resume(saved) if saved else inquiry.run(first))
+        glimpse = self._context.glimpses.pop(prefix, None)
+        if saved := self._suspects.pop(prefix, glimpse):
+            verdict = await inquiry.resume(saved, is_confirmed=saved is not glimpse)
+        else:
+            verdict = await inquiry.run(first)
         if isinstance(verdict, Opinion):
             self._context.routed[self._prefixes[0]] = prefix
             self._conclude(verdict.view, verdict.trace)

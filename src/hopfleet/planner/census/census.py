@@ -41,11 +41,9 @@ class Census:
         self.lossy_after = self._context.lossy_after
         self._hint = _last_ends(Map(previous), job) if previous else lambda _: None
         self._blocks: dict[int, Block] = {}  # by first prefix
-        self._saved: dict[int, End] = {}
-        if "ends" in saved:
-            columns = (saved["ends"][name].to_pylist() for name in ("prefix", *End._fields))
-            for prefix, ending, *rest in zip(*columns, strict=True):
-                self._saved[prefix] = End(Ending(ending), *rest)
+        self._saved = _ends_in(saved, "ends")
+        glimpses = _ends_in(saved, "glimpses").items()
+        self._context.glimpses = {p: end for p, end in glimpses if p not in self._saved}
         self._suspects = _suspects(self._saved, saved)
         rows = saved["searched"].column(0).to_pylist() if self._suspects else ()
         self._reviewed = {key for keys in rows for key in keys}
@@ -111,6 +109,13 @@ class Census:
         """Whether a block's route has changed since its census began. Each block is asked once."""
         block = self._blocks.pop(prefixes[0], None)
         return block is not None and await block.has_rerouted()
+
+
+def _ends_in(saved: Findings, table: str) -> dict[int, End]:
+    if table not in saved:
+        return {}
+    columns = (saved[table][name].to_pylist() for name in ("prefix", *End._fields))
+    return {p: End(Ending(ending), *rest) for p, ending, *rest in zip(*columns, strict=True)}
 
 
 def _suspects(ends: dict[int, End], saved: Findings) -> set[int]:

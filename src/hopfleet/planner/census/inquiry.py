@@ -57,8 +57,8 @@ class Inquiry:
                 return verdict
         return End(self._failure, None, 0, self._tried[0] if self._tried else 0)
 
-    async def resume(self, saved: End) -> Opinion | End:
-        """A predecessor's end has had its long look and second opinion, but not its review."""
+    async def resume(self, saved: End, *, is_confirmed: bool) -> Opinion | End:
+        """A predecessor's end has had its long look, and perhaps its second opinion."""
         if (view := self._views.best([], saved.vantage)) and view.vantage == saved.vantage:
             trace = view.asker.new_trace(self._prefix)
             trace.looked_past = trace.awaited = saved.hop
@@ -66,11 +66,14 @@ class Inquiry:
                 await view.approach(trace, saved)
                 await view.finish(trace)
                 if (opinion := Opinion.of(view, trace)) and opinion.end == saved:
-                    return opinion
+                    return opinion if is_confirmed else await self.run(opinion)
         return await self.run()
 
     async def _confirm(self, first: Opinion) -> Opinion | None:
-        jury, disputes = self._jury, self._precedents.disputes
+        jury, disputes, end = self._jury, self._precedents.disputes, first.end
+        if end.ending is Ending.DARK:
+            row = self._prefix, end.ending, end.vantage, end.hop, end.last_hop
+            self._context.prober.note("glimpses", *row)
         if not (second := await self._hear(first)):
             is_alone = len(self._context.job.vantages) == 1 and not first.trace.is_rewritten()
             return first if is_alone else await self._decide([first])

@@ -127,6 +127,7 @@ class View:
 
     async def finish(self, trace: Trace) -> None:
         """Probe until the end holds up."""
+        seemed = trace.top if trace.is_open() else 0
         while trace.is_open():
             top, record = trace.top, self._record_at_top(trace)
             self._is_fickle |= trace.has_two_lengths
@@ -140,6 +141,10 @@ class View:
             if trace.top == top:
                 break
             await self._climb(trace)
+        if seemed and (hop := self.end_of(trace).hop) > seemed:
+            # Or all traces would go on starting before a silent router.
+            self._lengths -= Counter([seemed])
+            self._learn_length(hop)
         self._learn(trace)
 
     async def _ask_host_again(self, trace: Trace, record: Record) -> None:
