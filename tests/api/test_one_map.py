@@ -14,6 +14,7 @@ from hopfleet.client import Client, NotFound, Unavailable
 from hopfleet.core.errors import InputError
 from hopfleet.fleet.delivery import deliver
 from hopfleet.maps import selection
+from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.export import export, tables, traces
 from hopfleet.maps.reader import Map
 from tests.support.maps import Sketch, ip, prefix
@@ -127,3 +128,17 @@ def test_itdk_files_are_replaced_together(tmp_path):
     )
     assert done.returncode
     assert {path.name: path.read_bytes() for path in out.iterdir()} == earlier
+
+
+def test_a_question_that_the_next_round_overtakes_is_refused(serve, tmp_path, monkeypatch):
+    first, second, out = build(tmp_path / "1", 1, 5), build(tmp_path / "2", 2, 6), tmp_path / "out"
+    deliver(first, out)
+
+    def overtaken(map_, *arguments):
+        if map_.manifest.version == 1:
+            deliver(second, out)
+        return detailed_route(map_, *arguments)
+
+    monkeypatch.setattr("hopfleet.api.routes.detailed_route", overtaken)
+    with pytest.raises(Unavailable, match="another map"):
+        Client(serve(SavedMaps([out]))).path("v0", prefix(0), version=1)

@@ -10,7 +10,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.errors import InputError
 from hopfleet.core.probes import Result
 from hopfleet.core.status import FleetStatus
-from hopfleet.maps.manifest import Manifest, latest_of, read_manifest
+from hopfleet.maps.manifest import Manifest, holds, latest_of, read_manifest
 from hopfleet.store import KeptMaps
 
 
@@ -65,10 +65,17 @@ class SavedMaps(_NoFleet):
     @asynccontextmanager
     async def open_map(self, version: int) -> AsyncIterator[Path]:
         manifest, directory = self._maps[version]
-        # `hopfleet map --out` may have put the next round in its place.
-        if read_manifest(directory) != manifest:
-            raise OSError(f"{directory} holds another map now; serve it again")
-        yield directory
+        _require(manifest, directory)
+        try:
+            yield directory
+        finally:
+            _require(manifest, directory)
+
+
+def _require(manifest: Manifest, directory: Path) -> None:
+    """`hopfleet map --out` may put the next round in its place, even in mid-question."""
+    if not holds(directory, manifest):
+        raise OSError(f"{directory} holds another map now; serve it again")
 
 
 def latest_kept(kept: KeptMaps) -> Manifest | None:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -90,6 +91,13 @@ def read_manifest(map_dir: Path) -> Manifest:
         raise InputError(f"{map_dir} is not a map: {MANIFEST}: {error.strerror}") from None
     except msgspec.DecodeError as error:
         raise InputError(f"{path}: {error}") from None
+
+
+def holds(map_dir: Path, manifest: Manifest) -> bool:
+    """A delivery removes the manifest first, so files opened before this was true are its map's."""
+    with suppress(InputError):
+        return read_manifest(map_dir) == manifest
+    return False
 
 
 def write_manifest(map_dir: Path, manifest: Manifest) -> None:

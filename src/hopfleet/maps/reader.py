@@ -1,7 +1,7 @@
 """An open map, and the translation between users' names and its ids."""
 
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from functools import cached_property
 from io import BytesIO
 from pathlib import Path
@@ -19,7 +19,7 @@ from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, octets
 from hopfleet.maps.checksums import Damaged, MapFiles
 from hopfleet.maps.index import DOUBTS, pair_key, read_index
 from hopfleet.maps.labels import prefix_texts
-from hopfleet.maps.manifest import read_manifest
+from hopfleet.maps.manifest import holds, read_manifest
 from hopfleet.maps.restore import restore
 
 
@@ -58,13 +58,8 @@ class Map:
         except (OSError, pa.ArrowException, ValueError, TypeError) as error:
             raise Damaged(self.directory, error) from None
         finally:
-            if not self._is_in_place():
+            if not holds(self.directory, self.manifest):
                 raise InputError(f"{self.directory} was replaced while it was read; ask again")
-
-    def _is_in_place(self) -> bool:
-        with suppress(InputError):
-            return read_manifest(self.directory) == self.manifest
-        return False
 
     def parts(self, table: str) -> Iterator[pa.BufferReader]:
         """A Parquet table's files, checked. All are opened first, so a new round changes none."""

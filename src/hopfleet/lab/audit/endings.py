@@ -9,6 +9,7 @@ from hopfleet.lab.emulator.tables import Quirk
 from hopfleet.lab.emulator.truth import Flows
 
 _FAR_HOPS = range(56, 64)  # past any path's end, and at each router of a loop
+_FLOWS = 64
 _WORDS = {
     Outcome.REACHED: "reached",
     Outcome.UNREACHABLE: "unreachable",
@@ -27,11 +28,15 @@ class Endings:
         self._state, self._method = state, method
         self._useless = (network.routers["quirks"] & Quirk.USELESS_QUOTE).tolist()
 
-    def ending(self, vantage: int, prefix: int) -> str:
-        """The word that destinations.parquet should have."""
+    def may_end(self, vantage: int, prefix: int, word: str) -> bool:
+        """Flows can differ: a loop through a silent branch is dark."""
+        return any(self.ending(vantage, prefix, flow) == word for flow in range(_FLOWS))
+
+    def ending(self, vantage: int, prefix: int, flow: int = 0) -> str:
+        """The word that destinations.parquet should have, by this flow."""
         target = self._state.network.target(prefix)
         for hop in _FAR_HOPS:
-            answer = self._routers.draft(vantage, self._method, target, 0, 0, hop, 0.0)
+            answer = self._routers.draft(vantage, self._method, target, flow, flow, hop, 0.0)
             if answer and answer.router == HOST:
                 return "reached"
             if answer and not answer.lost and not self._useless[answer.router]:

@@ -84,8 +84,8 @@ def _wrong_ends(map_: Published, states: Sequence[Endings], examples: Examples) 
         if (key := (vantage, kinds[prefix], last_hop)) not in distances:
             routers = map_.senders(last_hop)
             distances[key] = set().union(*(s.distances(vantage, prefix, routers) for s in states))
-        endings = {state.ending(vantage, prefix) for state in states}
-        if ending not in endings or hop not in distances[key]:
+        if hop not in distances[key] or not any(s.may_end(vantage, prefix, ending) for s in states):
+            endings = {state.ending(vantage, prefix) for state in states}
             wrong += 1
             truth = f"{' or '.join(sorted(endings))} at {sorted(distances[key])}"
             claim = f"{ending} at hop {hop} from {vantage_name}"
