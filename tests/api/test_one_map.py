@@ -140,5 +140,7 @@ def test_a_question_that_the_next_round_overtakes_is_refused(serve, tmp_path, mo
         return detailed_route(map_, *arguments)
 
     monkeypatch.setattr("hopfleet.api.routes.detailed_route", overtaken)
+    client = Client(serve(SavedMaps([out])))
+    assert client.manifest().version == 1
     with pytest.raises(Unavailable, match="another map"):
-        Client(serve(SavedMaps([out]))).path("v0", prefix(0), version=1)
+        client.path("v0", prefix(0), version=1)
