@@ -29,6 +29,10 @@ path's addresses, which is the mistake again.
 
 The sampling test now also lowers the new threshold, so that it still samples; its assertions are unchanged.
 
+One test was wrong by the new rule. It wanted a pair left out whose path lists both ends of the link, one after
+the other, because no one flow of its own had shown them. It now wants that pair counted, and gains a pair that met
+the far end by another link, which must still be left out.
+
 ## Test
 
 `tests/maps/test_one_answer.py::test_crossing_equals_a_count_over_all_paths`, on six seeded networks with

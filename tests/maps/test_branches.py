@@ -315,5 +315,8 @@ def test_a_drain_counts_a_pair_that_was_seen_on_one_of_two_links_to_an_address(s
     sketch.probe(2, 5, [21, 3, 4])
     sketch.probe(3, 5, [22, 3])
     sketch.probe(3, 5, [22, 2, 4], flow=1)
-    answer = traffic.through_link(sketch.build(tmp_path), ip(3), ip(4))
-    assert [each.name for each in answer.vantages] == ["v2"]
+    sketch.probe(1, 5, [23, 2, 4])  # it met the address too, by the other link
+    map_ = sketch.build(tmp_path)
+    assert path_of(map_, 3, 5).split()[1:3] == ["2|3!", "4!"]
+    answer = traffic.through_link(map_, ip(3), ip(4))
+    assert [each.name for each in answer.vantages] == ["v2", "v3"]
