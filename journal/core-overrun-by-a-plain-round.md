@@ -20,6 +20,10 @@ A chance of a quarter pays a whole slot. Probes that name no router have pools o
 them one for each step and hop and one for the fleet. A wide pool takes away only the doubt that it
 can place at some router. The pool of a vantage and hop counts every reply, foreseen or not.
 
+That was not enough with 300 vantages. A tree's own pool mixes hops, gave the core a small chance, and
+left the pool of hop 2 no doubt to book. A wave at that hop drew up to 7 drops. So for probes that
+name no router, the pools of a hop now count every reply and book the whole doubt.
+
 ## Test
 
 `tests/budget/test_overruns.py`: `test_many_vantages_meet_at_one_router`, with 24, 300 and 600

@@ -22,6 +22,9 @@ def trace_live(network, pairs, out):
                 traces.append(await trace)
             await self.prober.sleep(5)
 
+        async def catch_up(self):
+            return False
+
         def follow(self, table, rows):
             pass
 

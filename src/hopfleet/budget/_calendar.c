@@ -160,16 +160,17 @@ static void learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries 
     double doubt = o->doubt;
     for (int i = 0; i < o->pooled; i++) {
         Account *pool = o->pools[i];
+        double weight = weight_in(o, i, doubt);
         /* A narrow one also corrects a chance that may be far too low. */
         int is_stray = answered && answered->chance <= (is_narrow(o, i) ? UNLIKELY : 0);
         int is_kept = answered && answered->account->frail && is_origin(o, i) && is_blind(o);
-        if (is_stray || is_kept || (answered && is_place(o, i)))
-            note_stray((Stray){pool, responder, is_stray ? 1 : doubt, !i});
+        if (is_stray || is_kept || (answered && counts_all(o, i)))
+            note_stray((Stray){pool, responder, is_stray ? 1 : weight, !i});
         double rest = foresee_by_pool(entries, o, i, doubt);
-        pool->unspent += answered ? 0 : doubt;
+        pool->unspent += answered ? 0 : weight;
         pool->heard++;
         pool->replies += answered && !answered->account->is_shadow;
-        pool->trials += doubt;
+        pool->trials += weight;
         pool->passed += answered && !answered->chance;
         pool->recent = recent_trials(clerk, pool, now);
         pool->recent += is_narrow(o, i) ? narrow_doubt(clerk, o) : doubt;

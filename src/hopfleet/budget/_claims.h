@@ -132,19 +132,31 @@ static int is_narrow(const Outlook *o, int pool) {
     return !pool || pool < o->pooled - WIDE_POOLS || (is_place(o, pool) && is_blind(o));
 }
 
+/* Whether the pool counts every reply, and not only those that narrower ones did not foresee. Those
+ * mix hops, and a wave at one hop may all reach a router that they give a small chance. */
+static int counts_all(const Outlook *o, int pool) {
+    return is_place(o, pool) || (pool && pool == o->pooled - 2 && is_blind(o));
+}
+
+/* What a probe counts for in a pool, with so much doubt left. */
+static double weight_in(const Outlook *o, int pool, double doubt) {
+    return counts_all(o, pool) && is_blind(o) ? o->doubt : doubt;
+}
+
 /* Return the doubt that is left for the wider pools. The planner's own pool may show that there was
  * less. Others mix unlike probes, and so take away only what they can place. */
 static double foresee_by_pool(Entries *entries, const Outlook *o, int level, double doubt) {
     const Account *pool = o->pools[level];
-    double placed = pool->unspent, left = pool->passed;
+    double placed = pool->unspent, left = pool->passed, weight = weight_in(o, level, doubt);
     for (int i = 0; i < entries->count; i++) entries->at[i].level_chance = 0;
     for (const Chance *each = pool->likely; each < pool->likely + pool->likely_count; each++) {
-        foresee(entries, each->interface, doubt * (each->chance / pool->trials));
+        foresee(entries, each->interface, weight * (each->chance / pool->trials));
         placed += each->chance;
     }
     if (is_place(o, level) && !is_blind(o)) placed = 0; /* it counts what the planner foresaw too */
     if (level) left = larger(left, pool->trials - placed);
-    return smaller(doubt * (left + 1) / (pool->trials + 1), 1);
+    double rest = weight * (left + 1) / (pool->trials + 1);
+    return smaller(rest, weight > doubt ? doubt : 1);
 }
 
 static void foresee_by_planner(Entries *entries, const Outlook *o) {
