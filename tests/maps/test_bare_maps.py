@@ -8,6 +8,7 @@ from typer.testing import CliRunner
 from hopfleet.cli import app
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
+from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.build import build
 from hopfleet.maps.reader import Map
@@ -100,3 +101,12 @@ def test_a_round_that_is_cancelled_at_any_stage_answers(tmp_path):
             "crossing",
             "router",
         }
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_a_warm_round_without_a_reply_builds(tmp_path):
+    network = Drawing().sites("core edge").network()
+    job = network.job(inventory=False)
+    cold = simulate(network, job, tmp_path / "cold")
+    warm = simulate(network, job, tmp_path / "warm", cold.map_dir, limit_s=0)
+    assert (warm.manifest.version, warm.manifest.interfaces) == (2, 0)

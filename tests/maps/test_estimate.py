@@ -104,3 +104,13 @@ def test_addresses_that_few_flows_met_stand_for_unfound_ones(tmp_path):
             sample(sketch, prefix, [1, 2, 1000 + prefix], flows=1)
         lows.append(estimate(sketch, tmp_path / str(flows)).link_coverage.low)
     assert lows[0] < 0.5 < 0.9 < lows[1]
+
+
+def test_the_low_end_allows_for_branches_that_left_no_sign(tmp_path):
+    sketch = Sketch(PREFIXES, vantages=1)
+    for prefix in range(PREFIXES):
+        for flow in range(8):
+            sketch.route(0, prefix, [1, 100 + prefix, 1000 + 2 * prefix + flow % 2], flow=flow)
+    for prefix in 0, 1:  # links that two pairs cross say nothing of rare ones
+        sample(sketch, prefix, [1, 100, 1000])
+    assert 0.93 < estimate(sketch, tmp_path).link_coverage.low < 0.95

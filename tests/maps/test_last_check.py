@@ -109,3 +109,21 @@ def test_a_path_turns_off_where_it_first_meets_a_router_of_its_tail(tmp_path):
     sketch.add("trees", 1, 0)
     sketch.add("members", 1, 1)
     assert path_of(sketch.build(tmp_path), 0, 1) == "1 60 9"
+
+
+def test_a_member_in_the_wrong_tree_lends_the_others_no_branch(tmp_path):
+    sketch = Sketch(3, vantages=1)
+    sketch.route(0, 0, [1, 2, 3, 4])
+    member(sketch, 1, 0, 4, 4)
+    member(sketch, 2, 0, 4, 4)
+    sketch.probe(0, 1, [1, 2, 7, 4])
+    sketch.link([2, 7, 4])
+    assert path_of(sketch.build(tmp_path), 0, 2) == "1 2 3 4!"
+
+
+def test_a_vantage_that_hangs_on_one_silent_last_hop_has_had_no_outage(tmp_path):
+    sketch = fleet_of_two(4)
+    for n in 1, 2:
+        sketch.join(n, 1, [11, 12, 13, 2])
+    sketch.probe(1, 3, [11, None, None])
+    assert not sketch.build(tmp_path).manifest.partial

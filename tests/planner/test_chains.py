@@ -2,6 +2,7 @@
 
 from random import Random
 
+from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
@@ -81,3 +82,27 @@ def test_a_loop_that_the_census_did_not_see_is_not_walked_to_the_hop_limit():
     prober.run(Spanning(tracer).span(tree, list(range(VANTAGES))))
     assert len(tree.doors) == VANTAGES
     assert sum(result.hop_limit > 10 for _, result in prober.sent) < 20
+
+
+def test_each_vantage_ends_an_unrouted_prefix_at_its_own_router():
+    def answer(flow, hop, _):
+        outcome = Outcome.UNREACHABLE if hop > 2 else Outcome.TIME_EXCEEDED
+        responder = address(f"{'up' if hop > 1 else 'gw'}{flow.vantage}")
+        return {"outcome": outcome, "responder": responder, "quoted_hop_limit": max(hop - 1, 1)}
+
+    prober = InstantProber(answer, VANTAGES)
+    tracer = Tracer(prober, JOB, Random(0))
+    goal, destination = tracer.graph.interface(address("up0")), Destination(0, constants.DOUBT)
+    tree = Tree(tracer.graph, destination, 0, goal, ending=Ending.UNREACHABLE)
+    prober.run(Spanning(tracer).span(tree, list(range(VANTAGES))))
+    assert len(tree.doors) == VANTAGES
+
+
+def test_lost_replies_do_not_end_a_tree_short_of_its_last_hop():
+    def way(_):
+        asked = sum(result.hop_limit == 4 for _, result in prober.sent)
+        return "a b c d" if asked > 4 else "a b c"
+
+    prober, tracer, tree = bench(way, "d")
+    prober.run(Spanning(tracer).span(tree, [0]))
+    assert tree.goal.node in tree.next

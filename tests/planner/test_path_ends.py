@@ -8,7 +8,6 @@ import pytest
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
-from hopfleet.maps.paths import routes
 from hopfleet.maps.questions import watched
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
@@ -65,13 +64,6 @@ def test_paths_cross_as_long_a_silence_as_the_census(tmp_path, count, fate):
     assert result.score.paths.accuracy.share == result.score.links.recall.share == 1
 
 
-def test_each_vantage_ends_an_unrouted_prefix_at_its_own_router(tmp_path):
-    drawing = Drawing(access="gw# core").sites("core agg# edge#", 4)
-    result = play(drawing.sites("core", fates=[Fate.NO_ROUTE]), tmp_path)
-    assert [result.path(v, 40) for v in range(3)] == [f"gw{v} core" for v in range(3)]
-    assert not result.run.manifest.partial
-
-
 @pytest.mark.parametrize("seed", range(2))
 def test_a_watched_pair_has_the_path_that_was_measured(tmp_path, monkeypatch, seed):
     monkeypatch.setattr(constants, "MOST_ROUTES", 1)  # as if sorting had missed it
@@ -98,13 +90,6 @@ def test_last_hops_without_an_identity_each_get_their_own_way(tmp_path, address)
     ]
 
 
-def test_a_watched_pair_waits_out_an_outage(tmp_path):
-    drawing = Drawing(blackout_at_s=14, blackout_s=20).sites("core agg# edge#", 8, targets=2)
-    result = play(drawing, tmp_path, watched=tuple((1, prefix) for prefix in range(16)))
-    found = routes(Map(result.run.map_dir), [1] * 16, range(16))
-    assert {hop.evidence for route in found for hop in route.hops} == {"measured"}
-
-
 def test_a_filter_before_one_vantage_makes_no_two_last_hops_one(tmp_path):
     drawing = Drawing(4, "gw# up# isp# core").sites("core pe border agg# edge#", 6, targets=2)
     result = play(drawing.set("isp3", filters=Filter.DROPS_PROBES), tmp_path, one_origin=True)
@@ -126,3 +111,12 @@ def test_last_hops_that_share_some_prefixes_are_not_listed_for_all(tmp_path):
             listed = {*result.path(vantage, prefix).split()[-1].split("|")}
             wrong += not listed <= {f"e{prefix // 3}", f"e{prefix // 3 + 1}"}
     assert wrong < 6 * 36 / 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a router as two hops")
+def test_a_router_that_counts_as_two_hops_stands_twice(tmp_path):
+    drawing = Drawing(access="gw# up# red").link("red blue").sites("blue pe# border# edge#", 3)
+    network = drawing.set("red blue", answers_from="2001:db8:ffff::1").network()
+    result = Round(network, network.job(), tmp_path, drawing.names)
+    twice = "2001:db8:ffff::1 2001:db8:ffff::1"
+    assert result.path(1, 15) == f"gw1 up1 {twice} pe1 border1 edge1"

@@ -101,3 +101,18 @@ def test_a_router_that_runs_out_of_unreachables_is_not_asked_for_more():
     job, prober, random = Sketch(1).job, InstantProber(answer), Random(1)
     prober.run(Sample(Tracer(prober, job, random), job, [0], {}).run())
     assert sum(result.hop_limit > 1 for _, result in prober.sent) == 2
+
+
+def test_a_watched_pair_waits_out_an_outage(monkeypatch):
+    monkeypatch.setattr("tests.support.instant.ROUND_TRIP_S", 0.6)  # as long as a timeout
+
+    def answer(flow, hop_limit, _):
+        is_out = len(prober.sent) >= 4 and prober.now < 20
+        name = "*" if is_out else [*"abcdef"[hop_limit - 1 :], "*"][0]
+        reply = {"outcome": Outcome.TIME_EXCEEDED, "responder": address(name)}
+        return None if name == "*" else reply | {"quoted_hop_limit": 1}
+
+    job, prober = replace(Sketch(400).job, watched=((2, 7),)), InstantProber(answer, 3)
+    prober.run(Sample(Tracer(prober, job, Random(1)), job, [7], {}).run())
+    assert address("f") in answers(prober, 6)
+    assert prober.rows["full_traces"] == [(2, 7, True)]

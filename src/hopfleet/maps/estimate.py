@@ -28,6 +28,8 @@ REROUTED = 0.5  # of the refuted paths, at most, are right for a route that chan
 # An address that so few flows met was found by luck, and stands for others that were not found:
 # for up to twice as many in the rounds that were audited.
 FEW_FLOWS, MOST_UNFOUND_PER_LUCKY = 3, 2.5
+# A search leaves a chance of 3% that a router has one more branch, which hides about three links.
+UNFOUND_PER_FORK = 0.09
 
 
 def wilson(hits: float, trials: int) -> Interval:
@@ -136,6 +138,11 @@ def _link_coverage(
     flows = np.bincount(met, minlength=len(index.addresses.address))
     lucky = np.count_nonzero((flows > 0) & (flows <= FEW_FLOWS))
     unfound = MOST_UNFOUND_PER_LUCKY * (lucky + Z_95 * math.sqrt(lucky) + Z_95**2)
+    # The planner follows most lucky finds up. What it never met leaves no sign but at its fork.
+    ways = distinct(ix.pair_key(index.nodes.node[links.near[held]], links.far[held]))
+    unfound += UNFOUND_PER_FORK * np.count_nonzero(np.bincount(ix.high(ways)) > 1)
+    unproven = (links.gap == 0) & (links.doubt >= ix.UNCONFIRMED)
+    unfound += len(np.setdiff1d(links.far[unproven], links.far[held]))
     low = size / (size + float(unfound))
 
     router, heard = index.addresses.router, sample.responder >= 0

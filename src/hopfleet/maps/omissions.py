@@ -7,12 +7,14 @@ import numpy as np
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Vantage
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct
+from hopfleet.maps.arrays import NONE, Array, distinct, find, search
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.manifest import Missing
+from hopfleet.maps.shortfalls import LEAST_NETWORKS, count_networks
 from hopfleet.maps.walk import chunks, is_complete, walk
 
 PATHS_TRIED = 32  # of a vantage, before it is said to have no whole one
+USUAL_LOSS = 0.01  # of the trees, in which a healthy vantage's walks may fail or end at a filter
 
 
 def withdraw_unheard_ends(prefixes: ix.Prefixes, replies: ix.Replies) -> None:
@@ -32,7 +34,7 @@ def find_missing(
     cut_off: Array,
     cancelled: bool,
 ) -> Missing:
-    """`probes` and `answers` count each vantage's. `cut_off` met a router that drops probes."""
+    """`probes` and `answers` count each vantage's. `cut_off` is from `withdraw_short_ends`."""
     endings = index.prefixes.ending
     reasons, counts = np.unique(endings[~is_traced(endings)], return_counts=True)
     words = (ending_word(ending, cancelled) for ending in reasons.tolist())
@@ -40,7 +42,7 @@ def find_missing(
         "no_probes": probes == 0,
         "no_reply": answers == 0,
         "no_path": _pathless(index, len(vantages)),
-        "lost_paths": np.isin(np.arange(len(vantages)), cut_off) | _left_out(index, len(vantages)),
+        "lost_paths": _left_out(index, len(vantages), cut_off),
     }
     fault = np.select(list(faults.values()), list(faults), "")
     is_wanted = (endings != Ending.BLOCKED).any()
@@ -54,13 +56,29 @@ def find_missing(
     )
 
 
-def _left_out(index: ix.Index, vantage_count: int) -> Array:
-    """The vantages that some prefix's tree has no path from."""
+def _left_out(index: ix.Index, vantage_count: int, cut_off: Array) -> Array:
+    """The vantages that never got to probe toward some tree, or failed in too many. One that hangs
+    on a silent last hop fails toward that network in every round, and that is no outage."""
     prefixes, joined = index.prefixes, index.crossings.key
     trees = distinct(prefixes.tree[is_traced(prefixes.ending) & (prefixes.tree != NONE)])
     bases = distinct(np.where(prefixes.base[trees] == NONE, trees, prefixes.base[trees]))
-    entered = ix.low(joined[np.isin(ix.high(joined), bases)])
-    left_out: Array = np.bincount(entered, minlength=vantage_count) < len(bases)
+    entered = np.bincount(ix.low(joined[np.isin(ix.high(joined), bases)]), minlength=vantage_count)
+    wanted = ix.pair_key(bases[:, None], np.flatnonzero(entered < len(bases))).ravel()
+    lacking = wanted[find(joined, wanted) == NONE]
+    start, is_tried = (
+        ix.reply_key(ix.high(lacking), ix.low(lacking), 0, 0),
+        np.zeros(len(lacking), bool),
+    )
+    for keys in index.replies.key, index.dead_ends.key:
+        is_tried |= search(keys, start + (1 << 16)) > search(keys, start)
+    was_away = np.bincount(ix.low(lacking[~is_tried]), minlength=vantage_count) > 0
+
+    lost = np.append(lacking, cut_off)
+    share = np.bincount(ix.low(lost), minlength=vantage_count) / max(len(bases), 1)
+    networks = count_networks(index, ix.low(lost), ix.high(lost), vantage_count)
+    left_out: Array = (
+        was_away | (share >= 0.5) | (share > USUAL_LOSS) & (networks >= LEAST_NETWORKS)
+    )
     return left_out
 
 

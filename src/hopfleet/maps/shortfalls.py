@@ -17,7 +17,7 @@ LEAST_NETWORKS = 3
 
 
 def withdraw_short_ends(index: ix.Index) -> tuple[ix.Index, Array]:
-    """The index without them, and the vantages that ran into a router which drops probes."""
+    """The index without them, and the keys (tree, vantage) of paths that a router swallowed."""
     onward = index.onward
     rows = np.flatnonzero(onward.far == NONE)
     trees = ix.high(onward.key[rows])
@@ -34,7 +34,8 @@ def withdraw_short_ends(index: ix.Index) -> tuple[ix.Index, Array]:
 
     replies, dropped = index.replies, ends[is_dropped]
     owners, met = rows_under(replies.key, ix.high(dropped))
-    return index, distinct(replies.vantage(met[replies.address[met] == ix.low(dropped[owners])]))
+    met = met[replies.address[met] == ix.low(dropped[owners])]
+    return index, distinct(ix.pair_key(ix.high(replies.key[met]), replies.vantage(met)))
 
 
 def _are_dropped(index: ix.Index, ends: Array) -> Array:
@@ -45,11 +46,22 @@ def _are_dropped(index: ix.Index, ends: Array) -> Array:
     last_hops = prefixes.last_hop[is_traced(prefixes.ending) & (prefixes.last_hop != NONE)]
     is_odd = ~np.isin(at, router[last_hops])
     is_odd &= prefixes.ending[tree] != Ending.UNREACHABLE
-    network = hashed(*octets(index.addresses.address[prefixes.last_hop[tree]])[:, :6].T)
-    networks = distinct(ix.pair_key(at, (network >> np.uint64(32)).astype(np.int64))[is_odd])
-    counts = np.bincount(ix.high(networks), minlength=len(router))
+    counts = count_networks(index, at[is_odd], tree[is_odd], len(router))
     dropped: Array = is_odd & (counts[at] >= LEAST_NETWORKS)
     return dropped
+
+
+def count_networks(index: ix.Index, owners: Array, trees: Array, count: int) -> Array:
+    """For each of `count` owners, how many /48s the last hops of its trees are numbered from."""
+    last_hop = index.prefixes.last_hop[trees]
+    owners, addresses = (
+        owners[last_hop != NONE],
+        index.addresses.address[last_hop[last_hop != NONE]],
+    )
+    network = hashed(*octets(addresses)[:, :6].T) >> np.uint64(32)
+    return np.bincount(
+        ix.high(distinct(ix.pair_key(owners, network.astype(np.int64)))), minlength=count
+    )
 
 
 def _unreached(index: ix.Index, trees: Array) -> Array:

@@ -12,6 +12,7 @@ from itertools import compress, cycle, islice
 from typing import NamedTuple
 
 from hopfleet.core.addresses import is_identity
+from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Work
 from hopfleet.planner import constants
 from hopfleet.planner.census import End
@@ -41,6 +42,8 @@ class Arrivals:
         self._met: dict[_Arrival, int] = {}  # toward another prefix, by the census or a witness
         self._tried: set[_Arrival] = set()  # of those
         self._last_hops: set[Interface] = set()  # that have had a witness
+        self._own: _Arrival | None = None  # of its own prefix, by the census
+        self._looping: set[int] = set()  # prefixes that arrive again and again
         self._witnesses = 0
         self._credit = 0  # probes that a hot router may still get: one for each prefix
         self._differences: list[_Difference] = []
@@ -54,7 +57,9 @@ class Arrivals:
             if end.last_hop and is_identity(end.last_hop) and not tree.loops
         }
         if tree.prefix in own:
-            self._tried.add(own.pop(tree.prefix))
+            self._own = own.pop(tree.prefix)
+            self._tried.add(self._own)
+        self._looping.update(prefix for prefix, end in ends.items() if end.ending is Ending.LOOP)
         prefixes = tracer.random.sample(list(own), len(own))
         self._credit += len(prefixes)
         self._met |= {own[prefix]: prefix for prefix in prefixes}
@@ -74,7 +79,7 @@ class Arrivals:
         await tracer.tasks.gather(tests)
         found = {arrival: p for arrival, p in self._met.items() if arrival not in self._tried}
         self._tried.update(found)
-        await tracer.tasks.gather(self._compare(p, k, is_trees=False) for k, p in found.items())
+        await tracer.tasks.gather(self._try(p, k) for k, p in found.items())
 
         ranked = sorted(self._differences, key=lambda each: -each.flows)
         clearest = [*{(each.arrival.at, each.is_trees): each for each in ranked}.values()]
@@ -84,7 +89,8 @@ class Arrivals:
         async def differs(prefix: int) -> bool:
             with suppress(Unsent):
                 for arrival, is_trees, flows in () if own[prefix] in foreign else clearest:
-                    if await self._arrives(prefix, arrival, flows) != is_trees:
+                    tells = is_trees or prefix not in self._looping
+                    if tells and await self._arrives(prefix, arrival, flows) != is_trees:
                         return True
             return own[prefix] in foreign
 
@@ -99,6 +105,12 @@ class Arrivals:
         links = (link for node in last for arc in tree.ways_in(node) for link in arc.links)
         return list({link.far: link for link in links}.values())
 
+    async def _try(self, prefix: int, arrival: _Arrival) -> None:
+        """A prefix with ways of many lengths seldom arrives the same way twice. But it may never
+        arrive as the tree's own does."""
+        if await self._compare(prefix, arrival, is_trees=False) is None and self._own:
+            await self._compare(prefix, self._own, is_trees=True)
+
     async def _witness(self, prefix: int, last_hop: Interface, link: Link) -> None:
         tracer, tree = self._tracer, self._tree
         tree.refresh()
@@ -108,14 +120,14 @@ class Arrivals:
         if await self._compare(prefix, arrival, is_trees=True) and link.far is not last_hop:
             tracer.graph.set_apart(link.far)  # the two may have been taken for one router
 
-    async def _compare(self, prefix: int, arrival: _Arrival, *, is_trees: bool) -> bool:
-        """Whether only one of the two arrives so. If few of its flows do, that cannot be told."""
+    async def _compare(self, prefix: int, arrival: _Arrival, *, is_trees: bool) -> bool | None:
+        """Whether only one of the two arrives so. None if too few of its flows do to tell."""
         known, tested = (self._tree.prefix, prefix) if is_trees else (prefix, self._tree.prefix)
         with suppress(Unsent):
             if await self._arrives(tested, arrival, constants.TRIES):
                 return False
             if (hits := await self._hits(known, arrival, constants.AIMED_TRIES)) < 2:
-                return False
+                return None
             share = (hits - 1) / constants.AIMED_TRIES
             flows = math.ceil(math.log(constants.MISSED_ARRIVAL, 1 - share))
             if await self._arrives(tested, arrival, flows):
@@ -124,7 +136,7 @@ class Arrivals:
             if await self._hits(known, arrival, flows + 1) >= constants.TRIES:
                 self._differences.append(_Difference(arrival, is_trees, flows))
                 return True
-        return False
+        return None
 
     async def _arrives(self, prefix: int, arrival: _Arrival, most: int) -> bool:
         sent = 0
@@ -150,7 +162,12 @@ class Arrivals:
                 flow = tracer.flows.draw(vantage, prefix, rank)
                 reply = await tracer.ask(flow, hop, footprint, "arrive")
                 is_new = prefix != self._tree.prefix and reply not in self._tree.answered
-                if reply and is_new and tracer.graph.is_leaf(reply.node):
+                if (
+                    reply
+                    and is_new
+                    and prefix not in self._looping
+                    and tracer.graph.is_leaf(reply.node)
+                ):
                     self._met.setdefault(_Arrival(vantage, hop, reply), prefix)
                 return reply is at
             return None
