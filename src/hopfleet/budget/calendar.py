@@ -119,7 +119,7 @@ class Calendar:
         """One flow's packets take several paths here, so a miss says nothing of a limit."""
         if (limits := self._limits_of(router := self._router(address))) and not limits.is_excused:
             had_any = bool(limits.standing)
-            limits.excuse()
+            limits.waver()
             if had_any:
                 self._impose(router)
 

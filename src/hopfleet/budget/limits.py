@@ -71,6 +71,7 @@ class Limits:
         self._drawn: dict[Kind | tuple[Kind, int], float] = {}  # until when such a bucket refills
         self._outrun: set[tuple[Kind, float]] = set()  # rungs that it has answered faster than
         self._excess = 0  # of misses over replies, while it is excused
+        self._has_wavered = False
         self._excused = 0  # replies for which misses are put down to another cause
 
     @property
@@ -143,6 +144,18 @@ class Limits:
         kept = {kind: it for kind, it in self.standing.items() if not self._is_refuted(kind, it)}
         self.learned, self._raised, self._trial_ends = kept, None, None
         self._excused = MOST_PATIENCE
+
+    def waver(self) -> None:
+        """A per-packet balancer causes misses from the first probes on, before the router can have
+        outrun anything. And most of its slots then go to probes that it does not answer, so it
+        would fail its trial. It gets one more chance to outrun the lowest rungs."""
+        self.excuse()
+        fresh = [k for k, it in self.learned.items() if it.rate < FAST_RATE and not it.patience]
+        if fresh and not self._has_wavered:
+            self._has_wavered = True
+            for kind in fresh:
+                del self.learned[kind]
+            self.learned.setdefault(Kind.TOTAL, Limit(FAST_RATE))
 
     def relax(self, binding: list[Kind], booked_until: float) -> bool:
         """Whether a trial ends, or a limit that probes wait for has held, and is raised."""

@@ -8,6 +8,7 @@ from hopfleet.budget.routers import BLOCK_BYTES
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LIVE
 from hopfleet.core.probes import Outcome, Result
+from hopfleet.planner.probing import Flow
 from hopfleet.shard.booker import Booker
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.outlook import SURE, Outlook
@@ -27,6 +28,11 @@ NO_CLAIM = -1
 SUSPECT, VAIN_REPEATS, REPEATS_FOR_MISS = 0.1, 4, 4
 
 
+def _way(flow: Flow) -> tuple[int, bytes]:
+    """The vantage, and the allocation that the target lies in."""
+    return flow.vantage, flow.target[:4]
+
+
 class Witness:
     def __init__(self, booker: Booker, gauges: Gauges, outlook: Outlook, now: float) -> None:
         self._booker, self._gauges, self._outlook = booker, gauges, outlook
@@ -38,6 +44,7 @@ class Witness:
         self._answered_late: set[int] = set()
         self._last_met: dict[bytes | int, Address] = {}  # by `like`
         self._first_met: dict[int, Address] = {}  # by bunch, hop and way back
+        self._unsteady: set[tuple[int, bytes]] = set()  # ways on which one flow takes several paths
         self._before: dict[Address, Address] = {}  # the first interface that led to each
 
     def tick(self, now: float) -> None:
@@ -76,7 +83,7 @@ class Witness:
         if twin and (earlier := self._forget(twin)):
             self._miss(earlier, result)
         elif twin and twin.responder and twin.responder != result.responder:
-            self._booker.wavering += filter(None, (router, self._outlook.spender(flow, twin)))
+            self._waver(flow, router, self._outlook.spender(flow, twin))
 
     def take_late(self, vantage: int, result: Result) -> None:
         self._gauges.take_late(result)
@@ -104,11 +111,15 @@ class Witness:
             if (address := self._outlook.spender(flow, other)) == router:
                 # The path's length varies by packet, so a silence here may be a neighbour's.
                 if other.quoted_hop_limit == result.quoted_hop_limit:
-                    self._booker.wavering.append(router)
+                    self._waver(flow, router)
             elif address:
                 self._take_step(
                     *((address, router) if other.hop_limit < hop else (router, address))
                 )
+
+    def _waver(self, flow: Flow, *routers: Address | None) -> None:
+        self._unsteady.add(_way(flow))
+        self._booker.wavering += filter(None, routers)
 
     def _take_step(self, near: Address, far: Address) -> None:
         """Interfaces that lead to one address are likely one router's. The proofs that would tie
@@ -127,6 +138,9 @@ class Witness:
         """A probe drew nothing, although it waited as long as its twin's answer took."""
         waited_s = max(request.wait_s, self._gauges.wait_s)
         router = self._outlook.spender(request.flow, twin)
+        if router and _way(request.flow) in self._unsteady:
+            # At the end of a long branch it shares its hop with nobody, and so never wavers itself.
+            self._booker.wavering.append(router)
         if router and twin.rtt_ms < 1000 * waited_s:
             self._vain[self._gauges.identities.get(router, router)] -= REPEATS_FOR_MISS
             self._booker.miss(router, twin.outcome is Outcome.UNREACHABLE, request.slot)

@@ -189,5 +189,5 @@ class Asker:
         # A trace that is revisited has dropped its old results.
         if self.first is None and (top := flow.results.get(trace.top)) and top.responder:
             self.first = replace(flow, results={}), top
-        if has_missed and not await vantages.was_hearing(flow, since):
+        if has_missed and not await vantages.was_hearing(flow, since, wait_s):
             raise Unheard

@@ -62,11 +62,14 @@ class Inquiry:
         if (view := self._views.best([], saved.vantage)) and view.vantage == saved.vantage:
             trace = view.asker.new_trace(self._prefix)
             trace.looked_past = trace.awaited = saved.hop
+            if not is_confirmed:
+                view.adopt(trace, saved)
+                return await self.run(Opinion.of(view, trace))
             with suppress(Unsent, Unheard):
                 await view.approach(trace, saved)
                 await view.finish(trace)
                 if (opinion := Opinion.of(view, trace)) and opinion.end == saved:
-                    return opinion if is_confirmed else await self.run(opinion)
+                    return opinion
         return await self.run()
 
     async def _confirm(self, first: Opinion) -> Opinion | None:

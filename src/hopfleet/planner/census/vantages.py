@@ -77,12 +77,13 @@ class Vantages:
                 if len(record.far) > constants.FAR_CHECKS:
                     del record.far[next(iter(record.far))]
 
-    async def was_hearing(self, flow: Flow, since: float) -> bool:
+    async def was_hearing(self, flow: Flow, since: float, waited_s: float = 0.0) -> bool:
         """Whether the silence that a probe has just met means anything. A vantage without other
         replies asks routers that have answered it, once for all who want to know."""
         record = self._records[flow.vantage]
-        heard_at = record.far_at if record.far else record.heard_at
-        if self._prober.now - heard_at > constants.FRESH_S:
+        now = self._prober.now
+        is_cut = bool(record.far) and now - record.far_at > max(constants.FRESH_S, waited_s)
+        if is_cut or now - record.heard_at > constants.FRESH_S:
             if record.check is None or record.check.done:
                 record.check = self._prober.tasks.spawn(self._check(flow, record))
             await record.check
@@ -119,6 +120,13 @@ class Vantages:
         """The coolest router first. Then all of them, and the least hop that counts as far."""
         prober, least = self._prober, record.hops // record.replies
         known = sorted(record.far.values(), key=lambda each: prober.heat(each[1].responder or b""))
+        if prober.heat(known[0][1].responder or b"") > constants.SAMPLED_HEAT:
+            # Its tokens are dear, and those who queue for them may soon show the same.
+            began = prober.now
+            while prober.now < began + constants.LATE_REPLY_S:
+                await prober.sleep(constants.FRESH_S / 4)
+                if record.far_at > began:
+                    return True
         again = [(flow, reply.hop_limit, reply.responder) for flow, reply in known]
         nearer = [(flow, least, None) for flow, hop, _ in again if hop > least]
         for asks in again[:1], again + nearer:

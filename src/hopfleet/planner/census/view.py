@@ -21,6 +21,8 @@ from hopfleet.planner.census.records import Record
 from hopfleet.planner.census.trace import End, Trace, distance
 from hopfleet.planner.probing import Footprint, Unsent
 
+_NOBODY: Footprint = ((None, 0.9),)
+
 
 class Shunned(Unsent):
     """The view's flows take several paths each, and another vantage's may not."""
@@ -105,6 +107,14 @@ class View:
             hops = range(hop, max(hop - count, 0), -1)
             await self.asker.ask(trace, hops, ("down", is_placed), at)
 
+    def adopt(self, trace: Trace, end: End) -> None:
+        """Take a predecessor's finished trace, of which only the end is left."""
+        assert end.last_hop
+        trace.routers[end.hop], trace.top = end.last_hop, end.hop
+        trace.misses = dict.fromkeys(self._long_look(trace), 1)
+        self._learn_length(end.hop)
+        self._learn(trace)
+
     def widen(self) -> None:
         self.window.width += constants.WINDOW_GROWTH
 
@@ -151,7 +161,7 @@ class View:
         """Its answer came before the router's, and the route may have grown longer in between."""
         router = trace.flow.results.get(trace.top)
         if trace.arrival and router and trace.arrival.id <= router.id and not record.ends:
-            await self.asker.ask_of(trace, [(trace.top + 1, [(None, 0.9)])], "host")
+            await self.asker.ask_of(trace, [(trace.top + 1, _NOBODY)], "host")
 
     def _record_at_top(self, trace: Trace) -> Record:
         return self.record(trace, trace.routers[trace.top], trace.top)
@@ -160,11 +170,10 @@ class View:
         """The furthest probe of a long look goes first and alone. If the path ends in a refusal,
         however late, all the others would draw one too."""
         if trace.ends_at(top) and not trace.arrival and top != trace.looked_past:
-            address = trace.routers[top]
             is_awaited = trace.awaited > top and not self._record_at_top(trace).has_refused
-            guess = address if trace.names_router(address) and not is_awaited else None
-            hops, wait_s = self._long_look(trace)[-1:], constants.DISCOVERY_S * (not is_awaited)
-            await self.asker.ask(trace, hops, ("far", guess), (guess, top), wait_s)
+            # The shard books it at the router, by how often that has refused others.
+            asks = [(hop, _NOBODY) for hop in self._long_look(trace)[-1:]]
+            await self.asker.ask_of(trace, asks, "far", constants.DISCOVERY_S * (not is_awaited))
 
     async def _look_first(self, trace: Trace, top: int, record: Record) -> bool:
         """No path is known to end at this router. One trace at a time finds out, so that a
