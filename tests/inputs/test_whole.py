@@ -123,3 +123,17 @@ def test_a_named_address_is_not_varied_into_anothers_space(saved, inner):
 def test_a_network_whose_length_is_spoiled_is_refused(saved, length):
     with pytest.raises(InputError, match="line 2: "):
         read_targets(saved(f"2001:db8:a::\t48\t64500\n2001:db8:b::\t{length}\t64501"))
+
+
+@pytest.mark.parametrize("read", [read_blocklist, read_targets])
+@pytest.mark.parametrize("rest", ["/ 64", "prefixlen 64", "mask: 64", "(/64)", "and its /64"])
+def test_a_length_among_the_remarks_is_refused(saved, read, rest):
+    with pytest.raises(InputError, match="line 2: "):
+        read(saved(f"{A}\n{FIRST}1 {rest}"))
+
+
+def test_a_length_is_not_lost_in_another_column(saved):
+    assert read_blocklist(saved(f"ip,prefix_len\n{FIRST}1,64")) == (parse_prefix(f"{FIRST}/64"),)
+    with pytest.raises(InputError, match="line 2: "):
+        read_blocklist(saved(f"ip,scope\n{FIRST}1,/64"))
+    assert read_blocklist(saved(f"{FIRST}1 ticket 12, 2027/01/07, 24/7"))[0].length == 128

@@ -117,3 +117,22 @@ def test_a_late_vantage_gets_the_paths_of_a_blocked_leaders_members(tmp_path, la
 )
 def test_a_late_vantage_gets_every_path_of_a_blocked_leaders_class(tmp_path):
     assert late_paths(tmp_path, last_hops=3)[1] == []
+
+
+def test_a_target_that_is_unblocked_in_mid_round_is_traced(tmp_path):
+    network = DRAWING.network()
+    job = network.job()
+    earlier = blocking(job, whole(job, 3))
+    first = simulate(network, earlier, tmp_path / "before")
+    later = blocking(earlier)
+    assert first.manifest.missing.targets == {"blocked": 1} and needs_new_plan(earlier, later)
+
+    def make_shard(_, round, index, epoch, now, saved, previous):
+        saved = without_barred(first.batches, later)
+        return Shard(later, round, index, epoch + 1, now, saved, previous)
+
+    after = simulate(network, later, tmp_path / "after", make_shard=make_shard).batches
+    manifest = build(later, first.batches + after, tmp_path / "map", 1, 0, 1, False)
+    assert (manifest.traced, manifest.partial) == (len(job.targets), False)
+    for path in routes(Map(tmp_path / "map"), list(range(6)), [3] * 6):
+        assert all(hop.evidence != "unknown" for hop in path.hops)

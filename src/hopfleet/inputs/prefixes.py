@@ -32,7 +32,7 @@ MAX_PREFIXES = 50_000_000
 
 _COLUMNS = {
     "prefix": ("prefixes", "ipv6 prefix", "network", "cidr", "subnet", "target", "destination"),
-    "length": ("len", "prefix length", "prefixlen", "mask"),
+    "length": ("len", "prefix length", "prefix len", "prefixlen", "mask", "netmask"),
     "address": ("addresses", "ip", "ipv6", "addr", "saddr", "ip address", "ipv6 address"),
     "asn": ("as", "origin", "origin as", "origin asn", "as number"),
 }
@@ -41,6 +41,7 @@ _COMMENT = re.compile(r'[\s"]*[#;]')
 _WORD = re.compile(r'[^\s,;|"]+')
 _LENGTH = re.compile(r"/?(\d+)(\.0*)?")  # a data frame saves 48 as 48.0
 _PREFIX = re.compile(r":[0-9a-f]*:[0-9a-f]*/\d", re.IGNORECASE)
+_STRAY_LENGTH = re.compile(r"(?<![\w/])(/|(prefix ?len|len|length|mask)\b)[ :=]*\d{1,3}\b", re.I)
 _RANGE_MARKS = ("-", "\N{EN DASH}", "to")
 _NO_ADDRESS = bytes(16)
 _NOT_PUNCTUATION = bytes(set(range(256)) - set(b'\n,;\t| "#/'))
@@ -179,6 +180,8 @@ def _check_block(entry: tuple[Address, int], cells: Sequence[str], whole: Sequen
 def _refuse_others(entry: tuple[Address, int], words: Sequence[str]) -> None:
     """An address beside an entry may end a range, or be meant as a further one."""
     network, length = entry
+    if length == 128 and (stray := _STRAY_LENGTH.search(MENTION.sub("", " ".join(words)))):
+        raise ValueError(f"{quote(stray[0])} may be the length; write ADDRESS/LENGTH")
     for text in MENTION.findall(" ".join(words)):
         other = parse_prefix(text)
         differing = int.from_bytes(other.network) ^ int.from_bytes(network)
@@ -240,7 +243,7 @@ def _list_cells(prefix: str, *rest: str) -> tuple[str, str, str, str]:
 
 
 def _check_remarks(prefix: str, remarks: Sequence[str]) -> None:
-    if not any(":" in word for word in remarks):
+    if "/" in prefix and not any(":" in word for word in remarks):
         return
     if any(map(_PREFIX.search, remarks)):
         raise ValueError("there are several prefixes; give each a line, or put # before a remark")

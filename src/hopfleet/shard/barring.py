@@ -14,9 +14,10 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.blocklist import Blocklist
-from hopfleet.core.findings import Findings
+from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job, Targets
 from hopfleet.core.prefix_table import MASKS
+from hopfleet.maps.arrays import last_rows
 from hopfleet.shard.notebook import gather
 
 
@@ -41,11 +42,10 @@ def without_barred(saved: Iterable[Findings], job: Job) -> list[Findings]:
 
     A blocked target that no finished tree holds loses its end, lest it lead the next tree. A tree
     that one has led can take in no late vantage, so its other members are placed anew.
+    One that is no longer blocked starts afresh.
     """
     batches = list(saved)
     barred = np.flatnonzero(Blocklist(job.blocklist).covers(job.targets.address))
-    if not len(barred):
-        return batches
     tables, is_barred = gather(batches), partial(pc.is_in, value_set=pa.array(barred))
     members, trees = tables["members"], tables["trees"]
     placed = members["prefix"].filter(pc.is_in(members["tree"], trees["tree"]))
@@ -55,10 +55,18 @@ def without_barred(saved: Iterable[Findings], job: Job) -> list[Findings]:
     moves = ~loose
     loose[placed.to_numpy()] = loose[leaders] = moves[leaders] = False
     closed = trees["tree"].filter(pc.or_(is_barred(trees["tree"]), is_barred(trees["base"])))
+    ends = tables["ends"]
+    latest = last_rows(owners := ends["prefix"].to_numpy())
+    freed = np.zeros(len(job.targets), bool)
+    freed[owners[latest]] = ends["ending"].to_numpy()[latest] == Ending.BLOCKED
+    freed[barred] = False
+    if not (len(barred) or freed.any()):
+        return batches
 
     def kept(name: str, table: pa.Table) -> pa.Table:
         if name == "ends":
-            gone = pc.and_(pc.is_valid(table["last_hop"]), loose[table["prefix"].to_numpy()])
+            rows = table["prefix"].to_numpy()
+            gone = pc.or_(pc.and_(pc.is_valid(table["last_hop"]), loose[rows]), freed[rows])
         elif name == "members":
             gone = pc.and_(pc.is_in(table["tree"], closed), moves[table["prefix"].to_numpy()])
         else:
