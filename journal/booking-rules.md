@@ -17,6 +17,7 @@ The planner changed in the same days, and sends a few percent more probes.
 | `small`, seed 1 | 106 | 142 | 64, 47 |
 | 2,000 routers, 40 vantages, seed 2 | 156 | 335 | 73, 48 |
 | the same with 300 vantages and every router listed, seed 1 | 127 | 281 | 82, 49 |
+| `medium`, seed 7201 | 240, on real processes | 539 | now 54 |
 | `small`, all listed at 20 to 500 a second, seed 1 | 286 | 461 | |
 
 The two rows of 2,000 routers were run while a pool's chances still cost as much as the planner's.

@@ -27,6 +27,8 @@ remains a known issue.
 Counting it in an origin's pool for all probes that are not sure was tried. It made a small round
 six times as long.
 
+Booking a refusing router from one hop short of its distance made another five times as long.
+
 ## Test
 
 `tests/budget/test_overruns.py`: `test_a_router_of_one_a_second_is_spared_once_it_has_been_met`, and

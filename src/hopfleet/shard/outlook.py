@@ -17,7 +17,6 @@ from hopfleet.shard.requests import Request, spender
 
 LIKELY = 0.25
 SURE = 0.85
-NEARER = 1  # hop, that another vantage's way to a router may well be
 PROVING_PROBES = 12  # past a router, until which it is taken to refuse them all
 
 _ECHOES = frozenset({Method.ICMP, Method.TOO_BIG, Method.BIG_ECHO})
@@ -84,7 +83,7 @@ class Outlook:
                 refusing = refused / passed if passed >= PROVING_PROBES else 1
                 precautions += (shadow(*last), -doubt), (last[0], -doubt * refusing)
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
-        if refuser and request.hop_limit >= hops - NEARER:
+        if refuser and request.hop_limit >= hops:
             surest = max([chance for address, chance in footprint if address], default=0)
             precautions += ((refuser, surest - 1),) if surest < SURE else ()
         return precautions + footprint, flags
