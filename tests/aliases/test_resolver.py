@@ -28,8 +28,8 @@ def resolved(routers, over_s=0.0, **options):
 def test_scattered_counters_are_all_found_with_few_probes_and_a_short_tail(max_speed):
     world = resolved(population(400, 1, max_speed=max_speed), over_s=60)
     assert world.score() == (1, 1)
-    assert len(world.sent) < 4.5 * len(world.router)
-    assert world.now < 64
+    assert len(world.sent) < 12 * len(world.router)
+    assert world.now < 75
 
 
 @pytest.mark.parametrize("start", [0, 2**31, 2**32 - 50])

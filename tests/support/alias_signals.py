@@ -72,15 +72,14 @@ class World:
     def vantage_for(self, address):
         return next(v % 8 for v in range(address[-1], address[-1] + 8) if v % 8 not in self.dead)
 
-    def ask(self, method, address, vantage=None):
-        vantage = self.vantage_for(address) if vantage is None else vantage
+    def ask(self, method, address, vantage, hop_limit):
         future = Future()
         if vantage in self.dead:
             self.tasks.resolve(future, None)
             return future
 
         def arrive():
-            result = self.answer(method, address, vantage)
+            result = self.answer(method, address, vantage, hop_limit)
             waits = result.outcome == Outcome.UNANSWERED and method != Method.TOO_BIG
             delay = self.rng.uniform(0.05, 0.3) + 0.8 * waits
             self.after(delay, lambda: self.tasks.resolve(future, result))
@@ -89,8 +88,8 @@ class World:
         self.after(self.rng.uniform(0.15, 0.4), arrive)
         return future
 
-    def answer(self, method, address, vantage):
-        result = Result(0, method, address, 0, 64, Outcome.UNANSWERED)
+    def answer(self, method, address, vantage, hop_limit):
+        result = Result(0, method, address, 0, hop_limit, Outcome.UNANSWERED)
         router = self.router.get(address)
         if router is None or self.rng.random() < self.loss:
             return result
@@ -98,8 +97,8 @@ class World:
             self._told[address, vantage] = self.now + self.path_mtu_s
             return result
         fragments = router.ids != "none" and self._told.get((address, vantage), 0) > self.now
-        echo = method == Method.BIG_ECHO
-        id = router.next_id(address, self.now, self.rng) if echo and fragments else None
+        echo, is_big = method != Method.UDP, method == Method.BIG_ECHO
+        id = router.next_id(address, self.now, self.rng) if is_big and fragments else None
         if self.rng.random() >= self.loss:
             result.outcome, result.code = (Outcome.REACHED, 0) if echo else (Outcome.UNREACHABLE, 4)
             result.responder = address if echo else router.source or address

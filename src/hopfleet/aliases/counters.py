@@ -14,9 +14,6 @@ ID_SPACE = 2**32
 MAX_SPEED = 10_000  # ids a second; anything faster is taken for random
 # How far our own probes to a router's other addresses can move its counter between two readings.
 SLACK = 512
-# Counters start from zero or at random. Far from zero, two that gave the same id are likelier to
-# be one that raced with itself, so only ids below this are remembered.
-LOW_IDS = 1 << 24
 MAX_IDS = 1024  # of each counter
 NEIGHBOURHOOD = 1 << 16  # ids each way, over which the density of counters is measured
 UNSEEN_COUNTERS = 48  # assumed near any id, so that a round's first tests are no laxer
@@ -94,7 +91,7 @@ class Counter:
 
     def count(self, reading: Reading) -> None:
         self.readings += 1
-        if reading.id < LOW_IDS and len(self.ids) < MAX_IDS:
+        if len(self.ids) < MAX_IDS:
             self.ids.add(reading.id)
 
     def may_be(self, other: "Counter") -> bool:

@@ -5,9 +5,10 @@ from typing import Protocol
 
 from hopfleet.aliases.counters import Reading
 from hopfleet.core.addresses import Address, is_identity
-from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome, Result
+from hopfleet.core.probes import MAX_HOP_LIMIT, PORT_UNREACHABLE, Method, Outcome, Result
 
 MAX_UNSENT = 4  # missed slots or absent agents, before a probe is given up
+FIRST_HOP_LIMITS = 64, 128, 255  # with which replies start
 
 
 class Prober(Protocol):
@@ -17,7 +18,7 @@ class Prober(Protocol):
     def now(self) -> float: ...
 
     def ask(
-        self, method: Method, address: Address, vantage: int | None = None
+        self, method: Method, address: Address, vantage: int, hop_limit: int
     ) -> Awaitable[Result | None]:
         """None when the address is blocked or the vantage has no agent."""
 
@@ -45,21 +46,48 @@ class Retries:
 
 
 async def _send(
-    prober: Prober, method: Method, address: Address, vantage: int | None
+    prober: Prober, method: Method, address: Address, vantage: int, hop_limit: int = MAX_HOP_LIMIT
 ) -> Result | None:
     for _ in range(MAX_UNSENT):
-        result = await prober.ask(method, address, vantage)
+        result = await prober.ask(method, address, vantage, hop_limit)
         if result is None or result.outcome != Outcome.NOT_SENT:
             return result
     return None
 
 
 async def error_source(prober: Prober, address: Address) -> Address | None:
-    """Where the Port Unreachable comes from. Other errors come from routers on the way."""
-    result = await _send(prober, Method.UDP, address, None)
+    """Where the address's own Port Unreachable comes from. Other errors come from the way there."""
+    vantage = prober.vantage_for(address)
+    result = await _send(prober, Method.UDP, address, vantage)
     if result is None or (result.outcome, result.code) != (Outcome.UNREACHABLE, PORT_UNREACHABLE):
         return None
-    return result.responder if result.responder and is_identity(result.responder) else None
+    source = result.responder
+    if source is None or not is_identity(source):
+        return None
+    return source if source == address or await _has_arrived(prober, result, vantage) else None
+
+
+async def _has_arrived(prober: Prober, refusal: Result, vantage: int) -> bool:
+    """Whether the probe was refused by its target, and not by a firewall in front of that.
+
+    An Echo Reply must come from equally far. Without one, the refuser must not be on the way.
+    """
+    echo = await _send(prober, Method.ICMP, refusal.target, vantage)
+    if echo and echo.responder:
+        return echo.outcome == Outcome.REACHED and _way_back(echo) == _way_back(refusal)
+    # Linux lowers the hop limit before it filters, so this one would expire at the firewall.
+    if (short := MAX_HOP_LIMIT - refusal.quoted_hop_limit) <= 0:
+        return True
+    before = await _send(prober, Method.UDP, refusal.target, vantage, short)
+    if before is None or before.outcome != Outcome.TIME_EXCEEDED:
+        return False
+    return before.responder != refusal.responder
+
+
+def _way_back(reply: Result) -> int:
+    """The routers that it has passed."""
+    left = reply.reply_hop_limit
+    return next(first - left for first in FIRST_HOP_LIMITS if first >= left)
 
 
 async def read_id(prober: Prober, address: Address, vantage: int) -> Reading | None:

@@ -145,7 +145,7 @@ class Resolver:
     async def _meet_rivals(self, address: Address) -> None:
         while rivals := self._speedtrap.rivals(address):
             for rival in rivals[:MAX_SUSPECTS]:
-                if await self._speedtrap.compare(address, rival, hinted=False):
+                if await self._speedtrap.compare(address, rival):
                     self._emit(address, Signals.COUNTER, rival.address)
 
     async def _source(self, address: Address) -> Address | None:

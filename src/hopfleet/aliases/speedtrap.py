@@ -6,10 +6,11 @@ confirm one.
 """
 
 import heapq
+import itertools
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
-from hopfleet.aliases.counters import LOW_IDS, SLACK, Counter, Counters, Reading
+from hopfleet.aliases.counters import SLACK, Counter, Counters, Reading
 from hopfleet.aliases.probing import Prober, Retries, induce_id, read_id
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Signals
@@ -17,14 +18,14 @@ from hopfleet.core.tasks import Tasks
 
 REREADS = 2  # of an address that has given an id before
 
-# The pairs that a match makes, times the chance that it is a coincidence. Counters near zero move
-# by our own probes, so two may keep in step for longer than chance would have it.
-MAX_PAIRS_IN_DOUBT, MAX_LOW_PAIRS_IN_DOUBT = 4e-4, 1e-5
-HINTED_DOUBT = 0.1  # what is left of it when the topology agrees
+# The chance that a match is a coincidence. The counters seen so far say little of it: two routers
+# that started together, or count by a clock, stand side by side however empty the rest is.
+MAX_DOUBT, LEAST_FIRST_DOUBT = 1e-8, 1e-2
 # What is left of it after a further turn, for each id that passed between the two, and at most.
 TURN_DOUBT = 0.005
-MOST_TURN_DOUBT = 0.1
+MOST_TURN_DOUBT = 0.3
 PUSHES, MOST_PUSHES = 3, 6  # ids drawn at once in a turn
+TURNS_A_SIDE = 3
 SLOW_GAP = 32  # a counter that moves more between two readings cannot be pushed noticeably
 SPOT_CHECKS, LEAST_PASSED = 16, 0.75  # of a predecessor's counters
 
@@ -85,8 +86,7 @@ class Speedtrap:
     async def find_alias(self, address: Address, hints: Iterable[Address]) -> Address | None:
         """Call as soon as `classify` finds a counter, or two addresses may miss each other."""
         counter = self._counters[address]
-        hinted = self.suspects(address, hints)
-        candidates = self._table.candidates(counter, hinted)
+        candidates = self._table.candidates(counter, self.suspects(address, hints))
         lead = counter.last
         # The likeliest is nearly always right. The others are read together, to save time.
         for part in candidates[:1], candidates[1:]:
@@ -94,7 +94,7 @@ class Speedtrap:
             with _testing(counter, wave):
                 readings = await self._tasks.gather(self._read(other) for other in wave)
                 for other, reading in zip(wave, readings, strict=True):
-                    if await self._confirm(counter, lead, other, reading, other in hinted):
+                    if await self._confirm(counter, lead, other, reading):
                         return other.address
         return None
 
@@ -108,7 +108,7 @@ class Speedtrap:
     def rivals(self, address: Address) -> list[Counter]:
         return self._table.rivals(self._counters[address])
 
-    async def compare(self, address: Address, suspect: Counter, *, hinted: bool = True) -> bool:
+    async def compare(self, address: Address, suspect: Counter) -> bool:
         """Whether this proves that the suspect's address is an alias. The root is read, so that
         one address on the wrong router cannot pull that router into its own."""
         counter = self._counters[address].root
@@ -118,25 +118,27 @@ class Speedtrap:
         with _testing(counter, [suspect]):
             if (lead := await self._read(counter)) is None:
                 return False
-            return await self._confirm(counter, lead, suspect, await self._read(suspect), hinted)
+            return await self._confirm(counter, lead, suspect, await self._read(suspect))
 
     async def _confirm(
-        self, one: Counter, lead: Reading, other: Counter, reading: Reading | None, hinted: bool
+        self, one: Counter, lead: Reading, other: Counter, reading: Reading | None
     ) -> bool:
         """`lead` came from the one, and then `reading` from the other. Go on by turns until the ids
         disagree or a coincidence is ruled out.
 
         Each turn draws more ids from the other than from the one, so that a counter which merely
-        stands at the same value falls ever further behind.
+        stands at the same value falls ever further behind. One that runs faster could keep up, so
+        the two then change sides.
         """
         speed = min(one.root.speed.most, other.root.speed.most)
         if reading is None or not reading.follows(lead, speed):
             return False
         gap = reading.since(lead)
-        doubt = min(1.0, gap * self._table.density(reading)) * (HINTED_DOUBT if hinted else 1)
-        most = MAX_LOW_PAIRS_IN_DOUBT if reading.id < LOW_IDS else MAX_PAIRS_IN_DOUBT
-        while one.may_be(other):  # false too once another test has joined them
-            if doubt * (1 + one.root.addresses * other.root.addresses) <= most:
+        doubt = min(1.0, max(gap * self._table.density(reading), LEAST_FIRST_DOUBT))
+        for turn in itertools.count(1):
+            if not one.may_be(other):  # also once another test has joined them
+                break
+            if doubt <= MAX_DOUBT and turn > TURNS_A_SIDE + 1:
                 self._table.unite(one, other)
                 return True
             pushes = min(PUSHES + gap // 2, MOST_PUSHES) if gap < SLOW_GAP else 1
@@ -149,6 +151,8 @@ class Speedtrap:
                 return False
             gap, lead = min(last.since(push) for push in pushed), last
             doubt *= min(gap * TURN_DOUBT, MOST_TURN_DOUBT)
+            if turn % TURNS_A_SIDE == 0:
+                one, other, lead = other, one, min(pushed, key=last.since)
         return False
 
     async def _read(self, counter: Counter) -> Reading | None:

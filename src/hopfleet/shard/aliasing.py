@@ -7,7 +7,7 @@ from hopfleet.aliases.resolver import Resolver
 from hopfleet.budget.routers import BLOCK_BYTES
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Purpose
-from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Result
+from hopfleet.core.probes import Method, Result
 from hopfleet.planner.probing import Flow, Row
 from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.reports import Advice
@@ -49,19 +49,18 @@ class Aliasing:
         return vantage
 
     async def ask(
-        self, method: Method, address: Address, vantage: int | None = None
+        self, method: Method, address: Address, vantage: int, hop_limit: int
     ) -> Result | None:
         """The hottest go first, and ahead of the plan's probes: aliases make those safe."""
         prober, is_error = self._prober, method is Method.UDP
         if is_error:
             await prober.sleep(self._random.random() * SPREAD_S)
-        source = self.vantage_for(address) if vantage is None else vantage
         rank = -round(10 * self._load_s(address)).bit_length() - 1
-        flow = Flow(source, method, address, 0, purpose=Purpose.ALIAS, rank=rank)
+        flow = Flow(vantage, method, address, 0, purpose=Purpose.ALIAS, rank=rank)
         # A router on the way may reject it, and then does so for a whole network.
         footprint = [(address, ANSWERING)] * is_error
-        like = "alias", method, address[:BLOCK_BYTES]
-        return await prober.probe(flow, MAX_HOP_LIMIT, footprint, like)
+        like = "alias", method, hop_limit, address[:BLOCK_BYTES]
+        return await prober.probe(flow, hop_limit, footprint, like)
 
     def _load_s(self, address: Address) -> float:
         gauges = self._prober.gauges

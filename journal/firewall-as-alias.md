@@ -1,0 +1,23 @@
+# A firewall passed for the routers behind it
+
+## Who found it
+A model that reviewed the alias code. The manual listed it as a limit.
+
+## How it showed
+All addresses behind a firewall that rejects UDP with Port Unreachable, as Linux does by default, were published as one router.
+
+## Cause
+Any Port Unreachable from another address named an alias.
+
+## Fix
+The address's Echo Reply must come back over as many hops as the refusal did. An Echo Request that draws an error ends the match. If there is no answer at all, a UDP probe that is one hop short
+must expire at another router than the refuser. Linux quotes the lowered hop limit, so that probe expires at the firewall itself.
+
+Still open: a firewall that refuses before it checks the hop limit, and silently drops Echoes. These probes cannot tell it from a router that answers no Echo. Refusing all of those would lose every alias
+of such a router. The hop limit of the address's own Time Exceeded would settle it, but the resolver is not told it.
+
+## Test
+`test_a_firewall_is_no_alias_of_the_routers_behind_it` in `tests/aliases/test_false_aliases.py`. The open case is expected to fail.
+
+## Cost
+One Echo Request for each address with a common source, and one more error where it is unanswered. A lost reply to that loses the alias.

@@ -1,0 +1,98 @@
+"""Signals that two routers give as if they were one."""
+
+from random import Random
+
+import pytest
+
+from hopfleet.core.addresses import parse
+from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome, Result
+from tests.aliases.test_resolver import interfaces
+from tests.support.alias_signals import Responder, World
+
+BEFORE, SOURCE = parse("2001:db8:e::1"), parse("2001:db8:f::1")
+
+
+@pytest.mark.parametrize(
+    ("routers", "size", "speed", "start", "spread"),
+    [(3, 40, 0, 0, 4), (20, 3, 20, 0, 200), (20, 3, 60, 0, 2000), (20, 3, 20, 2**31, 200)],
+    ids=["idle hubs", "slow", "fast", "far from zero"],
+)
+def test_counters_that_run_side_by_side_stay_apart(routers, size, speed, start, spread):
+    for seed in range(20):
+        random = Random(seed)
+        crowd = [
+            Responder(
+                interfaces(f"{n:x}", size),
+                "counter",
+                start + random.randrange(spread),
+                speed * random.uniform(0.7, 1),
+            )
+            for n in range(routers)
+        ]
+        world = World(crowd, seed)
+        addresses = list(world.router)
+        random.shuffle(addresses)
+        for n, router in enumerate(crowd):
+            for address in router.addresses:
+                world.resolver.hint(address, crowd[n - (random.random() < 0.3)].addresses[0])
+        world.add(addresses, over_s=5)
+        world.run()
+        precision, recall = world.score()
+        assert precision == 1
+        assert recall > 0.3
+
+
+class Refusing(World):
+    """SOURCE is five hops away and refuses UDP. Its targets lie `behind` it, or are its own."""
+
+    def __init__(self, behind, echo, lowers=False):
+        super().__init__([Responder(interfaces(name, 1)) for name in "abc"])
+        self._behind, self._echo, self._lowers = behind, echo, lowers
+        self.add(list(self.router))
+        self.run()
+
+    def answer(self, method, address, vantage, hop_limit):
+        def reply(outcome, responder, hop, code=0, quoted=1):
+            fields = {"code": code, "quoted_hop_limit": quoted, "reply_hop_limit": 65 - hop}
+            return Result(0, method, address, 0, hop_limit, outcome, responder, **fields)
+
+        left = hop_limit - 4 - self._lowers
+        if hop_limit < 5:
+            return reply(Outcome.TIME_EXCEEDED, BEFORE, hop_limit)
+        if not left:
+            return reply(Outcome.TIME_EXCEEDED, SOURCE, 5)
+        if method == Method.UDP or self._echo == "refused":
+            return reply(Outcome.UNREACHABLE, SOURCE, 5, PORT_UNREACHABLE, left)
+        if self._echo == "answered":
+            return reply(Outcome.REACHED, address, 5 + self._behind)
+        return Result(0, method, address, 0, hop_limit, Outcome.UNANSWERED)
+
+
+@pytest.mark.parametrize("behind", [1, 3])
+@pytest.mark.parametrize(
+    ("echo", "lowers"),
+    [
+        ("answered", False),
+        ("answered", True),
+        ("refused", False),
+        ("refused", True),
+        ("dropped", True),
+        pytest.param(
+            "dropped",
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="known issue: a firewall that drops Echoes can pass for an alias",
+            ),
+        ),
+    ],
+)
+def test_a_firewall_is_no_alias_of_the_routers_behind_it(behind, echo, lowers):
+    assert not Refusing(behind, echo, lowers).alias_sets()
+
+
+@pytest.mark.parametrize("echo", ["answered", "dropped"])
+def test_a_routers_own_refusals_still_join_its_addresses(echo):
+    world = Refusing(0, echo)
+    assert world.alias_sets() == [{SOURCE, *world.router}]
