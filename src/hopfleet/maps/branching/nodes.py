@@ -26,7 +26,7 @@ from hopfleet.maps.branching.arcs import rows_under
 
 MOST_COMPARED = 4  # of the others before the same address; the rest follow from those
 LEAST_OVERLAP = 3  # vantages that would have seen both of two addresses, were they not faces
-LEAST_VIEWERS = 4  # of two addresses together, for them to be faces
+LEAST_VIEWERS = 4  # of two addresses together, for them to be faces, or all of a smaller fleet
 LEAST_ALIASES = 3  # before one set of links, for it to be all that their router has
 # No balancer gives one link 3 times as many flows as another, with 4 added to those for chance.
 UNEVEN, CHANCE_FLOWS = 3, 4
@@ -43,9 +43,11 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     links = index.links
     near, far, gap = (column[links.doubt == 0] for column in (links.near, links.far, links.gap))
     kinds = _Kinds(index, identity)
+    leading, ending = (np.bincount(a, minlength=len(identity)) > 0 for a in (near, ix.low(ends)))
+    heard = _heard_for(index, leading & np.isin(identity, identity[ending]))
 
     def parted(router: Array) -> Array:
-        return _by_way_out(router, near, ix.pair_key(gap, router[far]), ends)
+        return _by_way_out(router, near, ix.pair_key(gap, router[far]), ends, heard)
 
     # All that precedes an ingress is one router, but many precede a loopback, a LAN or an egress.
     after, a, b = neighbours(distinct(ix.pair_key(far, kinds.router[near])[gap == 0]))
@@ -145,7 +147,8 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
 
     viewers = np.bincount(ix.high(views), minlength=len(router))
     together = viewers[a] + viewers[b]
-    kept = (together >= LEAST_VIEWERS) & (together <= ix.low(views).max(initial=0) + 1)
+    fleet = ix.low(views).max(initial=0) + 1
+    kept = (together >= min(LEAST_VIEWERS, fleet)) & (together <= fleet)
     kept[kept] = _in_common(way_in, a[kept], b[kept]) > 0
     a, b = a[kept], b[kept]
     # Few vantages may have missed each other by chance, so they need a second sign.
@@ -164,19 +167,25 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
 
 def _open_ended(index: ix.Index, way_in: Array, near: Array) -> Array:
     """The keys of pairs that answered for one tree behind one router, if nothing follows one."""
-    replies, count = index.replies, len(index.addresses.router)
+    count = len(index.addresses.router)
     goes_on = np.bincount(near, minlength=count) > 0
     address, before = ix.high(way_in), ix.low(way_in)
     shared = (np.bincount(before)[before] > 1) & np.isin(before, before[~goes_on[address]])
     way_in = way_in[shared]
-    rows = np.flatnonzero((np.bincount(ix.high(way_in), minlength=count) > 0)[replies.address])
-    trees = index.prefixes.tree[ix.high(replies.key[rows])]
-    met = distinct(ix.pair_key(trees, replies.address[rows])[trees != NONE])
+    met = _heard_for(index, np.bincount(ix.high(way_in), minlength=count) > 0)
     owners, rows = rows_under(way_in, ix.low(met))
     place = hashed(ix.high(met[owners]), ix.low(way_in[rows]))
     order = place.argsort()
     a, b = (ix.low(met[owners[order[each]]]) for each in pairs_in_runs(place[order], MOST_COMPARED))
     return ix.pair_key(a, b)[~(goes_on[a] & goes_on[b])]
+
+
+def _heard_for(index: ix.Index, chosen: Array) -> Array:
+    """The sorted keys (tree, address that answered toward it), for the chosen addresses."""
+    replies = index.replies
+    rows = np.flatnonzero(chosen[replies.address])
+    trees = index.prefixes.tree[ix.high(replies.key[rows])]
+    return distinct(ix.pair_key(trees, replies.address[rows])[trees != NONE])
 
 
 def _in_common(keys: Array, a: Array, b: Array) -> Array:
@@ -243,8 +252,11 @@ def _with_last_hops(kinds: _Kinds, router: Array, near: Array, ends: Array) -> A
     return _joined(router, a[alike], b[alike])
 
 
-def _by_way_out(router: Array, near: Array, way: Array, ends: Array) -> Array:
-    """Part each router's addresses that have no next router in common."""
+def _by_way_out(router: Array, near: Array, way: Array, ends: Array, heard: Array) -> Array:
+    """Part each router's addresses that have no next router in common.
+
+    `heard` has the keys (tree, address that answered for it) of those that something follows.
+    """
     count = len(router)
     is_past_silence = ix.high(way) > 0  # all such may lie behind one next router
     way = distinct(way).searchsorted(way)
@@ -263,4 +275,10 @@ def _by_way_out(router: Array, near: Array, way: Array, ends: Array) -> Array:
     home = np.full(count, NONE, np.int32)
     forks = np.flatnonzero(ways_out > 1)
     home[router[forks]] = forks
-    return np.where(is_end & (home[router] != NONE), home[router], node)
+    # The next router's egresses pass for several ways out too. So a last hop stays apart, unless
+    # such a part has answered for its tree: it may be its router's address for its own prefixes.
+    tree, last = ix.high(ends), ix.low(ends)
+    homes = distinct(ix.pair_key(ix.high(heard), router[ix.low(heard)]))
+    is_shared = find(homes, ix.pair_key(tree, router[last])) != NONE
+    is_homed = ~np.isin(node, node[last]) | np.isin(node, node[last[is_shared]])
+    return np.where(is_end & is_homed & (home[router] != NONE), home[router], node)
