@@ -1,6 +1,6 @@
 """What proving links costs, and what it lets through, in the simulator.
 
-    python -m bench.proving --profile rough --seeds 20 --set per_packet=0.02 --rule REPEATS=4
+    python -m bench.proving --profile rough --seeds 20 --set per_packet=0.02 --rule WEIGHT=12
 
 The plan is plain full traces, which meet far more impostors than a sparing planner does.
 """

@@ -25,14 +25,14 @@ def traces(sketch, *paths, flow=0, **changes):
     return sketch
 
 
-@pytest.mark.parametrize(("times", "why"), [(1, "unconfirmed"), (3, "unconfirmed"), (4, None)])
+@pytest.mark.parametrize(("times", "why"), [(1, "unconfirmed"), (9, "unconfirmed"), (10, None)])
 def test_two_hops_are_a_link_once_they_have_answered_again(tmp_path, times, why):
     assert verdicts(traces(Sketch(), *[[1, 2]] * times), tmp_path) == {(1, 2, 0): why}
 
 
 def test_hops_of_different_flows_and_of_the_sample_make_no_link(tmp_path):
-    sketch = traces(Sketch(), *[[5, 6]] * 9, flow=7, purpose=Purpose.SAMPLE)
-    for _ in range(9):
+    sketch = traces(Sketch(), *[[5, 6]] * 20, flow=7, purpose=Purpose.SAMPLE)
+    for _ in range(20):
         sketch.hop(0, 0, 1, 1)
         sketch.hop(0, 0, 2, 2, flow=1)
         sketch.hop(1, 0, 2, 3)
@@ -49,14 +49,14 @@ def test_ends_that_never_answered_at_the_same_time_may_span_a_route_change(tmp_p
 
 def test_a_per_packet_diamond_is_doubtful_until_a_steady_flow_crosses_it(tmp_path):
     sketch = traces(Sketch(), *[[1, 2, 4, 6, 7], [1, 3, 5, 6, 7]] * 10)
-    traces(traces(sketch, *[[2, 4]] * 10, flow=1), *[[3, 5]] * 4, flow=2)
+    traces(traces(sketch, *[[2, 4]] * 15, flow=1), *[[3, 5]] * 10, flow=2)
     inside = [(1, 2), (1, 3), (2, 5), (3, 4), (3, 5), (4, 6), (5, 6)]
     doubted = {(*pair, 0): "per_packet" for pair in inside}
     assert verdicts(sketch, tmp_path) == doubted | {(2, 4, 0): None, (6, 7, 0): None}
 
 
 def test_runs_among_many_losses_may_be_chance(tmp_path):
-    sketch = traces(Sketch(), *[[1, None], [None, 2]] * 3, *[[1, 2]] * 4)
+    sketch = traces(Sketch(), *[[1, None], [None, 2]] * 3, *[[1, 2]] * 10)
     assert verdicts(sketch, tmp_path) == {(1, 2, 0): "unconfirmed"}
 
 
@@ -66,21 +66,21 @@ def test_one_end_cannot_repeat_for_both(tmp_path):
 
 
 def test_a_planners_verdict_is_withdrawn_when_its_flow_turns_out_to_waver(tmp_path):
-    sketch = traces(Sketch(), *[[1, 4]] * 4, [2, 3], [2, 4], [1, 3])
+    sketch = traces(Sketch(), *[[1, 4]] * 10, [2, 3], [2, 4], [1, 3])
     sketch.link([1, 4])
     assert verdicts(sketch, tmp_path)[1, 4, 0] == "per_packet"
 
 
-@pytest.mark.parametrize(("times", "why"), [(4, "unconfirmed"), (10, None)])
+@pytest.mark.parametrize(("times", "why"), [(10, "unconfirmed"), (15, None)])
 def test_a_shortcut_past_a_known_router_needs_more(tmp_path, times, why):
-    sketch = traces(traces(Sketch(), *[[1, 2, 3]] * 4), *[[1, 3]] * times, flow=1)
+    sketch = traces(traces(Sketch(), *[[1, 2, 3]] * 10), *[[1, 3]] * times, flow=1)
     assert verdicts(sketch, tmp_path)[1, 3, 0] == why
 
 
 def test_one_sighting_is_enough_behind_another_interface_of_a_known_router(tmp_path):
     sketch = Sketch()
     for flow, path in enumerate([[1, 7], [2, 7], [1, 8], [2, 8], [3, 8], [1, 9]]):
-        traces(sketch, *[path] * 4, flow=flow)
+        traces(sketch, *[path] * 10, flow=flow)
     traces(traces(sketch, [2, 9], flow=8), [3, 9], flow=9)
     found = verdicts(sketch, tmp_path)
     assert (found[2, 9, 0], found[3, 9, 0]) == (None, "unconfirmed")
@@ -90,7 +90,7 @@ def test_one_sighting_is_enough_behind_another_interface_of_a_known_router(tmp_p
 def test_one_sighting_is_not_enough_where_its_vantage_saw_an_end_waver(tmp_path, vantage, why):
     sketch = Sketch()
     for flow, path in enumerate([[1, 7], [2, 7], [1, 8], [2, 8], [1, 9]]):
-        traces(sketch, *[path] * 10, flow=flow)
+        traces(sketch, *[path] * 15, flow=flow)
     traces(sketch, [2, 9], flow=8).link([2, 9])
     for responder in 1, 2:
         sketch.hop(vantage, 1, 1, responder)
@@ -100,7 +100,7 @@ def test_one_sighting_is_not_enough_where_its_vantage_saw_an_end_waver(tmp_path,
 @pytest.mark.parametrize(("times", "why"), [(3, "unconfirmed"), (4, None)])
 def test_a_gap_needs_lasting_silence(tmp_path, times, why):
     sketch = traces(Sketch(), *[[1, None, 3]] * times)
-    for _ in range(4):
+    for _ in range(10):
         sketch.hop(0, 0, 1, 1)
         sketch.hop(0, 0, 3, 3)
     assert verdicts(sketch, tmp_path) == {(1, 3, 1): why}
@@ -108,7 +108,7 @@ def test_a_gap_needs_lasting_silence(tmp_path, times, why):
 
 def test_silence_after_the_last_answer_may_be_an_outage(tmp_path):
     sketch = Sketch()
-    for hop, responder in [(1, 1), (3, 3)] * 4 + [(2, None)] * 9:
+    for hop, responder in [(1, 1), (3, 3)] * 10 + [(2, None)] * 9:
         sketch.hop(0, 0, hop, responder)
     assert verdicts(sketch, tmp_path) == {(1, 3, 1): "unconfirmed"}
 
@@ -117,7 +117,7 @@ def test_silence_after_the_last_answer_may_be_an_outage(tmp_path):
     ("times", "lost", "why"), [(4, 0, "unconfirmed"), (10, 0, None), (10, 3, "rate_limited")]
 )
 def test_a_silence_in_the_place_of_a_known_router_is_doubted(tmp_path, times, lost, why):
-    sketch = traces(Sketch(), *[[1, 2, 3]] * 4, *[[1, None, 3]] * lost)
+    sketch = traces(Sketch(), *[[1, 2, 3]] * 10, *[[1, None, 3]] * lost)
     traces(sketch, *[[1, None, 3]] * times, flow=1)
     sketch.link([1, None, 3])
     assert verdicts(sketch, tmp_path)[1, 3, 1] == why
@@ -132,7 +132,7 @@ def test_a_silence_in_the_place_of_a_router_without_identity_is_doubted(tmp_path
 
 
 def test_a_limit_learned_at_another_interface_puts_a_gap_in_doubt(tmp_path):
-    sketch = traces(traces(Sketch(), *[[5, 2, 3]] * 4), *[[1, None, 3]] * 10, flow=1)
+    sketch = traces(traces(Sketch(), *[[5, 2, 3]] * 10), *[[1, None, 3]] * 10, flow=1)
     sketch.add("identities", 2, 20)
     sketch.add("limits", 20, 0, 10.0, 0)
     assert verdicts(sketch, tmp_path / "before")[1, 3, 1] is None
@@ -154,7 +154,7 @@ def test_a_router_that_forwards_expired_packets_is_a_silent_hop(tmp_path):
     sketch.route(0, 0, [9, 1, None, 3, 4])
     sketch.rows["hops"].clear()
     sketch.link([1, 3])
-    for hop, responder, quoted in [(2, 1, 1), (3, 3, 0), (4, 3, 1)] * 4:
+    for hop, responder, quoted in [(2, 1, 1), (3, 3, 0), (4, 3, 1)] * 10:
         sketch.hop(0, 0, hop, responder, quoted_hop_limit=quoted)
     proven = dict.fromkeys([(9, 1, 0), (1, 3, 1), (3, 4, 0)])
     assert verdicts(sketch, tmp_path) == proven | {(1, 3, 0): "expired"}
@@ -172,14 +172,14 @@ def test_a_router_that_forwards_expired_packets_is_a_silent_hop(tmp_path):
 )
 def test_only_a_router_at_that_hop_ends_a_link(tmp_path, responder, reply, is_link):
     sketch = Sketch()
-    for _ in range(4):
+    for _ in range(10):
         sketch.hop(0, 0, 1, 1)
         sketch.hop(0, 0, 2, responder, **reply)
     assert verdicts(sketch, tmp_path) == ({(1, 2, 0): None} if is_link else {})
 
 
 def test_no_gap_spans_a_router_without_an_address_of_its_own(tmp_path):
-    sketch = traces(Sketch(), *[[1, "fd00::1", 3, "2001:db8:1::1", 5]] * 9)
+    sketch = traces(Sketch(), *[[1, "fd00::1", 3, "2001:db8:1::1", 5]] * 20)
     shared = dict.fromkeys([(1, "fd00::1", 0), ("fd00::1", 3, 0)], "shared_address")
     assert verdicts(sketch, tmp_path) == shared
 

@@ -54,7 +54,7 @@ def pairs(*texts):
 def test_many_flows_share_one_proof():
     bench = Bench(lambda _: "a b")
     assert all(bench.see_at_once(1, 2, flows=10))
-    assert len(bench.prober.sent) == 2 * 10 + 6
+    assert len(bench.prober.sent) == 2 * 10 + 18
     assert bench.prober.rows["links"] == [(address("a"), address("b"), 0, False)]
 
 
@@ -66,16 +66,10 @@ def test_another_shards_proof_is_not_repeated():
     assert not bench.prober.rows
 
 
-def test_the_hot_end_is_asked_only_once_more():
+def test_the_hot_end_gives_a_fifth_of_the_repeats():
     bench = Bench(lambda _: "a b", heat=lambda at: float(at == address("a")))
     assert bench.see(1, 2)
-    assert (bench.asked("a"), bench.asked("b")) == (2, 6)
-
-
-def test_a_hub_is_not_asked_about_every_way_through_it():
-    bench = Bench(lambda flow: f"in{flow.vantage} out{flow.number}")
-    assert all(bench.see(1, 2, way_in, way_out) for way_in in range(9) for way_out in range(9))
-    assert len(bench.prober.sent) == 2 * 81 + 6 * 17
+    assert (bench.asked("a"), bench.asked("b")) == (6, 21)
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -139,7 +133,7 @@ def test_a_link_is_proved_again_when_an_end_turns_out_to_waver():
     assert bench.see(1, 2)
     bench.proving.follow([(address("b"), address("x"), 0, True)])
     bench.prober.run(bench.proving.finish())
-    assert len(bench.prober.sent) == 2 + 6 + 18
+    assert len(bench.prober.sent) == 2 + 18 + 28
     assert bench.proving.proven == pairs("a b 0")
 
 

@@ -36,11 +36,11 @@ def judge(
     is_shaky &= gap == 0
     scrambled = seen.scrambled | noted_doubt | is_shaky
     # A router that never quotes more than 0 tells nothing by it.
-    expired = seen.expired & ((quoting[far] > 0) | ~noted) & (seen.repeats == 0)
+    expired = seen.expired & ((quoting[far] > 0) | ~noted) & (seen.weight == 0)
 
-    certain = seen.repeats >= rules.repeats_needed(suspect=True)
+    certain = seen.weight >= rules.weight_needed(suspect=True)
     certain |= noted & ~scrambled & ~expired
-    likely = seen.repeats >= rules.repeats_needed(wavers)
+    likely = seen.weight >= rules.weight_needed(wavers)
     adjacent = named & (gap == 0)
     links: Links[int] = Links()
     known = adjacent & (certain | likely)

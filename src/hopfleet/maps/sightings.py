@@ -27,7 +27,7 @@ class Sightings(NamedTuple):
     """One row for each pair, with the most that any one flow says for it or against it."""
 
     key: Array  # link_key
-    repeats: Array  # or 0, if too few even for a pair that is not suspect
+    weight: Array  # or 0, if too little even for a pair that is not suspect
     silences: Array  # the fewest unanswered probes at a hop between its ends
     scrambled: Array  # neither end was steady, and one had several responders
     expired: Array  # the far end got a packet whose hop limit had run out
@@ -115,7 +115,6 @@ class _Hops:
         self.until = np.maximum.reduceat(ids[runs + lengths - 1], firsts)
         self.responders = np.bincount(self.reply_hop, minlength=len(starts))
         self.first_reply = self.responders.cumsum() - self.responders
-        self.longest_run = np.maximum.reduceat(lengths, firsts)
 
     def hidden(self) -> Array:
         """The hops at which a router forwarded the expired probe, and the next one answered."""
@@ -149,13 +148,16 @@ class _Hops:
         # Otherwise the route may have changed between the two, or the vantage gone deaf.
         overlap = (self.since[a] < self.until[b]) & (self.since[b] < self.until[a])
         still_heard = np.maximum(self.until[a], self.until[b]) > silent_until[pair]
-        repeats = rules.repeats(self.longest_run[a], self.longest_run[b])
-        patchy = rules.is_patchy(self.unanswered[near] + self.unanswered[far])[pair]
         counts = overlap & ~wavers[pair] & ~self.expired[b]
-        counts &= repeats >= rules.repeats_needed(patchy)
+        near_lost, far_lost = (self.unanswered[end[pair[counts]]] for end in (near, far))
+        bits = rules.weight(
+            self.times[a[counts]] - 1, near_lost, self.times[b[counts]] - 1, far_lost
+        )
+        weight = np.zeros(len(pair), np.int64)
+        weight[counts] = bits * (bits >= rules.weight_needed(rules.is_patchy(near_lost + far_lost)))
         return Sightings(
             key=link_key(self.responder[a], self.responder[b], (far - near - 1)[pair]),
-            repeats=repeats * counts,
+            weight=weight,
             silences=silences[pair] * still_heard,
             scrambled=scrambled[pair],
             expired=self.expired[b],

@@ -1,10 +1,11 @@
 """The extra probes that let `topology` accept or doubt a pair of hops."""
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from functools import cache
 from itertools import product
-from operator import attrgetter
 from typing import NamedTuple, TypeAlias
 
 from hopfleet.core.addresses import Address, is_identity
@@ -17,6 +18,8 @@ from hopfleet.topology import rules
 from hopfleet.topology.links import Links
 
 Pair: TypeAlias = tuple[Address, Address, int]  # near, far, and the silent hops between them
+
+_weight, _information = cache(rules.weight), cache(rules.information)
 
 
 def router_of(result: Result | None) -> Address | None:
@@ -46,20 +49,26 @@ class _End:
 
     address: Address
     hop: int
-    run: int = 1
-    longest_run: int = 1
+    asked: int = 0
+    answered: int = 0
     unanswered: int = 0
     wavers: bool = False
     others: list[Address] = field(default_factory=list)  # the routers among the other responders
 
     def take(self, result: Result) -> None:
         responder, router = result.responder, router_of(result)
-        self.run = self.run + 1 if responder == self.address else 0
-        self.longest_run = max(self.longest_run, self.run)
+        self.asked += 1
+        self.answered += responder == self.address
         self.unanswered += responder is None
         self.wavers |= responder not in (None, self.address)
         if router and router != self.address and router not in self.others:
             self.others.append(router)
+
+
+def _is_hopeless(near: _End, far: _End) -> bool:
+    if min(near.asked, far.asked) <= constants.FIRST_REPEATS:
+        return False
+    return near.answered / near.asked + far.answered / far.asked - 1 < constants.LEAST_OVERLAP
 
 
 class Proving:
@@ -161,21 +170,20 @@ class Proving:
 
     def _is_suspect(self, pair: Pair) -> bool:
         near, far, _ = pair
-        return near in self.wavering or far in self.wavering or self.links.is_shortcut(near, far)
+        wavers = near in self.wavering or far in self.wavering
+        return wavers or pair in self._failures or self.links.is_shortcut(near, far)
 
     async def _settle(self, pair: Pair, sighting: _Sighting, results: dict[int, Result]) -> bool:
-        near, far, gap = pair
+        near, far, _ = pair
         vantage = sighting.flow.vantage
         # What follows branches of unequal length wavers too, however far on.
         tainted = any((vantage, each.responder) in self._wavering_from for each in results.values())
-        suspect = tainted or self._is_suspect(pair)
-        if gap or not self.links.imply(near, far, suspect):
-            if not await self._stays_silent(pair, sighting, results):
-                return False
-            if not await self._outlasts_limit(pair, sighting, results):
-                return False
-            if not await self._ends_repeat(pair, sighting, tainted):
-                return False
+        if not await self._stays_silent(pair, sighting, results):
+            return False
+        if not await self._outlasts_limit(pair, sighting, results):
+            return False
+        if not await self._ends_repeat(pair, sighting, results, tainted):
+            return False
         if pair not in self.proven:
             self._note(pair, sighting.flow, sighting.near_hop, per_packet=False)
             if not self._is_suspect(pair):
@@ -237,47 +245,57 @@ class Proving:
                     return False
         return True
 
-    async def _ends_repeat(self, pair: Pair, sighting: _Sighting, tainted: bool) -> bool:
+    async def _ends_repeat(
+        self, pair: Pair, sighting: _Sighting, results: dict[int, Result], tainted: bool
+    ) -> bool:
         """Asks one end at a time: a balancer that takes turns would answer alternating probes
         consistently."""
-        flow, vain_turns = sighting.flow, 0
+        flow, vain_turns, lost_at_first = sighting.flow, 0, False
         near = _End(pair[0], sighting.near_hop)
         far = _End(pair[1], sighting.near_hop + pair[2] + 1)
+        needed = rules.WEIGHT
         for turn in range(constants.PROOF_TURNS):
-            tainted |= rules.is_patchy(near.unanswered + far.unanswered)
-            needed = rules.repeats_needed(tainted or self._is_suspect(pair))
-            if rules.repeats(near.longest_run, far.longest_run) >= needed:
-                # Each counts once, or a tight router would make loss seem usual.
-                self.loss.count(rules.REPEATS, lost=bool(near.unanswered or far.unanswered))
-                return True
-            # Most impostors fall at the first few repeats.
-            end, times = self._next_turn(near, far, rules.REPEATS if turn < 2 else needed)
-            if times <= 0:
-                continue
+            end, times = self._next_turn(near, far, needed)
+            lost = end.unanswered
             vain_turns += not await self._repeat(flow, end, times)
             if end.wavers:
                 if not turn:  # the other end shows more of the balancer's links
-                    await self._repeat(flow, far if end is near else near, rules.REPEATS // 2)
+                    await self._repeat(flow, far if end is near else near, constants.FIRST_REPEATS)
                 self._doubt_all(flow, near, far)
                 break
+            lost_at_first |= turn < 2 and end.unanswered > 0
             if rules.is_patchy(end.unanswered) and not pair[2]:
                 beside = self._lossy_before if end is near else self._lossy_after
                 beside[(far if end is near else near).address] = end.address
-            if vain_turns == constants.VAIN_TURNS:
+            if vain_turns == constants.VAIN_TURNS or _is_hopeless(near, far):
                 break
+            tainted |= rules.is_patchy(near.unanswered + far.unanswered)
+            # The fewer packets meet both ends, the fewer of the silent ones were on their branch.
+            is_thin = tainted and end.unanswered - lost > times // 3
+            if is_thin and not await self._stays_silent(pair, sighting, results):
+                break
+            needed = rules.weight_needed(tainted or self._is_suspect(pair))
+            if _weight(near.answered, near.unanswered, far.answered, far.unanswered) >= needed:
+                # Each counts once, or a tight router would make loss seem usual.
+                self.loss.count(2 * constants.FIRST_REPEATS, lost=lost_at_first)
+                return True
         return False
 
     def _next_turn(self, near: _End, far: _End, needed: int) -> tuple[_End, int]:
-        """Which end to ask, and how often. One that is hot, or loses replies, is spared."""
+        """Which end to ask, and how often. One that is hot, or alone loses replies, is spared."""
         heat = {end: self._prober.heat(end.address) for end in (near, far)}
-        willing, spared = sorted(heat, key=lambda end: (end.unanswered, heat[end]))
+        willing, spared = sorted(heat, key=lambda end: (end.unanswered > 0, heat[end]))
+        if not (willing.asked and spared.asked):
+            return spared if willing.asked else willing, constants.FIRST_REPEATS
         is_hot = heat[spared] > max(constants.SPARED_HEAT, 2 * heat[willing])
-        share = rules.fewest_repeats(needed) if is_hot or spared.unanswered else needed // 2
-        rest = max(needed - max(share, spared.longest_run - 1), rules.fewest_repeats(needed))
-        end, repeats = (willing, rest) if willing.longest_run <= rest else (spared, share)
-        if end.longest_run > repeats:
-            return end, 0
-        return end, min(repeats + 1 - end.run, rules.SUSPECT_REPEATS // 2)
+        is_spared = (is_hot or spared.unanswered) and not willing.unanswered
+        share = constants.SPARED_SHARE if is_spared else 0.5
+        total = round(needed * 100 / _information(100 * share, 100 * (1 - share)))
+        if near.asked + far.asked >= total:  # losses have taken from its weight
+            total += near.asked + far.asked
+        due = {willing: (1 - share) * total - willing.asked, spared: share * total - spared.asked}
+        end = max(due, key=due.__getitem__)
+        return end, min(math.ceil(due[end]), constants.MOST_REPEATS)
 
     async def _repeat(self, flow: Flow, end: _End, times: int) -> bool:
         """Whether anyone answered."""
@@ -287,7 +305,7 @@ class Proving:
         wait_s = constants.LATE_REPLY_S if end.unanswered else 0.0
         asked = [self._prober.probe(flow, end.hop, footprint, like, wait_s) for _ in range(times)]
         results = [result for future in asked if (result := await future)]
-        for result in sorted(results, key=attrgetter("id")):
+        for result in results:
             end.take(result)
         return any(result.responder for result in results)
 
@@ -334,9 +352,7 @@ class Proving:
 
     async def _review(self, pair: Pair, sighting: _Sighting) -> None:
         near, far, gap = pair
-        if not gap and self.links.imply(near, far, suspect=True):
-            return
-        if not await self._ends_repeat(pair, sighting, tainted=True):
+        if not await self._ends_repeat(pair, sighting, {}, tainted=True):
             self.proven.discard(pair)
             if not gap:
                 self.links.discard(near, far)

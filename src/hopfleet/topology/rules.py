@@ -1,8 +1,8 @@
 """When two hops of one flow are a link, and when the hops between them are silent.
 
 Two answers can pose as a link if their probes took different paths, through a route change or a
-per-packet balancer. Then no packet meets both, so one of the two changes at least every other time
-that they are asked again. Each repeat without a change about halves the odds of an impostor.
+per-packet balancer. Then no packet meets both, so the shares of repeats that the two answer add up
+to 1 at most, whatever the other branches do. A link is proved by showing that they add up to more.
 """
 
 import math
@@ -14,10 +14,9 @@ from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
 
 Value: TypeAlias = Any  # one number or truth value, or a NumPy array of them
 
-# Most pairs are true, and most false ones become suspect through their neighbours. A suspect pair
-# is often false, and a large round has tens of thousands. See journal/proving-links.md.
-REPEATS, SUSPECT_REPEATS = 6, 18
-LOPSIDED = 4  # lets a hot end give only 1 and 4 of those
+# The odds against an impostor, in bits. Most pairs are true, and most false ones become suspect
+# through their neighbours. A suspect pair is often false, and a large round has tens of thousands.
+WEIGHT, SUSPECT_WEIGHT = 18, 28
 
 # Unanswered probes that make a hop silent. It is suspect where a router is known to answer.
 SILENCES, SUSPECT_SILENCES = 4, 10
@@ -49,19 +48,21 @@ def arrived_expired(outcome: Value, quoted_hop_limit: Value) -> Value:
     return (outcome == _TIME_EXCEEDED) & (quoted_hop_limit == 0)
 
 
-def repeats(near_run: Value, far_run: Value) -> Value:
-    """The weight of the longest unbroken runs of one answer at the two ends, where neither has had
-    another. A probe that goes unanswered breaks a run: it may have met a silent branch.
+def weight(near: Value, near_lost: Value, far: Value, far_lost: Value) -> Value:
+    """The bits of evidence in the repeats that each end answered, and those that drew nothing.
 
-    One end cannot stand in for the other without limit, or a rare branch would pass at that other.
+    It is the likelihood ratio against the impostor that fits them best. Without loss, a repeat at
+    each end is worth two bits. A lost one counts against the pair: it may have met a silent branch.
     """
-    fewer = np.minimum(near_run, far_run) - 1
-    return np.minimum(near_run + far_run - 2, (LOPSIDED * fewer + 2) * (fewer > 0))
+    bits = information(near + far_lost, far + near_lost)
+    bits = bits - information(near, near_lost) - information(far, far_lost)
+    return np.round(bits, 6) * (near * far > near_lost * far_lost)
 
 
-def fewest_repeats(needed: int) -> int:
-    """At either end."""
-    return math.ceil((needed - 2) / LOPSIDED)
+def information(these: Value, those: Value) -> Value:
+    """The bits that it takes to tell the order of so many of two kinds."""
+    whole, one, other = (n * np.log2(np.maximum(n, 1)) for n in (these + those, these, those))
+    return whole - one - other
 
 
 def is_patchy(unanswered: Value) -> Value:
@@ -69,8 +70,8 @@ def is_patchy(unanswered: Value) -> Value:
     return unanswered > 1
 
 
-def repeats_needed(suspect: Value) -> Value:
-    return REPEATS + (SUSPECT_REPEATS - REPEATS) * suspect
+def weight_needed(suspect: Value) -> Value:
+    return WEIGHT + (SUSPECT_WEIGHT - WEIGHT) * suspect
 
 
 def silences_needed(suspect: Value) -> Value:
