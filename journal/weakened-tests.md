@@ -34,7 +34,7 @@ Most followed a change of planner or budget. Several stayed loose after the prod
 | chosen seeds in `planner/test_odd_paths.py` | | Now ranges that include the chosen ones |
 
 ## Test
-Those above. None of the restored forms showed a bug.
+Those above. The wider range of seeds showed a [new bug](balancer-taken-for-a-limit.md) in a later change; the others showed none.
 
 ## Cost
 About 20 more simulated rounds in the suite.
