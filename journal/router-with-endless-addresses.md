@@ -16,16 +16,17 @@ whose 12 flows found 12 more. Only each node's flows were bounded.
 
 ## Fix
 
-A search stops at a router with over 128 next hops in its tree, and at those next hops. The rest of
-the tree is still searched. That alone did not end the tester's round: leads too now bring at most
-128 new interfaces after one router. For whatever else may run away, the shard refuses more than
-50,000 probes toward one prefix, plus 1,000 for each vantage.
+A block's searches stop at a router with over 128 next hops in one tree, and at those next hops. The
+rest is still searched. That alone did not end the tester's round, and nor did a count of leads,
+since hundreds began before any was counted. So few leads after one router go at once, and none is
+followed once they have brought 128 new interfaces. For whatever else may run away, the shard
+refuses more than 50,000 probes toward one prefix, plus 1,000 for each vantage.
 
 ## Test
 
-`tests/planner/test_bounds.py`: `test_a_router_whose_address_follows_the_destination`.
+`tests/planner/test_bounds.py`: `test_a_router_whose_address_follows_the_destination`. The tester's
+network now takes 105 to 186 s of virtual time, on four seeds.
 
 ## Cost
 
-A real router with more than 128 next hops toward one prefix shows only about that many in each
-tree.
+A real router with more than 128 next hops toward one prefix shows only about that many.

@@ -115,6 +115,7 @@ USUAL_FINDS, FIRST_SEARCHES = 0.003, 500  # of stretches hide a link; so many se
 RICHNESS, MOST_CARE = 5, 64  # twice those finds mean thrice the misses, which takes all the care
 ZEAL = 1.3  # flows for each doubling of the care, since one missed branch hides several links
 SERVED_S = 3.0  # that a search waits for the flows of the router before; longer delays small rounds
+FIRST_LEADS = 8  # at once after one router, and more for each that brings no others
 LEAD_S = 30.0  # in which a search nearly always ties an interface that another step has met
 PASSING = 0.6  # of flows that are aimed at a router in mid-path
 HOPELESS = 24  # flows for each that passes a router, beyond which another tree must find it

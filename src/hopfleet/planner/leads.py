@@ -1,18 +1,26 @@
 """Replies that no link explains, and that no walk has followed up."""
 
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Mapping
 from contextlib import suppress
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from itertools import takewhile
 
-from hopfleet.core.tasks import Group
+from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.census import End
 from hopfleet.planner.graph import Interface, Node, key_of
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.tracer import Lead, Tracer
 from hopfleet.planner.tree import Tree
+
+
+@dataclass
+class _Fork:
+    """The leads after one router. Few go at once, in case every flow meets another address."""
+
+    gate: Turnstile
+    found: int = 0  # further leads that they have brought
 
 
 def note_ends(tracer: Tracer, ends: Mapping[int, End], rank: int) -> None:
@@ -45,14 +53,15 @@ async def pass_last_hops(tracer: Tracer, tail: Tree, base: Tree) -> None:
 async def follow_leads(tracer: Tracer, is_mapped: Callable[[], bool]) -> None:
     """A flow that has met an unknown interface crosses a new link, however few others do.
     Searches come across most of these anyway, so they get some time first."""
-    leads, group, found = tracer.leads, Group(tracer.tasks), Counter[Node]()
+    leads, group = tracer.leads, Group(tracer.tasks)
+    forks = defaultdict[Node, _Fork](lambda: _Fork(Turnstile(tracer.tasks, constants.FIRST_LEADS)))
 
     def start(until_s: float) -> None:
         for far in [*takewhile(lambda each: leads[each].at_s <= until_s, leads)]:
             flow, hop, _ = leads.pop(far)
             if not far.before and tracer.claim(key_of(far.address)):
                 own = replace(flow, results={**flow.results})
-                group.start(_follow(tracer, far, own, hop, found))
+                group.start(_follow(tracer, far, own, hop, forks))
 
     while not is_mapped():
         await tracer.prober.sleep(constants.REPRICE_S)
@@ -63,24 +72,32 @@ async def follow_leads(tracer: Tracer, is_mapped: Callable[[], bool]) -> None:
 
 
 async def _follow(
-    tracer: Tracer, far: Interface, flow: Flow, hop: int, found: Counter[Node]
+    tracer: Tracer, far: Interface, flow: Flow, hop: int, forks: Mapping[Node, _Fork]
 ) -> None:
-    """`found` counts the new interfaces that leads have brought, by the router before them."""
     with suppress(Unsent):
-        if not await _link(tracer, flow, hop - 1):
+        if not (near := await _router_at(tracer, flow, hop - 1)):
             return
-        near = far.before[0].near.node
-        if found[near] > constants.MOST_NEXT_HOPS:  # every flow meets another address there
-            return
-        # It may be one of a bundle, and the start of a branch.
-        siblings = [
-            tracer.flows.draw(flow.vantage, flow.prefix, flow.rank)
-            for _ in range(constants.AIMED_TRIES)
-        ]
-        met = await tracer.tasks.gather(_look(tracer, each, hop, far) for each in siblings)
-        found[near] += len({each for each in met if each and not each.before})
-        if not far.after:
-            await _link(tracer, flow, hop)
+        fork = forks[near.node]
+        await fork.gate.enter(0)
+        try:
+            if fork.found <= constants.MOST_NEXT_HOPS and await _link(tracer, flow, hop - 1):
+                found = await _branch_out(tracer, far, flow, hop)
+                fork.found += found
+                fork.gate.width += not found
+        finally:
+            fork.gate.leave()
+
+
+async def _branch_out(tracer: Tracer, far: Interface, flow: Flow, hop: int) -> int:
+    """It may be one of a bundle, and the start of a branch. Returns the count of new leads."""
+    siblings = [
+        tracer.flows.draw(flow.vantage, flow.prefix, flow.rank)
+        for _ in range(constants.AIMED_TRIES)
+    ]
+    met = await tracer.tasks.gather(_look(tracer, each, hop, far) for each in siblings)
+    if not far.after:
+        await _link(tracer, flow, hop)
+    return len({each for each in met if each and not each.before})
 
 
 async def _look(tracer: Tracer, flow: Flow, hop: int, like: Interface) -> Interface | None:
@@ -89,14 +106,15 @@ async def _look(tracer: Tracer, flow: Flow, hop: int, like: Interface) -> Interf
     return None
 
 
+async def _router_at(tracer: Tracer, flow: Flow, hop: int) -> Interface | None:
+    if hop in flow.results:
+        return tracer.hear(flow, flow.results[hop])
+    return await tracer.ask(flow, hop, (), "lead")
+
+
 async def _link(tracer: Tracer, flow: Flow, hop: int) -> bool:
     """Whether this hop and the next make one."""
-    near, far = [
-        tracer.hear(flow, flow.results[at])
-        if at in flow.results
-        else await tracer.ask(flow, at, (), "lead")
-        for at in (hop, hop + 1)
-    ]
+    near, far = [await _router_at(tracer, flow, at) for at in (hop, hop + 1)]
     if not (near and far and await tracer.proving.prove(flow, hop, hop + 1)):
         return False
     tracer.graph.link(near, far, ())

@@ -63,7 +63,7 @@ class Search:
         # Flows that were last heard at a router, with that hop.
         self._resting: defaultdict[Node, list[tuple[Flow, int]]] = defaultdict(list)
         self._judged: set[Arc] = set()
-        self._endless: set[Node] = set()  # after which every flow meets another address
+        self._endless = tree.destination.endless
         self._revisions = tree.revisions
         self._group = Group(tracer.tasks)
 

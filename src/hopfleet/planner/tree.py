@@ -30,6 +30,7 @@ class Destination:
     is_afresh: bool = False  # its trees replace earlier ones
     last_hops: dict[Interface, None] = field(default_factory=dict)  # by the census
     lossy_after: Container[Address] = ()  # routers past which the census was misled by silence
+    endless: set[Node] = field(default_factory=set)  # after which each flow meets a new address
     leaders: set[int] = field(default_factory=set)  # the prefixes that name its trees
     networks: set[bytes] = field(default_factory=set)  # that its own routers are numbered from
 
