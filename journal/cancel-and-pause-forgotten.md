@@ -19,6 +19,9 @@ Both take effect through the control store, and are confirmed only once a majori
 them. A pause names the run of `map` that took it, since a new run is an order to go on. A worker that starts
 under an older record than the last pause holds still.
 
+A tester of this fix noted, by reading, that a pause taken by an earlier release's leader in mid-upgrade would be
+lifted by an older resume in the result store. Such a pause now stays.
+
 ## Test
 
 `test_a_cancel_outlasts_the_map_command_and_a_pause_does_not` in `tests/fleet/test_ways_out.py`, and

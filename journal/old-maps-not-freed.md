@@ -18,6 +18,9 @@ use for another minute.
 
 The leader prunes whenever the round or the schedule changes. Catching up leaves alone what is no longer kept.
 
+A leader that could not read the stored schedule prunes nothing, since its own `keep_maps` may be outdated. A
+tester of this fix noted that by reading, and it has no test.
+
 ## Test
 
 `test_a_lower_keep_maps_applies_at_once` in `tests/fleet/test_ways_out.py`, and

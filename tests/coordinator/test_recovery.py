@@ -203,3 +203,12 @@ def test_a_deposed_leaders_loader_begins_no_round(cluster):
         await store.save_job(2, Sketch().job, epoch=2)
 
     simulate(scenario())
+
+
+def test_a_pause_that_an_earlier_releases_leader_took_is_not_lifted(cluster):
+    async def scenario():
+        store = await rounds(cluster, 1, running=True)
+        await store.pause(Pause(1, 2, on=False))
+        return await squared(replace(probing(2), paused=True), store, CONFIG)
+
+    assert simulate(scenario()).paused

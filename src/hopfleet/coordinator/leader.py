@@ -145,6 +145,8 @@ class Leader:
                     await self._give_up(number, Lost("some of it is lost on every replica"))
 
     async def _prune(self) -> None:
+        if self._config.source and self._state.schedule is None:
+            return  # this replica's own `keep_maps` may be an outdated one
         await self._catalogue.prune(self._state.latest_round, self._schedule.keep_maps)
 
     async def _lead(self) -> NoReturn:

@@ -57,11 +57,15 @@ async def squared(state: State, store: Store, config: Config) -> State:
         elif highest.sealed:
             state = state.with_round(phase=Phase.SEALED)
     if (pause := highest.pause) > state.pause:
-        state = replace(state, pause=pause, paused=pause.on and pause.run == config.run)
+        is_unstamped = state.paused and not state.pause.turn  # by an earlier release's leader
+        paused = is_unstamped or (pause.on and pause.run == config.run)
+        state = replace(state, pause=pause, paused=paused)
     if config.only_round is None and state.round:
+        job = None
         with suppress(NotKept, TimeoutError):
             job = await asyncio.wait_for(store.load_job(state.round.number), SCHEDULE_S)
-            state = replace(state, schedule=job.schedule) if job else state
+        if job or state.duty != before:  # then an old record's is no longer known to hold
+            state = replace(state, schedule=job.schedule if job else None)
     return state if state.duty == before else replace(state, revision=secrets.randbits(63))
 
 
