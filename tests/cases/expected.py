@@ -1,16 +1,13 @@
 """The claims that today's fleet does not yet meet, for a case's shape or for one seed of it."""
 
 FAILING = {
-    # The search may miss one of a bundle's links, in 3 bundles of 100.
-    "hub_with_a_shared_fragment_counter": {"in_bundles": "right_answer"},
     # A limit that nobody listed is learned only by overdrawing it, in this case and all below.
     "tight_limits_are_remembered": {
         "for_all": "within_budget",
         "for_each_source": "within_budget",
     },
-    # With three tight routers in a row, a few paths may also keep an unknown hop.
     "unlisted_core_is_tight": {
-        "also_upstream": "right_answer within_budget",
+        "also_upstream": "within_budget",
         "whole_path": "within_budget",
     },
     "unlisted_edges_are_tight": {"for_each_source": "within_budget", "for_all": "within_budget"},

@@ -13,7 +13,7 @@ from hopfleet.budget.limits import (
     Limits,
 )
 from hopfleet.budget.pace import BESIDE_PART, pace
-from hopfleet.budget.routers import LEAST_ROOM, Router, Routers
+from hopfleet.budget.routers import LEARNED_CAUTION, LEAST_ROOM, Router, Routers
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import (
     ALIAS,
@@ -228,6 +228,7 @@ class Calendar:
                 key = (kind, vantage) if kind is Kind.SOURCE else kind
                 gates.append(router.gates.get(key) or router.gates.setdefault(key, Account()))
                 self.routers.set_pace(gates[-1], self.routers.learned(limit.rate))
+                gates[-1].caution = LEARNED_CAUTION
         return gates
 
     def _limits_of(self, router: Router) -> Limits | None:

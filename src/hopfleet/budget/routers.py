@@ -46,7 +46,7 @@ LEAST_ROOM = 3  # for surprises; a listed router with less is frail
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
 
 # A learned limit has no known burst, and an overrun there costs only a repeat.
-LEARNED_BURST, LEARNED_NATS = 2, 4.0
+LEARNED_BURST, LEARNED_NATS, LEARNED_CAUTION = 2, 4.0, 1.0
 CRAWLING_RATE = 4.0
 FAST_REPLIES = 15  # beyond FAST_RATE: a burst, and those that a late Booking brings at once
 
@@ -265,6 +265,8 @@ class Routers(dict[Address, Interface]):
         self.set_pace(router, full)
         spare = self.hottest_s / 2 / load_s if load_s > 0 else math.inf
         router.caution = min(LEAST_CAUTION * max(spare, 1), MOST_CAUTION)
+        if full is not router.pace:
+            router.caution = LEARNED_CAUTION
         if router.name is None and replies < NEW_REPLIES:
             router.block = self._blocks[block := router.identity[:BLOCK_BYTES]]
             size = max(self._block_sizes[block], BLOCK_ADDRESSES)

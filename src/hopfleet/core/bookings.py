@@ -11,7 +11,7 @@ from hopfleet.core.addresses import Address
 # A claim's flags. All but BEYOND are also the booking loop's.
 LIVE = 1  # it goes ahead of the round's work
 ALIAS = 2  # it is sent to the first router of its footprint
-BEYOND = 4  # it is expected to pass the last router, which may refuse it
+BEYOND = 4  # it may pass the last router, which may refuse it
 ECHO = 8  # it is an Echo Request to the first router of its footprint; with ALIAS, no error there
 
 TRACE_TIMEOUT_S = 60.0  # after which a live trace asks no further hop

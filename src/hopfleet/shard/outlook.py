@@ -10,7 +10,7 @@ from hopfleet.core.bookings import ALIAS, BEYOND, ECHO, LIVE, SHADOW, Chances, P
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Method, Outcome, Result
-from hopfleet.planner.census.trace import distance
+from hopfleet.planner.census.trace import distance, is_from_host
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.gauges import NEAR_HOPS, Gauges
 from hopfleet.shard.requests import Request, spender
@@ -29,7 +29,7 @@ class Outlook:
         # By router: the probes that went past it, and those of them that it answered.
         self._passed: defaultdict[Address, int] = defaultdict(int)
         self._refused: defaultdict[Address, int] = defaultdict(int)
-        # By prefix: a listed router that has refused it, and how far away that was.
+        # By prefix: a router that has refused it, and how far away that was.
         self._refusers: dict[int, tuple[Address, int]] = {}
         self._met: set[bytes] = set()  # origins toward which some router has answered
         self.revise(job)
@@ -78,19 +78,24 @@ class Outlook:
             flags |= ECHO if flow.method in _ECHOES else 0
         if flow.results and (last := self._last_before(request)):
             doubt = 1 - sum([chance for address, chance in footprint if address])
+            if any(a and self._gauges.are_one(a, last[0]) for a, _ in footprint):
+                flags |= BEYOND
             if doubt > LIKELY:
                 passed, refused = self._passed.get(last[0], 0), self._refused.get(last[0], 0)
                 refusing = refused / passed if passed >= PROVING_PROBES else 1
                 precautions += (shadow(*last), -doubt), (last[0], -doubt * refusing)
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
         if refuser and request.hop_limit >= hops:
+            flags |= BEYOND
             surest = max([chance for address, chance in footprint if address], default=0)
-            precautions += ((refuser, surest - 1),) if surest < SURE else ()
+            precautions += (
+                ((refuser, surest - 1),) if surest < SURE and refuser in self._listed else ()
+            )
         return precautions + footprint, flags
 
     def take_refusal(self, flow: Flow, result: Result) -> None:
         """All probes that get as far will end there, whatever their planner expects beyond."""
-        if result.responder in self._listed and result.responder and flow.prefix != NO_PREFIX:
+        if result.responder and not is_from_host(result) and flow.prefix != NO_PREFIX:
             self._refusers[flow.prefix] = result.responder, distance(result)
 
     def count(self, request: Request, router: Address | None) -> None:
