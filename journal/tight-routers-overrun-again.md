@@ -21,6 +21,11 @@ An excuse lifts only limits that the router has outrun, and ends when most probe
 Replies alone decide a trial at 1 a second. On `small` `field`, seeds 77101 and 77102, second rounds
 dropped 1.5 and 1.3%. Repeats without the other changes gave 3.8 and 11%.
 
+Two faults followed from that. Misses at the foot of the ladder kept putting the trial off, so a router
+with a burst of 1 crawled for minutes: they no longer do. And the census's probes past a router passed
+its limit on Unreachables unbooked: the shard now marks them. Marking every probe that names no router
+was tried, and made such rounds half as long again. The figures above are from before these two.
+
 A limit is still learned only by overdrawing it, and one that seldom bites stays unknown.
 
 ## Test

@@ -133,7 +133,10 @@ class Limits:
             return False
         if self._raised:
             self._lower_again(FAILED_PATIENCE)
-        elif not self._step_down() and self.is_fast and self._misses <= FEW_MISSES * self._replies:
+        elif not self._step_down():
+            if not self.is_fast or self._misses > FEW_MISSES * self._replies:
+                self._nats = 0.0  # no rung is left, and its next trial must still come
+                return True
             self.excuse()  # as beside a per-packet balancer's silent branch
         self._lowered_at, self._clean, self._nats = booked_until, 0, 0.0
         return True
@@ -168,8 +171,12 @@ class Limits:
             return not self._trial_ends
         if self._clean >= FAILED_PATIENCE:
             self._raised = None
-        for kind in binding if not self._nats else ():
-            if self._clean >= (limit := self.learned[kind]).replies_needed:
+        for kind in binding:
+            limit = self.learned[kind]
+            if limit.rate < FAST_RATE and self._has_outrun(kind, limit):
+                self.learned[kind] = Limit(FAST_RATE)
+                return True
+            if self._clean >= limit.replies_needed and (limit.rate < FAST_RATE or not self._nats):
                 self._raised, self._clean = (kind, limit), 0
                 self.learned[kind] = Limit(2 * limit.rate, limit.patience)
                 if not self._has_outrun(kind, limit):
