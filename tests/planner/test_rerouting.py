@@ -30,18 +30,31 @@ def restarts(result):
     return sum(len(batch["afresh"]) for batch in result.run.batches if "afresh" in batch)
 
 
-@pytest.mark.parametrize("at_s", [8, 12, 16, 20])
-def test_all_paths_take_the_new_way(tmp_path, at_s):
-    result = play(rerouted(at_s), tmp_path)
+@pytest.fixture(scope="module")
+def searching_s(tmp_path_factory):
+    """When the first trees have been spanned, and their search begins."""
+    times = []
+
+    def watch(now_s, statuses):
+        times.extend(now_s for each in statuses if each.counters.get("probes_search"))
+
+    play(rerouted(1e6), tmp_path_factory.mktemp("quiet"), progress=watch, progress_every_s=0.5)
+    return times[0]
+
+
+@pytest.mark.parametrize("after_s", [0, 2, 5])
+def test_all_paths_take_the_new_way(tmp_path, searching_s, after_s):
+    result = play(rerouted(searching_s + after_s), tmp_path)
     assert ways(result) == {"p q"}
     assert result.score.paths.accuracy.share == 1
 
 
-@pytest.mark.parametrize("share", [0.35, 0.6, 0.85])
-def test_a_successor_notices_or_finishes_it(tmp_path, share):
-    whole = play(rerouted(16), tmp_path / "whole")
-    crash = Incident(share * whole.run.round_s, Mishap.CRASH, "shard")
-    result = play(rerouted(16), tmp_path / "crashed", conditions=Conditions(incidents=(crash,)))
+@pytest.mark.parametrize("share", [0.2, 0.55, 0.85])
+def test_a_successor_notices_or_finishes_it(tmp_path, searching_s, share):
+    drawing = rerouted(searching_s + 2)
+    rest_s = play(drawing, tmp_path / "whole").run.round_s - searching_s
+    crash = Incident(searching_s + share * rest_s, Mishap.CRASH, "shard")
+    result = play(drawing, tmp_path / "crashed", conditions=Conditions(incidents=(crash,)))
     assert (result.run.failovers, restarts(result), ways(result)) == (1, 1, {"p q"})
 
 

@@ -86,7 +86,13 @@ def _moved(both: Alignment, old_ids: Array, new_ids: Array) -> Array:
         not (both.alike(before, after) or (path and both.alike(before, path.routers[-1])))
         for before, after, path in zip(was[rows].tolist(), now[rows].tolist(), paths, strict=True)
     ]
-    ids: Array = old_ids[rows[np.array(moved, bool)]]
+    # Before a silent last router, another vantage's flow may end at another branch.
+    is_other = (vantages != new.vantage[new_ids[rows]]).tolist()
+    branches = zip(
+        was[rows].tolist(), is_other, both.new.listed(vantages, new_ids[rows]), strict=True
+    )
+    is_branch = [other and before in listed for before, other, listed in branches]
+    ids: Array = old_ids[rows[np.array(moved, bool) & ~np.array(is_branch, bool)]]
     return ids
 
 
