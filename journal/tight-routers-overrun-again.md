@@ -22,7 +22,8 @@ Replies alone decide a trial at 1 a second. On `small` `field`, seeds 77101 and 
 dropped 1.5 and 1.3%. Repeats without the other changes gave 3.8 and 11%.
 
 Two faults followed from that. Misses at the foot of the ladder kept putting the trial off, so a router
-with a burst of 1 crawled for minutes: they no longer do. And the census's probes past a router passed
+with a burst of 1 crawled for minutes: they no longer do, and if they keep coming it returns to 10 a
+second. And the census's probes past a router passed
 its limit on Unreachables unbooked: the shard now marks them. Marking every probe that names no router
 was tried, and made such rounds half as long again. The figures above are from before these two.
 

@@ -147,10 +147,15 @@ def test_a_rung_that_does_not_stop_the_misses_is_left_only_by_outrunning_it():
 def test_misses_at_the_foot_of_the_ladder_do_not_put_its_trial_off():
     limits = Limits(100)
     assert [lose_until_noticed(limits) for _ in range(3)][-1] == {Kind.TOTAL: 1}
-    for _ in range(LEAST_PATIENCE):
-        limits.miss(at := next(_times), False, USUAL_LOSS, at)
-        answer(limits, 1, [Kind.TOTAL])
+    answer(limits, LEAST_PATIENCE - 10, [Kind.TOTAL])
+    assert lose_until_noticed(limits) == {Kind.TOTAL: 1}
+    answer(limits, 10, [Kind.TOTAL])
     assert limits.learned[Kind.TOTAL].rate == 10
+
+
+def test_a_router_whose_misses_never_stop_does_not_crawl_for_ever():
+    limits = Limits(100)
+    assert [lose_until_noticed(limits) for _ in range(12)][6:] == [{Kind.TOTAL: 10}] * 6
 
 
 def test_an_excuse_lifts_only_what_has_been_outrun():

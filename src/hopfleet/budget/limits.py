@@ -37,6 +37,7 @@ LEAST_PATIENCE = 40  # several bursts
 TRIAL_S, TRIAL_GAIN = 6.0, 4  # enough to outrun a rung and its burst, at the default share
 REFUSING_MEMORY = 10  # replies
 REVOKING_MISSES, MISSES_FOR_REPLY = 12, 2  # more than so many for each reply end an excuse
+FUTILE_VERDICTS = 4
 FEW_MISSES = 0.05  # for each reply
 LARGEST_BURST = 10  # of a bucket that gains 1 token a second
 
@@ -68,6 +69,7 @@ class Limits:
         self._raised: tuple[Kind, Limit] | None = None  # the last, and what it was
         self._trial_ends: float | None = None  # of that
         self._misses_before = 0  # that trial
+        self._futile = 0  # verdicts that found no lower rung, soon after a change
         self._drawn: dict[Kind | tuple[Kind, int], float] = {}  # until when such a bucket refills
         self._outrun: set[tuple[Kind, float]] = set()  # rungs that it has answered faster than
         self._excess = 0  # of misses over replies, while it is excused
@@ -135,7 +137,7 @@ class Limits:
             self._lower_again(FAILED_PATIENCE)
         elif not self._step_down():
             if not self.is_fast or self._misses > FEW_MISSES * self._replies:
-                self._nats = 0.0  # no rung is left, and its next trial must still come
+                self._stay()
                 return True
             self.excuse()  # as beside a per-packet balancer's silent branch
         self._lowered_at, self._clean, self._nats = booked_until, 0, 0.0
@@ -207,6 +209,15 @@ class Limits:
         patience = min(max(2 * limit.replies_needed, least_patience), MOST_PATIENCE)
         self.learned[kind] = Limit(limit.rate, patience)
         self._raised = self._trial_ends = None
+
+    def _stay(self) -> None:
+        """No rung is left, and its next trial must still come. But if misses keep coming at the
+        foot of the ladder, others drain its bucket, and crawling spares it nothing."""
+        self._nats = 0.0
+        self._futile = self._futile + 1 if self._clean < LEAST_PATIENCE else 0
+        if self._futile >= FUTILE_VERDICTS and self._rate(Kind.TOTAL) <= LADDER[-1][1]:
+            self._outrun.update(LADDER[1:])
+            self.learned[Kind.TOTAL] = Limit(FAST_RATE)
 
     def _revoke(self, booked_until: float) -> bool:
         """A bad link lets most replies through, and a drained bucket does not."""
