@@ -12,7 +12,7 @@ if __name__ == "__main__":
     when, build = sys.argv.pop(1), chores.build
 
     def crashing(job, batches, directory, version, *rest):
-        if version == 2 and (when == "always" or any(each.keys() - {"hops"} for each in batches)):
+        if version == 2 and (when == "always" or batches != batches.only(["hops"])):
             raise IndexError("a flaw")
         return build(job, batches, directory, version, *rest)
 

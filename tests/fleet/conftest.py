@@ -24,8 +24,8 @@ class Site:
         self.emulator = stack.enter_context(Emulator(directory / "network"))
         self.network.write_inputs(directory, self.emulator.gateways)
 
-    def start(self, *arguments, under=(), **options):
-        command = [*under, sys.executable, "-m", "hopfleet", *arguments]
+    def start(self, *arguments, under=(), program=("-m", "hopfleet"), **options):
+        command = [*under, sys.executable, *program, *arguments]
         process = subprocess.Popen(command, cwd=self.directory, text=True, **options)
         self._stack.enter_context(process)
         self._stack.callback(process.kill)

@@ -3,7 +3,6 @@
 import resource
 import shutil
 import subprocess
-import sys
 from functools import partial
 from pathlib import Path
 
@@ -44,19 +43,28 @@ def short_round(fleet):
 
 @pytest.mark.parametrize("when", ["findings", "always"])
 def test_a_round_that_no_replica_can_build_keeps_its_results_and_ends(site, when):
-    few_targets(site)
-    site.run(*MAP)
-    command = sys.executable, BROKEN, when, *MAP, "--receipts=receipts"
-    run = subprocess.run(command, cwd=site.directory, capture_output=True, text=True, timeout=240)
-    assert (run.returncode, "a flaw" in run.stderr) == (1, True), run.stderr
-    assert read_manifest(site.directory / "out").version == 1
-    site.run(*MAP)
-    assert read_manifest(site.directory / "out").version == 3
+    def short_map(number, program=("-m", "hopfleet")):
+        """Cancelled once some results are saved. Its exit status, and what it complained of."""
+        receipts = site.directory / f"receipts-{number}"
+        options = {"program": program, "stderr": subprocess.PIPE}
+        fleet = site.start(*MAP, *SLOW, f"--receipts={receipts}", **options)
+        site.eventually(lambda: any(each.stat().st_size for each in receipts.glob("*")))
+        site.run("round", "cancel", "--state=state")
+        complaint = fleet.communicate(timeout=240)[1]
+        return (
+            fleet.returncode,
+            "a flaw" in complaint,
+            read_manifest(site.directory / "out").version,
+        )
+
+    assert short_map(1) == (0, False, 1)
+    assert short_map(2, (BROKEN, when)) == (1, True, 1)
+    assert short_map(3) == (0, False, 3)
     if when == "always":
         assert list(site.directory.glob("state/*/store/segments/shard0.2.*"))
     else:
         site.run("fetch", "2", "--state=state", "--out=bare")
-        receipts = sum(len(each.read_text().splitlines()) for each in site.directory.glob("rec*/*"))
+        receipts = sum(len(each.read_text().splitlines()) for each in site.directory.glob("r*-2/*"))
         assert len(pq.read_table(site.directory / "bare" / "hops.parquet")) >= receipts > 0
         assert read_manifest(site.directory / "bare").is_empty
 
@@ -105,11 +113,12 @@ def test_a_cancel_outlasts_the_map_command_and_a_pause_does_not(site):
     fleet.wait()
     for path in site.directory.glob("state/*/building"):
         path.unlink()
-    few_targets(site)
-    for version, cancelled in (1, True), (2, False):
-        site.run(*MAP)
-        manifest = read_manifest(site.directory / "out")
-        assert (manifest.version, manifest.cancelled) == (version, cancelled)
+    site.run(*MAP)
+    manifest = read_manifest(site.directory / "out")
+    assert (manifest.version, manifest.cancelled) == (1, True)
+    site.start(*MAP, *SLOW, f"--api={api}")
+    status = probing(site, api)
+    assert (status.round.number, status.paused) == (2, False)
 
 
 def test_a_map_that_names_many_absent_vantages_is_followed_by_the_next(site):
