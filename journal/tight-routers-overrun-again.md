@@ -25,7 +25,9 @@ Two faults followed from that. Misses at the foot of the ladder kept putting the
 with a burst of 1 crawled for minutes: they no longer do, and if they keep coming it returns to 10 a
 second. And the census's probes past a router passed
 its limit on Unreachables unbooked: the shard now marks them. Marking every probe that names no router
-was tried, and made such rounds half as long again. The figures above are from before these two.
+was tried, and made such rounds half as long again. With both, second rounds dropped 1.5 and
+1.0%, and first rounds 7.7 and 2.7%. In that worse one, a router that limits each source ended at 10
+a second, and dropped three quarters of its requests.
 
 A limit is still learned only by overdrawing it, and one that seldom bites stays unknown.
 
