@@ -17,9 +17,10 @@ The live trace had rules of its own, all looser than a round's. It waited about 
 ## Fix
 
 Each try waits as long as neighbour discovery takes, nine silent hops end a trace as in a round, and only a
-step with an address that names one router can show a loop. The next hop is asked beside one that has not
-answered in 0.5 s, so that the long waits overlap and a trace still fits its minute. The target's Port
+step with an address that names one router can show a loop. Hops past a silent one are asked side by side, so that the long waits overlap and a trace still fits its minute. The target's Port
 Unreachable is `reached`, as in a map.
+
+Two tries for all nine last hops did not fit the minute at 2 replies a second, so only the first of them gets a second.
 
 ## Test
 
@@ -27,5 +28,5 @@ Unreachable is `reached`, as in a map.
 
 ## Cost
 
-A trace that ends in silence waits 12 s for its last hops by construction, where it waited under 3. A program
+A trace that ends in silence waits 11 s for its last hops by construction, where it waited under 3. A program
 that looked for `unreachable` from the target must look for `reached`.

@@ -8,8 +8,8 @@ from hopfleet.planner.probing import Progress
 from hopfleet.shard.shard import Shard
 
 
-def trace_live(network, pairs, out):
-    """The run, and the trace of each (vantage, target). They all start at once."""
+def trace_live(network, *batches, out):
+    """The run, and the trace of each (vantage, target). Those of a batch start at once."""
     traces = []
 
     class Idle:
@@ -17,9 +17,10 @@ def trace_live(network, pairs, out):
             self.prober = prober
 
         async def run(self):
-            names = [(network.vantage_name(vantage), target) for vantage, target in pairs]
-            for trace in [shards[0].trace(*pair) for pair in names]:
-                traces.append(await trace)
+            for pairs in batches:
+                names = [(network.vantage_name(vantage), target) for vantage, target in pairs]
+                for trace in [shards[0].trace(*pair) for pair in names]:
+                    traces.append(await trace)
             await self.prober.sleep(5)
 
         async def catch_up(self):
@@ -44,7 +45,7 @@ def trace_live(network, pairs, out):
 
 def test_a_live_trace_draws_no_alias_probes(tmp_path):
     network = Drawing().sites("core edge").network()
-    run, [trace] = trace_live(network, [(0, network.target(0))], tmp_path)
+    run, [trace] = trace_live(network, [(0, network.target(0))], out=tmp_path)
     assert run.counters.probes == len(trace) == 5
 
 
@@ -54,7 +55,7 @@ def test_live_traces_to_a_routers_own_address_keep_its_budget(tmp_path):
     drawing.set("pop", inventory=True, rate=10, burst=5, port_reply=PortReply.PROBED)
     network = drawing.network()
     loopback = network.addresses_of(drawing.names.index("pop"))[0]
-    run, traces = trace_live(network, [(n % 12, loopback) for n in range(36)], tmp_path)
+    run, traces = trace_live(network, [(n % 12, loopback) for n in range(36)], out=tmp_path)
     assert len(traces) == 36 and all(hop.responder for trace in traces for hop in trace)
     assert not len(run.counters.overruns)
 
@@ -63,5 +64,5 @@ def test_a_live_trace_that_has_timed_out_asks_no_further_hop(tmp_path, monkeypat
     monkeypatch.setattr("hopfleet.shard.live.TRACE_TIMEOUT_S", 2, raising=False)
     drawing = Drawing().sites(" ".join(["core", *(f"r{n}" for n in range(30))]))
     network = drawing.set("r#", late_s=1).network()
-    run, [trace] = trace_live(network, [(0, network.target(0))], tmp_path)
+    run, [trace] = trace_live(network, [(0, network.target(0))], out=tmp_path)
     assert str(trace) == "the trace did not end in time" and run.counters.probes < 15

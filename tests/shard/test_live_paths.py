@@ -3,9 +3,10 @@
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.tables import Fate, Quirk
 from hopfleet.lab.simulator import simulate
 from hopfleet.shard.shard import Shard
+from tests.shard.test_between_rounds import trace_live
 
 
 class Done(Exception):
@@ -65,3 +66,18 @@ def test_it_goes_past_as_many_silent_routers_as_a_round_does(tmp_path):
 
 def test_it_ends_in_a_loop(tmp_path):
     assert traced(site("core a edge", Fate.LOOP), tmp_path).count("edge") < 4
+
+
+def test_routers_that_forward_expired_packets_are_no_loop(tmp_path):
+    drawing = site("core a b c d edge").set("a b", quirks=Quirk.FORWARDS_EXPIRED)
+    assert traced(drawing, tmp_path).endswith("c d edge host")
+
+
+def test_traces_to_dead_addresses_spare_a_router_that_refuses_late(tmp_path):
+    fates = [Fate.ANSWERS, Fate.LATE_UNREACHABLE]
+    drawing = Drawing(12, "gw# core").sites("core pop", targets=2, fates=fates)
+    network = drawing.set("core gw#", inventory=True).set("pop", inventory=True, rate=20).network()
+    batches = [[(n % 12, network.target(prefix, n + 1)) for n in range(36)] for prefix in (0, 1)]
+    run, traces = trace_live(network, *batches, out=tmp_path)
+    assert len(traces) == 72 and all(trace[-1].responder for trace in traces)
+    assert not len(run.counters.overruns)

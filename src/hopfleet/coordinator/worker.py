@@ -241,7 +241,7 @@ class _ShardWorker(_Worker):
             results = self.planner.trace(trace.vantage, trace.target)
         except InputError as error:
             raise Refused(str(error)) from None
-        deadline = monotonic() + TRACE_TIMEOUT_S
+        deadline = monotonic() + TRACE_TIMEOUT_S + 1  # the trace's own verdict comes first
         self._traces += 1
         while not results.done and monotonic() < deadline:
             await asyncio.sleep(TICK_S)

@@ -82,7 +82,9 @@ class Outlook:
                 flags |= BEYOND
             if doubt > LIKELY:
                 passed, refused = self._passed.get(last[0], 0), self._refused.get(last[0], 0)
-                refusing = refused / passed if passed >= PROVING_PROBES else 1
+                # Users choose live traces' targets, so earlier ones say nothing of the next.
+                is_proved = passed >= PROVING_PROBES and not flags & LIVE
+                refusing = refused / passed if is_proved else 1
                 precautions += (shadow(*last), -doubt), (last[0], -doubt * refusing)
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
         if refuser and request.hop_limit >= hops:
