@@ -142,7 +142,8 @@ class Inquiry:
         """That of the next vantage that meets a router."""
         context, tried, last = self._context, self._tried, self._last
         wanted = self._precedents.rivals.get(first.address) if first else last and last.vantage
-        while len(tried) < constants.OPINIONS and (view := self._views.best(tried, wanted)):
+        most = constants.OPINIONS * (1 if first else 2)  # silence from a few is no verdict
+        while len(tried) < most and (view := self._views.best(tried, wanted)):
             try:
                 opinion = await self._trace(view, first)
             except Shunned:
