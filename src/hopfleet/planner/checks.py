@@ -20,7 +20,7 @@ async def check_steps(tracer: Tracer, tree: Tree) -> None:
     for near, (arc, *_) in tree.next.items():
         if (tree.base and not arc.between) or not near.before or tree.is_measured(arc):
             continue
-        if _has_rival(arc):
+        if _has_rival(arc) or _is_common_silence(tracer, tree, arc, known):
             checks.append(_check_silence(tracer, tree, arc.links[0]))
         elif not (tree.base or arc.far is tracer.graph.end.node):
             worth = tree.passing(near, known).bit_count() / arc.far.price / constants.CHECKED_FROM
@@ -41,6 +41,13 @@ def _has_rival(arc: Arc) -> bool:
         return False
     fars = [far for k in (arc, *arc.twins) if k.between == arc.between for far in k.interfaces]
     return any(len(link.between) < len(arc.between) for far in fars for link in far.before)
+
+
+def _is_common_silence(tracer: Tracer, tree: Tree, arc: Arc, known: dict[Node, int]) -> bool:
+    """Its rival may be found only after the tree is written, and would void too many paths."""
+    if tree.base or None not in arc.between or arc.far is tracer.graph.end.node:
+        return False
+    return tree.passing(arc.near, known).bit_count() >= constants.COMMON_SILENCE * len(tree.doors)
 
 
 def _is_settled(tree: Tree, near: Interface) -> bool:

@@ -97,6 +97,7 @@ SHARED_BY = 4  # vantages, from which on a step is written for the tree and not 
 # Vantages that share an inferred step, times the chance of another, over its price. Halving this
 # doubles the paths that checks put right, but most further replies would come from the hubs.
 CHECKED_FROM = 1.5
+COMMON_SILENCE = 0.05  # of a tree's vantages, from which on a silence is always measured
 STRAGGLERS = 0.1  # of a tree's walks, which sorting and grafting do not wait for
 
 # Searches
