@@ -171,3 +171,10 @@ def test_tight_routers_that_nobody_listed_are_spared_in_the_next_round(play):
     drawing.set("edge3 edge4 edge5", rate=1, burst=6, per_source=True)
     second = play(drawing, previous_map=play(drawing, out="first").map_dir)
     assert second.score.load.tight_drops.share < 0.02
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a limit between rungs")
+def test_an_unlisted_router_of_three_a_second_is_spared_in_the_next_round(play):
+    drawing = Drawing(4).sites("core a# edge#", 3, targets=60).set("edge#", rate=3, burst=10)
+    second = play(drawing, previous_map=play(drawing, out="first").map_dir)
+    assert second.score.load.tight_drops.share < 0.02
