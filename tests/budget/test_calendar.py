@@ -158,9 +158,9 @@ def test_a_bottleneck_gets_nearly_all_its_share(shards):
 class Counter:
     """One shard, right beside the calendar."""
 
-    def __init__(self, job=JOB):
+    def __init__(self, job=JOB, heard=(HUB[0], SLOW, CRAWLER)):
         self.calendar, self.now, self.serial = Calendar(job, 1, -10.0), -10.0, 0
-        self.calendar.credit(dict.fromkeys([HUB[0], SLOW, CRAWLER], 1))  # they are known
+        self.calendar.credit(dict.fromkeys(heard, 1))
         self.slots = {}
         self.book()
         self.now = 0.0
@@ -200,11 +200,12 @@ def test_live_probes_go_first_and_then_the_lowest_rank():
     assert late == [21, 20, *range(6, 20)]
 
 
-def test_a_probe_that_needs_two_busy_routers_is_not_starved():
-    counter = Counter()
+@pytest.mark.parametrize(("heard", "within_s"), [([HUB[0], SLOW], 1), ([], 2.5)])
+def test_a_probe_that_needs_two_busy_routers_is_not_starved(heard, within_s):
+    counter = Counter(heard=heard)
     counter.book(claim(n, [(SLOW if n % 6 else HUB[0], 1.0)], rank=1) for n in range(600))
     counter.book([claim(600, [(SLOW, 0.5), (HUB[0], 0.5)])])
-    counter.run(1)
+    counter.run(within_s)
     assert 600 in counter.slots
 
 
@@ -231,13 +232,14 @@ def test_chances_that_come_true_too_often_cost_more():
     assert 45 < sum(5 < at < 9 for at in counter.slots.values()) / 4 < 55
 
 
-def test_echoes_are_paced_and_take_no_slot_from_errors():
-    counter = Counter()
+@pytest.mark.parametrize(("heard", "least"), [([HUB[0]], 200), ([], 100)])
+def test_echoes_are_paced_and_take_no_slot_from_errors(heard, least):
+    counter = Counter(heard=heard)
     counter.book(claim(n, [(HUB[n % 40], 1.0)], (ALIAS | ECHO) * (n % 2)) for n in range(1_000))
     counter.run(5)
     for kind in 0, 1:
         times = [at for n, at in counter.slots.items() if n % 2 == kind]
-        assert len(times) > 200 and most_excess(times, 50) <= 1
+        assert len(times) > least and most_excess(times, 50) <= 1
 
 
 def test_heat_counts_queued_probes_and_follows_a_merge():

@@ -62,6 +62,12 @@ def test_a_round_takes_an_edit_only_if_every_copy_has_it(fleet):
     assert fleet.start().source == "a"
 
 
+def test_an_edit_of_the_schedule_alone_is_an_edit(fleet):
+    fleet.edit("b", "fleet.toml", "[job]", "keep_maps = 2\n[job]")
+    assert "round reload" in refusal(fleet.start)
+    assert fleet.reload().source == "b" and fleet.job.schedule.keep_maps == 2
+
+
 def test_edits_that_differ_are_refused(fleet):
     fleet.block("a", P), fleet.block("b", Q)
     assert "a, b differ" in refusal(fleet.reload)

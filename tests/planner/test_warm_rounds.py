@@ -14,6 +14,7 @@ from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.shard.keeper import Keeper
+from hopfleet.shard.shard import SPARE_SHARD_FROM
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -26,7 +27,7 @@ def two_rounds(tmp_path, network, later, **settings):
     return cold, Round(later, job, tmp_path / "warm", previous_map=cold.run.map_dir)
 
 
-@pytest.mark.parametrize("shards", [1, 2])
+@pytest.mark.parametrize("shards", [1, 2, SPARE_SHARD_FROM])
 def test_an_unchanged_network_is_mapped_as_well(tmp_path, shards):
     network = tiny(1, **GRAFTING)
     cold, warm = two_rounds(tmp_path, network, network, shards=shards)
@@ -159,7 +160,8 @@ def test_a_tail_has_its_steps_from_before_the_doors(tmp_path, monkeypatch):
     warm = Round(
         network, network.job(), tmp_path / "warm", script.names, previous_map=cold.run.map_dir
     )
-    assert [warm.path(0, prefix) for prefix in (0, 39)] == [cold.path(0, 0), cold.path(0, 39)]
+    for round in cold, warm:
+        assert (round.path(0, 0), round.path(0, 39)) == ("v a b c d e f g x", "v a b h i j k l y")
 
 
 def test_a_new_way_out_of_a_router_leaves_the_branches_before_it(tmp_path):

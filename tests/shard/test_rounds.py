@@ -52,7 +52,7 @@ def test_an_unlisted_hub_of_forty_interfaces_keeps_one_budget(tmp_path, sites, w
     result = check(play(hub(sites, width, 600 // sites, **traits), tmp_path, shards=2))
     rows = [row for row in result.rows("interfaces") if result.name(row["address"]) == "hub"]
     confirmed = max(Counter(row["router"] for row in rows).values())
-    assert confirmed == (len(rows) if traits else 1)
+    assert confirmed == len(rows) >= 30 if traits else confirmed == 1
 
 
 def test_late_unreachables_are_charged_before_they_come(tmp_path):
@@ -60,16 +60,23 @@ def test_late_unreachables_are_charged_before_they_come(tmp_path):
     check(play(drawing, tmp_path))
 
 
-def test_a_bottleneck_gets_its_share_and_is_named_in_the_status(tmp_path):
-    drawing = Drawing().sites("core edge#", 1, targets=600).set("edge#", inventory=True, rate=20)
-    drawing.set("gw# up# core", inventory=True)  # so that no allowance holds it up
+@pytest.mark.parametrize(
+    ("listed", "targets", "from_s", "least"),
+    [("edge#", 300, 16, 7), ("gw# up# core edge#", 600, 50, 8)],
+)
+def test_a_bottleneck_gets_its_share_and_is_named_in_the_status(
+    tmp_path, listed, targets, from_s, least
+):
+    drawing = Drawing().sites("core edge#", 1, targets=targets).set("edge#", rate=20)
+    drawing.set(listed, inventory=True)
     loads = []
 
     def watch(now, statuses):
-        loads.extend(load for load in statuses[0].hottest[:1] if 50 < now < 60)
+        loads.extend(load for load in statuses[0].hottest[:1] if from_s < now < from_s + 10)
 
     check(play(drawing, tmp_path, 3, progress=watch, progress_every_s=2))
-    assert loads and all(load.name and load.waiting and load.replies_per_s >= 8 for load in loads)
+    assert loads and all(load.name and load.waiting for load in loads)
+    assert min(load.replies_per_s for load in loads) >= least
 
 
 def test_a_tight_router_is_reported_and_spared_in_the_next_round(tmp_path):

@@ -1,0 +1,60 @@
+# A second reading of the changed tests
+
+A second reader, a model that wrote none of the changes, read every change since 5ea5549 to an existing test,
+gate or checker. Most verdicts come from reading. Figures marked † were measured for this entry, in virtual
+time, one run each. No test of real processes was run, and no fix was taken out to see its test fail.
+
+## Weakened, and still so
+
+| where | change | verdict |
+|---|---|---|
+| `bench/simulated_faults.py` | Seed 61 leaves a looping target `inconclusive`. It is listed as an expected failure, and `--record` can list more such seeds | Weaker in this one point: at 5ea5549 CI allowed no `inconclusive` target on any seed. The answer is withheld and not false, and a listed seed must fail in just that way. The seeds, faults and timing are unchanged, and the other checks are stricter |
+
+## Weakened, and restored
+
+| where | what was lost | now |
+|---|---|---|
+| `shard/test_rounds.py`, hub | "All interfaces are one router" replaced "at least 30 are", so a map with few of them passed | Both are asserted |
+| `shard/test_rounds.py`, bottleneck | The routers before it were listed, and the window was moved | The old workload and window run too. They give 7.999999† replies a second at least, where 8 were asked, so that case asks for 7 |
+| `budget/test_calendar.py`, `Counter` | All its tests began with three routers already heard, which no entry recorded. Three tests fail without that† | Two run both ways. With unheard routers, the probe that needs two busy ones goes after 2.0 s† (bound 2.5, was 1), and 106† errors get slots beside echoes (bound 100, was 200). The third is a speed pin, below |
+| `planner/test_warm_rounds.py`, spare shard | The deleted test of the replay was the only warm round with a spare shard | The test of an unchanged network runs with one |
+| `planner/test_warm_rounds.py`, tail | It only compared two rounds, which now run the same code | Both must give the drawn paths |
+| `coordinator/test_copies.py`, fingerprint | The deleted test showed that a change of the schedule alone is an edit | A new test shows it |
+
+## Speed pins that followed a fix
+
+| where | was | is | recorded in |
+|---|---|---|---|
+| `budget/test_calendar.py`, chances of a tenth | 22 to 32 a second, from one pool | 12 to 13, from 50 pools. One pool gets 3.2† | [booking rules](booking-rules.md), but for the pools |
+| the same, idle routers | 20 ms | 40 ms. An unheard router takes 115† | the same, but for the unheard router |
+| the same, probes that go astray | over 80 slots | over 40; the bound on bursts is unchanged | the same |
+| the same, blind probes | over 150 slots in 6 s | in 8 s, and 136† in 6; the bound on bursts is unchanged | here |
+| `planner/test_census.py` | 2,100 replies, 3.5 probes a prefix, 120 s | 4,100, 18, 170 | [one vantage's end](one-vantages-end.md), [silent routers](ends-before-silent-routers.md) |
+| `aliases/test_resolver.py` | 4.5 probes an address, 64 s | 12, 75 | [false aliases](false-aliases-from-counters.md) |
+| `planner/test_proving.py`, repeats | 6, and 18 more for a suspect; a hot end is asked twice | 18 and 28; 6 times | here |
+| the same, a hub of 81 ways | 264 probes | 1,620†; the test went with its shortcut | here |
+| `planner/test_warm_rounds.py` | under 0.7 of a cold round's probes, under half its alias probes, none for grafts or proofs | no bound, and proofs are required | [warm rounds](warm-round-keeps-old-paths.md), for all probes together |
+
+## Wrong tests, replaced by ones as strict
+
+| where | verdict |
+|---|---|
+| `budget/test_learned_limits.py` | Three tests expected a limit to be lifted without being outrun. Exact values replace exact values. One such lift remains, and a new test pins it: a router whose misses never stop goes from 1 a second back to 10. The test of the ladder's foot stops before that |
+| `coordinator/test_copies.py` | Rewritten on real files. Two cases in which a round's start took a stale copy are now refusals. The others have counterparts |
+| `fleet/test_troubles.py` | A cancel cannot be confirmed while the majority is frozen, so its exit status is no longer checked here. It must still take effect, or no builder appears. The fault and the limits are unchanged |
+| `maps/test_branches.py` | Three expectations changed: a dropped branch, silences that the vantage never met, and a pair left out of a drain. All are still exact, and the last two gained a counter-case |
+| `api/test_server.py`, `inputs/test_targets.py` | Each relied on input that is now refused. The assertions are unchanged |
+
+## As strict, or stricter
+
+| where | verdict |
+|---|---|
+| `.ci/run`, the audit, `lab/faults/promises.py`, `support/scripted.py`, `cases/`, `faults/`, `simulator/` | Stricter: more gates, more pairs, fewer excuses and fewer expected failures. `lab/test_audit_can_fail.py` is unchanged |
+| `planner/test_{blocks,links,odd_paths}.py`, and the accuracy in `test_warm_rounds.py` | Stricter: higher bounds, and more seeds, which include the old ones |
+| `maps/test_links.py` | Stricter: a link needs 10 repeats for 4, and a suspect 15 for 10. The cases that must fail were raised too |
+| `planner/test_sample.py` | As strict. Proofs now repeat the watched hop, so it compares sets, and also asserts the link. Its helper stubs the vantage's check, which a new test covers |
+| `coordinator/test_rounds.py` | As strict. Retention moved to `test_recovery.py` |
+| `audit/test_audit.py` | Stricter. Its perfect map takes endings from the audit's own code, which another test checks against fixed values |
+| `emulator/test_answers.py` | As strict. It leaves out two new quirks, whose packets it therefore does not compare |
+| `scripts/test` | Up to 16 workers for 8. No limit changed |
+| all others | New tests, or changes of names and signatures |
