@@ -13,7 +13,7 @@ Most followed a change of planner or budget. Several stayed loose after the prod
 ## Fix
 | test | commit | verdict |
 |---|---|---|
-| `lab/test_audit_can_fail.py`, no leases | 3237ddb | As strict. Its subject is the audit, which must still report both overruns and false silent hops, and a control with leases was added. The old form, with routers of 3 a second, was stopped after 150 s of CPU |
+| `lab/test_audit_can_fail.py`, no leases | 3237ddb | As strict. Its subject is the audit, which must still report both overruns and false silent hops, and a control with leases was added. Later fixes left no false silent hop even so, and the test now turns off the other repeats and one doubt of the map's too (259 false ones; none with leases). The old form, with routers of 3 a second, was stopped after 150 s of CPU |
 | `agent/test_linux_routers.py`, wiring | 30b5201 | Weaker, and kept. Every wire and no false row is still required. A row for every way into the near router is not, because the planner proves a link once for each router. The manual promised such rows, and is corrected |
 | `planner/test_odd_paths.py`, per-packet merge | 251ed56 | As strict: it names the table. With ingress sources, the packets cannot tell which of eight addresses precedes `e`. The case with a loopback, where they can, must be in `links` |
 | `planner/test_proving.py`, per-packet | e2d2ec4, 8b07fc4 | `assert proven` is restored wherever branches are equally long. Elsewhere no hop past the fork is steady. The excuse from `doubted` applies only to the shape that came with it |
