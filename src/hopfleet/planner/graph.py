@@ -5,7 +5,7 @@ the links, and derived again when it changes. The keeper's identities are too ge
 paths from: interfaces share a node only where they share an identity and the links agree.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
 from typing import TypeAlias
 
@@ -151,6 +151,7 @@ class Graph:
         self.interfaces: dict[Address, Interface] = {}
         self.moves: list[Node] = []  # each node that has lost an interface, in order
         self._identities: dict[Address, Address] = {}
+        self._alike: defaultdict[Address, dict[Interface, None]] = defaultdict(dict)  # by identity
         self._apart: set[Interface] = set()
         self._listed: dict[Address, Node] = {}
         for router in inventory:
@@ -162,7 +163,12 @@ class Graph:
             identity = self._identities.get(address, address)
             node = self._listed.get(address) or Node(identity)
             found = self.interfaces[address] = Interface(address, identity, node)
+            self._alike[identity][found] = None
         return found
+
+    def alike(self, interface: Interface) -> Iterable[Interface]:
+        """Those of its identity."""
+        return self._alike.get(interface.identity, ())
 
     def link(self, near: Interface, far: Interface, between: Between) -> Link:
         if link := near.after.get((far, between)):
@@ -195,7 +201,9 @@ class Graph:
             if address not in self._listed and (interface := self.interfaces.get(address))
         ]
         for interface in changed:
+            self._alike[interface.identity].pop(interface, None)
             interface.identity = identities[interface.address]
+            self._alike[interface.identity][interface] = None
         for node in dict.fromkeys(interface.node for interface in changed):
             if not (node.is_egress or self.is_leaf(node)):
                 [(identity, _)] = Counter(each.identity for each in node.interfaces).most_common(1)

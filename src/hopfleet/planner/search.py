@@ -4,12 +4,13 @@ import math
 from collections import defaultdict
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import permutations
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.effort import flows_due, stopping_point
-from hopfleet.planner.graph import Arc, Interface, Node
+from hopfleet.planner.graph import Arc, Interface, Node, key_of
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.stepping import step_from
 from hopfleet.planner.tracer import Tracer
@@ -48,8 +49,13 @@ class _Tally(Aim):
     missed: int = 0  # of those that were sent
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
-    lacks: set[Node] = field(default_factory=set)  # next hops that it is thought to have
+    lacks: set[Interface] = field(default_factory=set)  # next hops that it is thought to have
     vantages: int = 0  # a bit for each whose flow has passed
+
+
+def _leads_to(near: Node, far: Interface) -> bool:
+    arc = near.arcs.get((far.node, ()))
+    return arc is not None and far in arc.interfaces
 
 
 class Search:
@@ -97,7 +103,10 @@ class Search:
 
         tail.refresh()
         wanted = [each for each in entrances if not is_idle(each.node)]
-        await self._tracer.tasks.gather(self._tie(each, base) for each in wanted)
+        # A vantage that passes one of the tail's routers before its door must not go on and back.
+        passed = (k for node in tail.next for k in self._tracer.graph.alike(node.interfaces[0]))
+        wanted += {k.node: k for k in passed if k.node in base.outside}.values()
+        await self._tracer.tasks.gather(self._tie(each, base) for each in dict.fromkeys(wanted))
         if tail.fresh:
             await self.run()
 
@@ -204,7 +213,7 @@ class Search:
 
     def _pair(self) -> None:
         """A router that answers from its egress has a link for each way in and each way out."""
-        tracer, tree = self._tracer, self._tree
+        _tracer, tree = self._tracer, self._tree
         tree.refresh()
         egresses = {
             near: bundles
@@ -216,15 +225,29 @@ class Search:
             for bundle in bundles:
                 for arc in bundle:
                     beside.setdefault(arc.far, {}).update({each.far: None for each in bundle})
-        for near, bundles in egresses.items():
+        for _near, bundles in egresses.items():
             ways_out = {far: None for arcs in bundles for k in arcs for far in beside[k.far]}
-            unpaired = [far for far in ways_out if (far, ()) not in near.arcs]
-            if keys := [key for far in unpaired if (key := tracer.claim(far.key, near.own_key))]:
-                tally = self._tallies.setdefault(near, _Tally(at=bundles[0][0].links[0].near))
-                tally.lacks.update(unpaired)
-                tally.claimed += keys
-                tracer.begin_searches(keys)
-                self._start(tally, is_served=False)
+            self._look_for(bundles[0][0], [far.interfaces[0] for far in ways_out])
+        # Egresses that all lead to one address make one node, and look like parallel links.
+        for far in dict.fromkeys(arc.far for arcs in tree.next.values() for arc in arcs):
+            if len(far.interfaces) > 1 and far.is_shared:
+                wide = [k for k in tree.ways_in(far) if len(k.interfaces) > 1 and not k.between]
+                for arc, other in permutations(wide, 2):
+                    if len(arc.interfaces & other.interfaces) > 1:
+                        self._look_for(arc, [link.far for link in other.links])
+
+    def _look_for(self, arc: Arc, fars: list[Interface]) -> None:
+        """Search an arc's near router for those that it is not yet known to lead to."""
+        tracer, near = self._tracer, arc.near
+        unpaired = [far for far in fars if not _leads_to(near, far)]
+        if keys := [
+            key for k in unpaired if (key := tracer.claim(key_of(k.address), near.own_key))
+        ]:
+            tally = self._tallies.setdefault(near, _Tally(at=arc.links[0].near))
+            tally.lacks.update(unpaired)
+            tally.claimed += keys
+            tracer.begin_searches(keys)
+            self._start(tally, is_served=False)
 
     def _bundles(self, arcs: list[Arc]) -> list[list[Arc]]:
         """The egresses of one router share its flows as parallel links do. They have one identity,
@@ -262,7 +285,7 @@ class Search:
                 lacking = max(lacking, (flows_due(bundle) - flows) * width / links)
                 if flows < stopping_point(links) / 2:
                     tally.promise = max(tally.promise, 2 * links * math.sqrt(effort.care))
-        if unpaired := sum([(far, ()) not in tally.at.node.arcs for far in tally.lacks]):
+        if unpaired := sum([not _leads_to(tally.at.node, far) for far in tally.lacks]):
             lacking = max(lacking, stopping_point(width + unpaired) - tally.passed)
         return lacking - tally.pending
 

@@ -71,6 +71,8 @@ def _is_unpaired(reply: Interface, expected: Node) -> bool:
     arc = expected.arcs.get((reply.node, ()))
     if not arc or reply in arc.interfaces:
         return False
+    if len(arc.interfaces) > 1 and any(each.is_shared for each in arc.interfaces):
+        return True  # egresses that lead to one address pass for parallel links
     return not any(k.seen_by & reply.seen_by for k in reply.node.interfaces if k is not reply)
 
 
