@@ -165,3 +165,10 @@ def test_a_shards_status_names_a_vantage_that_a_filter_blinds(tmp_path):
     drawing = Drawing().sites("core agg# edge#", 15, 4).set("up1", filters=Filter.DROPS_PROBES)
     [shard] = play(drawing, tmp_path).run.shards
     assert shard.status(shard.prober.now).blind == [drawing.network().vantage_name(1)]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_late_refusals_with_a_limit_of_their_own_are_all_heard(tmp_path, seed):
+    drawing = Drawing(seed=seed).sites("core agg# edge#", 2, 12, [Fate.LATE_UNREACHABLE])
+    result = play(drawing.set("edge#", unreachable_rate=1), tmp_path, seed=seed)
+    assert result.ends() == {("unreachable", f"edge{n}", 5) for n in range(2)}

@@ -87,12 +87,11 @@ class Route:
         """Put prefixes in a site's tree. Unless it `is_sure` of them, returns those instead that
         arrive in another way."""
         self._trees |= dict.fromkeys(ends, site.tree.prefix)
-        await site.searched
+        await site.written  # by when a tail has all its entrances
         looping = [prefix for prefix, end in ends.items() if end.ending is Ending.LOOP]
         if looping and not site.has_loop:
             site.has_loop = True
             await turn_back(self._tracer, site.tree, looping[0])
-        await site.written
         for each in dict.fromkeys([self._first_like(site), site]):
             await each.written
             strangers = set(() if is_sure else await each.arrivals.strangers(ends))

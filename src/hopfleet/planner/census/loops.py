@@ -40,13 +40,14 @@ class Loops:
                     trace.way_back = walked.way_back
                     trace.flow.results |= walked.flow.results
                 return
-        entry = await self._entry(trace, top - period, period, is_fickle=False)
+        entry = await self._entry(trace, top - period, period, set())
         if await self._goes_on(trace, top, range(entry, entry + period)):
             turn = await self._first_turn(trace, entry)
-            if turn[0] > 2:
-                await self._router(trace, turn[0] - 2, None)
             trace.way_back = await way_back(self._asker.context, trace, turn)
-            trace.turn, self._walked[members] = turn, (turn, trace)
+            trace.turn = turn
+            # Where addresses take turns, another prefix may not have heard those of this turn.
+            if len({trace.routers[h] for h in trace.routers if h >= turn[0]}) <= len(turn):
+                self._walked[members] = turn, trace
 
     async def _goes_on(self, trace: Trace, top: int, turn: range) -> bool:
         """A longer route, branches of two lengths or a shared address repeat too, but not for
@@ -59,7 +60,7 @@ class Loops:
         """`start` is a hop in the loop. Silent routers and lost replies can make a period seem a
         multiple of the true one, so it is taken from a stretch in which every hop was asked."""
         routers = trace.routers
-        for hop in range(start, min(start + constants.LONG_LOOK, constants.LONGEST_PATH)):
+        for hop in range(start, min(start + constants.MOST_TRIES, constants.LONGEST_PATH)):
             await self._router(trace, hop, routers.get(hop - 2))
         seen = sorted((address, hop) for hop, address in routers.items() if hop >= start)
         gaps = [b[1] - a[1] for a, b in pairwise(seen) if a[0] == b[0]]
@@ -68,19 +69,27 @@ class Loops:
         is_fickle = len(members) > period or (period == 1 and len(members) > 1)
         if period == 1:
             period = min((gap for gap in gaps if gap > 1), default=2)
-        entry = await self._entry(trace, start, period, is_fickle=is_fickle)
+        for hop in list(range(trace.top - period + 1, trace.top + 1)) * is_fickle:
+            for _ in range(constants.MOST_TRIES):
+                await self._ask_among(trace, hop, members)
+                members.update(filter(None, [routers.get(hop)]))
+        entry = await self._entry(trace, start, period, members if is_fickle else set())
+        before = await self._router(trace, entry - 2, None) if entry > 2 else None
+        if before and before in members and trace.names_router(before):  # one took its turn late
+            return await self._first_turn(trace, entry - 2)
         return range(entry, entry + period)
 
-    async def _entry(self, trace: Trace, entry: int, period: int, *, is_fickle: bool) -> int:
-        """Go back from a hop in the loop, for as long as its routers answer."""
+    async def _entry(self, trace: Trace, entry: int, period: int, fickle: set[Address]) -> int:
+        """Go back from a hop in the loop, for as long as its routers answer. `fickle` has all
+        their addresses if they take turns."""
         routers = trace.routers
         for hop in range(entry, entry + period):
             await self._router(trace, hop, None)
-        members = {address for hop, address in routers.items() if hop >= entry}
+        members = fickle | {address for hop, address in routers.items() if hop >= entry}
         while entry > 1:
             expected = routers.get(entry - 1 + period)
             found = await self._router(trace, entry - 1, expected)
-            if found not in members and is_fickle:
+            if found not in members and fickle:
                 found = await self._hunt(trace, entry - 1, members)
             if found not in members and found != expected:
                 break
@@ -89,10 +98,14 @@ class Loops:
 
     async def _hunt(self, trace: Trace, hop: int, members: set[Address]) -> Address | None:
         for _ in range(constants.MOST_TRIES):
-            await self._asker.ask_of(trace, [(hop, [(each, 0.3) for each in members])], "hunt")
+            await self._ask_among(trace, hop, members)
             if trace.routers.get(hop) in members:
                 break
         return trace.routers.get(hop)
+
+    async def _ask_among(self, trace: Trace, hop: int, members: set[Address]) -> None:
+        footprint = [(each, 1 / len(members)) for each in sorted(members)]
+        await self._asker.ask_of(trace, [(hop, footprint)], "among")
 
     async def _router(self, trace: Trace, hop: int, expected: Address | None) -> Address | None:
         tries = constants.FEW_TRIES if expected else 1

@@ -132,10 +132,11 @@ class Trace:
         return min(again, default=0)
 
     def has_lost_refusal(self) -> bool:
-        """Whether a probe that went as far as a prompt refusal drew nothing."""
-        if self.refusal is None or self.is_late():
+        """Whether a probe that went as far as the refusal, and waited for it, drew nothing."""
+        if self.refusal is None:
             return False
-        return max(self.misses, default=0) >= distance(self.refusal)
+        waited = self.awaited if self.is_late() else max(self.misses, default=0)
+        return waited >= distance(self.refusal)
 
     def is_late(self) -> bool:
         return self.refusal is not None and self.refusal.rtt_ms > 1000 * REFILL_S

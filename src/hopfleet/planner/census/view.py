@@ -281,9 +281,11 @@ class View:
             trace.sweeps = 0
             return True
         # Other work may keep a small bucket of refusals drained for a while.
-        is_limited = record.has_refused and trace.top - 1 in self._lossy_hops
-        sweeps = 2 * constants.FEW_TRIES * is_limited
+        sweeps = 2 * constants.FEW_TRIES * self._loses_refusals(trace)
         return trace.sweeps < sweeps or bool(self._wanted(trace, 1, 1))
+
+    def _loses_refusals(self, trace: Trace) -> bool:
+        return self._record_at_top(trace).has_refused and trace.top - 1 in self._lossy_hops
 
     def doubt_all(self) -> None:
         self._doubted_at = self._prober.now
@@ -318,7 +320,7 @@ class View:
                 return True
             self._loops.forget()
             raise Unheard
-        await self._ask_past(trace, hops)
+        await self._ask_past(trace, hops, constants.DISCOVERY_S * self._loses_refusals(trace))
         await self._insist(trace, top, 1, 1)
         if trace.ends_at(top):
             return True
