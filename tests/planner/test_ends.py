@@ -3,10 +3,11 @@
 import pytest
 
 from hopfleet.core.findings import Ending
+from hopfleet.core.job import Settings
 from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate, Filter, Quirk
+from hopfleet.lab.emulator.tables import Fate, Filter, PortReply, Quirk
 from tests.support.census import Count
 from tests.support.scripted import Round
 
@@ -172,3 +173,39 @@ def test_late_refusals_with_a_limit_of_their_own_are_all_heard(tmp_path, seed):
     drawing = Drawing(seed=seed).sites("core agg# edge#", 2, 12, [Fate.LATE_UNREACHABLE])
     result = play(drawing.set("edge#", unreachable_rate=1), tmp_path, seed=seed)
     assert result.ends() == {("unreachable", f"edge{n}", 5) for n in range(2)}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_one_budget_identity_is_no_agreement(seed):
+    drawing = one_is_stopped(4, Filter.DROPS_PROBES, sites=12)
+
+    def prepare(count):
+        for site in range(12):
+            routers = drawing.routers(f"pe0x{site} edge{site}")
+            addresses = [a for router in routers for a in count.network.addresses_of(router)]
+            count.census.identify(dict.fromkeys(addresses, addresses[0]))
+
+    count = Count(drawing.network(), seed=seed, prepare=prepare)
+    assert not count.wrong() and not count.unfinished()
+
+
+def behind_one_last_hop(fate, vantages=4):
+    return Drawing(vantages, access="gw# up# edge").sites("edge", 8, targets=2, fates=[fate])
+
+
+def test_all_origins_lie_behind_a_router_that_each_vantage_enters_by_its_own_link():
+    drawing = behind_one_last_hop(Fate.DARK).set("edge", port_reply=PortReply.PROBED)
+    count = Count(drawing.network())
+    assert not count.wrong() and not count.unfinished()
+
+
+def test_hosts_that_quote_nothing_vouch_for_such_a_router():
+    network = behind_one_last_hop(Fate.ANSWERS).network()
+    count = Count(network, network.job(settings=Settings(protocol="icmp")))
+    assert not count.wrong() and not count.unfinished()
+
+
+def test_such_a_router_is_believed_if_the_other_vantage_is_stopped_at_home():
+    drawing = behind_one_last_hop(Fate.DARK, vantages=2).set("gw0", filters=Filter.DROPS_PROBES)
+    count = Count(drawing.network())
+    assert not count.wrong() and not count.unfinished()

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import combinations
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
@@ -119,9 +120,8 @@ class Inquiry:
         if others and all(jury.agree(first, each) for each in others):
             return first
         sound = await self._sound(opinions)
-        if all(each.is_brief for each in sound):  # a router on everyone's way can be a last hop too
-            pairs = [(a, b) for a in opinions for b in opinions if a is not b]
-            return next((a for a, b in pairs if jury.agree(a, b) and not a.is_brief), None)
+        if all(each.is_brief for each in sound):
+            return await self._decide_among_blind(opinions)
         if len(sound) > 1:
             await tasks.gather(map(self._look_back, sound))
         verdict = jury.best(sound)
@@ -129,6 +129,25 @@ class Inquiry:
             if each not in sound and each.end.hop < verdict.end.hop:
                 views.strike(each.view)
         return verdict
+
+    async def _decide_among_blind(self, opinions: list[Opinion]) -> Opinion | None:
+        """A router on everyone's way can be a last hop too, as when all targets lie behind it."""
+        views = self._views
+        opinions = [each for each in opinions if not each.trace.is_rewritten()]
+        candidates = [each for each in opinions if not each.is_brief]
+        if hosts := [each for each in candidates if each.record.seems_at_host]:
+            return self._jury.best(hosts)
+        pairs = [(a, b) for a in candidates for b in opinions if a is not b]
+        if agreed := [a for a, b in pairs if self._jury.may_be_one(a, b)]:
+            return agreed[0]
+        far = [each for each in candidates if each.end.hop > constants.OWN_HOPS]
+        far_ends = [each for each in far if not await views.is_passed(each)]
+        if len(far) == 1 and len(opinions) > 1:  # the others were stopped at home
+            return next(iter(far_ends), None)
+        for a, b in combinations(far_ends, 2):
+            if await views.has_address(a, b.address) and await views.has_address(b, a.address):
+                return a
+        return None
 
     async def _look_back(self, opinion: Opinion) -> None:
         """Its path may pass the router at which another's ends."""

@@ -11,6 +11,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import ALLOCATION_BITS
+from hopfleet.planner.census.records import Record
 from hopfleet.planner.census.trace import End, Trace
 from hopfleet.planner.census.view import View
 
@@ -42,6 +43,15 @@ class Opinion(NamedTuple):
         return trace.is_at_target() and trace.is_quoted() and self.end.ending is Ending.REACHED
 
     @property
+    def record(self) -> Record:
+        return self.view.record(self.trace, self.address, self.end.hop)
+
+    @property
+    def is_usual_end(self) -> bool:
+        """Behind per-packet branches of two lengths, each of two views may pass the other's end."""
+        return self.record.ends > self.record.passes
+
+    @property
     def is_odd(self) -> bool:
         """Whether it ends so near that two vantages may have been stopped there together."""
         hop = self.end.hop
@@ -58,7 +68,8 @@ class Jury:
         return self._are_one(one, other) and self.is_usual(one, other)
 
     def _are_one(self, one: Opinion, other: Opinion) -> bool:
-        return self._router(one.address) == self._router(other.address)
+        """Identities are too generous for this: they join any two ends of one prefix's paths."""
+        return one.address == other.address
 
     def is_usual(self, one: Opinion, other: Opinion) -> bool:
         """Whether nothing but their last hops speaks against the first, so that a verdict on
@@ -68,6 +79,11 @@ class Jury:
         if other.trace.refusal and not one.trace.refusal and self._are_one(one, other):
             return False
         return not (self.gets_past(other, one) or (other.trace.arrival and not one.trace.arrival))
+
+    def may_be_one(self, one: Opinion, other: Opinion) -> bool:
+        return self._router(one.address) == self._router(other.address) and self.is_usual(
+            one, other
+        )
 
     def gets_past(self, one: Opinion, other: Opinion) -> bool:
         """Whether the first one's path goes on after the router at which the other's ends."""
@@ -84,15 +100,17 @@ class Jury:
 
         def weight(one: Opinion) -> tuple[int, ...]:
             holder = one.trace.flow.target[: ALLOCATION_BITS // 8]
+            is_passed = any(self.gets_past(other, one) for other in opinions)
             votes = sum(self._are_one(one, other) for other in opinions)
             return (
                 one.is_certain,
-                not any(self.gets_past(other, one) for other in opinions),
+                not is_passed,
                 one.trace.arrival is not None,
                 votes,
                 one.network in self.networks or one.address.startswith(holder),
                 sum(other.network == one.network for other in opinions),
                 one.trace.turn is not None,
+                not is_passed or one.is_usual_end,
                 one.end.hop if votes == 1 else one.trace.refusal is not None,
             )
 

@@ -22,7 +22,9 @@ class Record:
     rested_at: float = -math.inf  # when the router that answered the last has a token again
     is_patchy: bool = False  # it answered a probe, and then not the same one
     has_host: bool = False  # a destination's own quote has put it right behind
+    seems_at_host: bool = False  # or a destination's answer, where something may hide routers
     has_refused: bool = False
+    is_passed: Task[bool] | None = None  # on the way to other blocks
     is_on_every_way: Task[bool] | None = None
 
     @property

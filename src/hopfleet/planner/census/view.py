@@ -364,6 +364,7 @@ class View:
         record.ends += 1
         record.end_hops[end.hop] += 1
         record.has_host |= trace.is_at_target() and trace.is_quoted()
+        record.seems_at_host |= trace.is_at_target() and not trace.is_rewritten()
         record.has_refused |= trace.refusal is not None
         if trace.refusal:  # it may have taken the token that a path which seems dark needed
             record.rested_at = self._prober.now + constants.REFILL_S

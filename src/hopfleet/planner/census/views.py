@@ -3,11 +3,14 @@
 from collections.abc import Sequence
 from contextlib import suppress
 
+from hopfleet.core.addresses import Address
+from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker, Context, Unheard
 from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.view import View
+from hopfleet.planner.census.way_back import way_to
 from hopfleet.planner.probing import Unsent
 
 
@@ -17,6 +20,7 @@ class Views:
         self._prefixes, self._rank = prefixes, rank
         self._views: dict[int, View] = {}  # the best first
         self._has_yielded = False
+        self._owners: dict[tuple[int, Address, Address], Task[bool]] = {}
         self._struck: set[int] = set()
 
     def askers(self) -> list[Asker]:
@@ -88,11 +92,48 @@ class Views:
             record.is_on_every_way = self._prober.tasks.spawn(self._is_on_every_way(view, end))
         return await record.is_on_every_way
 
-    async def _is_on_every_way(self, view: View, end: End) -> bool:
-        """Whether the vantage meets this router on its way to other blocks too."""
+    async def is_passed(self, opinion: Opinion) -> bool:
+        """Whether paths to other blocks go on after its last hop."""
+
+        async def look() -> bool:
+            for prefix in self._elsewhere():
+                control, hop = opinion.view.asker.new_trace(prefix), opinion.end.hop
+                hops = range(hop + 1, hop + 1 + constants.SHORT_LOOK)
+                with suppress(Unsent, Unheard):
+                    await opinion.view.asker.ask(control, hops, "control")
+                if control.top:
+                    return True
+            return False
+
+        if (record := opinion.record).is_passed is None:
+            record.is_passed = self._prober.tasks.spawn(look())
+        return await record.is_passed
+
+    async def has_address(self, opinion: Opinion, address: Address) -> bool:
+        """Whether a probe to the address arrives as far away as the opinion's last hop, and from
+        the same router."""
+
+        async def look() -> bool:
+            view, trace, end, _ = opinion
+            with suppress(Unsent, Unheard):
+                await view.asker.ask(trace, [end.hop - 1], "back")
+                way = await way_to(self._context, trace, address, end.hop, 0)
+                is_there = way.is_at_host() and way.top == end.hop - 1
+                return is_there and way.routers[way.top] == trace.routers.get(way.top)
+            return False
+
+        if (key := (opinion.view.vantage, opinion.address, address)) not in self._owners:
+            self._owners[key] = self._prober.tasks.spawn(look())
+        return await self._owners[key]
+
+    def _elsewhere(self) -> list[int]:
         count, own = len(self._context.job.targets), set(self._prefixes)
         drawn = (self._context.random.randrange(count) for _ in range(constants.MOST_TRIES))
-        elsewhere = [prefix for prefix in drawn if prefix not in own][: constants.FEW_TRIES]
+        return [prefix for prefix in drawn if prefix not in own][: constants.FEW_TRIES]
+
+    async def _is_on_every_way(self, view: View, end: End) -> bool:
+        """Whether the vantage meets this router on its way to other blocks too."""
+        elsewhere = self._elsewhere()
         if end.hop <= constants.OWN_HOPS or not elsewhere:
             return end.hop <= constants.OWN_HOPS
         for prefix in elsewhere:

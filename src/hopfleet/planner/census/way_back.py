@@ -30,7 +30,7 @@ async def way_back(context: Context, loop: Trace, turn: range) -> WayBack:
     with suppress(Unsent):
         for number in range(constants.WAY_BACK_FLOWS):
             for address in a, c:
-                ways[address].append(await _way_to(context, loop, address, hop, number))
+                ways[address].append(await way_to(context, loop, address, hop, number))
             to_a, to_c = ways[a][-1], ways[c][-1]
             if to_a.arrival and to_c.arrival and to_a.arrival.responder == to_c.arrival.responder:
                 return WayBack.YES
@@ -54,7 +54,7 @@ async def way_back(context: Context, loop: Trace, turn: range) -> WayBack:
     return WayBack.UNTOLD
 
 
-async def _way_to(context: Context, loop: Trace, address: Address, hop: int, number: int) -> Trace:
+async def way_to(context: Context, loop: Trace, address: Address, hop: int, number: int) -> Trace:
     """The last hops toward an address that is thought to be about `hop` away."""
     own = loop.flow
     flow = Flow(own.vantage, own.method, address, own.number ^ number, rank=own.rank)
