@@ -213,7 +213,7 @@ class Search:
 
     def _pair(self) -> None:
         """A router that answers from its egress has a link for each way in and each way out."""
-        _tracer, tree = self._tracer, self._tree
+        tree = self._tree
         tree.refresh()
         egresses = {
             near: bundles
@@ -225,7 +225,7 @@ class Search:
             for bundle in bundles:
                 for arc in bundle:
                     beside.setdefault(arc.far, {}).update({each.far: None for each in bundle})
-        for _near, bundles in egresses.items():
+        for bundles in egresses.values():
             ways_out = {far: None for arcs in bundles for k in arcs for far in beside[k.far]}
             self._look_for(bundles[0][0], [far.interfaces[0] for far in ways_out])
         # Egresses that all lead to one address make one node, and look like parallel links.
