@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from tests.cases.expected import FAILING
+from tests.cases.expected import KNOWN_ISSUE, OVERDRAWN
 from tests.support.scripted import Round
 
 LIMIT_S = 600  # of virtual time
@@ -43,13 +43,19 @@ def pytest_generate_tests(metafunc):
         metafunc.parametrize("claim", [nothing_false, right_answer, within_budget])
 
 
+def _excused_drops(item):
+    """For a run that is expected to overdraw routers, by how much at most."""
+    shapes = OVERDRAWN.get(item.originalname.removeprefix("test_"), {})
+    words = item.callspec.id.split("-")
+    return shapes.get(words[0]) if words[-1] == "within_budget" else None
+
+
 def pytest_collection_modifyitems(items):
     for item in items:
-        if "judge" in item.fixturenames:
-            run, _, claim = item.callspec.id.rpartition("-")
-            failing = FAILING.get(item.originalname.removeprefix("test_"), {})
-            if any(claim in failing.get(key, "").split() for key in (run, run.split("-")[0])):
-                item.add_marker(pytest.mark.xfail)
+        if "judge" in item.fixturenames and _excused_drops(item):
+            item.add_marker(
+                pytest.mark.xfail(strict=True, raises=AssertionError, reason=KNOWN_ISSUE)
+            )
 
 
 @contextmanager
@@ -93,6 +99,12 @@ def judge(request, claim, play, latest):
             latest[case] = play(drawing)
         assert latest[case], "the round broke off"
         print(latest[case].score.render(examples=3))
+        load = latest[case].score.load
+        if most := _excused_drops(request.node):
+            if load.tight_drops.share > most or load.highest_peak > 1 or load.echo_overruns:
+                pytest.fail("this is more than the known issue")
+            if load.drops > load.tight_drops.part:
+                pytest.fail("a router that is not tight dropped replies")
         claim(latest[case], also)
 
     return run

@@ -1,18 +1,12 @@
-"""The claims that today's fleet does not yet meet, for a case's shape or for one seed of it."""
+"""The cases in which a limit that nobody listed is learned only by overdrawing it."""
 
-FAILING = {
-    # A limit that nobody listed is learned only by overdrawing it, in this case and all below.
-    "tight_limits_are_remembered": {
-        "for_all": "within_budget",
-        "for_each_source": "within_budget",
-    },
-    "unlisted_core_is_tight": {
-        "also_upstream": "within_budget",
-        "whole_path": "within_budget",
-    },
-    "unlisted_edges_are_tight": {"for_each_source": "within_budget", "for_all": "within_budget"},
-    "unreachables_have_a_limit_of_their_own": {
-        "mixed": "within_budget",
-        "whole_sites": "within_budget",
-    },
+KNOWN_ISSUE = "known issue: unlisted tight routers"
+
+# By case and shape, the most of those routers' requests that may be dropped: half as much again as
+# in the worst seed. Beyond that, the failure is not the expected one.
+OVERDRAWN = {
+    "tight_limits_are_remembered": {"for_all": 0.04, "for_each_source": 0.44},
+    "unlisted_core_is_tight": {"also_upstream": 0.22, "whole_path": 0.17},
+    "unlisted_edges_are_tight": {"for_each_source": 0.46, "for_all": 0.11},
+    "unreachables_have_a_limit_of_their_own": {"mixed": 0.5, "whole_sites": 0.68},
 }

@@ -175,3 +175,11 @@ def test_a_router_is_seen_at_its_listed_unique_local_address(tmp_path):
     sketch = Sketch(inventory={"inner": ["fd00::7"], "spare": ["fd00::8"]})
     sketch.probe(0, 0, [1, "fd00::7", 3])
     assert [router.name for router in unseen(sketch.build(tmp_path))] == ["spare"]
+
+
+def test_a_drain_counts_no_pair_for_a_passage_that_its_replies_no_longer_show(tmp_path):
+    sketch = Sketch(1, vantages=1)
+    sketch.route(0, 0, [1, 2, 9])
+    sketch.link([1, 3])
+    sketch.add("passages", 1, 3, 0, 0, 0, 2, "2001:db8:1::1", 0)
+    assert traffic.through_link(sketch.build(tmp_path), ip(1), ip(3)).pairs == 0

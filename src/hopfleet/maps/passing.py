@@ -85,7 +85,8 @@ def seen_crossing(index: ix.Index, subject: Subject) -> Array:
         same_flow = replies.flow[before] == replies.flow[rows] if len(replies.flow) else False
         rows = rows[same_flow & subject.near[replies.address[before]]]
     answered = ix.pair_key(ix.high(replies.key[rows]), replies.vantage(rows))
-    rows = np.flatnonzero(subject(passages.near, passages.far))
+    # A passage may be from before a route changed, so only a map without flows falls back on them.
+    rows = np.flatnonzero(subject(passages.near, passages.far) & (not len(replies.flow)))
     rows = rows[passages.prefix[rows] < len(index.prefixes.key)]
     return distinct(np.append(answered, ix.pair_key(passages.prefix[rows], passages.vantage[rows])))
 
