@@ -106,8 +106,9 @@ def round_(
     """Start, pause, resume or cancel a round, or reload its files.
 
     A cancelled round publishes what it has saved. A reload takes the files of the replica where
-    they were edited. Budgets, the blocklist and new vantages apply at once, and targets from the
-    next round. Only a reload lifts a block or raises a budget, and it says so.
+    they were edited. Budgets and the blocklist apply at once, new vantages once the shards have
+    restarted, and targets from the next round. Only a reload lifts a block or raises a budget,
+    and it says so.
     """
     from hopfleet.control.tenure import TERM_S
     from hopfleet.coordinator import calls, render
