@@ -20,8 +20,9 @@ answers.
 The low end adds 0.09 links for each router with several next hops, from the searches' own stopping rule, and
 each address into which no link was proved. That map now claims 96.5%.
 
-The interval held on the five maps that it was chosen on, and on seven later runs. That is too few to show 19 in
-20, and `meridian` was not run. The interval for paths held in every one of some 20 runs, and is unchanged.
+The interval held on the five maps that it was chosen on, and on 15 later runs, 8 of them on fresh seeds. That
+is too few to show 19 in 20, and `meridian` was not run. The interval for paths held in every one of some 30
+runs, and is unchanged.
 
 ## Test
 

@@ -25,7 +25,9 @@ branch, and on four maps nine in ten of those paths were right.
 
 ## Test
 
-`tests/planner/test_path_ends.py`, `tests/planner/test_chains.py` and `tests/maps/test_last_check.py`.
+`tests/planner/test_path_ends.py`, `tests/planner/test_chains.py` and `tests/maps/test_last_check.py`. At 15%
+loss the tester's network has no wrong path. At 30% its round did not end within the tester's 20 minutes: the
+loss passes for limits of one reply a second.
 
 ## Cost
 

@@ -17,23 +17,24 @@ of the hop before.
 
 ## Fix
 
-Such prefixes now get a tree of their own (`planner/arrivals.py`), and lend no steps. A silence with a rival
-must have been crossed from every router before it, or be met by the vantage. Seed 9203 then had no untrue
-silence, and 99.1% of paths for 96.9%. Two runs before the last change to the arrivals had 0 and 1 false, and 6
-and 11 untrue.
+Such prefixes now get a tree of their own (`planner/arrivals.py`), and lend no steps. Seed 9203 then had no
+untrue silence, and 99.1% of paths for 96.9%. Two runs before the last change to the arrivals had 0 and 1 false,
+and 6 and 11 untrue.
+
+Tried, for the true branch that vouches for a false one: a silence with a rival must have been crossed from
+every router before it. That made 0.06 to 0.5 points of paths `unknown` on six maps, but 3.3 on `crowded` seed
+88004, which then missed its gate and had as many untrue silences. It was taken back, so that case remains.
 
 Tried: each vantage asks at every silent router on its way. On two seeds that gave 60 and 28 unknown paths for
 53 and 46, and no fewer untrue silences. It was left out.
 
-Not tried: gaps at overdrawn routers that were never heard. Five `field` and `rough` rounds had none. `meridian`
-was not measured.
+Not tried: gaps at overdrawn routers that were never heard. Seven `field` and `rough` rounds had none.
+`meridian` was not measured.
 
 ## Test
 
-`tests/planner/test_arrivals.py` and `tests/maps/test_last_check.py`. In `tests/maps/test_branches.py`, two
-silences beside an answering branch are now `unknown` until the vantage has met them, and the test checks both.
+`tests/planner/test_arrivals.py` and `tests/maps/test_last_check.py`.
 
 ## Cost
 
-The stricter rule makes 0.06 to 0.4 points of paths `unknown` on five `small` maps. The probes are in [the
-anycast entry](anycast-leads-unicast-astray.md).
+The probes are in [the anycast entry](anycast-leads-unicast-astray.md).

@@ -227,11 +227,7 @@ def test_two_branches_in_a_row_do_not_move_the_spines_silences(sketch, tmp_path)
     spine = [1, 2, 3, 4, None, None, 5, None, 8]
     measure(sketch, 0, spine, [1, 2, 20, 21, 22, 3, None, 5, None, 8])
     sketch.join(0, 1, [11, 2])
-    (route,) = routes(sketch.build(tmp_path / "beside a branch that answers"), [1], [0])
-    assert [hop.hop for hop in route.hops if not hop.addresses] == [5, 6, 8]
-    assert [hop.hop for hop in route.hops if hop.evidence == "silent"] == [8]
-    sketch.probe(1, 0, [11, *spine[1:]])
-    (route,) = routes(sketch.build(tmp_path / "met"), [1], [0])
+    (route,) = routes(sketch.build(tmp_path), [1], [0])
     assert [hop.hop for hop in route.hops if hop.evidence == "silent"] == [5, 6, 8]
 
 

@@ -127,3 +127,11 @@ def test_a_vantage_that_hangs_on_one_silent_last_hop_has_had_no_outage(tmp_path)
         sketch.join(n, 1, [11, 12, 13, 2])
     sketch.probe(1, 3, [11, None, None])
     assert not sketch.build(tmp_path).manifest.partial
+
+
+def test_a_first_hop_has_come_by_no_link(tmp_path):
+    sketch = Sketch(1, vantages=2)
+    sketch.route(0, 0, [1, 2, 3, 4])
+    sketch.link([2, 7, 3])
+    sketch.probe(1, 0, [7, 3, 4])
+    assert path_of(sketch.build(tmp_path), 0, 0) == "1! 2! 3! 4!"

@@ -96,8 +96,8 @@ class _Silences:
         return reached
 
     def _were_crossed(self, chosen: Array) -> Array:
-        """Whether a flow toward the tree met it: any vantage's right after each router of the
-        hop before, or its own at that hop. Before a graft, flows toward the base count."""
+        """Whether a flow toward the tree met it: any vantage's right after a router of the hop
+        before, or its own at that hop. Before a graft, flows toward the base count."""
         index, steps = self._index, self._index.steps
         places, start = self._places[chosen], self._start[chosen]
         owners, addresses = _at(self._paths.expected, start - 1)
@@ -109,8 +109,7 @@ class _Silences:
         which, taken = rows_at(steps.key, ix.pair_key(trees, nodes))
         which, arcs = which[steps.measured[taken]], steps.arc[taken][steps.measured[taken]]
         crossed[which[gap_of(index.arcs.key[arcs]) > (places - start)[owners[which]]]] = True
-        by_all: Array = np.bincount(owners[~crossed], minlength=len(places)) == 0
-        return by_all
+        return np.bincount(owners[crossed], minlength=len(places)) > 0
 
     def _is_followed(self, keys: Array, *, by_rival: bool) -> Array:
         """A *rival* is an address to which a link leads across fewer silent hops."""

@@ -53,6 +53,10 @@ def _taken(index: ix.Index, inward: Array, part: slice) -> tuple[Array, ...]:
     only = np.full(len(ways), NONE)
     only[ix.high(inward)] = ix.low(inward)
     link = np.where(ways[address] == 1, only[address], NONE)
+    # A vantage's first routers may answer from an address that others reach by a link.
+    named = np.flatnonzero(link != NONE)
+    gaps = gap_of(index.arcs.key[ix.high(index.bundles.key[link[named]])])
+    link[named[ix.hop_of(key[named]) < gaps + 2]] = NONE
 
     unclear = np.flatnonzero(ways[address] > 1)
     probe = hashed(key, flow)
