@@ -27,3 +27,4 @@ and two counters that have given the same id never match, at any value.
 ## Cost
 Scripted routers, virtual time: 4.2 to 10.8 probes an address for scattered counters, and 9.4 to 16.1 near zero. The wait after the last address went from 3 to 12 s, and from 8 to 12 s.
 `test_scattered_counters_are_all_found_with_few_probes_and_a_short_tail` follows: 4.5 to 12 probes, and 4 to 15 s.
+With the check for firewalls, five `small` rounds found 95 to 98% of the pairs of routers that give a signal, where they had found all.

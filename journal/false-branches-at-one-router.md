@@ -15,6 +15,8 @@ The panel: `plain` 77108 had 90% of paths right. The second shape showed in a te
 1. A last hop joins such a part only if the part has answered toward one of its trees.
 2. All vantages of a smaller fleet are enough.
 
+`plain` 77108 now has 99.1% of paths right. `crowded` 77105 is still under its gate, for another reason: many paths are `unknown` at one silent router among branches of unequal length.
+
 ## Test
 `tests/planner/test_turns.py`.
 

@@ -29,3 +29,6 @@ Virtual time, `small`, two shards, one run each, against the commit before and n
 | `narrow` 77108 | 171,000 to 217,000 | 1,637 to 2,608 | 179 to 229 |
 
 A drawn core of routers that allow 10 a second went from 146-183 s to 308-448 s. Full size was not measured.
+
+`python -m bench.proving --profile rough --set per_packet=0.01 --set odd_replies=0.02 --seeds 4`: 11.9 probes of proof a link at 5ea5549, and 38.2 now. Neither had a false link.
+The new code had one false gap where 5ea5549 had none, at an unlisted router of 10 replies a second. It was not replayed.

@@ -13,6 +13,7 @@ was not followed back, and no search looked for the pairs that were lacking.
 
 ## Fix
 Once several routers lead to an address of a bundle, its other addresses are followed back too. A router that shares two of a node's addresses with another is searched for the rest. The drawn network now has 87 to 90%.
+`narrow` 77108 went from 97.28% of links to 99.86%, in one run each.
 
 Still open: while the egresses are new and have identities of their own, two ways in seem to have two successors in common, and become one node for good. Each pair is then found for only one of them.
 Counting such successors by where they lead would also part true aliases before a diamond, and was not tried.
@@ -21,4 +22,4 @@ Counting such successors by where they lead would also part true aliases before 
 `tests/planner/test_turns.py`. The rest is expected to fail.
 
 ## Cost
-On the drawn network, 4,200-4,900 probes became 4,800-4,900.
+On the drawn network, 4,200-4,900 probes became 4,800-4,900. On `narrow` 77108, 266,000 became 317,000, and 230 s became 315, with the flows for turn-offs included.
