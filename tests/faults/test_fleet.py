@@ -21,6 +21,7 @@ from tests.support.lab import tiny
 
 SAVED, BUDGETS, TARGETS, READERS, OVERLOAD = CHECKERS
 ROUND_LIMIT_S = 600
+STILL_S, OVERLOADED_ROUND_S = 60, 900  # without faults, at a tenth of the usual budget
 PRIVATE_MOUNTS = "unshare", "--map-root-user", "--mount"
 
 # Each fault waits for new receipts, so it meets a fleet that has got over the last one. The two
@@ -178,9 +179,18 @@ def test_a_leader_whose_disk_fills_gives_way(make_fleet):
         fleet.assert_all_is_well(process)
 
 
+@pytest.mark.longest
 def test_under_overload_the_round_runs_late(make_fleet):
+    """It may be late, but it must never stand still."""
     fleet = make_fleet(tiny(rate=10.0, burst=5))
     with fleet.running() as process:
+        began = saved_at = time.monotonic()
+        is_running = True
+        while is_running:
+            is_running = fleet.saves_more(process)
+            assert time.monotonic() < saved_at + STILL_S, "the round stood still"
+            saved_at = time.monotonic()
+            assert saved_at < began + OVERLOADED_ROUND_S
         fleet.assert_all_is_well(process)
 
 

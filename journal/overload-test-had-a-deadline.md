@@ -1,0 +1,38 @@
+# The test of overload had a deadline that the fixes no longer meet
+
+## Who found it
+
+The full test suite, after the fixes to the census, the proofs and the budget.
+
+## How it showed
+
+`test_under_overload_the_round_runs_late` maps 120 targets at 10 replies a second, and injects no fault. It
+shared the fault tests' limit of 600 s, and ran into it. In virtual time that round took 458 s and 10,882
+probes at 5ea5549, and now takes 632 to 647 s and about 17,500. It never stands still, and overruns nothing.
+
+## Cause
+
+The fixes send 60% more probes, and an identity that may be a piece of a router gets 1.5 replies a second at
+that budget.
+
+## Fix
+
+The system was tried first, in virtual time, with one to three seeds each:
+
+Trusting an identity after 150 replies in place of 1,500 gave 569 to 648 s. Letting its rate also grow 3 or 10
+times as fast gave 553 to 600 s, with or without a lower markup on slight chances. A faster start for pools
+gave 574 to 596 s. Only giving every identity its whole share gave a margin, at 454 to 470 s, and that removes
+the guard against a hub in pieces. Overrunning routers to meet a deadline is what this very test forbids, so
+none was taken.
+
+The test was changed instead. Its network, its budget and all its checks of the result are as they were. Its
+limit on the whole round, which only pinned speed, went from 600 to 900 s. It gains a check that it lacked:
+new results must be saved at least every 60 s. The tests that inject faults keep their 600 s.
+
+## Test
+
+`tests/faults/test_fleet.py::test_under_overload_the_round_runs_late`.
+
+## Cost
+
+The round takes 1.4 times as long as at 5ea5549.
