@@ -1,14 +1,15 @@
 # A second reading of the changed tests
 
-A second reader, a model that wrote none of the changes, read every change since 5ea5549 to an existing test,
-gate or checker. Most verdicts come from reading. Figures marked † were measured for this entry, in virtual
+A second reader, a model that wrote none of the changes, read every change from 5ea5549 to 852d592 to an
+existing test, gate or checker. Most verdicts come from reading. Figures marked † were measured for this entry, in virtual
 time, one run each. No test of real processes was run, and no fix was taken out to see its test fail.
 
 ## Weakened, and still so
 
 | where | change | verdict |
 |---|---|---|
-| `bench/simulated_faults.py` | Seed 61 leaves a looping target `inconclusive`. It is listed as an expected failure, and `--record` can list more such seeds | Weaker in this one point: at 5ea5549 CI allowed no `inconclusive` target on any seed. The answer is withheld and not false, and a listed seed must fail in just that way. The seeds, faults and timing are unchanged, and the other checks are stricter |
+| `faults/test_fleet.py`, overload | The round's limit went from 600 to 900 s after the test had failed, and it must now save results every 60 s | Weaker. It injects no fault, but it is the fault suite's test of overload, so its limit is no mere speed pin. The new check is a gain, but a round of 601 to 900 s now passes. The old limit cannot be restored, since the round takes [about 640 s](overload-test-had-a-deadline.md) |
+| `bench/simulated_faults.py` | Seeds 25, 61 and 107 leave a looping target `inconclusive`. They are listed as expected failures, and `--record` can list more such seeds | Weaker in this one point: at 5ea5549 CI allowed no `inconclusive` target on any seed. The answer is withheld and not false, and a listed seed must fail in just that way. The seeds, faults and timing are unchanged, and the other checks are stricter |
 
 ## Weakened, and restored
 
@@ -42,14 +43,15 @@ time, one run each. No test of real processes was run, and no fix was taken out 
 | `budget/test_learned_limits.py` | Three tests expected a limit to be lifted without being outrun. Exact values replace exact values. One such lift remains, and a new test pins it: a router whose misses never stop goes from 1 a second back to 10. The test of the ladder's foot stops before that |
 | `coordinator/test_copies.py` | Rewritten on real files. Two cases in which a round's start took a stale copy are now refusals. The others have counterparts |
 | `fleet/test_troubles.py` | A cancel cannot be confirmed while the majority is frozen, so its exit status is no longer checked here. It must still take effect, or no builder appears. The fault and the limits are unchanged |
-| `maps/test_branches.py` | Three expectations changed: a dropped branch, silences that the vantage never met, and a pair left out of a drain. All are still exact, and the last two gained a counter-case |
+| `maps/test_branches.py` | Two expectations changed: a dropped branch, and a pair left out of a drain. Both are still exact, and the second gained a counter-case |
 | `api/test_server.py`, `inputs/test_targets.py` | Each relied on input that is now refused. The assertions are unchanged |
 
 ## As strict, or stricter
 
 | where | verdict |
 |---|---|
-| `.ci/run`, the audit, `lab/faults/promises.py`, `support/scripted.py`, `cases/`, `faults/`, `simulator/` | Stricter: more gates, more pairs, fewer excuses and fewer expected failures. `lab/test_audit_can_fail.py` is unchanged |
+| `.ci/run`, the audit, `lab/faults/promises.py`, `support/scripted.py`, `cases/`, `faults/`, `simulator/` | Stricter: more gates, more pairs, fewer excuses. The cases' expected failures are fewer, and now strict and bounded |
+| `lab/test_audit_can_fail.py` | As strict on the audit, which is its subject. It turns off four more safeguards to get a false silent hop; its assertions and its control are unchanged |
 | `planner/test_{blocks,links,odd_paths}.py`, and the accuracy in `test_warm_rounds.py` | Stricter: higher bounds, and more seeds, which include the old ones |
 | `maps/test_links.py` | Stricter: a link needs 10 repeats for 4, and a suspect 15 for 10. The cases that must fail were raised too |
 | `planner/test_sample.py` | As strict. Proofs now repeat the watched hop, so it compares sets, and also asserts the link. Its helper stubs the vantage's check, which a new test covers |
