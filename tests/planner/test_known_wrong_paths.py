@@ -2,26 +2,21 @@
 
 import zlib
 
-import pytest
-
 from hopfleet.core.findings import Ending
 from hopfleet.planner.rerouting import Milestones
 from tests.planner.test_arrivals import ODD, strangers
 from tests.planner.test_chains import bench
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 
 
-def known(title):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"known issue: {title}")
-
-
-@known("anycast among unicast prefixes")
+@known_issue("anycast among unicast prefixes")
 def test_a_prefix_that_other_vantages_reach_elsewhere_is_told_apart():
     found, _ = strangers(lambda _: "a b c z", lambda flow: "a b d y" if flow.vantage else "a b c z")
     assert found == [ODD]
 
 
-@known("overlapping pairs of last hops")
+@known_issue("overlapping pairs of last hops")
 def test_a_prefix_with_one_more_last_hop_is_told_apart():
     def odd(flow):  # the census's flow meets the usual one
         return "a b c z" if flow.number % 2 == zlib.crc32(flow.target) % 2 else "a b c y"
@@ -29,7 +24,7 @@ def test_a_prefix_with_one_more_last_hop_is_told_apart():
     assert strangers(lambda _: "a b c z", odd)[0] == [ODD]
 
 
-@known("a small route change is not noticed")
+@known_issue("a small route change is not noticed")
 def test_a_change_that_moves_few_walks_is_noticed():
     ways = {}
     prober, tracer, tree = bench(lambda flow: ways.get(flow.number, "a b c"), "c")
@@ -41,7 +36,7 @@ def test_a_change_that_moves_few_walks_is_noticed():
     assert prober.run(milestones.find_change())
 
 
-@known("a path stops short of a longer branch")
+@known_issue("a path stops short of a longer branch")
 def test_a_path_is_as_long_as_its_pair_has_measured(tmp_path):
     sketch = Sketch(2, vantages=1)
     sketch.route(0, 0, [1, 2, 3])
@@ -51,7 +46,7 @@ def test_a_path_is_as_long_as_its_pair_has_measured(tmp_path):
     assert len(path_of(sketch.build(tmp_path), 0, 1).split()) >= 5
 
 
-@known("a path turns back")
+@known_issue("a path turns back")
 def test_a_path_turns_off_at_a_router_whose_aliases_are_not_confirmed(tmp_path):
     sketch = Sketch(2, vantages=1)
     sketch.route(0, 0, [1, 60, 5, 4])
@@ -63,7 +58,7 @@ def test_a_path_turns_off_at_a_router_whose_aliases_are_not_confirmed(tmp_path):
     assert path_of(sketch.build(tmp_path), 0, 1) == "1 60 9"
 
 
-@known("one branch vouches for another's silence")
+@known_issue("one branch vouches for another's silence")
 def test_a_silence_that_only_one_branch_was_seen_to_cross_is_unknown(tmp_path):
     sketch = Sketch(1, vantages=2)
     sketch.route(0, 0, [1, 2, 4, None, 6])

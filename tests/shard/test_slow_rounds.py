@@ -5,12 +5,10 @@ import pytest
 from hopfleet.core.job import Budget, Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import Conditions, Incident, Mishap, simulate
+from tests.support.known import known_issue
+from tests.support.lab import tiny
 
 LIMIT_S = 600
-
-
-def known_issue(title):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=f"known issue: {title}")
 
 
 @pytest.mark.parametrize(
@@ -38,3 +36,10 @@ def test_a_last_hop_that_limits_each_source_is_asked_by_many(tmp_path):
     network = drawing.set("edge", rate=1, burst=6, per_source=True).network()
     run = simulate(network, network.job(), tmp_path, limit_s=1.5 * targets)
     assert run.finished
+
+
+@known_issue("small rounds on a tight budget")
+def test_an_overloaded_round_ends_within_the_fault_tests_limit(tmp_path):
+    network = tiny(rate=10.0, burst=5)
+    job = network.job(settings=Settings(budget=Budget(10, 5)))
+    assert simulate(network, job, tmp_path, limit_s=LIMIT_S).finished
