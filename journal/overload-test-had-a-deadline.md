@@ -44,3 +44,6 @@ The test of Linux routers that allow one error a second met its harness's timeou
 ## Cost
 
 The round takes 1.4 times as long as at 5ea5549.
+
+The build that ignores budgets on purpose, for the test of the checkers, now also learns no limits. It had gone from 174 to
+465 s by learning each router's. That test's assertion and limit are unchanged.

@@ -154,6 +154,7 @@ def test_the_map_equals_the_wiring_and_no_router_drops_a_reply(lab, tmp_path):
     assert {router: lab.drops(router) for router in ROUTERS} == dict.fromkeys(ROUTERS, 0)
 
 
+@pytest.mark.longest
 def test_routers_with_the_kernels_own_limit_are_mapped_rightly_and_reported(tmp_path):
     last_hops = behind_each_edge(10)
     with linux_routers(kernel_limit_ms=1000) as lab:

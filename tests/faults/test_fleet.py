@@ -125,6 +125,7 @@ def make_fleet(tmp_path):
 
 
 @pytest.mark.parametrize("control", ["embedded", pytest.param("etcd", marks=needs_etcd)])
+@pytest.mark.longest
 def test_the_promises_hold_under_every_kind_of_fault(make_fleet, monkeypatch, control):
     monkeypatch.setattr(injector, "PAUSE_S", (5, 5))  # longer than a tenure
     fleet, options = make_fleet(tiny()), (f"--control={control}", "--shards=2")
@@ -194,6 +195,7 @@ def test_under_overload_the_round_runs_late(make_fleet):
         fleet.assert_all_is_well(process)
 
 
+@pytest.mark.longest
 def test_the_checkers_catch_a_build_that_ignores_budgets(make_fleet):
     fleet = make_fleet(tiny(rate=20.0, burst=3))
     with fleet.running(flaw="ignore_budgets") as process:

@@ -57,6 +57,7 @@ def test_an_operators_day(site):
 
 
 @needs_etcd
+@pytest.mark.longest
 def test_the_schedule_survives_the_loss_of_the_leaders_machine(site):
     fleet = Deployment(site, "abc", "etcd", every_hours=0.001)
     status = fleet.until(lambda status: status.version and status.round and status.round.probes)

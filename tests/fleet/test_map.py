@@ -55,6 +55,7 @@ def test_a_live_trace_to_a_blocked_address_is_refused(site):
     fleet.wait()
 
 
+@pytest.mark.longest
 def test_a_live_trace_fails_if_its_vantage_cannot_probe(site):
     with socket.socket(type=socket.SOCK_DGRAM) as dead_gateway:
         dead_gateway.bind(("127.0.0.1", 0))
@@ -70,6 +71,7 @@ def test_a_live_trace_fails_if_its_vantage_cannot_probe(site):
         assert "the agent of v000 is down" in site.run(*trace, "--vantage=v000", status=2)
 
 
+@pytest.mark.longest
 def test_a_round_without_replies_leaves_the_good_map_in_place(site):
     vantages, (api,) = site.directory / "vantages.csv", free_addresses(1)
     working = vantages.read_text()
@@ -90,6 +92,7 @@ def test_a_round_without_replies_leaves_the_good_map_in_place(site):
     assert read_manifest(site.directory / "out").version == 3
 
 
+@pytest.mark.longest
 def test_rounds_follow_one_another(site):
     (site.directory / "blocked.txt").write_text(site.network.prefix_text(0))
     out = site.directory / "out"

@@ -42,6 +42,7 @@ def short_round(fleet):
 
 
 @pytest.mark.parametrize("when", ["findings", "always"])
+@pytest.mark.longest
 def test_a_round_that_no_replica_can_build_keeps_its_results_and_ends(site, when):
     def short_map(number, program=("-m", "hopfleet")):
         """Cancelled once some results are saved. Its exit status, and what it complained of."""

@@ -81,3 +81,11 @@ def test_traces_to_dead_addresses_spare_a_router_that_refuses_late(tmp_path):
     run, traces = trace_live(network, *batches, out=tmp_path)
     assert len(traces) == 72 and all(trace[-1].responder for trace in traces)
     assert not len(run.counters.overruns)
+
+
+@pytest.mark.parametrize("blackout_s", [8, 10, 14])
+def test_an_outage_in_mid_trace_is_no_silence(tmp_path, blackout_s):
+    drawing = Drawing(blackout_at_s=0.3, blackout_s=blackout_s)
+    network = drawing.sites("core a b c d e f edge", fates=[Fate.ANSWERS]).network()
+    _, [trace] = trace_live(network, [(0, network.target(0))], out=tmp_path)
+    assert "hears no replies" in str(trace) or all(hop.responder for hop in trace)

@@ -21,10 +21,14 @@ class _Unsent(Exception):
 
 async def trace_live(prober: Dispatcher, flow: Flow, name: str) -> list[Result] | HopfleetError:
     """One result for each hop from the first, until the path ends; or why it could not be had."""
+    until = prober.now + TRACE_TIMEOUT_S
     try:
-        results = await _walk(prober, flow)
-        if results[-1].responder is not None or await _still_hears(prober, flow, results):
-            return results
+        while True:
+            results = await _walk(prober, flow, until)
+            if results[-1].responder is None and not await _still_hears(prober, flow, results):
+                break
+            if await _stays_silent(prober, flow, results):
+                return results
     except TimeoutError:
         heard = flow.results.values()
         if len(heard) < 2 or any(each.responder for each in heard):
@@ -51,10 +55,10 @@ def _sent(result: Result | None) -> Result:
     return result
 
 
-async def _walk(prober: Dispatcher, flow: Flow) -> list[Result]:
+async def _walk(prober: Dispatcher, flow: Flow, until: float) -> list[Result]:
     asked: list[Future[Result | None]] = []
     retried: set[int] = set()
-    asked_at, until = 0.0, prober.now + TRACE_TIMEOUT_S
+    asked_at = 0.0
     while prober.now <= until:
         known = [_sent(each.value) for each in asked if each.done]
         answers = [each for each in known if each.responder]
@@ -95,6 +99,14 @@ def _has_looped(responders: list[bytes | None]) -> bool:
     if not steps or steps[-1] not in steps[:-1]:
         return False
     return any(is_identity(address) for address in steps[-1] if address)
+
+
+async def _stays_silent(prober: Dispatcher, flow: Flow, results: list[Result]) -> bool:
+    """The vantage hears now, but may not have when it asked. So each silence's start is checked."""
+    heard = {0, *(each.hop_limit for each in results if each.responder)}
+    starts = {hop + 1 for hop in heard if hop < len(results)} - heard
+    asked = [_ask(prober, flow, hop) for hop in sorted(starts)]
+    return not any([_sent(await each).responder for each in asked])
 
 
 async def _still_hears(prober: Dispatcher, flow: Flow, results: list[Result]) -> bool:
