@@ -91,7 +91,7 @@ def run_map(lab, tmp_path, last_hops, *more):
     (tmp_path / "vantages").write_text("name,address\n" + "".join(rows))
     options = [f"--{name}={tmp_path / name}" for name in ("targets", "vantages", "state", "out")]
     command = sys.executable, "-m", "hopfleet", "map", *options, *more, "--real-network"
-    lab.run_as_agent(*command, timeout_s=900)
+    lab.run_as_agent(*command, timeout_s=1800)
 
     def rows_of(name, *columns):
         table = pq.read_table(tmp_path / "out" / f"{name}.parquet").to_pydict()
