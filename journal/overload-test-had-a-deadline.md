@@ -35,7 +35,8 @@ and as a known issue. A lead for a safe cure: precautions and marked-up chances 
 identity's allowance too, though the allowance only has to bound real replies.
 
 The test of Linux routers that allow one error a second met its harness's timeout of 300 s in the same way, after
-261 s some commits before. It injects no fault. That timeout is now 1,800 s.
+261 s some commits before. It injects no fault. That timeout is now 1,800 s. In virtual time a like round went from 188 to 282 s
+at 5ea5549 to 733 to 1,026 s, mostly for the proofs' repeats.
 
 ## Test
 

@@ -12,7 +12,7 @@ class Attendance:
     are away, the fault is not theirs, and a round that went on would make a gutted map."""
 
     def __init__(self, desk: Desk, vantages: int, now: float) -> None:
-        self.is_outage = False
+        self.is_outage, self._opened_at = False, now
         self._desk, self._alive = desk, desk.alive
         self._served: list[int] = []
         self._absent_since = dict.fromkeys(range(vantages), now)
@@ -41,6 +41,10 @@ class Attendance:
         if self._desk.is_alive(vantage):
             return False
         return self._absent_since.setdefault(vantage, now) + GRACE_S >= now or self.is_outage
+
+    def is_new(self, now: float) -> bool:
+        """Whether agents that are well may still be looking for this shard."""
+        return now < self._opened_at + GRACE_S
 
     def _are_most_away(self) -> bool:
         return 2 * len(self._desk.alive) < len(self._served)

@@ -171,7 +171,9 @@ class Dispatcher:
     def _may_wait(self, request: Request) -> bool:
         """For its agent. Another will do for an alias, and a user waits for a live trace."""
         is_awaited = self.attendance.is_awaited(request.flow.vantage, self.now)
-        return is_awaited and not request.flags & (LIVE if self.attendance.is_outage else ALIAS)
+        if not self.attendance.is_outage:
+            return is_awaited and not request.flags & ALIAS
+        return is_awaited and (self.attendance.is_new(self.now) or not request.flags & LIVE)
 
     def _claims(self, now: float) -> list[Claim]:
         desk, delay_s, blocklist = self.desk, self.gauges.delay_s, self.blocklist or ()
