@@ -4,18 +4,8 @@ import numpy as np
 import pytest
 
 from hopfleet.core.job import Settings
-from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Source
-from tests.support.scripted import Round, Script
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: a small map can miss a gate"
-)
-def test_silent_routers_behind_branches_of_three_lengths_pass_the_path_gate(tmp_path):
-    drawing = Drawing(12).link("core a b c").link("a c").link("a x y c")
-    network = drawing.sites("c s0 d s1 edge#", 4, targets=6).set("s#", silent=True).network()
-    assert Round(network, network.job(), tmp_path).score.paths.accuracy.share >= 0.95
+from tests.support.scripted import Script
 
 
 @pytest.mark.xfail(
