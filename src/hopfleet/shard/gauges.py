@@ -17,7 +17,7 @@ TIMED_REPLIES = 200
 TIMED_HEAT = 0.05  # from which on a router's delay from each vantage is kept
 MOST_DELAYS = 300_000
 DEAF_PROBES, DEAF_S = 5, 5.0  # without any reply
-NEAR_HOPS = 3  # only such probes count, for whole waves go past the ends of paths
+NEAR_HOPS = 3  # at which a vantage that has heard no router yet should hear one
 
 # Round trips alone take about this long, so a router that needs much less holds nothing up.
 SHORTEST_ROUND_S = 40.0
@@ -34,7 +34,8 @@ class Gauges:
         self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
         # From each vantage: by router, or by hop.
         self._delays: list[dict[Address | int, float]] = [{} for _ in range(vantages)]
-        self._unheard = [0] * vantages  # probes since each one's last reply
+        self._nearest: dict[int, int] = {}  # each one's first hop that answers
+        self._unheard = [0] * vantages  # probes to it since the last reply
         self.heard_at = [0.0] * vantages
         self._slowest_s = 0.0
         self._timed = 0
@@ -76,22 +77,25 @@ class Gauges:
         return [v for v, n in counts if n >= DEAF_PROBES and self.heard_at[v] < now - DEAF_S]
 
     def take(self, flow: Flow, result: Result, router: Address | None, now: float) -> None:
-        vantage = flow.vantage
+        vantage, hop = flow.vantage, result.hop_limit
+        nearest = self._nearest.get(vantage)
         if result.outcome is _UNANSWERED:
-            self._unheard[vantage] += result.hop_limit <= NEAR_HOPS
+            # Whole waves go to silent routers, and past the ends of paths.
+            self._unheard[vantage] += hop == nearest if nearest else hop <= NEAR_HOPS
             return
         self._unheard[vantage], self.heard_at[vantage] = 0, now
         if router is None:
             return
         self.count(router, vantage)
         if result.outcome is _TIME_EXCEEDED:
+            self._nearest[vantage] = min(hop, nearest or hop)
             self._timed += 1
             rtt_s = result.rtt_ms / 1000
             if rtt_s > self._slowest_s:
                 self._slowest_s = rtt_s
             delay_s = rtt_s / 2 if rtt_s < 2 * LONGEST_DELAY_S else LONGEST_DELAY_S
             delays, identity = self._delays[vantage], self.identities.get(router, router)
-            delays[result.hop_limit] = delay_s
+            delays[hop] = delay_s
             if self.loads_s.get(identity, 0.0) > TIMED_HEAT * self.hottest_s:
                 delays[identity] = delay_s
 
