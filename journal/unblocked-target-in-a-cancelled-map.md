@@ -1,4 +1,4 @@
-# A cancelled map calls unblocked targets blocked
+# A cancelled map called unblocked targets blocked
 
 ## Who found it
 
@@ -11,17 +11,18 @@ Six targets were unblocked by a reload in a paused round, which was then cancell
 
 ## Cause
 
-The shard drops a freed target's saved end only from its own view. The builder reads that end until the target
-is traced.
+The shard drops a freed target's saved end only from its own view. The builder read that end until the target
+was traced.
 
 ## Fix
 
-None was tried: it was found after the last merge.
+The builder of a cancelled round withdraws a `blocked` end that the job's blocklist no longer covers. A round that
+ended by itself keeps it: a reload after its end changes nothing about why the target was left out.
 
 ## Test
 
-`tests/maps/test_open_reasons.py::test_a_target_that_is_no_longer_blocked_is_cancelled`, an expected failure.
+`tests/maps/test_open_reasons.py`. Its first test was an expected failure.
 
 ## Cost
 
-None.
+One pass over the targets, in cancelled rounds.

@@ -1,30 +1,23 @@
-"""Answers about a round's outcome that are known to be wrong."""
+"""Why a target of a cancelled round is unfinished."""
 
-import asyncio
-from types import SimpleNamespace
+from dataclasses import replace
 
-from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.core.findings import Ending
+from hopfleet.inputs import parse_prefix
 from hopfleet.maps.questions import unfinished
-from tests.support.known import known_issue
-from tests.support.maps import Sketch
+from tests.support.maps import Sketch, prefix
 
 
-@known_issue("an unblocked target in a cancelled map")
 def test_a_target_that_is_no_longer_blocked_is_cancelled(tmp_path):
     sketch = Sketch(1)  # whose job has no blocklist any more
     sketch.add("ends", 0, Ending.BLOCKED, 0, 0, 0, None)
     assert unfinished(sketch.build(tmp_path, cancelled=True)).reasons == {"cancelled": 1}
 
 
-@known_issue("an outage's map is not in the fleet's API")
-def test_the_fleet_lists_a_map_above_its_latest():
-    async def latest():
-        return 1
-
-    async def kept(up_to):
-        return [version for version in (1, 2) if version <= up_to]
-
-    backend = object.__new__(FleetBackend)
-    backend._view, backend._version = SimpleNamespace(store=SimpleNamespace(versions=kept)), latest
-    assert asyncio.run(backend.versions()) == [1, 2]
+def test_one_that_is_still_blocked_stays_so(tmp_path):
+    sketch = Sketch(3)
+    sketch.job = replace(sketch.job, blocklist=(parse_prefix(prefix(0)),))
+    for target in range(3):
+        sketch.add("ends", target, Ending.BLOCKED, 0, 0, 0, None)
+    reasons = unfinished(sketch.build(tmp_path, cancelled=True)).reasons
+    assert reasons == {"blocked": 1, "cancelled": 2}

@@ -30,7 +30,7 @@ from hopfleet.maps.limits import write_limits
 from hopfleet.maps.links import judge
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
 from hopfleet.maps.merges import find_merges
-from hopfleet.maps.omissions import find_missing, withdraw_unheard_ends
+from hopfleet.maps.omissions import find_missing, withdraw_lifted_blocks, withdraw_unheard_ends
 from hopfleet.maps.selection import Selection, select
 from hopfleet.maps.shortfalls import withdraw_short_ends
 from hopfleet.maps.spelling import prefix_column
@@ -71,6 +71,8 @@ def build(
         book, labels = numbering.result(), labelling.result()
         bare, identity, tally = _index(job, found, selection, book, labels, out_dir, pool, aside)
         del selection
+        if cancelled:
+            withdraw_lifted_blocks(bare.prefixes, job)
         bare, cut_off = withdraw_short_ends(spines.with_turn_offs(bare))
 
         def write_draft() -> dict[str, pa.Table]:

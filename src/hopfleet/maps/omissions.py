@@ -4,8 +4,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import Ending
-from hopfleet.core.job import Vantage
+from hopfleet.core.job import Job, Vantage
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, search
 from hopfleet.maps.labels import ending_word, is_traced
@@ -24,6 +25,12 @@ def withdraw_unheard_ends(prefixes: ix.Prefixes, replies: ix.Replies) -> None:
     heard[toward[replies.address == prefixes.last_hop[toward]]] = True
     unheard = is_traced(prefixes.ending) & (prefixes.last_hop != NONE) & ~heard
     prefixes.ending[unheard], prefixes.last_hop[unheard] = Ending.INCONCLUSIVE, NONE
+
+
+def withdraw_lifted_blocks(prefixes: ix.Prefixes, job: Job) -> None:
+    """For a cancelled round: a target that a reload has unblocked was still awaiting its turn."""
+    is_free = ~Blocklist(job.blocklist).covers(job.targets.address)
+    prefixes.ending[is_free & (prefixes.ending == Ending.BLOCKED)] = ix.NO_ENDING
 
 
 def find_missing(
