@@ -89,3 +89,16 @@ def test_an_outage_in_mid_trace_is_no_silence(tmp_path, blackout_s):
     network = drawing.sites("core a b c d e f edge", fates=[Fate.ANSWERS]).network()
     _, [trace] = trace_live(network, [(0, network.target(0))], out=tmp_path)
     assert "hears no replies" in str(trace) or all(hop.responder for hop in trace)
+
+
+@pytest.mark.parametrize("at_s", [0.3, 2, 4, 6, 8])
+def test_an_outage_behind_a_silent_router_is_no_end(tmp_path, at_s):
+    drawing = Drawing(blackout_at_s=at_s, blackout_s=8)
+    drawing.sites("core a b c edge", fates=[Fate.ANSWERS]).set("a", silent=True)
+    network = drawing.network()
+    _, [trace] = trace_live(network, [(0, network.target(0))], out=tmp_path)
+    assert "hears no replies" in str(trace) or [bool(hop.responder) for hop in trace] == [
+        *[True] * 3,
+        False,
+        *[True] * 4,
+    ]

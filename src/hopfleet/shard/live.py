@@ -102,10 +102,8 @@ def _has_looped(responders: list[bytes | None]) -> bool:
 
 
 async def _stays_silent(prober: Dispatcher, flow: Flow, results: list[Result]) -> bool:
-    """The vantage hears now, but may not have when it asked. So each silence's start is checked."""
-    heard = {0, *(each.hop_limit for each in results if each.responder)}
-    starts = {hop + 1 for hop in heard if hop < len(results)} - heard
-    asked = [_ask(prober, flow, hop) for hop in sorted(starts)]
+    """The vantage hears now, but may not have when it asked. So each silent hop is asked again."""
+    asked = [_ask(prober, flow, each.hop_limit) for each in results if not each.responder]
     return not any([_sent(await each).responder for each in asked])
 
 
