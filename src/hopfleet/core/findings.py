@@ -125,6 +125,9 @@ SCHEMAS: dict[str, pa.Schema] = {
     "stand_ins": _schema(address=ADDRESS, shown=ADDRESS),
     # Trees that have a path for every vantage. `base` is null or a tree without a base.
     "trees": _schema(tree=_U32, base=_U32),
+    # A probe toward `prefix` was given up, as its vantage was away or cut off, and whether the work
+    # has been `made_up` since. The last row of a pair stands.
+    "forgone": _schema(prefix=_U32, vantage=_U16, made_up=pa.bool_()),
     # The last row of a prefix stands.
     "members": _schema(prefix=_U32, tree=_U32),
     # Two branches of a balancer: one vantage saw both at one hop toward one prefix. When

@@ -92,7 +92,9 @@ def build(
         index = with_branches(bare, identity, pool)
         index = with_traces(index, job.watched)
         writing = aside.submit(write_rest)
-        missing = find_missing(index, job.vantages, tally.probes, tally.answers, cut_off, cancelled)
+        missing = find_missing(
+            index, job.vantages, tally.probes, tally.answers, cut_off, found["forgone"], cancelled
+        )
         quality = estimate(index, len(job.vantages), found, tally, missing, book, pool)
         tables, checksum = drafting.result(), writing.result()
     manifest = Manifest(

@@ -3,12 +3,13 @@
 from collections.abc import Sequence
 
 import numpy as np
+import pyarrow as pa
 
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Job, Vantage
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, search
+from hopfleet.maps.arrays import NONE, Array, distinct, find, last_rows, search
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.manifest import Missing
 from hopfleet.maps.shortfalls import LEAST_NETWORKS, count_networks
@@ -39,6 +40,7 @@ def find_missing(
     probes: Array,
     answers: Array,
     cut_off: Array,
+    forgone: pa.Table,
     cancelled: bool,
 ) -> Missing:
     """`probes` and `answers` count each vantage's. `cut_off` is from `withdraw_short_ends`."""
@@ -49,7 +51,8 @@ def find_missing(
         "no_probes": probes == 0,
         "no_reply": answers == 0,
         "no_path": _pathless(index, len(vantages)),
-        "lost_paths": _left_out(index, len(vantages), cut_off),
+        "lost_paths": _left_out(index, len(vantages), cut_off)
+        | _stayed_away(index, len(vantages), forgone),
     }
     fault = np.select(list(faults.values()), list(faults), "")
     is_wanted = (endings != Ending.BLOCKED).any()
@@ -87,6 +90,14 @@ def _left_out(index: ix.Index, vantage_count: int, cut_off: Array) -> Array:
         was_away | (share >= 0.5) | (share > USUAL_LOSS) & (networks >= LEAST_NETWORKS)
     )
     return left_out
+
+
+def _stayed_away(index: ix.Index, vantage_count: int, forgone: pa.Table) -> Array:
+    """The vantages whose work on some tree was given up, and never made up."""
+    prefix, vantage, made_up = (column.to_numpy() for column in forgone.columns)
+    rows = last_rows(ix.pair_key(prefix.astype(np.int64), vantage))
+    rows = rows[~made_up[rows] & np.isin(prefix[rows], index.prefixes.tree)]
+    return np.bincount(vantage[rows], minlength=vantage_count) > 0
 
 
 def _pathless(index: ix.Index, vantage_count: int) -> Array:

@@ -1,8 +1,9 @@
-"""Paths from vantages that were away when a tree was written, by this shard or a predecessor."""
+"""Paths from vantages that were away while a tree was traced, by this shard or a predecessor."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -27,50 +28,78 @@ class _Lead(NamedTuple):
     ending: Ending
 
 
-class _Lack(NamedTuple):
+@dataclass(slots=True)
+class _Lack:
     """All that is kept of a routing class, since every one may lack a vantage."""
 
     vantages: set[int]
     leads: list[_Lead]  # the base first
+    tries: Counter[int] = field(default_factory=Counter)  # by vantage
 
 
 class Absentees:
     def __init__(self, tracer: Tracer, spanning: Spanning, spines: Spines, saved: Findings) -> None:
         self._tracer, self._spanning, self._spines = tracer, spanning, spines
-        self._lacks = _inherited(saved, len(tracer.graph.vantages))
+        self._lacks: list[_Lack] = []
+        self._classes: dict[int, _Lack] = {}  # by tree
+        for lack in _inherited(saved, len(tracer.graph.vantages)):
+            self._add(lack)
+        rows = saved["forgone"].to_pylist()
+        made_up = {(row["prefix"], row["vantage"]): row["made_up"] for row in rows}
+        tracer.prober.forgone.update(pair for pair in made_up if not made_up[pair])
 
     def note(self, route: Route) -> None:
         starts = self._tracer.graph.vantages
         absent = {n for n, start in enumerate(starts) if start not in route.tree.doors}
-        if absent := {n for n in absent if (route.tree.prefix, n) not in self._spanning.blind}:
-            leads = [
-                _Lead(t.prefix, t.goal.address if t.goal else None, t.ending) for t in route.trees
-            ]
-            self._lacks.append(_Lack(absent, leads))
+        absent = {n for n in absent if (route.tree.prefix, n) not in self._spanning.blind}
+        leads = [_Lead(t.prefix, t.goal.address if t.goal else None, t.ending) for t in route.trees]
+        self._add(_Lack(absent, leads))
+
+    def _add(self, lack: _Lack) -> None:
+        self._lacks.append(lack)
+        self._classes |= dict.fromkeys((lead.prefix for lead in lack.leads), lack)
+
+    def _lacking(self) -> list[_Lack]:
+        """A vantage that has joined a tree may still have missed its grafts or searches."""
+        for prefix, vantage in self._tracer.prober.forgone:
+            if (lack := self._classes.get(prefix)) and lack.tries[vantage] < constants.FEW_TRIES:
+                lack.vantages.add(vantage)
+        return [lack for lack in self._lacks if lack.vantages]
 
     @property
     def vantages(self) -> set[int]:
-        return set().union(*(lack.vantages for lack in self._lacks))
+        return set().union(*(lack.vantages for lack in self._lacking()))
 
     async def catch_up(self, present: set[int], at_once: int) -> None:
-        """Each gets one try for each class, unless its agent is lost again meanwhile."""
+        """Each gets one try for each class, and a few more if it is lost again meanwhile."""
+        prober = self._tracer.prober
 
         async def fill(lack: _Lack) -> None:
             back = lack.vantages & present
+            owed = prober.forgone & {(lead.prefix, n) for lead in lack.leads for n in back}
+            prober.forgone.difference_update(owed)
             await self._fill(_Lack(back, lack.leads))
-            lack.vantages.difference_update(back.intersection(self._tracer.prober.alive))
+            lack.vantages -= back
+            lack.tries.update(back.intersection(prober.alive))
+            failed = {n for lead in lack.leads for n in back if (lead.prefix, n) in prober.forgone}
+            for prefix, vantage in sorted(owed):
+                if vantage in failed:
+                    prober.forgone.add((prefix, vantage))
+                else:
+                    prober.note("forgone", prefix, vantage, True)
 
-        lacks = [lack for lack in self._lacks if not present.isdisjoint(lack.vantages)]
+        lacks = [lack for lack in self._lacking() if not present.isdisjoint(lack.vantages)]
         await self._tracer.tasks.each(lacks, fill, min(at_once, len(lacks)))
 
     async def prove_ways_out(self, bad: Iterable[int]) -> None:
         """No tree has the links that lead from a bad vantage to whatever blinds it."""
-        if self._lacks:
-            await self._tracer.tasks.gather(map(self._prove_way_out, sorted(bad)))
+        if lacks := self._lacking():
+            prefix = lacks[0].leads[0].prefix
+            await self._tracer.tasks.gather(self._prove_way_out(n, prefix) for n in sorted(bad))
 
-    async def _prove_way_out(self, vantage: int) -> None:
+    async def _prove_way_out(self, vantage: int, prefix: int) -> None:
         tracer = self._tracer
-        flow = tracer.flows.draw(vantage, self._lacks[0].leads[0].prefix, 0, roam=False)
+        flow = tracer.flows.draw(vantage, prefix, 0, roam=False)
         with suppress(Unsent):
             for hop in range(1, constants.LONG_LOOK):
                 if not await tracer.ask(flow, hop, [], "span"):
@@ -116,7 +145,8 @@ def _inherited(saved: Findings, vantages: int) -> list[_Lack]:
     lacks = []
     for base in tails[None]:
         present = joined[base].values if base in joined else pa.array([])
-        if len(present) < vantages and base in leads:
-            absent = set(range(vantages)).difference(present.to_pylist())
+        if base in leads:
+            absent = set(range(vantages if len(present) < vantages else 0))
+            absent.difference_update(present.to_pylist() if absent else ())
             lacks.append(_Lack(absent, [leads[t] for t in (base, *tails[base]) if t in leads]))
     return lacks

@@ -55,6 +55,13 @@ class Prober(Protocol):
     def alive(self) -> Sequence[int]:
         """The vantages that have an agent, or whose agent is waited for while most are away."""
 
+    @property
+    def forgone(self) -> set[tuple[int, int]]:
+        """Each (prefix, vantage) that was passed to `forgo`, until the planner takes it out."""
+
+    def forgo(self, flow: Flow) -> None:
+        """Put on record that a probe was given up, as its vantage is away or cut off."""
+
     def probe(
         self,
         flow: Flow,

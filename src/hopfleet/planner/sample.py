@@ -54,15 +54,23 @@ class Sample:
         self._pairs = sorted(pair for pair in wanted if pair[1] in own)
         tracer.random.shuffle(self._pairs)
         self._begun = _begun(saved, [prefix for _, prefix, _ in self._pairs])
+        self._failures = Counter[tuple[int, int, bool]]()
         self._saved: dict[Flow, dict[int, Result]] = {}  # and not yet taken up again
         # Who has answered after each responder, or first from each vantage.
         self._after: defaultdict[Hashable, Counter[Address | None]] = defaultdict(Counter)
 
     async def run(self) -> None:
+        """One try for each pair that is left, if its vantage has an agent."""
         width = max(len(self._pairs) // constants.SAMPLE_TURNS, constants.FEWEST_SAMPLED_AT_ONCE)
-        for _ in range(2):  # a vantage that was cut off may be back by the end
-            pairs, self._pairs = self._pairs, []
-            await self._prober.tasks.each(pairs, self._trace_pair, width)
+        alive = set(self._prober.alive)
+        pairs = [pair for pair in self._pairs if pair[0] in alive]
+        self._pairs = [pair for pair in self._pairs if pair[0] not in alive]
+        await self._prober.tasks.each(pairs, self._trace_pair, width)
+
+    @property
+    def vantages(self) -> set[int]:
+        """Those that were away or cut off, and whose pairs wait for another try."""
+        return {vantage for vantage, _, _ in self._pairs}
 
     async def _trace_pair(self, pair: tuple[int, int, bool]) -> None:
         vantage, prefix, is_watched = pair
@@ -84,7 +92,8 @@ class Sample:
                 )
                 await self._prober.tasks.gather(proofs)
             return self._prober.note("full_traces", *pair)
-        if vantage in self._prober.alive:
+        self._failures[pair] += vantage in self._prober.alive
+        if self._failures[pair] < constants.FEW_TRIES:
             self._pairs.append(pair)
 
     def _draw(self, vantage: int, prefix: int) -> Flow:

@@ -106,6 +106,7 @@ class Survey:
         await self._absentees.catch_up(set(self.census.trusted()), self._at_once)
         await self._absentees.prove_ways_out(self.census.vantages.bad)
         await sample
+        await self._sample.run()
         await leads
         await tracer.pairings.finish()
         await tracer.proving.finish()
@@ -116,7 +117,10 @@ class Survey:
             await absentees.catch_up(back, self._at_once)
             await tracer.pairings.finish()
             await tracer.proving.finish()
-        return bool(absentees.vantages - self.census.vantages.bad)
+        if self._sample.vantages.intersection(tracer.prober.alive):
+            await self._sample.run()
+            await tracer.proving.finish()
+        return bool(self._sample.vantages or absentees.vantages - self.census.vantages.bad)
 
     async def _check(self) -> None:
         while not self._is_mapped and self.progress().done < constants.SAMPLE_FROM:

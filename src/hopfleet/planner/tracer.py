@@ -96,6 +96,7 @@ class Tracer:
             if await vantages.was_hearing(flow, since):
                 return await self._ask_gateway(flow) if hop == 1 else None
             if not (retries and await vantages.recovers(flow)):
+                prober.forgo(flow)
                 raise Unsent
             flow.results = {at: each for at, each in flow.results.items() if each.responder}
         if result and (address := router_of(result)) and not result.quoted_hop_limit:

@@ -38,6 +38,7 @@ class Dispatcher:
         self.booker, self.gauges = Booker(index, desk.epoch), Gauges(len(job.vantages))
         self.heat, self.note = self.gauges.heat, notebook.note
         self.sent = 0
+        self.forgone: set[tuple[int, int]] = set()
         self.counters: defaultdict[str, int] = defaultdict(int)  # of probes, by step
         self._notebook, self._outlook = notebook, Outlook(job, self.gauges)
         self.revise(job)
@@ -82,6 +83,12 @@ class Dispatcher:
         else:
             self._unclaimed.append(request)
         return request
+
+    def forgo(self, flow: Flow) -> None:
+        pair = flow.prefix, flow.vantage
+        if flow.purpose is Purpose.MAP and pair not in self.forgone:
+            self.forgone.add(pair)
+            self.note("forgone", *pair, False)
 
     def sleep(self, seconds: float) -> Future[None]:
         alarm: Future[None] = Future()
@@ -205,5 +212,6 @@ class Dispatcher:
             elif self._may_wait(request):
                 self._held[vantage].append(request)
             else:
+                self.forgo(flow)
                 self.tasks.resolve(request, None)
         return claims

@@ -1,0 +1,66 @@
+"""Rounds that one agent leaves for a while, in virtual time."""
+
+from dataclasses import replace
+
+import pytest
+
+from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.maps.questions import watched
+from hopfleet.maps.reader import Map
+from tests.support.scripted import Round
+
+TARGETS = 48
+MOMENTS = range(4, 60, 8)
+
+
+def run(out, *incidents):
+    """One origin with eight last hops and a way in for each vantage. A second origin is slow."""
+    drawing = Drawing(vantages=4, access="gw# up# l#|r# tr# in#")
+    drawing.sites("in0|in1|in2|in3 mid# edge#", count=8, targets=6)
+    network = drawing.sites("in0|in1|in2|in3 far", targets=500, fates=[Fate.DARK]).network()
+    job = replace(network.job(), watched=tuple((0, n) for n in range(0, TARGETS, 12)))
+    job.targets.asn[:TARGETS] = job.targets.asn[0]
+    return Round(network, job, out, drawing.names, conditions=Conditions(incidents=incidents))
+
+
+def lost(result):
+    return [prefix for prefix in range(TARGETS) if "?" in result.path(0, prefix)]
+
+
+def assert_whole(result):
+    assert not lost(result)
+    assert not result.run.manifest.partial
+    assert result.score.links.recall.share == 1
+    assert watched(Map(result.run.map_dir)).in_doubt == 0
+
+
+@pytest.mark.parametrize("at_s", MOMENTS)
+def test_an_agent_that_is_back_before_the_end_gets_all_its_paths(tmp_path, at_s):
+    assert_whole(run(tmp_path, Incident(at_s, Mishap.CRASH, "agent", 0, 30)))
+
+
+@pytest.mark.parametrize("at_s", MOMENTS)
+def test_it_gets_them_from_a_successor_too(tmp_path, at_s):
+    away = Incident(at_s, Mishap.CRASH, "agent", 0, 70)
+    assert_whole(run(tmp_path, away, Incident(at_s + 55, Mishap.CRASH, "shard")))
+
+
+@pytest.mark.parametrize("at_s", MOMENTS)
+def test_so_does_one_that_was_cut_off(tmp_path, monkeypatch, at_s):
+    draft = Routers.draft
+
+    def cut(self, vantage, method, target, label, ports, hop_limit, sent_s):
+        answer = draft(self, vantage, method, target, label, ports, hop_limit, sent_s)
+        return None if vantage == 0 and 0 <= sent_s - self._began_s - at_s < 70 else answer
+
+    monkeypatch.setattr(Routers, "draft", cut)
+    assert_whole(run(tmp_path))
+
+
+@pytest.mark.parametrize("at_s", MOMENTS)
+def test_the_map_names_one_that_stays_away(tmp_path, at_s):
+    result = run(tmp_path, Incident(at_s, Mishap.CRASH, "agent", 0, 1e6))
+    assert "v000" in result.run.manifest.missing.vantages or not lost(result)
