@@ -82,10 +82,6 @@ def unseen(map_: Map) -> list[UnseenRouter]:
     table = map_.index.addresses
     answered = np.zeros(len(table.router), bool)
     answered[table.router[table.seen & (table.inventory != NONE)]] = True
-    # Such an address names no router by itself, but an inventory gives it to one only.
-    local = [a for each in map_.inventory for a in each.addresses if addresses.is_unique_local(a)]
-    ids = map_.address_ids(np.array(local, "S16"))
-    answered[table.router[ids[table.seen[ids]]]] = True
     return [
         UnseenRouter(router.name, list(map(addresses.text, router.addresses)))
         for router in map_.inventory

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
+from dataclasses import replace
 from functools import cached_property
 from io import BytesIO
 from pathlib import Path
@@ -18,6 +19,7 @@ from hopfleet.maps.answers import Interface, Link
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, octets, strings, texts
 from hopfleet.maps.checksums import Damaged, MapFiles
 from hopfleet.maps.index import DOUBTS, pair_key, read_index
+from hopfleet.maps.inventory import with_listed_locals
 from hopfleet.maps.labels import prefix_texts
 from hopfleet.maps.manifest import holds, read_manifest
 from hopfleet.maps.restore import restore
@@ -42,7 +44,8 @@ class Map:
         self.manifest = read_manifest(directory)
         with self._opening():
             self.files = MapFiles(directory, self.manifest.checksum)
-            self.index, fleet = read_index(self.files, lazy)
+            index, fleet = read_index(self.files, lazy)
+        self.index = replace(index, addresses=with_listed_locals(index.addresses, fleet.inventory))
         self.vantages, self.inventory = fleet.vantages, fleet.inventory
         self.settings, self.watched = fleet.settings, fleet.watched
         self._targets = PrefixTable(self.index.prefixes.key, self.index.prefixes.order)
