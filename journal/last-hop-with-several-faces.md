@@ -1,7 +1,5 @@
 # A last hop with several faces
 
-Open.
-
 ## Who found it
 
 A developer of the census, a model, who ran an existing test's network on other seeds.
@@ -9,30 +7,28 @@ A developer of the census, a model, who ran an existing test's network on other 
 ## How it showed
 
 Router `c` answers each vantage from its interface on the way back. It is the last hop of 20
-prefixes and is passed on the way to 20 more. On 3 of 24 seeds (10, 15 and 19), only 39 to 53% of
-paths were right: at `c` they listed another vantage's face, beside their own or in its place. No
-link or last hop was false.
+prefixes and is passed on the way to 20 more. On 3 of 24 seeds, only 39 to 53% of paths were right:
+at `c` they listed another vantage's face. With 30 prefixes at `c` and 2 beyond, 10 of 12 seeds had
+under 2% right. No link or last hop was false.
 
 ## Cause
 
 The builder takes addresses for faces of one router if they lead on alike, or if nothing follows any
-of them (`_faces` in `maps/branching/nodes.py`). On the bad seeds, one or two of the three faces had
-a link onward and the others had none, so neither rule joined them all. A good seed had all three.
+of them. On the bad seeds only some faces had a link onward. The step that was to measure those links
+ran once for a tail, for the faces known by then, and only where the base passed the router.
 
-`pass_last_hops` (`planner/leads.py`) is there to measure those links. It runs once, as a tail is
-finished, for the last hops that the tail knows by then, and only where the base passes the router.
-On seeds 15 and 19 it ran when the tail seemed to know a single face. On seed 10 the base ended at
-`c` and the tail passed it, which it does not handle.
+A second cause showed on 1 seed of 24 of another shape. The builder compared an address with only four others
+that lead to the same identity, and those could all lie behind other routers.
 
 ## Fix
 
-None was tried. A likely one is to measure the link onward from each such face once the round has
-met them all, toward whichever tree passes the router.
+That step is deleted. Every router that a tree passes is now passed by 24 vantages, or all that come by, so each
+face gets its link onward whichever tree comes first. The builder compares only addresses behind one router.
 
 ## Test
 
-`tests/planner/test_open_gaps.py`, an expected failure. It stops at the first bad seed of 32.
+`tests/planner/test_faces.py`. Four shapes on 24 seeds each now have no wrong path.
 
 ## Cost
 
-None: nothing was changed.
+Up to 4% more probes on those shapes.

@@ -5,8 +5,9 @@ The map works out who sees which *face*. This only makes sure that the vantages 
 
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import cache, partial
+from functools import cache, partial, reduce
 from itertools import islice
+from operator import or_
 
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Interface, Link, Node, key_of
@@ -16,11 +17,12 @@ from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
 
 # In the keys of searches, where others have a vantage.
-_TESTED, _PLAIN, _CROSSED = 1 << 32, 1 << 33, 1 << 34
+_TESTED, _PLAIN, _CROSSED, _PASSED = 1 << 32, 1 << 33, 1 << 34, 1 << 35
 
 
 async def ask_for_faces(tracer: Tracer, tree: Tree, most: int) -> None:
     """Have up to `most` vantages meet each such router in the tree."""
+    await _pass_routers(tracer, tree)
     tree.refresh()
     suspects: dict[Node, list[Link]] = {}
     has_loopback = cache(_has_loopback)  # many arcs lead to a hub
@@ -30,6 +32,36 @@ async def ask_for_faces(tracer: Tracer, tree: Tree, most: int) -> None:
                 suspects.setdefault(arc.far, []).append(arc.links[0])
     await tracer.tasks.gather(_Faces(tracer, tree, links).run(most) for links in suspects.values())
     await _ask_strangers(tracer, tree)
+
+
+async def _pass_routers(tracer: Tracer, tree: Tree) -> None:
+    """Have several vantages pass each router. A face that is known only as another prefix's last
+    hop looks like a router of its own, until a link leads on from it."""
+    tree.refresh()
+    passing: dict[Node, int] = {}
+    works = []
+    for near, arcs in tree.next.items():
+        for arc in arcs:
+            if arc.between or not near.before or tree.ends_at(arc.far) or arc.far not in tree.next:
+                continue
+            met = _viewers(arc.far)
+            lacking = constants.FEWEST_FACES - met.bit_count()
+            if lacking > 0 and tree.passing(near, passing) & ~met:
+                places = [place for place in tree.places(near) if not met >> place[0] & 1]
+                tracer.random.shuffle(places)
+                unasked = (k for k in places if tracer.claim(arc.far.own_key, k[0], _PASSED))
+                works += [_pass(tracer, tree, arc.links[0], k) for k in islice(unasked, lacking)]
+    await tracer.tasks.gather(works)
+
+
+def _viewers(node: Node) -> int:
+    return reduce(or_, [each.seen_by for each in node.interfaces], 0)
+
+
+async def _pass(tracer: Tracer, tree: Tree, link: Link, place: Place) -> None:
+    with suppress(Unsent):
+        tree.refresh()
+        await step_from(tracer, tree, tracer.flow(tree, place[0]), link.near.node, place[1], "face")
 
 
 async def _ask_strangers(tracer: Tracer, tree: Tree) -> None:
@@ -138,7 +170,7 @@ class _Faces:
 
     async def _meet(self, link: Link, place: Place) -> None:
         def has_met() -> bool:
-            return any(each.seen_by >> place[0] & 1 for each in self._far.node.interfaces)
+            return bool(_viewers(self._far.node) >> place[0] & 1)
 
         await self._ask(link, [place], (1,) * constants.TRIES, has_met)
 
@@ -184,15 +216,9 @@ class _Faces:
     ) -> None:
         tracer, tree = self._tracer, self._tree
 
-        async def send(vantage: int, hop: int) -> None:
-            with suppress(Unsent):
-                tree.refresh()
-                await step_from(
-                    tracer, tree, tracer.flow(tree, vantage), link.near.node, hop, "face"
-                )
-
         for flows in waves:
-            await tracer.tasks.gather(send(*k) for k in tracer.random.choices(places, k=flows))
+            drawn = tracer.random.choices(places, k=flows)
+            await tracer.tasks.gather(_pass(tracer, tree, link, place) for place in drawn)
             if is_done():
                 return
 

@@ -12,7 +12,6 @@ from hopfleet.planner.census import End
 from hopfleet.planner.graph import Interface, Node, key_of
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.tracer import Lead, Tracer
-from hopfleet.planner.tree import Tree
 
 
 @dataclass
@@ -30,24 +29,6 @@ def note_ends(tracer: Tracer, ends: Mapping[int, End], rank: int) -> None:
         if last_hop and not last_hop.before and last_hop not in tracer.leads and end.hop > 1:
             flow = tracer.flows.steady(end.vantage, prefix, rank)
             tracer.leads[last_hop] = Lead(flow, end.hop, tracer.prober.now)
-
-
-async def pass_last_hops(tracer: Tracer, tail: Tree, base: Tree) -> None:
-    """Where a tail ends at a router that its base passes, its other last hops may be that router's
-    faces. Only a link that leads on from each can tie them to it."""
-    tail.refresh()
-    end = tracer.graph.end.node
-    last_hops = [node for node, arcs in tail.next.items() if arcs[0].far is end]
-    passed = [node for node in last_hops if node in base.next and base.next[node][0].far is not end]
-
-    async def pass_by(face: Interface) -> None:
-        if (places := tail.sightings(face)) and tracer.claim(key_of(face.address), base.prefix):
-            vantage, hop = places[0]
-            with suppress(Unsent):
-                await _link(tracer, tracer.flow(base, vantage), hop)
-
-    others = [node for node in last_hops if passed and node not in passed]
-    await tracer.tasks.gather(pass_by(each) for node in others for each in node.interfaces)
 
 
 async def follow_leads(tracer: Tracer, is_mapped: Callable[[], bool]) -> None:

@@ -13,7 +13,6 @@ from hopfleet.planner.checks import check_steps
 from hopfleet.planner.faces import ask_for_faces
 from hopfleet.planner.grafting import Border, graft
 from hopfleet.planner.graph import Interface
-from hopfleet.planner.leads import pass_last_hops
 from hopfleet.planner.loops import turn_back
 from hopfleet.planner.search import Search
 from hopfleet.planner.spines import Spines
@@ -140,8 +139,6 @@ class Route:
             return await self._grow_tail(tail, prefixes, searched)
         await graft(self._tracer, tail, border)
         await Search(self._tracer, tail).enter(self._entrances)
-        if not tail.loops:
-            await pass_last_hops(self._tracer, tail, self.tree)
         self._spines.write_tail(tail, self.tree, self._shown)
         if not tail.loops:  # or `join` does, once a successor need not turn back
             self._note_member(tail.prefix, tail)

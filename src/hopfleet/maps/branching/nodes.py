@@ -140,8 +140,7 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     way_out = distinct(ix.pair_key(near, far)[steady[near]])
     # They may lead to another router's faces, which the budget has mostly put together.
     before = distinct(ix.pair_key(identity[ix.low(way_out)], ix.high(way_out)))
-    one, other = pairs_in_runs(ix.high(before), MOST_COMPARED)
-    pairs = ix.pair_key(ix.low(before[one]), ix.low(before[other]))
+    pairs = ix.pair_key(*_behind_one_router(before, way_in))
     pairs = distinct(np.append(pairs, _open_ended(index, way_in, near)))
     a, b = ix.high(pairs), ix.low(pairs)
 
@@ -173,11 +172,17 @@ def _open_ended(index: ix.Index, way_in: Array, near: Array) -> Array:
     shared = (np.bincount(before)[before] > 1) & np.isin(before, before[~goes_on[address]])
     way_in = way_in[shared]
     met = _heard_for(index, np.bincount(ix.high(way_in), minlength=count) > 0)
-    owners, rows = rows_under(way_in, ix.low(met))
-    place = hashed(ix.high(met[owners]), ix.low(way_in[rows]))
-    order = place.argsort()
-    a, b = (ix.low(met[owners[order[each]]]) for each in pairs_in_runs(place[order], MOST_COMPARED))
+    a, b = _behind_one_router(met, way_in)
     return ix.pair_key(a, b)[~(goes_on[a] & goes_on[b])]
+
+
+def _behind_one_router(keys: Array, way_in: Array) -> tuple[Array, Array]:
+    """Pairs of addresses in one group of the keys (group, address), that follow one router."""
+    owners, rows = rows_under(way_in, ix.low(keys))
+    place = hashed(ix.high(keys[owners]), ix.low(way_in[rows]))
+    order = place.argsort(kind="stable")
+    a, b = (ix.low(keys[owners[order[k]]]) for k in pairs_in_runs(place[order], MOST_COMPARED))
+    return a, b
 
 
 def _heard_for(index: ix.Index, chosen: Array) -> Array:

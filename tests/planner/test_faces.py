@@ -1,0 +1,34 @@
+"""A router that answers each vantage from another address is a last hop, and leads on too."""
+
+import numpy as np
+import pytest
+
+from hopfleet.core.job import Settings
+from hopfleet.lab.emulator.tables import Source
+from tests.support.scripted import Script
+
+
+def accuracy(out, seed, chains, prefixes, faced, vantages=8):
+    names = [f"v{n}" for n in range(vantages)]
+    chains = [f"{name} a" for name in names] + [*chains, *[f"c x{n}" for n in range(6)]]
+    script = Script(*chains, vantages=" ".join(names), prefixes=prefixes)
+    script.network.vantages["region"] = np.arange(vantages) % 4
+    script.set(faced, source=Source.TO_SOURCE)
+    return script.run(out, job={"settings": Settings(seed=seed)}).score.paths.accuracy.share
+
+
+def test_each_vantage_is_given_its_own_face_of_a_last_hop_whatever_flows_are_drawn(tmp_path):
+    for seed in range(32):
+        share = accuracy(tmp_path / str(seed), seed, ["a b c d"], {"c": 20, "d": 20}, "b c")
+        assert share == 1, f"seed {seed}"
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_few_prefixes_lie_beyond_it(tmp_path, seed):
+    assert accuracy(tmp_path, seed, ["a b c d"], {"c": 30, "d": 2}, "c", vantages=4) == 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_it_leads_to_several_other_last_hops(tmp_path, seed):
+    prefixes = {"c": 5, "d": 5, "e": 9, "f": 3}
+    assert accuracy(tmp_path, seed, ["a b c d e", "c f"], prefixes, "c d") == 1
