@@ -1,5 +1,6 @@
 """One prefix in many that comes to the same last hop by another way."""
 
+import zlib
 from random import Random
 
 import pytest
@@ -18,7 +19,7 @@ PREFIXES, ODD = 200, 77
 
 
 def strangers(usual, odd, heat=0.0):
-    """Each of the two gives a flow's way. Returns the strangers, and the probes that it took."""
+    """Each of the two gives a flow's way. Returns the strangers, and the replies that "z" gave."""
 
     def way(flow):
         return (odd if flow.prefix == ODD else usual)(flow).split()
@@ -37,7 +38,8 @@ def strangers(usual, odd, heat=0.0):
     census = (tracer.flows.steady(0, prefix, 0) for prefix in range(PREFIXES))
     ends = {k.prefix: End(Ending.DARK, goal.address, len(way(k)), 0) for k in census}
     before = len(prober.sent)
-    return prober.run(Arrivals(tracer, tree).strangers(ends)), len(prober.sent) - before
+    found = list(prober.run(Arrivals(tracer, tree).strangers(ends)))
+    return found, sum(result.responder == goal.address for _, result in prober.sent[before:])
 
 
 def spread(flow):
@@ -46,6 +48,18 @@ def spread(flow):
 
 @pytest.mark.parametrize("odd", [lambda _: "a b p q z", lambda _: "a b z", spread])
 def test_another_distance_gives_it_away(odd):
+    assert strangers(lambda _: "a b c z", odd)[0] == [ODD]
+
+
+def test_a_prefix_that_other_vantages_reach_elsewhere_is_told_apart():
+    found, _ = strangers(lambda _: "a b c z", lambda flow: "a b d y" if flow.vantage else "a b c z")
+    assert found == [ODD]
+
+
+def test_a_prefix_with_one_more_last_hop_is_told_apart():
+    def odd(flow):  # the census's flow meets the usual one
+        return "a b c z" if flow.number % 2 == zlib.crc32(flow.target) % 2 else "a b c y"
+
     assert strangers(lambda _: "a b c z", odd)[0] == [ODD]
 
 
@@ -59,3 +73,4 @@ def test_branches_of_unequal_length_make_no_strangers():
 def test_a_hot_last_hop_gets_no_more_than_a_probe_for_each_prefix():
     found, probes = strangers(spread, spread, heat=1.0)
     assert (found, probes < PREFIXES) == ([], True)
+    assert strangers(lambda _: "a b c z", lambda _: "a b c z", heat=1.0)[1] < 1.5 * PREFIXES

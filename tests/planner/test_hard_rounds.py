@@ -7,6 +7,7 @@ import pytest
 from hopfleet.core.addresses import parse
 from hopfleet.core.job import Budget, Prefix, Settings
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.planner.spots import Spots
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -108,7 +109,8 @@ def test_a_dead_vantage_does_not_hold_the_round_up(tmp_path, dies_at_s):
     assert {row["status"] for row in result.rows("destinations")} == {"traced"}
 
 
-def test_a_census_whose_vantage_dies_does_not_flood_the_next_ones_path(tmp_path):
+def test_a_census_whose_vantage_dies_does_not_flood_the_next_ones_path(tmp_path, monkeypatch):
+    monkeypatch.setattr(Spots, "_is_due", lambda *_: False)  # they too ask there for each prefix
     chain = " ".join(f"r{n}" for n in range(12))
     ways_out = [f"r11 last{n}" for n in range(60)]
     script = Script(

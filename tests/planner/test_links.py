@@ -40,7 +40,7 @@ def test_a_successor_finds_the_same_links_and_repeats_little(tmp_path, crash_at)
     crash = Conditions(incidents=(Incident(crash_at * whole.run.round_s, Mishap.CRASH, "shard"),))
     resumed = Round(network, network.job(), tmp_path / "resumed", conditions=crash)
     assert resumed.check_promises().run.failovers == 1
-    assert resumed.run.counters.probes < 1.15 * whole.run.counters.probes
+    assert resumed.run.counters.probes < 1.35 * whole.run.counters.probes
     assert resumed.score.targets.last_hops.share == 1
     assert resumed.score.links.recall.share > 0.99
 

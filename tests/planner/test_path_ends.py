@@ -99,7 +99,6 @@ def test_a_filter_before_one_vantage_makes_no_two_last_hops_one(tmp_path):
 
 
 def test_last_hops_that_share_some_prefixes_are_not_listed_for_all(tmp_path):
-    """A prefix that differs in one branch of two is now and then not told apart."""
     wrong = 0
     for seed in range(6):
         drawing = Drawing(4, seed=seed).link("core pe border e0|e1|e2|e3")
@@ -110,7 +109,7 @@ def test_last_hops_that_share_some_prefixes_are_not_listed_for_all(tmp_path):
         for vantage, prefix in product(range(4), range(9)):
             listed = {*result.path(vantage, prefix).split()[-1].split("|")}
             wrong += not listed <= {f"e{prefix // 3}", f"e{prefix // 3 + 1}"}
-    assert wrong < 6 * 36 / 10
+    assert not wrong
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a router as two hops")

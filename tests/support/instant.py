@@ -26,6 +26,9 @@ class InstantProber:
         self.sent, self.rows = [], defaultdict(list)
         self._answer, self._waiting = answer, []
 
+    def load_s(self, at):
+        return self.heat(at) * 1000
+
     def probe(self, flow: Flow, hop_limit, footprint, like, wait_s=0.0):
         fields = self._answer(flow, hop_limit, self.now) or {"outcome": Outcome.UNANSWERED}
         result = Result(len(self.sent), flow.method, flow.target, flow.number, hop_limit, **fields)

@@ -5,7 +5,6 @@ part from the others later, and an anycast prefix ends at several routers where 
 at one. Such prefixes meet another address, or the same at another distance.
 """
 
-import math
 from collections.abc import Mapping
 from contextlib import suppress
 from itertools import compress, cycle, islice
@@ -13,11 +12,12 @@ from typing import NamedTuple
 
 from hopfleet.core.addresses import is_identity
 from hopfleet.core.findings import Ending
-from hopfleet.core.tasks import Work
+from hopfleet.core.tasks import Task, Work
 from hopfleet.planner import constants
 from hopfleet.planner.census import End
 from hopfleet.planner.graph import Interface, Link
 from hopfleet.planner.probing import Unsent
+from hopfleet.planner.spots import Spot, Spots, flows_to_meet
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Tree
 
@@ -41,15 +41,31 @@ class Arrivals:
         self._tracer, self._tree = tracer, tree
         self._met: dict[_Arrival, int] = {}  # toward another prefix, by the census or a witness
         self._tried: set[_Arrival] = set()  # of those
+        self._tries: list[Task[None]] = []  # which later prefixes must wait for too
         self._last_hops: set[Interface] = set()  # that have had a witness
         self._own: _Arrival | None = None  # of its own prefix, by the census
         self._looping: set[int] = set()  # prefixes that arrive again and again
+        self._spots: Task[Spots] | None = None
         self._witnesses = 0
         self._credit = 0  # probes that a hot router may still get: one for each prefix
         self._differences: list[_Difference] = []
 
-    async def strangers(self, ends: Mapping[int, End]) -> list[int]:
-        """Those of these prefixes that arrive in another way. Once one does, all are tested."""
+    async def strangers(self, ends: Mapping[int, End]) -> dict[int, Spot | None]:
+        """Those of these prefixes that take another way, with the spot that showed it."""
+        tracer, tree, found = self._tracer, self._tree, {}
+        if members := [prefix for prefix in ends if prefix != tree.prefix]:
+            self._spots = self._spots or tracer.tasks.spawn(Spots.of(tracer, tree))
+            spots = await self._spots
+            found = await spots.strangers(members)
+        self._looping.update(prefix for prefix, end in ends.items() if end.ending is Ending.LOOP)
+        while members and spots.surprises:
+            prefix, place, at = spots.surprises.pop()
+            self._note(prefix, _Arrival(*place, at))
+        rest = {prefix: end for prefix, end in ends.items() if prefix not in found}
+        return {**found, **dict.fromkeys(await self._arrive_apart(rest))}
+
+    async def _arrive_apart(self, ends: Mapping[int, End]) -> list[int]:
+        """Once one prefix does, all are tested."""
         tracer, tree = self._tracer, self._tree
         own = {
             prefix: _Arrival(end.vantage, end.hop, tracer.graph.interface(end.last_hop))
@@ -59,7 +75,6 @@ class Arrivals:
         if tree.prefix in own:
             self._own = own.pop(tree.prefix)
             self._tried.add(self._own)
-        self._looping.update(prefix for prefix, end in ends.items() if end.ending is Ending.LOOP)
         prefixes = tracer.random.sample(list(own), len(own))
         self._credit += len(prefixes)
         self._met |= {own[prefix]: prefix for prefix in prefixes}
@@ -79,7 +94,10 @@ class Arrivals:
         await tracer.tasks.gather(tests)
         found = {arrival: p for arrival, p in self._met.items() if arrival not in self._tried}
         self._tried.update(found)
-        await tracer.tasks.gather(self._try(p, k) for k, p in found.items())
+        self._tries = [each for each in self._tries if not each.done]
+        self._tries += [tracer.tasks.spawn(self._try(p, k)) for k, p in found.items()]
+        for each in self._tries[:]:
+            await each
 
         ranked = sorted(self._differences, key=lambda each: -each.flows)
         clearest = [*{(each.arrival.at, each.is_trees): each for each in ranked}.values()]
@@ -126,16 +144,19 @@ class Arrivals:
         with suppress(Unsent):
             if await self._arrives(tested, arrival, constants.TRIES):
                 return False
-            if (hits := await self._hits(known, arrival, constants.AIMED_TRIES)) < 2:
-                return None
-            share = (hits - 1) / constants.AIMED_TRIES
-            flows = math.ceil(math.log(constants.MISSED_ARRIVAL, 1 - share))
-            if await self._arrives(tested, arrival, flows):
-                return False
-            # That may have been luck, or the route has changed, or the router run out of replies.
-            if await self._hits(known, arrival, flows + 1) >= constants.TRIES:
-                self._differences.append(_Difference(arrival, is_trees, flows))
-                return True
+            flows = flows_to_meet(await self._hits(known, arrival, constants.AIMED_TRIES))
+            # The map would list a last hop that only this prefix has for all the others too.
+            if not (flows or arrival.at in self._tree.answered):
+                flows = flows_to_meet(await self._hits(known, arrival, constants.AIMED_TRIES))
+            hits = 0
+            for turn in range(1, 1 + constants.TRIES * bool(flows)):
+                if await self._arrives(tested, arrival, flows):
+                    return False
+                # That may have been luck, or the route has changed, or the router run out.
+                hits += await self._hits(known, arrival, flows + 1)
+                if hits >= constants.TRIES:
+                    self._differences.append(_Difference(arrival, is_trees, flows * turn))
+                    return True
         return None
 
     async def _arrives(self, prefix: int, arrival: _Arrival, most: int) -> bool:
@@ -146,29 +167,26 @@ class Arrivals:
             sent += wave
         return False
 
-    def _is_hot(self, at: Interface) -> bool:
-        return self._tracer.prober.heat(at.address) > constants.SAMPLED_HEAT
+    def _note(self, prefix: int, arrival: _Arrival) -> None:
+        """It may be a last hop that the tree lacks."""
+        is_new = prefix != self._tree.prefix and arrival.at not in self._tree.answered
+        if is_new and prefix not in self._looping and self._tracer.graph.is_leaf(arrival.at.node):
+            self._met.setdefault(arrival, prefix)
 
     async def _hits(self, prefix: int, arrival: _Arrival, flows: int) -> int:
         tracer, (vantage, hop, at) = self._tracer, arrival
         rank = tracer.rank(self._tree.destination, Stage.GRAFT)
         footprint = [(at.address, constants.PASSING)]
         self._credit -= flows
-        if self._credit < 0 and not self._differences and self._is_hot(at):
+        if self._credit < 0 and not self._differences and tracer.is_hot(at):
             raise Unsent
 
         async def meets() -> bool | None:
             with suppress(Unsent):
                 flow = tracer.flows.draw(vantage, prefix, rank)
                 reply = await tracer.ask(flow, hop, footprint, "arrive")
-                is_new = prefix != self._tree.prefix and reply not in self._tree.answered
-                if (
-                    reply
-                    and is_new
-                    and prefix not in self._looping
-                    and tracer.graph.is_leaf(reply.node)
-                ):
-                    self._met.setdefault(_Arrival(vantage, hop, reply), prefix)
+                if reply:
+                    self._note(prefix, _Arrival(vantage, hop, reply))
                 return reply is at
             return None
 

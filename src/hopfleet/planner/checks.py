@@ -1,6 +1,8 @@
 """Steps that one walk inferred, put to the test once it is known how many paths rest on them."""
 
 from contextlib import suppress
+from heapq import nlargest
+from operator import itemgetter
 
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Interface, Link, Node
@@ -13,20 +15,25 @@ from hopfleet.planner.walk import Walk
 _STEP = "step"
 
 
-async def check_steps(tracer: Tracer, tree: Tree) -> None:
-    """A walk weighs a doubt for its own path alone, but later walks stop where they join it."""
+async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
+    """A walk weighs a doubt for its own path alone, but later walks stop where they join it. And a
+    forecast is no guide to a class that was found by its differing. So as many more steps are
+    measured as its `prefixes` afford."""
     tree.refresh()
-    checks, known = [], dict[Node, int]()
+    checks, known, rest = [], dict[Node, int](), []
     for near, (arc, *_) in tree.next.items():
-        if (tree.base and not arc.between) or not near.before or tree.is_measured(arc):
+        if not near.before or tree.is_measured(arc):
             continue
         if _has_rival(arc) or _is_common_silence(tracer, tree, arc, known):
             checks.append(_check_silence(tracer, tree, arc.links[0]))
-        elif not (tree.base or arc.far is tracer.graph.end.node):
+        elif arc.far is not tracer.graph.end.node:
             worth = tree.passing(near, known).bit_count() / arc.far.price / constants.CHECKED_FROM
-            if worth > 1 and worth * (1 - _chance(tracer, arc)) > 1:
+            if not tree.base and worth > 1 and worth * (1 - _chance(tracer, arc)) > 1:
                 checks.append(_check_step(tracer, tree, arc.links[0]))
-    await tracer.tasks.gather(checks)
+            elif not tracer.is_hot(arc.links[0].far):
+                rest.append((worth * (1 + tree.is_guessed(arc)), arc.links[0]))
+    afforded = nlargest(prefixes * tracer.spots // constants.FEWEST_SPOTS, rest, key=itemgetter(0))
+    await tracer.tasks.gather(checks + [_check_step(tracer, tree, link) for _, link in afforded])
 
 
 def _chance(tracer: Tracer, arc: Arc) -> float:

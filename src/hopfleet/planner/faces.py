@@ -46,7 +46,8 @@ async def _pass_routers(tracer: Tracer, tree: Tree) -> None:
                 continue
             met = _viewers(arc.far)
             lacking = constants.FEWEST_FACES - met.bit_count()
-            if lacking > 0 and tree.passing(near, passing) & ~met:
+            is_cool = not (tracer.is_hot(arc.links[0].near) or tracer.is_hot(arc.links[0].far))
+            if lacking > 0 and is_cool and tree.passing(near, passing) & ~met:
                 places = [place for place in tree.places(near) if not met >> place[0] & 1]
                 tracer.random.shuffle(places)
                 unasked = (k for k in places if tracer.claim(arc.far.own_key, k[0], _PASSED))

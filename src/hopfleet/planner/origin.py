@@ -45,9 +45,13 @@ class Origin:
         self._ends: dict[int, End] = {}
         self._unplaced: list[int] = []
         self._classes = 0  # with those that are being spanned
-        self._asides: dict[tuple[Site, Interface | None], Task[Route]] = {}  # for strangers
+        self._asides: dict[Hashable, Task[Route]] = {}  # for strangers
         self._has_ends: Future[None] = Future()
         destination.lossy_after = crew.census.lossy_after
+        # They may cost about as many probes again as it takes to find the strangers.
+        affordable = len(prefixes) * crew.tracer.spots // constants.TREE_PROBES
+        affordable //= len(crew.tracer.graph.vantages)
+        destination.spare_trees = constants.MOST_ROUTES + math.isqrt(len(prefixes)) + affordable
         self._rerouted: Task[bool] | None = None
         self._census = self._tracer.tasks.spawn(self._count())
 
@@ -260,24 +264,25 @@ class Origin:
                 group.start(self._join(route, site, some))
 
     async def _join(self, route: Route, site: Site, prefixes: list[int]) -> None:
-        """Those that do not arrive as the site's tree does get a tree of their own."""
-        tasks, leaders = self._tracer.tasks, self._destination.leaders
-        most = constants.MOST_ROUTES + math.isqrt(len(self.prefixes))
+        """Those that do not go as the site's tree does get a tree of their own."""
+        tasks, destination = self._tracer.tasks, self._destination
         ends = {prefix: self._ends[prefix] for prefix in prefixes}
-        strangers: defaultdict[Interface | None, list[int]] = defaultdict(list)
-        for prefix in await route.join(site, ends, is_sure=len(self._asides) >= most):
+        is_sure = not destination.spare_trees
+        kinds: defaultdict[Hashable, list[int]] = defaultdict(list)
+        for prefix, spot in (await route.join(site, ends, is_sure=is_sure)).items():
             goal = self._goal(prefix)
-            strangers[goal.node.interfaces[0] if goal else None].append(prefix)
+            kinds[site, spot, goal.node.interfaces[0] if goal else None].append(prefix)
 
-        async def move(goal: Interface | None, some: list[int]) -> None:
-            free = [prefix for prefix in some if prefix not in leaders]
-            if (site, goal) not in self._asides and free and len(self._asides) < most:
-                leaders.add(leader := min(free, key=self._unfitness))
-                self._asides[site, goal] = tasks.spawn(self._span(leader))
-            if spanning := self._asides.get((site, goal)):
+        async def move(kind: Hashable, some: list[int]) -> None:
+            free = [prefix for prefix in some if prefix not in destination.leaders]
+            is_new = kind not in self._asides and bool(free)
+            if is_new and (not site.written.value or destination.take_tree()):
+                destination.leaders.add(leader := min(free, key=self._unfitness))
+                self._asides[kind] = tasks.spawn(self._span(leader))
+            if spanning := self._asides.get(kind):
                 aside = await spanning
                 await self._join(aside, aside.own, some)
             else:
                 await route.join(site, {prefix: ends[prefix] for prefix in some}, is_sure=True)
 
-        await tasks.gather(move(*each) for each in strangers.items())
+        await tasks.gather(move(*each) for each in kinds.items())

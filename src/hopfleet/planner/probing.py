@@ -81,9 +81,12 @@ class Prober(Protocol):
 
     def sleep(self, seconds: float) -> Future[None]: ...
 
-    def heat(self, address: Address) -> float:
+    def load_s(self, address: Address) -> float:
         """The time that a router needs for all that the fleet has asked of it, queued probes
-        included, as a share of the hottest router's. Pooled over what may be one router."""
+        included. Pooled over what may be one router."""
+
+    def heat(self, address: Address) -> float:
+        """That, as a share of the hottest router's."""
 
     def note(self, table: str, *row: object) -> None:
         """Add a row to the next batch of findings."""

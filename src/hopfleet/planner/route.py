@@ -16,6 +16,7 @@ from hopfleet.planner.graph import Interface
 from hopfleet.planner.loops import turn_back
 from hopfleet.planner.search import Search
 from hopfleet.planner.spines import Spines
+from hopfleet.planner.spots import Spot, Spots
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
 
@@ -26,7 +27,7 @@ class Site:
 
     tree: Tree
     searched: Future[None]
-    written: Task[None]
+    written: Task[bool]  # False for a tail whose own prefix does not come by its base
     arrivals: Arrivals
     has_loop: bool = False
 
@@ -62,7 +63,8 @@ class Route:
     @property
     def trees(self) -> list[Tree]:
         """Its own first."""
-        return [self.tree, *(site.tree for site in self._sites.values() if site.tree.base)]
+        tails = (k.tree for k in self._sites.values() if k.tree.base and k.written.value)
+        return [self.tree, *tails]
 
     def site(self, goal: Hashable) -> Site | None:
         """By last hop, or by the name that it was given for want of one."""
@@ -82,26 +84,31 @@ class Route:
         self._sites[name or tail.goal] = site
         return site
 
-    async def join(self, site: Site, ends: Mapping[int, End], *, is_sure: bool) -> list[int]:
+    async def join(
+        self, site: Site, ends: Mapping[int, End], *, is_sure: bool
+    ) -> dict[int, Spot | None]:
         """Put prefixes in a site's tree. Unless it `is_sure` of them, returns those instead that
-        arrive in another way."""
+        take another way."""
         self._trees |= dict.fromkeys(ends, site.tree.prefix)
-        await site.written  # by when a tail has all its entrances
+        strangers: dict[int, Spot | None] = dict.fromkeys(ends)
+        is_written = await site.written  # by when a tail has all its entrances
         looping = [prefix for prefix, end in ends.items() if end.ending is Ending.LOOP]
-        if looping and not site.has_loop:
+        if looping and is_written and not site.has_loop:
             site.has_loop = True
             await turn_back(self._tracer, site.tree, looping[0])
-        for each in dict.fromkeys([self._first_like(site), site]):
-            await each.written
-            strangers = set(() if is_sure else await each.arrivals.strangers(ends))
+        for each in dict.fromkeys([self._first_like(site), site] if is_written else ()):
+            if not await each.written:
+                continue
+            strangers = {} if is_sure else await each.arrivals.strangers(ends)
             if each is site:  # a prefix whose end was revised may lead a tree already
-                strangers -= site.tree.destination.leaders
+                leaders = site.tree.destination.leaders
+                strangers = {prefix: k for prefix, k in strangers.items() if prefix not in leaders}
             for prefix in ends:
                 if prefix not in strangers and self._trees[prefix] == site.tree.prefix:
                     self._trees[prefix] = each.tree.prefix
                     self._note_member(prefix, each.tree)
             ends = {prefix: end for prefix, end in ends.items() if prefix in strangers}
-        return [prefix for prefix in ends if self._trees[prefix] == site.tree.prefix]
+        return {p: spot for p, spot in strangers.items() if self._trees[p] == site.tree.prefix}
 
     def _first_like(self, site: Site) -> Site:
         """Two interfaces of a last hop may each get a tree. The later one is spared the search,
@@ -117,7 +124,7 @@ class Route:
         if self._trees.get(prefix, tree.prefix) == tree.prefix:
             self._tracer.prober.note("members", prefix, tree.prefix)
 
-    async def _grow(self, prefixes: int, spanned: Task[None] | None) -> None:
+    async def _grow(self, prefixes: int, spanned: Task[None] | None) -> bool:
         if spanned and not spanned.done:
             await spanned
             self._border.guess()
@@ -128,8 +135,9 @@ class Route:
         self._entrances = self.tree.entrances()
         self._shown |= self._spines.write(self.tree)
         self._note_member(self.tree.prefix, self.tree)
+        return True
 
-    async def _grow_tail(self, tail: Tree, prefixes: int, searched: Future[None]) -> None:
+    async def _grow_tail(self, tail: Tree, prefixes: int, searched: Future[None]) -> bool:
         border = self._border
         await graft(self._tracer, tail, border)
         await self._explore(tail, prefixes, searched)
@@ -139,12 +147,23 @@ class Route:
             return await self._grow_tail(tail, prefixes, searched)
         await graft(self._tracer, tail, border)
         await Search(self._tracer, tail).enter(self._entrances)
+        if await self._is_astray(tail):
+            tail.destination.leaders.remove(tail.prefix)
+            return False
         self._spines.write_tail(tail, self.tree, self._shown)
         if not tail.loops:  # or `join` does, once a successor need not turn back
             self._note_member(tail.prefix, tail)
+        return True
+
+    async def _is_astray(self, tail: Tree) -> bool:
+        if not tail.destination.spare_trees:
+            return False
+        spots = Spots.borrowed_by(self._tracer, tail, self.tree)
+        return bool(await spots.strangers([tail.prefix])) and tail.destination.take_tree()
 
     async def _explore(self, tree: Tree, prefixes: int, searched: Future[None]) -> None:
-        checks = None if tree.loops else self._tracer.tasks.spawn(check_steps(self._tracer, tree))
+        tasks = self._tracer.tasks
+        checks = None if tree.loops else tasks.spawn(check_steps(self._tracer, tree, prefixes))
         await Search(self._tracer, tree).run()
         self._tracer.tasks.resolve(searched, None)
         if checks:

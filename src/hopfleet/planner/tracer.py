@@ -1,6 +1,6 @@
 """What all of a shard's traces share: the graph, the price on heat, and the work already done."""
 
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from enum import IntEnum
 from random import Random
 from typing import NamedTuple
@@ -66,6 +66,9 @@ class Tracer:
         # Whether flows that end at the first stay silent where the second, a last hop, could be.
         self.silences: dict[tuple[Interface, Interface], Task[bool]] = {}
         self.at_once = max(constants.PAIRS_AT_ONCE // len(job.vantages), 1)  # blocks being spanned
+        # For each prefix. On a tight budget a round's time follows its probes, wherever they land.
+        spots = min(constants.JOB_SPOTS / max(len(job.targets), 1), job.settings.budget.rate)
+        self.spots = max(int(spots), constants.FEWEST_SPOTS)
         self._dear: set[Node] = set()
         self._priced_at = prober.now
 
@@ -78,14 +81,17 @@ class Tracer:
     ) -> Flow:
         return self.flows.draw(vantage, tree.prefix, self.rank(tree.destination, stage), roam=roam)
 
-    async def ask(self, flow: Flow, hop: int, footprint: Footprint, step: str) -> Interface | None:
+    async def ask(
+        self, flow: Flow, hop: int, footprint: Footprint, step: str, kin: Hashable = None
+    ) -> Interface | None:
         """The router that answers at a hop, if its address names it. Waits out an outage.
+        `kin` names the probes that go astray alike, if they are not those toward one prefix.
 
         Raises Unsent, also if the vantage stays cut off.
         """
         prober, vantages = self.prober, self.vantages
         # A block's tails all go astray in one way, and each has too few probes to learn from.
-        like = (step, self.shard, flow.rank) if step == "graft" else (step, flow.prefix)
+        like = (step, self.shard, flow.rank) if step == "graft" else (step, kin or flow.prefix)
         for retries in reversed(range(constants.TRIES)):
             since = prober.now
             if (result := await prober.probe(flow, hop, footprint, like)) is None:
@@ -161,6 +167,11 @@ class Tracer:
             node.price = 1 + constants.HEAT_PRICE * heat * heat
             if node.price > 1.2:
                 self._dear.add(node)
+
+    def is_hot(self, at: Interface) -> bool:
+        """Whether further checks at this router would hold the round up by much."""
+        is_long = self.prober.load_s(at.address) > constants.AFFORDED_S
+        return is_long and self.prober.heat(at.address) > constants.SAMPLED_HEAT
 
     def grow(self, tree: Tree, link: Link, evidence: Evidence) -> bool:
         """Add a step to a tree, and say whether its arc is new there."""

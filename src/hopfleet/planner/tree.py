@@ -33,6 +33,12 @@ class Destination:
     endless: set[Node] = field(default_factory=set)  # after which each flow meets a new address
     leaders: set[int] = field(default_factory=set)  # the prefixes that name its trees
     networks: set[bytes] = field(default_factory=set)  # that its own routers are numbered from
+    spare_trees: int = 0  # that strangers may still get
+
+    def take_tree(self) -> bool:
+        if has_one := self.spare_trees > 0:
+            self.spare_trees -= 1
+        return has_one
 
     def learn_networks(self) -> None:
         """A lone last hop may answer from an address of its provider's."""

@@ -36,7 +36,7 @@ class Dispatcher:
     def __init__(self, job: Job, index: int, desk: Desk, notebook: Notebook, now: float) -> None:
         self.now, self.desk, self.tasks = now, desk, Tasks()
         self.booker, self.gauges = Booker(index, desk.epoch), Gauges(len(job.vantages))
-        self.heat, self.note = self.gauges.heat, notebook.note
+        self.heat, self.load_s, self.note = self.gauges.heat, self.gauges.load_s, notebook.note
         self.sent = 0
         self.forgone: set[tuple[int, int]] = set()
         self.counters: defaultdict[str, int] = defaultdict(int)  # of probes, by step

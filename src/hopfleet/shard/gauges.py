@@ -53,8 +53,11 @@ class Gauges:
         self.replies.update(dict(zip(addresses, counts["vantage_count"].to_pylist(), strict=True)))
         self.seen_by.update(zip(addresses, counts["vantage_first"].to_pylist(), strict=True))
 
+    def load_s(self, address: Address) -> float:
+        return self.loads_s.get(self.identities.get(address, address), 0.0)
+
     def heat(self, address: Address) -> float:
-        return self.loads_s.get(self.identities.get(address, address), 0.0) / self.hottest_s
+        return self.load_s(address) / self.hottest_s
 
     def are_one(self, a: Address, b: Address) -> bool:
         return a == b or self.identities.get(a, a) == self.identities.get(b, b)

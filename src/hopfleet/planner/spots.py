@@ -1,0 +1,259 @@
+"""Whether a prefix takes the way of the tree that it is to share.
+
+A *spot* is a vantage and a hop on that way. A prefix is a stranger if its flows never meet there
+what those toward the tree do. Routing follows the destination, so a prefix that passes a spot on
+each of a tree's arcs shares all its paths. A large job affords only the spots that tell most.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from itertools import chain, cycle, islice, product, zip_longest
+from typing import NamedTuple
+
+from hopfleet.core.tasks import Task
+from hopfleet.planner import constants
+from hopfleet.planner.graph import Arc, Interface, Node
+from hopfleet.planner.probing import Footprint, Unsent
+from hopfleet.planner.tracer import Stage, Tracer
+from hopfleet.planner.tree import Place, Tree
+
+
+@dataclass(eq=False)
+class Spot:
+    place: Place
+    at: Interface  # the likeliest to answer
+    usual: set[Interface]
+    footprint: Footprint
+    is_last: bool = False
+    is_branch: bool = False  # flows toward the tree meet others too, and those do not count
+    flows: Task[int] | None = None  # of which one meets the usual; 0 if too few do to tell
+    has_told: bool = False
+
+
+def flows_to_meet(hits: int) -> int:
+    """Flows of which one nearly surely does what so many of AIMED_TRIES did. 0 if that is rare."""
+    if hits < 2:
+        return 0
+    return math.ceil(math.log(constants.MISSED_ARRIVAL, 1 - (hits - 1) / constants.AIMED_TRIES))
+
+
+class _Way:
+    """Of one vantage's flows: along a tree's base until they meet the tree."""
+
+    def __init__(self, tracer: Tracer, tree: Tree, vantage: int) -> None:
+        self.vantage, self._tree, self._end = vantage, tree, tracer.graph.end.node
+        self.spine: dict[Arc, int] = {}  # with the hop that each leads to
+        self.forks: dict[Arc, int] = {}
+        self._layers: defaultdict[int, list[Arc]] = defaultdict(list)
+        self._nearest: dict[Node, int] = {}
+        start = node = tracer.graph.vantages[vantage].node
+        hop = 0
+        while (arcs := self._onward(node)) and arcs[0] not in self.spine:
+            self.spine[arcs[0]] = hop = hop + arcs[0].length
+            node = arcs[0].far
+        seen, queue = {(start, 0)}, [(start, 0)]
+        for node, hop in queue:
+            for arc in (arcs := self._onward(node)):
+                self._layers[at := hop + arc.length].append(arc)
+                self._nearest[arc.far] = min(at, self._nearest.get(arc.far, at))
+                if 1 < len(arcs) <= constants.WIDEST_FORK:
+                    self.forks.setdefault(arc, at)
+                if (arc.far, at) not in seen and at < constants.LONGEST_PATH:
+                    seen.add((arc.far, at))
+                    queue.append((arc.far, at))
+
+    def _onward(self, node: Node) -> list[Arc]:
+        arcs, base = self._tree.next.get(node), self._tree.base
+        if arcs is None and base and node not in base.inside:
+            arcs = base.next.get(node)
+        return [arc for arc in arcs or () if arc.far is not self._end and arc.links]
+
+    def spot(self, arc: Arc, hop: int, only: set[Interface] | None = None) -> Spot:
+        if not only:  # where the shortest branch meets it, so that no flow has ended yet
+            hop = min(self._nearest.get(arc.far, hop), hop)
+        layer = self._layers[hop] or [arc]
+        usual = {each for k in layer for each in self.interfaces(k)}
+        fars = [*{k.far: k.links[0].far for k in (arc, *layer)}.values()][: constants.FOOTPRINT]
+        footprint = [(far.address, constants.PASSING / len(fars)) for far in fars]
+        is_last = self._tree.ends_at(arc.far)
+        return Spot((self.vantage, hop), fars[0], only or usual, footprint, is_last, bool(only))
+
+    def interfaces(self, arc: Arc) -> set[Interface]:
+        """Last hops that are taken for one router may each serve prefixes of their own."""
+        tree = self._tree
+        return arc.interfaces & tree.answered if tree.ends_at(arc.far) else set(arc.interfaces)
+
+
+def _lay_out(tracer: Tracer, tree: Tree, most: int, is_wanted: Callable[[Arc], bool]) -> list[Spot]:
+    """On the wanted arcs, the most telling first."""
+    tree.refresh()
+    base = tree.base or tree
+    ways = [_Way(tracer, tree, vantage) for vantage in islice(_diverse(tracer, base), most)]
+    spines = [(way, arcs) for way in ways if (arcs := [*filter(is_wanted, way.spine)])]
+    lasts = [k.spot(arc, k.spine[arc]) for k, (*_, arc) in spines if tree.ends_at(arc.far)]
+    lasts = list(islice(cycle(lasts), min(constants.LAST_HOP_FLOWS, most // 2)))
+    steps = {arc: way for way, arcs in reversed(spines) for arc in reversed(arcs)}
+    branches = _branches(ways, is_wanted)
+    if len(lasts) + len(steps) <= most:
+        singles = [way.spot(arc, way.spine[arc]) for arc, way in steps.items()]
+        return list(islice(chain(lasts, singles, branches), most))
+    # Where a way enters the last network, a reply vouches for most of the turns before.
+    entries, used = [], Counter[Node]()
+    for way, arcs in reversed(spines):
+        if outer := [arc for arc in arcs if arc.near not in base.inside][-constants.TRIES :]:
+            arc = min(reversed(outer), key=lambda k: round(k.far.price) + used[k.far])
+            used[arc.far] += 1
+            entries.append(way.spot(arc, way.spine[arc]))
+            steps.pop(arc, None)
+    rest = (way.spot(arc, way.spine[arc]) for arc, way in steps.items())
+    turns = chain(*zip_longest(lasts, entries), branches, rest)
+    return list(islice(filter(None, turns), most))
+
+
+def _branches(ways: list[_Way], is_wanted: Callable[[Arc], bool]) -> Iterator[Spot]:
+    """A prefix may lack one of the tree's branches."""
+    arcs = {arc: (way, hop) for way in ways for arc, hop in way.forks.items() if is_wanted(arc)}
+    for arc, (way, hop) in sorted(arcs.items(), key=lambda each: -each[1][1]):
+        if fars := way.interfaces(arc):
+            yield way.spot(arc, hop, fars)
+
+
+def _diverse(tracer: Tracer, tree: Tree) -> Iterator[int]:
+    """A tree's vantages, in turn from each of the routers by which they enter the last network."""
+    vantages = [vantage for [(vantage, _)] in tree.doors.values()]
+    doors: defaultdict[Node | None, list[int]] = defaultdict(list)
+    for vantage in tracer.random.sample(vantages, min(len(vantages), constants.FEWEST_FACES * 2)):
+        spine = tree.spine(tracer.graph.vantages[vantage].node)
+        doors[next((arc.near for arc in spine if arc.far in tree.inside), None)].append(vantage)
+    return (each for turn in zip_longest(*doors.values()) for each in turn if each is not None)
+
+
+class Sighting(NamedTuple):
+    prefix: int
+    place: Place
+    at: Interface
+
+
+class Spots:
+    """On the ways toward `leader`, with which other prefixes are compared."""
+
+    def __init__(self, tracer: Tracer, tree: Tree, leader: int, spots: list[Spot]) -> None:
+        self._tracer, self._leader, self._spots = tracer, leader, spots
+        self._rank = tracer.rank(tree.destination, Stage.GRAFT)
+        self._lasts = [spot for spot in spots if spot.is_last and not spot.is_branch]
+        self.surprises: list[Sighting] = []  # where the tree has its last hop
+
+    @classmethod
+    async def of(cls, tracer: Tracer, tree: Tree) -> "Spots":
+        """A loop's replies may be from any turn, so only the way to it is compared."""
+        base = tree.base or tree
+
+        def is_wanted(arc: Arc) -> bool:
+            return not (tree.loops and (arc.near in base.inside or arc.far in base.inside))
+
+        spots = cls(tracer, tree, tree.prefix, _lay_out(tracer, tree, tracer.spots, is_wanted))
+        if tracer.spots > constants.FEWEST_SPOTS and spots._lasts:
+            await spots._part_last_hops(spots._lasts[0])
+        return spots
+
+    @classmethod
+    def borrowed_by(cls, tracer: Tracer, tail: Tree, base: Tree) -> "Spots":
+        most = max(tracer.spots, constants.TAIL_SPOTS)
+        spots = _lay_out(tracer, tail, most, lambda arc: arc.near not in tail.next)
+        return cls(tracer, tail, base.prefix, spots)
+
+    async def _part_last_hops(self, last: Spot) -> None:
+        """The map lists each last hop that the leader has met. Its tree may lack some, or take
+        them for one router, since a search serves all trees."""
+        if self._tracer.is_hot(last.at):
+            return
+        with suppress(Unsent):
+            met = Counter(filter(None, await self._ask(self._leader, last, constants.AIMED_TRIES)))
+            last.usual.update(met)
+            ends = [each for each in met if self._tracer.graph.is_leaf(each.node)]
+            if 1 < len(ends) <= constants.WIDEST_FORK:
+                self._spots += [replace(last, usual={end}, is_branch=True) for end in ends]
+
+    async def strangers(self, prefixes: Sequence[int]) -> dict[int, Spot]:
+        """Each with the first spot at which it differs."""
+        found: dict[int, int] = {}
+
+        async def test(pair: tuple[int, int]) -> None:
+            spot, prefix = self._spots[number := pair[0]], pair[1]
+            with suppress(Unsent):
+                is_due = prefix not in found and self._is_due(prefix, number)
+                if is_due and await self._strays(prefix, spot):
+                    found[prefix] = min(number, found.get(prefix, number))
+
+        count = len(self._spots) * len(prefixes)
+        width = min(max(constants.SPOTS_AT_ONCE, count // constants.SPOT_TURNS), count)
+        await self._tracer.tasks.each(product(range(len(self._spots)), prefixes), test, width)
+        return {prefix: self._spots[number] for prefix, number in found.items()}
+
+    def _is_due(self, prefix: int, number: int) -> bool:
+        """A hot router is spared, but for one spot at the last hop for each prefix."""
+        spot = self._spots[number]
+        if spot.flows and spot.flows.done and not spot.flows.value:
+            return False
+        if not self._tracer.is_hot(spot.at):
+            return True
+        if spot not in self._lasts:
+            return False
+        return number == self._spots.index(self._lasts[prefix % len(self._lasts)])
+
+    async def _strays(self, prefix: int, spot: Spot) -> bool:
+        met: list[Interface | None] = []
+
+        async def meets(most: int) -> bool:
+            while spot.usual.isdisjoint(met) and (wave := min(len(met) + 1, most - len(met))) > 0:
+                met.extend(await self._ask(prefix, spot, wave))
+            return not spot.usual.isdisjoint(met)
+
+        if await meets(constants.TRIES):
+            if spot in self._lasts:
+                odd = (each for each in met if each and each not in spot.usual)
+                self.surprises += [Sighting(prefix, spot.place, each) for each in odd]
+            return False
+        spot.flows = spot.flows or self._tracer.tasks.spawn(self._calibrate(spot))
+        if not (flows := await spot.flows) or await meets(flows):
+            return False
+        if spot.has_told and None not in met:
+            return True
+        # That may have been luck, or the route has changed, or the router run out of replies.
+        hits = 0
+        for _ in range(constants.TRIES):
+            own = await self._ask(self._leader, spot, flows + 1)
+            if await meets(len(met) + flows):
+                return False
+            if (hits := hits + sum(each in spot.usual for each in own)) >= constants.TRIES:
+                spot.has_told = True
+                return True
+        return False
+
+    async def _calibrate(self, spot: Spot) -> int:
+        """The tree may lack branches, or this vantage's face of a router."""
+        with suppress(Unsent):
+            met = Counter(filter(None, await self._ask(self._leader, spot, constants.AIMED_TRIES)))
+            if spot.is_branch:
+                return flows_to_meet(sum(met[each] for each in spot.usual))
+            hits = sum(count for each, count in met.items() if count > 1 or each in spot.usual)
+            spot.usual.update(met)
+            return flows_to_meet(hits)
+        return 0
+
+    async def _ask(self, prefix: int, spot: Spot, flows: int) -> list[Interface | None]:
+        tracer, (vantage, hop) = self._tracer, spot.place
+        replies: list[Interface | None] = []
+
+        async def ask() -> None:
+            with suppress(Unsent):
+                flow, like = tracer.flows.draw(vantage, prefix, self._rank), (self._leader, hop)
+                replies.append(await tracer.ask(flow, hop, spot.footprint, "spot", like))
+
+        await (ask() if flows == 1 else tracer.tasks.gather(ask() for _ in range(flows)))
+        if len(replies) < flows:
+            raise Unsent
+        return replies

@@ -1,0 +1,82 @@
+"""No prefix is given the paths of a neighbour that is routed in another way.
+
+A silent router behind a last hop gives its prefixes routes of their own.
+"""
+
+from itertools import product
+
+import pytest
+
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
+from tests.planner.test_path_ends import play
+
+VANTAGES = range(6)
+seeds = pytest.mark.parametrize("seed", range(3))
+
+
+def announce(drawing, wall, targets, way):
+    """`way(vantage)` names the routers after the vantage's own two."""
+    for vantage in VANTAGES:
+        drawing.sites(f"up{vantage} {way(vantage)} {wall}", targets=0)
+    drawing.sites(wall, targets=targets, fates=[Fate.DARK]).set(wall, silent=True)
+    return [way] * targets
+
+
+def wrong_pairs(drawing, ways, out, seed):
+    result = play(drawing, out, seed, one_origin=True)
+    return [
+        (v, prefix)
+        for v, (prefix, way) in product(VANTAGES, enumerate(ways))
+        if result.path(v, prefix) != f"gw{v} up{v} {way(v)}"
+    ]
+
+
+def east(vantage):
+    return f"t{vantage} c{vantage % 2} e{vantage % 2} pe border agg east"
+
+
+def west(vantage):
+    return f"t{vantage} c{vantage % 2} w{vantage % 2} pw gate hub west"
+
+
+@seeds
+def test_anycast_prefixes_among_unicast_ones_end_at_each_vantages_own_site(tmp_path, seed):
+    drawing = Drawing(6, "gw# up#", seed)
+    ways = announce(drawing, "wall0", 40, east) + announce(drawing, "wall1", 40, west)
+    ways += announce(drawing, "wall2", 2, lambda v: west(v) if v % 2 else east(v))
+    ways += announce(drawing, "wall3", 1, lambda v: east(v) if v % 2 else west(v))
+    assert wrong_pairs(drawing, ways, tmp_path, seed) == []
+
+
+@seeds
+@pytest.mark.parametrize("last_hop", ["east", "own"])
+def test_one_vantage_takes_another_upstream_toward_one_prefix(tmp_path, seed, last_hop):
+    """It arrives by the same link and at the same hop."""
+
+    def odd(vantage):
+        return east(vantage).replace("t3 c1 e1", "x y z")
+
+    drawing = Drawing(6, "gw# up#", seed)
+    ways = announce(drawing, "wall0", 60, east)
+    ways += announce(drawing, "wall1", 1, lambda v: odd(v).replace("east", last_hop))
+    assert wrong_pairs(drawing, ways, tmp_path, seed) == []
+
+
+@seeds
+def test_an_origin_has_more_classes_than_sorting_looks_for(tmp_path, seed):
+    drawing, ways = Drawing(6, "gw# up#", seed), []
+    for n in range(14):
+        ways += announce(drawing, f"wall{n}", 2, lambda _, n=n: f"core t{n} pe border agg edge")
+    assert wrong_pairs(drawing, ways, tmp_path, seed) == []
+
+
+@pytest.mark.parametrize("seed", [0, 1, 7])
+def test_each_prefix_lists_only_its_own_of_overlapping_last_hops(tmp_path, seed):
+    drawing = Drawing(4, seed=seed).link("core pe border e0|e1|e2")
+    ends = ["e0|e1"] * 40 + ["e0", "e0|e1|e2", "e1|e2"]
+    for n, end in enumerate(dict.fromkeys(ends)):
+        drawing.sites(f"{end} wall{n}", targets=ends.count(end))
+    result = play(drawing.set("wall#", silent=True), tmp_path, seed, one_origin=True)
+    for vantage, (prefix, end) in product(range(4), enumerate(ends)):
+        assert {*result.path(vantage, prefix).split()[-1].split("|")} <= {*end.split("|")}
