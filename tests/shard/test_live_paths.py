@@ -102,3 +102,8 @@ def test_an_outage_behind_a_silent_router_is_no_end(tmp_path, at_s):
         False,
         *[True] * 4,
     ]
+
+
+def test_three_routers_that_answer_from_one_global_address_are_no_loop(tmp_path):
+    drawing = site("core a b c d edge").set("a b c", answers_from="2001:db8:ffff::1")
+    assert traced(drawing, tmp_path).endswith(" d edge host")

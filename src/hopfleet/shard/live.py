@@ -94,9 +94,9 @@ def _has_ended(results: list[Result]) -> bool:
 
 
 def _has_looped(responders: list[bytes | None]) -> bool:
-    """One address may answer for two routers, but a loop repeats its steps."""
+    """A loop repeats its steps. But one address may answer for several routers in a row."""
     steps = list(pairwise(responders))
-    if not steps or steps[-1] not in steps[:-1]:
+    if not steps or steps.count(steps[-1]) < (2 if len(set(steps[-1])) > 1 else LONG_LOOK):
         return False
     return any(is_identity(address) for address in steps[-1] if address)
 
