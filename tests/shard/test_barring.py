@@ -4,19 +4,25 @@ from collections import Counter
 from dataclasses import replace
 from itertools import compress
 
+import msgspec
 import pytest
 
 from hopfleet.coordinator.loading import revised
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.job import Prefix
+from hopfleet.core.probes import Method
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, simulate
 from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.maps.build import build
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
+from hopfleet.planner.probing import Flow
 from hopfleet.shard.barring import needs_new_plan, without_barred
-from hopfleet.shard.notebook import gather
+from hopfleet.shard.desk import Desk
+from hopfleet.shard.dispatcher import Dispatcher
+from hopfleet.shard.notebook import Notebook, gather
 from hopfleet.shard.shard import Shard
 from tests.support.scripted import Round
 
@@ -136,3 +142,37 @@ def test_a_target_that_is_unblocked_in_mid_round_is_traced(tmp_path):
     assert (manifest.traced, manifest.partial) == (len(job.targets), False)
     for path in routes(Map(tmp_path / "map"), list(range(6)), [3] * 6):
         assert all(hop.evidence != "unknown" for hop in path.hops)
+
+
+@pytest.mark.parametrize("at_s", range(20, 55, 5))
+def test_a_block_during_the_census_costs_no_other_target_its_paths(tmp_path, at_s):
+    drawing = Drawing(vantages=3).sites("core agg# edge#", 6, targets=20, fates=[Fate.DARK])
+    network = drawing.network()
+    job = network.job()
+    later = blocking(job, *(whole(job, prefix) for prefix in range(0, 120, 2)))
+
+    def make_shard(_, round, index, epoch, now, saved, previous):
+        now_job = job if epoch == 1 else later
+        return Shard(now_job, round, index, epoch, now, without_barred(saved, now_job), previous)
+
+    stop = Conditions(incidents=(Incident(at_s, Mishap.CRASH, "shard"),))
+    result = Round(network, job, tmp_path, drawing.names, make_shard=make_shard, conditions=stop)
+    assert not result.run.manifest.missing.vantages
+    assert not [prefix for prefix in range(1, 120, 2) if "?" in result.path(0, prefix)]
+
+
+def test_packet_too_big_that_waits_for_its_slot_is_withheld_by_a_reload():
+    job = DRAWING.network().job()
+    desk = Desk(job, 1, 1, 0.0)
+    prober = Dispatcher(job, 0, desk, Notebook(), 0.0)
+    desk.is_alive, desk.notice_s, leased = lambda _: True, lambda _: 0.0, []
+    desk.lease = lambda _, probe: leased.append(probe.method)
+    for method in Method.TOO_BIG, Method.BIG_ECHO, Method.UDP:
+        prober.probe(Flow(0, method, bytes(job.targets.address[0]), 0), 64, (), ("alias",))
+    claims = prober._claims(0.0)
+    prober.booker.accept = lambda *_: [(claim[0], 1.0) for claim in claims]
+    prober.revise(
+        replace(job, settings=msgspec.structs.replace(job.settings, packet_too_big=False))
+    )
+    prober.lease(None, 0.0, 10.0)
+    assert len(claims) == 3 and leased == [Method.UDP]

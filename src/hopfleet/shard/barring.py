@@ -64,7 +64,7 @@ def without_barred(saved: Iterable[Findings], job: Job) -> list[Findings]:
         return batches
 
     def kept(name: str, table: pa.Table) -> pa.Table:
-        if name == "ends":
+        if name in ("ends", "glimpses"):
             rows = table["prefix"].to_numpy()
             gone = pc.or_(pc.and_(pc.is_valid(table["last_hop"]), loose[rows]), freed[rows])
         elif name == "members":

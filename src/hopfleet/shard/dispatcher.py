@@ -118,11 +118,11 @@ class Dispatcher:
             self._unclaimed += self._claimed.values()
             self._claimed.clear()
             return
-        wait_s, blocklist = self.gauges.wait_s, self.blocklist or ()
+        wait_s = self.gauges.wait_s
         for claim, slot in booked:
             request = self._claimed.pop(claim)
             flow, request.slot = request.flow, slot
-            if slot > authority_until - LATEST_SEND_S or flow.target in blocklist:
+            if slot > authority_until - LATEST_SEND_S or self._is_barred(flow):
                 self._unclaimed.append(request)
                 continue
             waited_s = request.wait_s if request.wait_s > wait_s else wait_s
@@ -175,6 +175,9 @@ class Dispatcher:
             else:
                 self.tasks.resolve(request, None)
 
+    def _is_barred(self, flow: Flow) -> bool:
+        return flow.method in self._barred or flow.target in (self.blocklist or ())
+
     def _may_wait(self, request: Request) -> bool:
         """For its agent. Another will do for an alias, and a user waits for a live trace."""
         is_awaited = self.attendance.is_awaited(request.flow.vantage, self.now)
@@ -183,13 +186,13 @@ class Dispatcher:
         return is_awaited and (self.attendance.is_new(self.now) or not request.flags & LIVE)
 
     def _claims(self, now: float) -> list[Claim]:
-        desk, delay_s, blocklist = self.desk, self.gauges.delay_s, self.blocklist or ()
+        desk, delay_s = self.desk, self.gauges.delay_s
         claims: list[Claim] = []
         while self._unclaimed and len(claims) < MOST_CLAIMS:
             request = self._unclaimed.popleft()
             flow, footprint = request.flow, request.footprint
             vantage = flow.vantage
-            if flow.target in blocklist or flow.method in self._barred:
+            if self._is_barred(flow):
                 self.tasks.resolve(request, None)
             elif desk.is_alive(vantage):
                 request.claim = claim = next(self._order)
