@@ -6,7 +6,7 @@ import pytest
 
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.maps.questions import watched
 from hopfleet.maps.reader import Map
@@ -64,3 +64,17 @@ def test_so_does_one_that_was_cut_off(tmp_path, monkeypatch, at_s):
 def test_the_map_names_one_that_stays_away(tmp_path, at_s):
     result = run(tmp_path, Incident(at_s, Mishap.CRASH, "agent", 0, 1e6))
     assert "v000" in result.run.manifest.missing.vantages or not lost(result)
+
+
+@pytest.mark.parametrize("is_taken_over", [False, True])
+def test_ends_that_a_lone_vantage_saw_are_found_again_once_others_join(tmp_path, is_taken_over):
+    drawing = Drawing(vantages=4, access="gw# up# in#")
+    for n in range(6):
+        drawing.link(f"in0 t{n} pe{n} border{n}").link(f"in1|in2|in3 u{n} qe{n} border{n}")
+    drawing.sites("border# edge#", 6, targets=4).set("pe0 pe1 pe2", filters=Filter.DROPS_PROBES)
+    incidents = [Incident(0, Mishap.CRASH, "agent", n, 28) for n in (1, 2, 3)]
+    incidents += [Incident(27, Mishap.CRASH, "shard")] * is_taken_over
+    network, conditions = drawing.network(), Conditions(incidents=tuple(incidents))
+    result = Round(network, network.job(), tmp_path, drawing.names, conditions=conditions)
+    assert {last_hop for _, last_hop, _ in result.ends()} == {f"edge{n}" for n in range(6)}
+    assert [result.path(1, prefix).split()[-1] for prefix in (0, 23)] == ["edge0", "edge5"]

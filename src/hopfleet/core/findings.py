@@ -99,7 +99,9 @@ SCHEMAS: dict[str, pa.Schema] = {
     "expiring": _schema(prefix=_U32),
     # Its route changed in mid-round, so results up to this `id` say nothing of its path.
     "outdated": _schema(prefix=_U32, id=pa.int64()),
-    # So many routes changed that the shard began again, after the probe with this `id`.
+    # This vantage was the only one there while ends were found, so they had no second opinion.
+    "alone": _schema(vantage=_U16),
+    # The shard began again, for that reason or as many routes changed after the probe with `id`.
     "afresh": _schema(id=pa.int64()),
     # Trees that the second release took over from the last map. Its successors begin again too.
     "kept": _schema(tree=_U32, like=_U32),

@@ -43,6 +43,7 @@ class Survey:
     ) -> None:
         self._given = prober, job, index, random, previous
         self._identities: dict[Address, Address] = {}
+        self._was_alone = len(saved["alone"]) > 0
         self._outdated: int | None = pc.max(saved["afresh"]["id"]).as_py()  # results up to this id
         if self._outdated is None and len(saved["kept"]):
             self._begin_afresh(pc.max(saved["hops"]["id"]).as_py())
@@ -80,11 +81,28 @@ class Survey:
         self._sorting = Turnstile(tracer.tasks, self._at_once)
 
     async def run(self) -> None:
+        self._tracer.tasks.spawn(self._watch_company())
         await self._run()
+        await self._redo_in_company()
         if self._outdated is None and (
             change := await self._crew.spanning.milestones.find_change()
         ):
             self._begin_afresh(change)
+            await self._run()
+
+    async def _watch_company(self) -> None:
+        prober, job = self._given[:2]
+        while len(job.vantages) > 1 and not (self._was_alone or self._is_mapped):
+            ended, alive = self.census.ended, prober.alive
+            await prober.sleep(constants.REPRICE_S)
+            if self.census.ended > ended and len(alone := min(alive, prober.alive, key=len)) == 1:
+                self._was_alone = True
+                prober.note("alone", alone[0])
+
+    async def _redo_in_company(self) -> None:
+        """A lone view may have ended short, and trees were built on that."""
+        if self._was_alone and self._outdated is None and len(self._tracer.prober.alive) > 1:
+            self._begin_afresh(0)
             await self._run()
 
     async def _run(self) -> None:
@@ -112,6 +130,7 @@ class Survey:
         await tracer.proving.finish()
 
     async def catch_up(self) -> bool:
+        await self._redo_in_company()
         tracer, absentees = self._tracer, self._absentees
         if back := absentees.vantages.intersection(self.census.trusted()):
             await absentees.catch_up(back, self._at_once)
