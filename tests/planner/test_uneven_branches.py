@@ -2,19 +2,16 @@
 
 from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator.drawing import Drawing
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 from tests.support.scripted import Round
 
 
-@known_issue("a small map can miss a gate")
 def test_silent_routers_behind_branches_of_three_lengths_pass_the_path_gate(tmp_path):
     drawing = Drawing(12).link("core a b c").link("a c").link("a x y c")
     network = drawing.sites("c s0 d s1 edge#", 4, targets=6).set("s#", silent=True).network()
     assert Round(network, network.job(), tmp_path).score.paths.accuracy.share >= 0.95
 
 
-@known_issue("a path stops short of a longer branch")
 def test_a_path_is_as_long_as_its_pair_has_measured(tmp_path):
     sketch = Sketch(2, vantages=1)
     sketch.route(0, 0, [1, 2, 3])
@@ -24,7 +21,6 @@ def test_a_path_is_as_long_as_its_pair_has_measured(tmp_path):
     assert len(path_of(sketch.build(tmp_path), 0, 1).split()) >= 5
 
 
-@known_issue("a path turns back")
 def test_a_path_turns_off_at_a_router_whose_aliases_are_not_confirmed(tmp_path):
     sketch = Sketch(2, vantages=1)
     sketch.route(0, 0, [1, 60, 5, 4])
@@ -36,7 +32,6 @@ def test_a_path_turns_off_at_a_router_whose_aliases_are_not_confirmed(tmp_path):
     assert path_of(sketch.build(tmp_path), 0, 1) == "1 60 9"
 
 
-@known_issue("one branch vouches for another's silence")
 def test_a_silence_that_only_one_branch_was_seen_to_cross_is_unknown(tmp_path):
     sketch = Sketch(1, vantages=2)
     sketch.route(0, 0, [1, 2, 4, None, 6])

@@ -6,9 +6,9 @@ import numpy as np
 
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
-from hopfleet.maps.branching.arcs import far_of, gap_of, rows_at
-from hopfleet.maps.walk import SILENT, WIDTH, lengths
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, search, spans
+from hopfleet.maps.branching.arcs import arc_key, far_of, gap_of, rows_at
+from hopfleet.maps.walk import SILENT, WIDTH, is_complete, lengths
 
 
 class Listing(NamedTuple):
@@ -20,7 +20,7 @@ class Listing(NamedTuple):
     expected: Array  # sorted keys, by the spine and its branches
     own: Array  # keys, of the pair's replies
     lent: Array  # and of its vantage's toward the tree's prefix
-    disputed: Array  # paths
+    disputed: Array  # as in `Graphs`
 
 
 def doubted_silences(index: ix.Index, paths: Listing) -> Array:
@@ -32,7 +32,7 @@ def doubted_silences(index: ix.Index, paths: Listing) -> Array:
     sighted = distinct(np.append(paths.own, paths.lent))
 
     doubted = _beside_strays(index, flat, paths.expected, sighted)[silent]
-    doubted |= np.isin(rows, paths.disputed)
+    doubted |= hops > _undisputed(index, paths)[rows]
     is_shown = is_belied = np.zeros(len(silent), bool)
     if len(index.entrances.least_gap):
         silences = _Silences(index, paths, silent)
@@ -43,9 +43,10 @@ def doubted_silences(index: ix.Index, paths: Listing) -> Array:
         is_belied = silences.are_belied(paths.own) & ~silences.are_shown(distinct(paths.own))
         is_belied &= ~was_missed(index, vantages, prefixes, hops)
     doubted &= ~was_met(index, vantages, prefixes, hops)
-    own = ix.reply_key(prefixes, vantages, hops, Outcome.UNANSWERED)
-    doubted |= find(index.dead_ends.key, own) != NONE
-    return silent[doubted & ~is_shown | is_belied | (hops > _ends(index, paths)[rows])]
+    is_expected = find(paths.expected, paths.own) != NONE
+    doubted |= _are_unexplained(index, paths, silent, paths.own[is_expected])
+    is_past_end = hops > _ends(index, paths, paths.own[~is_expected])[rows]
+    return silent[doubted & ~is_shown | is_belied | is_past_end]
 
 
 class _Silences:
@@ -67,7 +68,7 @@ class _Silences:
         flows crossed it from the hop before."""
         expected = self._paths.expected
         rivalled = self._is_followed(expected, by_rival=True) & self._is_inner
-        rivalled[rivalled] = ~self._were_crossed(rivalled)
+        rivalled[rivalled] = self._are_unvouched(rivalled)
         rivalled |= self.are_belied(sighted)
         return rivalled
 
@@ -95,9 +96,10 @@ class _Silences:
             met = ix.pair_key(after + gap_of(arcs), far_of(arcs))[fits]
         return reached
 
-    def _were_crossed(self, chosen: Array) -> Array:
-        """Whether a flow toward the tree met it: any vantage's right after a router of the hop
-        before, or its own at that hop. Before a graft, flows toward the base count."""
+    def _are_unvouched(self, chosen: Array) -> Array:
+        """Whether no router of the hop before was seen to lead into it, or one that was not has a
+        way round it. Any vantage's flow toward the tree counts right after that router, and its
+        own at that hop. Before a graft, flows toward the base count."""
         index, steps = self._index, self._index.steps
         places, start = self._places[chosen], self._start[chosen]
         owners, addresses = _at(self._paths.expected, start - 1)
@@ -109,7 +111,38 @@ class _Silences:
         which, taken = rows_at(steps.key, ix.pair_key(trees, nodes))
         which, arcs = which[steps.measured[taken]], steps.arc[taken][steps.measured[taken]]
         crossed[which[gap_of(index.arcs.key[arcs]) > (places - start)[owners[which]]]] = True
-        return np.bincount(owners[crossed], minlength=len(places)) > 0
+        unvouched: Array = np.bincount(owners[crossed], minlength=len(places)) == 0
+        is_lost = find(steps.key, ix.pair_key(trees, nodes)) == NONE
+        others = np.flatnonzero(is_lost & ~crossed & ~unvouched[owners])
+        stop = self._stop[chosen][owners[others]]
+        is_open = self._lead_round(
+            nodes[others], start[owners[others]], places[owners[others]], stop
+        )
+        unvouched[owners[others[is_open]]] = True
+        return unvouched
+
+    def _lead_round(self, nodes: Array, start: Array, places: Array, stop: Array) -> Array:
+        """Whether arcs lead from each node before `start` to one that is listed at `stop`, by a
+        router that answers at its place."""
+        arcs, expected = self._index.arcs.key, self._paths.expected
+        listed = np.sort(ix.pair_key(ix.high(expected), self._index.nodes.node[ix.low(expected)]))
+        leads = np.zeros(len(nodes), bool)
+        which, at = np.arange(len(nodes)), start - 1
+        while len(which):
+            owners, rows = spans(
+                *(search(arcs, arc_key(nodes + n, 0 * nodes, 0 * nodes)) for n in (0, 1))
+            )
+            which, before, nodes = which[owners], at[owners], far_of(arcs[rows])
+            at = before + gap_of(arcs[rows]) + 1
+            fits = (places[which] <= before) | (places[which] >= at)
+            has_arrived = (
+                fits & (at == stop[which]) & (find(listed, ix.pair_key(at, nodes)) != NONE)
+            )
+            leads[which[has_arrived]] = True
+            going = np.flatnonzero(fits & (at < stop[which]))
+            going = going[first_rows(hashed(which[going], at[going], nodes[going]))]
+            which, at, nodes = which[going], at[going], nodes[going]
+        return leads
 
     def _is_followed(self, keys: Array, *, by_rival: bool) -> Array:
         """A *rival* is an address to which a link leads across fewer silent hops."""
@@ -132,6 +165,13 @@ def was_missed(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -
     return missed
 
 
+def is_dead_end(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
+    """Whether the probes that went unanswered there may have been past the end of their flows."""
+    keys = ix.reply_key(prefixes, vantages, hops, Outcome.UNANSWERED)
+    dead: Array = find(index.dead_ends.key, keys) != NONE
+    return dead
+
+
 def _at(keys: Array, places: Array) -> tuple[Array, Array]:
     """The addresses of the sorted keys at each place, after its position."""
     owners, rows = spans(search(keys, places << 32), search(keys, places + 1 << 32))
@@ -150,12 +190,38 @@ def _beside_strays(index: ix.Index, flat: Array, expected: Array, sighted: Array
     return beside
 
 
-def _ends(index: ix.Index, paths: Listing) -> Array:
-    """The first hop at which each pair has met its last router. Its probes to later hops may have
-    been past the end."""
+def _are_unexplained(index: ix.Index, paths: Listing, silent: Array, fitting: Array) -> Array:
+    """Whether each is a dead end that no `fitting` reply of its pair accounts for. One from as far
+    on does, and so does one from the last router on a shorter branch."""
+    rows, hops = silent // WIDTH, silent % WIDTH + 1
+    owners, columns = np.divmod(ix.high(fitting), WIDTH)
+    reached = np.zeros(len(paths.cells), int)
+    np.maximum.at(reached, owners, columns + 1)
+    is_explained = (reached[rows] >= hops) | (_ends(index, paths, fitting)[rows] < hops)
+    is_explained &= is_complete(paths.cells)[rows]  # or else any reply fits
+    is_dead = is_dead_end(index, paths.vantages[rows], paths.prefixes[rows], hops)
+    unexplained: Array = is_dead & ~is_explained
+    return unexplained
+
+
+def _undisputed(index: ix.Index, paths: Listing) -> Array:
+    """How many hops of each path come before any that its tree's flows dispute."""
+    hops = np.full(len(paths.cells), WIDTH)
+    if len(paths.disputed):
+        rows, columns = np.divmod(ix.high(paths.expected), WIDTH)
+        nodes = ix.pair_key(rows, index.nodes.node[ix.low(paths.expected)])
+        is_disputed = np.isin(nodes, paths.disputed)
+        np.minimum.at(hops, rows[is_disputed], columns[is_disputed] + 1)
+        hops[ix.high(np.setdiff1d(paths.disputed, nodes))] = 0
+    return hops
+
+
+def _ends(index: ix.Index, paths: Listing, own: Array) -> Array:
+    """The first hop at which each pair has met its last router, by these of its replies. Its probes
+    to later hops may have been past the end."""
     node = index.nodes.node if len(index.nodes.node) else index.addresses.router
-    cells, met = paths.cells, ix.low(paths.own)
-    rows, columns = np.divmod(ix.high(paths.own), WIDTH)
+    cells, met = paths.cells, ix.low(own)
+    rows, columns = np.divmod(ix.high(own), WIDTH)
     last = cells[rows, lengths(cells)[rows] - 1]
     is_last = (last >= 0) & (node[np.maximum(last, 0)] == node[met])
     is_last |= met == index.prefixes.last_hop[paths.prefixes[rows]]

@@ -284,7 +284,7 @@ class Entrances:
 
 @dataclass(frozen=True)
 class Nodes:
-    """By address. This table and the next six are from `maps/branching`."""
+    """By address. This table and the next nine are from `maps/branching`."""
 
     node: Array = field(default_factory=_no_rows)  # the lowest address that leads on alike
     has_faces: Array = field(default_factory=_no_rows)  # only `Faces` says whom it answers
@@ -311,6 +311,7 @@ class Steps:
     key: Array = field(default_factory=_no_rows)  # tree, node; repeats
     arc: Array = field(default_factory=_no_rows)  # NONE where flows end
     measured: Array = field(default_factory=_no_rows)  # or else the planner inferred it
+    flows: Array = field(default_factory=_no_rows)  # that took it, up to 255; a map may not say
 
 
 @dataclass(frozen=True)
@@ -335,6 +336,27 @@ class Company:
 
     key: Array = field(default_factory=_no_rows)  # row of `Bundles`, then a bit for "with"; repeats
     arcs: Array = field(default_factory=_no_rows)  # a bit for each
+
+
+@dataclass(frozen=True)
+class Cuts:
+    """Links that a crowded balancer may leave out on the way to the node after their far end."""
+
+    key: Array = field(default_factory=_no_rows)  # row of `Bundles`, node
+
+
+@dataclass(frozen=True)
+class Unused:
+    """The links of a bundle that none of a tree's many flows along it took."""
+
+    key: Array = field(default_factory=_no_rows)  # tree, row of `Bundles`
+
+
+@dataclass(frozen=True)
+class Wavering:
+    """The addresses behind per-packet balancers, by the trees toward which they answered."""
+
+    key: Array = field(default_factory=_no_rows)  # tree, address
 
 
 @dataclass(frozen=True)
@@ -388,6 +410,9 @@ class Index:
     forks: Forks = field(default_factory=Forks)
     leads: Leads = field(default_factory=Leads)
     company: Company = field(default_factory=Company)
+    cuts: Cuts = field(default_factory=Cuts)
+    unused: Unused = field(default_factory=Unused)
+    wavering: Wavering = field(default_factory=Wavering)
     traces: Traces = field(default_factory=Traces)
 
 

@@ -10,6 +10,13 @@ import numpy as np
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array, components, distinct, hashed
+from hopfleet.maps.branching.nodes import heard_for
+
+
+def find_wavering(index: ix.Index) -> ix.Wavering:
+    doubted = index.links.take(index.links.doubt == ix.PER_PACKET)
+    ends = np.bincount(np.append(doubted.near, doubted.far), minlength=len(index.addresses.router))
+    return ix.Wavering(heard_for(index, ends > 0))
 
 
 def find_merges(links: ix.Links, replies: ix.Replies) -> ix.Merges:

@@ -11,8 +11,9 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
 from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts, search, spans
 from hopfleet.maps.branching.layers import lay_out
+from hopfleet.maps.branching.vetoes import for_tree_or_base
 from hopfleet.maps.branching.widening import widen
-from hopfleet.maps.doubts import Listing, doubted_silences, was_missed
+from hopfleet.maps.doubts import Listing, doubted_silences, is_dead_end, was_missed
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import (
     END,
@@ -49,16 +50,22 @@ def replies_of(replies: ix.Replies, vantages: Array, prefixes: Array) -> tuple[A
 
 
 def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
-    cells, branches, disputed, known = _widened(index, vantages, prefixes)
+    own, own_address, own_hop = _sightings(index, vantages, prefixes)
+    furthest = np.zeros(len(prefixes), int)
+    np.maximum.at(furthest, own[own_hop] // WIDTH, own[own_hop] % WIDTH + 1)
+    furthest[index.prefixes.loops(prefixes)] = 0  # its replies may be from past the first turn
+    cells, branches, disputed, known = _widened(index, vantages, prefixes, furthest)
     is_traced = follow_traces(index.traces, cells, vantages, prefixes)
     branches, disputed = (
         branches[~is_traced[ix.high(branches) // WIDTH]],
-        disputed[~is_traced[disputed]],
+        disputed[~is_traced[ix.high(disputed)]],
     )
     flat = cells.ravel()
-    own, own_address, own_hop = _sightings(index, vantages, prefixes)
     _reopen(index, cells, known, own[own_hop], own_address[own_hop], prefixes)
     _fill_in(cells, own[own_hop], own_address[own_hop])
+    # A longer way to a listed router is no known flow's, so its reply cannot join the list.
+    owners, columns = spans(np.minimum(lengths(cells), furthest), furthest)
+    cells[owners, columns] = UNKNOWN
     got = distinct(ix.pair_key(own, own_address))
     own = ix.pair_key(own, own_address)[own_hop]
 
@@ -76,26 +83,28 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     measured = np.zeros(flat.shape, bool)
     measured[places] = find(got, expected[: len(places)]) != NONE
     lent = lent[~measured[ix.high(lent)]]  # it would make a measured hop inferred
-    sighted = np.concatenate([own, ix.pair_key(*_merging(index.merges, flat)), lent])
+    scattered = _scattered(index, vantages, np.where(is_traced, NONE, trees))
+    scattered = scattered[~measured[ix.high(scattered)]]
+    sighted = np.concatenate([own, _merging(index, flat, trees), lent, scattered])
     sighted = sighted[~index.prefixes.loops(prefixes)[ix.high(sighted) // WIDTH]]
     extra = distinct(np.concatenate([branches, sighted]))
     shown = flat[ix.high(extra)]
     extra = extra[(shown >= 0) & (shown != ix.low(extra))]
     measured[ix.high(extra[find(got, extra) == NONE])] = False
     paths, columns = np.nonzero(cells == SILENT)
-    met = was_missed(index, vantages[paths], prefixes[paths], columns + 1)
-    measured[paths * WIDTH + columns] = met
+    probed = index, vantages[paths], prefixes[paths], columns + 1
+    measured[paths * WIDTH + columns] = was_missed(*probed) & ~is_dead_end(*probed)
     return Paths(cells, measured.reshape(cells.shape), ix.high(extra), ix.low(extra), doubted)
 
 
-def _widened(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, ...]:
-    """One flow of each pair, the keys (flat position, address) of all its flows, the pairs
-    whose spine is disputed, and the keys (pair, address) of all branches, however long."""
+def _widened(index: ix.Index, vantages: Array, prefixes: Array, least: Array) -> tuple[Array, ...]:
+    """One flow of each pair, the keys (flat position, address) of all its flows, those
+    (pair, node) where its spine is disputed, and (pair, address) of all branches, however long."""
     cells = walk_masked(index, vantages, prefixes)
     branches = disputed = known = np.zeros(0, np.int64)
     if len(index.arcs.key):
         graphs = widen(index, cells, vantages, prefixes)
-        layers, disputed = lay_out(graphs, len(cells)), graphs.disputed
+        layers, disputed = lay_out(graphs, len(cells), least), graphs.disputed
         cells[layers.paths] = layers.cells
         addresses = unmask(index, layers.addresses, prefixes[layers.places // WIDTH])
         branches = ix.pair_key(layers.places, addresses)
@@ -104,12 +113,43 @@ def _widened(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, 
     return cells, branches, disputed, known
 
 
-def _merging(merges: ix.Merges, flat: Array) -> tuple[Array, Array]:
-    """The flat positions at which per-packet branches merge, and another address at each."""
+def _merging(index: ix.Index, flat: Array, trees: Array) -> Array:
+    """The keys (flat position, address) of the other ways in where per-packet branches merge."""
+    merges = index.merges
     places = np.flatnonzero((flat[:-2] >= 0) & (flat[2:] >= 0) if len(merges.key) else []) + 2
     keys = ix.pair_key(flat[places - 2], flat[places])
     owners, rows = spans(search(merges.key, keys), search(merges.key, keys + 1))
-    return places[owners], merges.other[rows]
+    places, others = places[owners], merges.other[rows]
+    is_used = for_tree_or_base(index, index.wavering.key, trees[places // WIDTH], others)
+    return ix.pair_key(places, others)[is_used | (not len(index.wavering.key))]
+
+
+def _scattered(index: ix.Index, vantages: Array, trees: Array) -> Array:
+    """What the vantage met toward the tree's base, behind a per-packet balancer and not past the
+    graft. No link is proved there, so a spine may mix branches."""
+    bases = np.where(trees == NONE, NONE, index.prefixes.base[trees])
+    bases[index.prefixes.loops(bases) | (not len(index.wavering.key))] = NONE
+    places, address, fixes = _sightings(index, vantages, bases)
+    fixes &= find(index.wavering.key, ix.pair_key(bases[places // WIDTH], address)) != NONE
+    places, address = places[fixes], address[fixes]
+    pairs, path = np.unique(places // WIDTH, return_inverse=True)
+    if not len(pairs):
+        return places
+    column, node = places % WIDTH, index.nodes.node
+
+    owners, columns, spine = answering(walk_masked(index, vantages[pairs], trees[pairs]))
+    is_tail = find(index.onward.key, ix.pair_key(trees[pairs[owners]], spine)) != NONE
+    in_tail = np.isin(ix.pair_key(path, node[address]), ix.pair_key(owners, node[spine])[is_tail])
+    graft = np.full(len(pairs), WIDTH)
+    np.minimum.at(
+        graft,
+        np.append(owners[is_tail], path[in_tail]),
+        np.append(columns[is_tail], column[in_tail]),
+    )
+    # Longer branches put a router at later hops too.
+    met = ix.pair_key(path, address)
+    is_shared = np.isin(met, met[(column <= graft[path]) & (graft[path] < WIDTH)])
+    return ix.pair_key(places, address)[is_shared]
 
 
 def _sightings(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, Array, Array]:

@@ -9,7 +9,8 @@ import numpy as np
 
 from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, search, spans
+from hopfleet.maps.arrays import NONE, Array, find, run_starts, search, spans
+from hopfleet.maps.branching.arcs import arcs_between, rows_at
 
 END, SILENT, UNKNOWN = -1, -2, -3
 WIDTH = MAX_HOP_LIMIT + 1  # leaves room to say that a path goes on
@@ -38,6 +39,8 @@ def follow_traces(traces: ix.Traces, cells: Array, vantages: Array, prefixes: Ar
 def walk_masked(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
     """The same, with stand-ins."""
     cells = walk_steps(index, vantages, prefixes)
+    if len(index.nodes.node):
+        _cut_detours(index, cells, prefixes)
     if len(index.faces.key):
         _turn_faces(index.faces, cells, vantages)
     return cells
@@ -155,6 +158,30 @@ def _graft(onward: ix.Onward, cells: Array, paths: Array, trees: Array, loops: A
     steps[joined] = rows[met]
     cells[paths] = np.where(np.arange(WIDTH) < hop[:, None], cells[paths], END)
     _go_on(onward, cells, paths, hop, steps, loops)
+
+
+def _cut_detours(index: ix.Index, cells: Array, prefixes: Array) -> None:
+    """A path that comes back to a router goes on from its first visit, unless flows toward its
+    tree were seen to leave that way."""
+    paths, columns, addresses = answering(cells)
+    keys = ix.pair_key(paths, index.nodes.node[addresses])
+    order = keys.argsort(kind="stable")
+    is_again = keys[order[1:]] == keys[order[:-1]]
+    first, again = order[:-1][is_again], order[1:][is_again]
+    is_detour = (again - first > 1) & ~index.prefixes.loops(prefixes[paths[first]])
+    first, again = first[is_detour], again[is_detour]
+    gaps = columns[first + 1] - columns[first] - 1
+    arcs = arcs_between(index, addresses[first], addresses[first + 1], gaps)
+    trees = index.prefixes.tree[prefixes[paths[first]]]
+    owners, rows = rows_at(index.steps.key, ix.pair_key(trees, ix.low(keys[first])))
+    seen = owners[index.steps.measured[rows] & (index.steps.arc[rows] == arcs[owners])]
+    first, again = np.delete(first, seen), np.delete(again, seen)
+    widest = np.lexsort((first - again, paths[first]))
+    widest = widest[run_starts(paths[first[widest]])]
+    for path, start, stop in zip(
+        paths[first[widest]], columns[first[widest]], columns[again[widest]], strict=True
+    ):
+        cells[path, start + 1 :] = np.append(cells[path, stop + 1 :], [END] * (stop - start))
 
 
 def _turn_faces(faces: ix.Faces, cells: Array, vantages: Array) -> None:

@@ -24,6 +24,7 @@ from hopfleet.maps.arrays import (
 )
 from hopfleet.maps.branching.arcs import far_of, near_of, rows_at
 from hopfleet.maps.branching.steps import tree_ranges
+from hopfleet.maps.branching.vetoes import surprise
 
 REACH = 6  # nodes ahead that an arc is known to lead to
 # In nats: what a tree that took both sides counts for a diamond, and the most that one which took
@@ -99,8 +100,8 @@ class _Trees:
         owners, rows = rows_at(sides, ix.pair_key(self._arc[busy, None], self._ahead[busy]).ravel())
         step, twin, tree = busy[owners // REACH], twins[rows], ix.high(self._key)
         alone = find(distinct(ix.pair_key(tree, self._arc)), ix.pair_key(tree[step], twin)) == NONE
-        surprise = (self._flows[step] - 1) * np.log1p(width[twin] / width[self._arc[step]])
-        return np.bincount(rows, np.minimum(surprise, MOST_DOUBT) * alone, len(sides))
+        nats = surprise(self._flows[step], width[self._arc[step]], width[twin])
+        return np.bincount(rows, np.minimum(nats, MOST_DOUBT) * alone, len(sides))
 
 
 def _forks(parts: list[_Trees], leads: Array, width: Array, pool: Executor) -> ix.Forks:

@@ -24,7 +24,8 @@ class Layers(NamedTuple):
     addresses: Array
 
 
-def lay_out(graphs: Graphs, path_count: int) -> Layers:
+def lay_out(graphs: Graphs, path_count: int, least: Array | None = None) -> Layers:
+    """A list has at `least` so many hops, if any of its flows has."""
     shown = np.full(len(graphs.near), NONE)
     firsts = run_starts(graphs.edge)
     shown[graphs.edge[firsts]] = graphs.address[firsts]
@@ -32,8 +33,10 @@ def lay_out(graphs: Graphs, path_count: int) -> Layers:
 
     length, end = np.zeros(path_count, int), np.zeros(path_count, int)
     ends = np.flatnonzero(graphs.is_end)
-    silences = np.full(path_count, _NO_ADDRESS // _SILENCE - 1)
+    silences = np.full(path_count, most := _NO_ADDRESS // _SILENCE - 1)
     for hops, price in enumerate(prices):
+        if least is not None:
+            silences[length < least] = most
         whole = ends[price[ends] // _SILENCE <= silences[graphs.path[ends]]]
         whole = whole[price[whole].argsort()[::-1]]  # so that the cheapest is assigned last
         length[graphs.path[whole]], end[graphs.path[whole]] = hops, whole

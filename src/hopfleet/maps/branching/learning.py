@@ -9,12 +9,15 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.branching.arcs import find_arcs, find_entrances
-from hopfleet.maps.branching.crowding import find_company
+from hopfleet.maps.branching.crowding import find_company, find_cuts
 from hopfleet.maps.branching.diamonds import find_diamonds
 from hopfleet.maps.branching.faces import find_faces
 from hopfleet.maps.branching.mending import mend
 from hopfleet.maps.branching.nodes import find_nodes
 from hopfleet.maps.branching.steps import find_steps, find_taken, last_hops
+from hopfleet.maps.branching.turning import turn_off
+from hopfleet.maps.branching.vetoes import find_unused
+from hopfleet.maps.merges import find_wavering
 
 
 def _current(index: ix.Index) -> ix.Links:
@@ -36,7 +39,11 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     index = replace(index, entrances=find_entrances(index.links, len(node)))
     taken = find_taken(index, pool)
     steps, flows = find_steps(index, taken, ends, pool)
-    index = mend(replace(index, steps=steps), flows)
+    index = turn_off(mend(replace(index, steps=steps), flows))
     company = pool.submit(find_company, index, taken)
+    unused, wavering = pool.submit(find_unused, index, taken), pool.submit(find_wavering, index)
     forks, leads = find_diamonds(index, flows, pool)
-    return replace(index, forks=forks, leads=leads, company=company.result())
+    index = replace(index, forks=forks, leads=leads, company=company.result())
+    return replace(
+        index, unused=unused.result(), cuts=find_cuts(index, taken), wavering=wavering.result()
+    )

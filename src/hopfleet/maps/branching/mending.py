@@ -1,20 +1,24 @@
-"""Spines that stop short, where the planner lost a step with a late change of aliases."""
+"""Spines that stop short, where the planner lost a step with a late change of aliases, or took
+the end of a shorter flow behind a per-packet balancer for this one's."""
 
 import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, last_rows
-from hopfleet.maps.branching.arcs import gap_of, rows_at, rows_under
+from hopfleet.maps.branching.arcs import far_of, gap_of, rows_at, rows_under
 from hopfleet.maps.spines import with_onward
 
 
 def mend(index: ix.Index, flows: Array) -> ix.Index:
     """Lead each on by its tree's steps. `flows` counts those that took each."""
-    onward, crossings = index.onward, index.crossings
-    key, far, gap = onward.key, onward.far, onward.gap
+    crossings, ends = index.crossings, _early_ends(index)
+    onward = index.onward
+    key, far, gap = (np.delete(column, ends) for column in (onward.key, onward.far, onward.gap))
     joined = ix.pair_key(ix.high(crossings.key), crossings.address)
-    loose = ix.pair_key(ix.high(key), far)[(far != NONE) & (onward.next == NONE)]
-    loose = distinct(np.append(loose, joined[crossings.step == NONE]))
+    loose = ix.pair_key(ix.high(onward.key), onward.far)[
+        (onward.far != NONE) & (onward.next == NONE)
+    ]
+    loose = distinct(np.concatenate([loose, joined[crossings.step == NONE], onward.key[ends]]))
     while len(loose):
         near, arc = _likeliest(index, flows, loose)
         ahead = _entered(index, key, ix.high(near), arc)
@@ -27,7 +31,23 @@ def mend(index: ix.Index, flows: Array) -> ix.Index:
         )
         loose = distinct(ix.pair_key(ix.high(near), ahead)[ahead != NONE])
         loose = loose[find(key, loose) == NONE]
-    return index if len(key) == len(onward.key) else with_onward(index, key, far, gap)
+    return (
+        index
+        if len(key) == len(onward.key) and not len(ends)
+        else with_onward(index, key, far, gap)
+    )
+
+
+def _early_ends(index: ix.Index) -> Array:
+    """The rows of `Onward` that end at a router from which flows went on to the tree's last hop."""
+    onward, steps, node = index.onward, index.steps, index.nodes.node
+    ends = np.flatnonzero(onward.far == NONE)
+    tree = ix.high(onward.key[ends])
+    owners, rows = rows_at(steps.key, ix.pair_key(tree, node[ix.low(onward.key[ends])]))
+    owners, arcs = owners[steps.measured[rows]], steps.arc[rows[steps.measured[rows]]]
+    last_hop = index.prefixes.last_hop[tree[owners]]
+    goes_on = (last_hop != NONE) & (far_of(index.arcs.key[arcs]) == node[last_hop])
+    return distinct(ends[owners[goes_on]])
 
 
 def _likeliest(index: ix.Index, flows: Array, places: Array) -> tuple[Array, Array]:

@@ -44,7 +44,7 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     near, far, gap = (column[links.doubt == 0] for column in (links.near, links.far, links.gap))
     kinds = _Kinds(index, identity)
     leading, ending = (np.bincount(a, minlength=len(identity)) > 0 for a in (near, ix.low(ends)))
-    heard = _heard_for(index, leading & np.isin(identity, identity[ending]))
+    heard = heard_for(index, leading & np.isin(identity, identity[ending]))
 
     def parted(router: Array) -> Array:
         return _by_way_out(router, near, ix.pair_key(gap, router[far]), ends, heard)
@@ -171,7 +171,7 @@ def _open_ended(index: ix.Index, way_in: Array, near: Array) -> Array:
     address, before = ix.high(way_in), ix.low(way_in)
     shared = (np.bincount(before)[before] > 1) & np.isin(before, before[~goes_on[address]])
     way_in = way_in[shared]
-    met = _heard_for(index, np.bincount(ix.high(way_in), minlength=count) > 0)
+    met = heard_for(index, np.bincount(ix.high(way_in), minlength=count) > 0)
     a, b = _behind_one_router(met, way_in)
     return ix.pair_key(a, b)[~(goes_on[a] & goes_on[b])]
 
@@ -185,7 +185,7 @@ def _behind_one_router(keys: Array, way_in: Array) -> tuple[Array, Array]:
     return a, b
 
 
-def _heard_for(index: ix.Index, chosen: Array) -> Array:
+def heard_for(index: ix.Index, chosen: Array) -> Array:
     """The sorted keys (tree, address that answered toward it), for the chosen addresses."""
     replies = index.replies
     rows = np.flatnonzero(chosen[replies.address])

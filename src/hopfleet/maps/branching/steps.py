@@ -106,7 +106,7 @@ def find_steps(
 
     parts = pool.map(part, *tree_ranges(index.onward.key, taken.key, ends))
     key, arc, flows = (joined(each, pool) for each in zip(*parts, strict=True))
-    return ix.Steps(key, arc, flows > 0), flows
+    return ix.Steps(key, arc, flows > 0, np.minimum(flows, 255).astype(np.uint8)), flows
 
 
 def _steps(

@@ -19,6 +19,7 @@ from hopfleet.maps.arrays import (
 from hopfleet.maps.branching.arcs import arc_key, far_of, gap_of, near_of, rows_at, rows_under
 from hopfleet.maps.branching.crowding import in_use
 from hopfleet.maps.branching.diamonds import REACH
+from hopfleet.maps.branching.vetoes import are_shunned, for_tree_or_base
 from hopfleet.maps.walk import WIDTH, answering, is_complete
 
 
@@ -35,9 +36,8 @@ class Graphs:
     on_spine: Array
     edge: Array  # by address that answers at an edge's far end, in order; the spine's comes first
     address: Array
-    disputed: (
-        Array  # paths whose tree was seen only on other ways, of which none is known to its end
-    )
+    # Keys (path, node) from which its tree was seen only on other ways, none known to its end.
+    disputed: Array
 
 
 class _Spines:
@@ -80,7 +80,8 @@ def _together(*moves: _Moves) -> _Moves:
 
 def widen(index: ix.Index, cells: Array, vantages: Array, prefixes: Array) -> Graphs:
     """`cells` are the spines, from `walk_masked`. One that cannot be widened gets no places."""
-    growth = _Growth(index, spines := _Spines(index, cells), index.prefixes.tree[prefixes])
+    trees = index.prefixes.tree[prefixes]
+    growth = _Growth(index, spines := _Spines(index, cells), trees)
     inner = np.flatnonzero(spines.near != NONE)
     arcs = growth.measured(_Moves(inner, spines.near[inner]))
     refuted = growth.refuted(arcs)
@@ -89,7 +90,8 @@ def widen(index: ix.Index, cells: Array, vantages: Array, prefixes: Array) -> Gr
     while len(arcs.row):
         growth.follow(arcs)
         arcs = growth.twins(growth.rejoining())
-    return _graphs(index, spines, growth.arcs, np.concatenate(growth.ends), vantages, refuted)
+    ends = np.concatenate(growth.ends)
+    return _graphs(index, spines, growth.arcs, ends, refuted, vantages, trees)
 
 
 class _Growth:
@@ -119,7 +121,8 @@ class _Growth:
             rows = rows[find(self._visited, keys[rows]) == NONE]
             self._visited = np.sort(np.append(self._visited, keys[rows]))
             arcs, lost = self.steps(nodes.take(rows))
-            guessed = _guess(self._index, self._spines, lost, self._bases[lost.row])
+            bases = self._index.prefixes.base[self._trees[lost.row]]
+            guessed = _guess(self._index, self._spines, lost, bases, self._bases[lost.row] != NONE)
             arcs = _together(arcs, guessed)
 
     def steps(self, nodes: _Moves) -> tuple[_Moves, _Moves]:
@@ -167,7 +170,8 @@ class _Growth:
 
     def twins(self, arcs: _Moves) -> _Moves:
         """The other sides of the diamonds that begin with these arcs and end on the spine."""
-        return self._twins(arcs)[1]
+        _, twins = self._twins(arcs)
+        return twins.take(~are_shunned(self._index, self._trees[twins.row], twins.what))
 
     def _twins(self, arcs: _Moves) -> tuple[Array, _Moves]:
         forks, spines = self._index.forks, self._spines
@@ -186,11 +190,14 @@ def _bases(index: ix.Index, spines: _Spines, trees: Array) -> Array:
     return np.where(np.arange(len(trees)) <= graft[spines.path], index.prefixes.base[trees], NONE)
 
 
-def _guess(index: ix.Index, spines: _Spines, nodes: _Moves, bases: Array) -> _Moves:
+def _guess(
+    index: ix.Index, spines: _Spines, nodes: _Moves, bases: Array, is_before: Array
+) -> _Moves:
     """The way on from nodes that the tree does not have, by other trees' ways to the spine.
 
-    Before a graft, the base's ways count. Others part with this tree somewhere, so one arc must
-    lead both furthest along the spine and to more of its nodes, or the branch is left open.
+    For a node that `is_before` the graft, the base's ways count. Others part with this tree
+    somewhere, so one arc must lead both furthest along the spine and to more of its nodes, and the
+    base must not take another. Or else the branch is left open.
     """
     owners, ahead = spines.ahead(nodes.row, WIDTH)
     which, rows = rows_at(index.leads.key, ix.pair_key(nodes.what[owners], spines.node[ahead]))
@@ -207,12 +214,19 @@ def _guess(index: ix.Index, spines: _Spines, nodes: _Moves, bases: Array) -> _Mo
 
     known, rows = rows_at(index.steps.key, ix.pair_key(bases, nodes.what))
     in_base = find(choices, ix.pair_key(known, index.steps.arc[rows]))
-    best = np.append(best[~np.isin(owner[best], known)], in_base[in_base != NONE])
+    best = best[~np.isin(owner[best], known) | np.isin(best, in_base)]
+    best = distinct(np.append(best, in_base[(in_base != NONE) & is_before[known]]))
     return _Moves(nodes.row[owner[best]], ix.low(choices[best]))
 
 
 def _graphs(
-    index: ix.Index, spines: _Spines, found: Array, ends: Array, vantages: Array, refuted: Array
+    index: ix.Index,
+    spines: _Spines,
+    found: Array,
+    ends: Array,
+    refuted: Array,
+    vantages: Array,
+    trees: Array,
 ) -> Graphs:
     """`found` and `ends` are keys (path, arc) and (path, node). `refuted` are rows of `spines`."""
     key = index.arcs.key[ix.low(found)]
@@ -225,7 +239,9 @@ def _graphs(
     near, far = places.searchsorted(near[order]), places.searchsorted(far[order])
     arc = np.concatenate([spines.arc, ix.low(found)])[order]
     own = np.append(spines.address, np.full(len(found), NONE))[order]
-    edge, address = _addresses(index, near, arc, own, vantages[path[order]])
+    edge, address = _addresses(
+        index, near, far, arc, own, vantages[path[order]], trees[path[order]]
+    )
     is_end = find(np.sort(ends + 1), places) != NONE
     gap = np.concatenate([spines.gap, gap_of(key)])[order]
     return Graphs(
@@ -238,7 +254,7 @@ def _graphs(
         own != NONE,
         edge,
         address,
-        disputed,
+        ix.pair_key(spines.path, spines.near)[refuted[np.isin(spines.path[refuted], disputed)]],
     )
 
 
@@ -257,7 +273,7 @@ def _without(near: Array, far: Array, ends: Array, refuted: Array) -> tuple[Arra
 
 
 def _addresses(
-    index: ix.Index, near: Array, arc: Array, own: Array, vantage: Array
+    index: ix.Index, near: Array, far: Array, arc: Array, own: Array, vantage: Array, tree: Array
 ) -> tuple[Array, Array]:
     """The addresses at the far end of each edge. `own` is the spine's, or NONE."""
     edge, links = rows_under(index.bundles.key, arc)
@@ -265,6 +281,11 @@ def _addresses(
     plain = ~index.nodes.has_faces[address]
     used = ~plain
     used[plain] = in_use(index.company, near, arc, edge[plain], links[plain])
+    used[plain] &= ~for_tree_or_base(index, index.unused.key, tree[edge[plain]], links[plain])
+    owners, rows = rows_under(index.cuts.key, links)
+    which, then = rows_at(near, far[edge[owners]])
+    is_cut = far_of(index.arcs.key[arc[then]]) == ix.low(index.cuts.key[rows[which]])
+    used[owners[which[is_cut]]] = False
     edge, address = edge[used], address[used]
     turning = np.flatnonzero(~plain[used])
     rows = find(index.faces.key, ix.pair_key(vantage[edge[turning]], address[turning]))

@@ -1,0 +1,126 @@
+"""Branches and detours that other trees suggest, and that a path must not list."""
+
+import pytest
+
+from hopfleet.core.findings import Ending
+from hopfleet.maps.paths import routes
+from tests.maps.test_branches import infer, measure, one_router
+from tests.support.maps import Sketch, ip, path_of
+
+
+@pytest.fixture
+def sketch():
+    sketch = Sketch(12, vantages=6)
+    one_router(sketch, 50, 51)
+    return sketch
+
+
+def graft(sketch, tail, base, path):
+    sketch.link(path)
+    sketch.onward(tail, path)
+    sketch.add("trees", tail, base)
+    sketch.add("members", tail, tail)
+
+
+def take_turns(sketch, prefix, *paths):
+    """One flow's packets take all these ways from hop 3 on, and no link is proved."""
+    for path in paths:
+        sketch.probe(0, prefix, path)
+        sketch.link(path[1:], per_packet=True)
+    sketch.link(paths[0][:2])
+    sketch.add("trees", prefix, None)
+    sketch.add("members", prefix, prefix)
+    sketch.join(prefix, 0, paths[0][:1])
+
+
+@pytest.mark.parametrize(("flows", "path"), [(2, "11 2 4|3 51|50 6"), (6, "11 2 4 51 6")])
+def test_a_tree_whose_flows_keep_to_one_side_lacks_the_other(sketch, tmp_path, flows, path):
+    for prefix in range(2, 8):
+        measure(sketch, prefix, [1, 2, 3, 50, 6], [1, 2, 4, 51, 6])
+    measure(sketch, 1, *[[1, 2, 4, 51, 6]] * flows)
+    sketch.join(1, 1, [11, 2])
+    assert path_of(sketch.build(tmp_path), 1, 1) == path
+
+
+@pytest.mark.parametrize(("flows", "path"), [(2, "11 2 50|51 6"), (6, "11 2 50 6")])
+def test_a_tree_whose_flows_keep_off_a_parallel_link_lacks_it(sketch, tmp_path, flows, path):
+    measure(sketch, 0, [1, 2, 50, 7], [1, 2, 51, 7])
+    measure(sketch, 1, *[[1, 2, 50, 6]] * flows)
+    sketch.link([51, 6])
+    sketch.join(1, 1, [11, 2])
+    assert path_of(sketch.build(tmp_path), 1, 1) == path
+
+
+def test_a_bundle_is_cut_short_also_where_the_other_side_is_not_listed(sketch, tmp_path):
+    wide, other = range(100, 112), range(200, 208)
+    one_router(sketch, *wide)
+    one_router(sketch, *other)
+    measure(sketch, 2, *([1, 2, link, 40] for link in wide))
+    sides = [[1, 2, link, 50, 6] for link in wide[:8]] + [[1, 2, link, 60, 61] for link in other]
+    measure(sketch, 0, *sides)
+    infer(sketch, 1, [11, 2, 100, 50, 6])
+    [route] = routes(sketch.build(tmp_path), [1], [1])
+    assert set(route.hops[2].addresses) == set(map(ip, wide[:8]))
+
+
+def test_a_branch_is_not_led_on_by_a_way_that_the_base_does_not_take(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 3, 5, 6], [1, 2, 4, 8, 9, 60])
+    measure(sketch, 2, [21, 4, 3, 5, 7])
+    graft(sketch, 1, 0, [2, 3, 5, 7])
+    sketch.probe(2, 1, [21, 2, 4])
+    sketch.probe(2, 1, [21, 2, 3], flow=1)
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 2 3|4 5 7"
+
+
+def test_per_packet_branches_merge_only_at_addresses_that_the_tree_has(sketch, tmp_path):
+    take_turns(sketch, 0, [1, 2, 3, 50, 6], [1, 2, 4, 51, 6])
+    take_turns(sketch, 2, [1, 2, 3, 50, 6], [1, 2, 4, 52, 6])
+    sketch.onward(0, [1, 2, 3, 50, 6])
+    sketch.join(0, 1, [11, 2])
+    assert path_of(sketch.build(tmp_path), 1, 0).split()[3] == "50|51"
+
+
+def test_a_tail_lists_what_its_vantage_met_behind_a_per_packet_balancer(sketch, tmp_path):
+    take_turns(sketch, 0, [1, 2, 3, 30, 40, 6, 7], [1, 2, 4, 31, 41, 6, 8])
+    sketch.onward(0, [1, 2, 3, 31, 40, 6, 7])  # which no packet takes
+    graft(sketch, 1, 0, [6, 9])
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 2 3|4 31|30 40|41 6 9"
+
+
+def test_a_tree_does_not_end_before_a_last_hop_that_its_flows_went_on_to(sketch, tmp_path):
+    sketch.probe(0, 0, [1, 2, 3, 4])
+    sketch.link([1, 2, 3, 4])
+    sketch.add("ends", 0, Ending.DARK, 0, 0, 4, 4)
+    infer(sketch, 0, [11, 2, 3])
+    assert path_of(sketch.build(tmp_path), 1, 0) == "11 2 3 4"
+
+
+def test_an_inferred_spine_does_not_come_back_to_a_router(sketch, tmp_path):
+    infer(sketch, 1, [11, 50, 5, 51, 6])
+    sketch.link([50, 6])
+    assert path_of(sketch.build(tmp_path / "inferred"), 1, 1) == "11 50 6"
+    sketch.probe(2, 1, [11, 50, 5])
+    assert path_of(sketch.build(tmp_path / "measured"), 1, 1) == "11 50 5 51 6"
+
+
+def test_a_long_detour_is_taken_off_a_tail(sketch, tmp_path):
+    sketch.route(0, 0, [1, 60, 70, 5, 4])
+    graft(sketch, 1, 0, [5, 71, 61, 9])
+    sketch.link([70, 61])
+    sketch.link([60, 9])
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 60 9"
+
+
+def test_a_list_follows_the_longer_branch_that_its_pair_has_taken(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 50, 6], [1, 2, 3, None, 51, 6])
+    sketch.add("members", 1, 0)
+    assert path_of(sketch.build(tmp_path / "inferred"), 0, 1) == "1 2 50|3 6"
+    sketch.hop(0, 1, 6, 6)
+    assert path_of(sketch.build(tmp_path / "measured"), 0, 1) == "1 2 3|50 * 51 6!"
+
+
+def test_a_dispute_leaves_the_silences_before_it_alone(sketch, tmp_path):
+    infer(sketch, 1, [11, None, 12, 2, 3, 4, None, 6])
+    sketch.probe(2, 1, [21, 2, 8])
+    sketch.link([21, 2, 8])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 * 12 2 3|8 4 ? 6"
