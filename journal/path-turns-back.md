@@ -26,3 +26,12 @@ network had none in five rounds.
 ## Cost
 
 Not measured.
+
+## Without a confirmed alias
+
+`maps/branching/turning.py` gives a tail's step to a router that leads into the tail one hop before the step's own, if the two are one node or lead to the
+same address. It repeats that until a detour is gone. A spine that passes one node twice is cut in the reader. Neither is done where the tree's flows were seen to go on.
+That gained 0.03 points of paths on 48 `small` rounds, and 0.5 at most. `tests/planner/test_uneven_branches.py` and `tests/maps/test_false_branches.py` show it.
+
+Cutting by the budget's identities failed: they join routers that follow one another, and 12 rounds fell from 97.8 to 91.7% of paths.
+So a router whose two sides share no node and no next hop can still be passed twice, as when a tail's last hop lies on the way to its door.

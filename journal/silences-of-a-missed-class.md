@@ -38,3 +38,9 @@ Not tried: gaps at overdrawn routers that were never heard. Seven `field` and `r
 ## Cost
 
 The probes are in [the anycast entry](anycast-leads-unicast-astray.md).
+
+## One branch vouched for another
+
+A silence with a rival is now also `unknown` if a router of the hop before has no known way on toward the tree, and links lead from it round the silence to a listed
+address. Applied to every router that had not crossed it, that still cost `crowded` 77105 three points: behind branches of unequal length, most routers of that hop belong to other flows.
+`test_a_silence_that_only_one_branch_was_seen_to_cross_is_unknown` shows it.

@@ -1,7 +1,5 @@
 # A small map can miss a gate
 
-Open.
-
 ## Who found it
 
 A developer of the link proofs, a model.
@@ -34,17 +32,22 @@ that are true. With single rules turned off, on the same maps:
 | a disputed spine | 72.7% | 95.4% |
 | all doubts | 100% | 97.0% |
 
-Why the addresses of 77105 are at wrong hops was not found.
+The addresses at wrong hops were [false branches](false-branches-from-other-trees.md).
 
 ## Fix
 
-None. These rules keep false silent hops out of maps, so they cannot just go. A likely fix is to
-apply the first two only where all of a path's branches are equally long, or else flow by flow.
+These rules keep false silent hops out of maps, so each was narrowed to what the listed branches do not account for:
+
+- The last router counts only where no listed branch puts it.
+- An unanswered probe is no objection if the pair met a listed router as far on, or its last router on a shorter branch. It does not make the silence `met`.
+- A disputed step leaves the silences before it alone.
+
+Four seeds of the drawn network then had 98.3, 99.0, 98.7 and 94.0%. In the last, one tree lacks the longest branch.
 
 ## Test
 
-`tests/planner/test_open_gaps.py`, an expected failure on the drawn network.
+`tests/planner/test_uneven_branches.py`, on the drawn network.
 
 ## Cost
 
-None: nothing was changed.
+No probes.

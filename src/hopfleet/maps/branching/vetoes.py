@@ -40,6 +40,8 @@ def for_tree_or_base(index: ix.Index, keys: Array, trees: Array, lows: Array) ->
 
 def are_shunned(index: ix.Index, trees: Array, arcs: Array) -> Array:
     """Whether many flows toward each tree and its base left the arc's node, and none by it."""
+    keys, which = np.unique(ix.pair_key(trees, arcs), return_inverse=True)  # a wide fork's repeat
+    trees, arcs = ix.high(keys), ix.low(keys)
     steps, near = index.steps, near_of(index.arcs.key[arcs])
     flows, width, own = np.zeros((3, len(arcs)))
     for each in (trees, index.prefixes.base[trees]) if len(steps.flows) else ():
@@ -49,7 +51,7 @@ def are_shunned(index: ix.Index, trees: Array, arcs: Array) -> Array:
         own += np.bincount(owners, steps.arc[rows] == arcs[owners], len(arcs))
         width = np.maximum(width, np.bincount(owners, _widths(index, steps.arc[rows]), len(arcs)))
     shunned: Array = (own == 0) & (surprise(flows, width, _widths(index, arcs)) >= VETO)
-    return shunned
+    return shunned[which]
 
 
 def _widths(index: ix.Index, arcs: Array) -> Array:
