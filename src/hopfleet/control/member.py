@@ -7,18 +7,22 @@ stopped and shown their logs, and follows `restart.plan_restart`.
 
 import asyncio
 import logging
+import math
 import secrets
 import shutil
+import time
 from collections.abc import Coroutine, Sequence
 from contextlib import nullcontext, suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from hopfleet.control import membership
 from hopfleet.control.daemon import Member, find_etcd, run_etcd
 from hopfleet.control.etcd import NO_OP, WRITE_TIMEOUT_S, EtcdStore, Gateway, Json
+from hopfleet.control.placing import Placing
 from hopfleet.control.restart import Disk, NoSafeRestart, Plan, majority, plan_restart
 from hopfleet.control.tenure import MAX_DRIFT, TERM_S
 from hopfleet.control.wal import read_log_end
@@ -54,6 +58,7 @@ class _Status(msgspec.Struct):
     waiting: Disk | None = None
     voting: bool = False
     plan: Plan | None = None  # that it started under
+    remoteness_s: float | None = None
 
 
 _STATUS = Method("etcd.status", type(None), _Status)
@@ -92,11 +97,14 @@ class _Guard:
         self._guards = {member.name: Client(network, member.guard) for member in others}
         self._cluster = EtcdStore([member.client for member in others], etcd_file(credentials))
         self._gateway = Gateway(etcd_file(credentials))
+        self._placing = Placing(me, members, self._gateway)
         self._status = _Status()
         self._crashed = False
 
     async def run(self) -> None:
-        self._server.handle(_STATUS, lambda _request, _peer: self._status)
+        self._server.handle(
+            _STATUS, lambda *_: replace(self._status, remoteness_s=self._placing.remoteness_s)
+        )
         await self._server.listen(self._me.guard)
         while True:
             end = read_log_end(self._etcd_dir)
@@ -106,7 +114,9 @@ class _Guard:
             plan = await _first(self._wait_for_plan(disk), self._wait_for_quorum())
             self._status = _Status(voting=plan is not None, plan=plan)
             work = self._start(plan, disk) if plan else self._rejoin()
-            await _first(work, self._until_outnumbered(), self._until_damaged())
+            await _first(
+                work, self._until_outnumbered(), self._until_damaged(), self._placing.run()
+            )
             self._status = _Status()
             await asyncio.sleep(CRASH_PAUSE_S if self._crashed else WAITING_POLL_S)
 
@@ -128,7 +138,11 @@ class _Guard:
 
         async def ask(name: str, client: Client) -> None:
             with suppress(RpcError):
-                statuses[name] = await client.call(_STATUS, None, SURVEY_TIMEOUT_S)
+                began = time.monotonic()
+                statuses[name] = status = await client.call(_STATUS, None, SURVEY_TIMEOUT_S)
+                theirs = status.remoteness_s if status.voting else None
+                return self._placing.note(name, time.monotonic() - began, theirs)
+            self._placing.note(name, math.inf, None)
 
         await asyncio.gather(*(ask(*guard) for guard in self._guards.items()))
         return statuses
