@@ -1,6 +1,8 @@
-"""Why a target of a cancelled round is unfinished."""
+"""What a cancelled round's map says of itself, and of its unfinished targets."""
 
 from dataclasses import replace
+
+import pytest
 
 from hopfleet.core.findings import Ending
 from hopfleet.inputs import parse_prefix
@@ -21,3 +23,15 @@ def test_one_that_is_still_blocked_stays_so(tmp_path):
         sketch.add("ends", target, Ending.BLOCKED, 0, 0, 0, None)
     reasons = unfinished(sketch.build(tmp_path, cancelled=True)).reasons
     assert reasons == {"blocked": 1, "cancelled": 2}
+
+
+@pytest.mark.parametrize(
+    ("probes", "responder", "is_empty"),
+    [(0, None, False), (3, None, False), (30, 1, False), (30, None, True)],
+)
+def test_a_cancel_does_not_hide_an_outage(tmp_path, probes, responder, is_empty):
+    sketch = Sketch(1)
+    for hop in range(1, probes + 1):
+        sketch.hop(0, 0, hop, responder if hop == 1 else None)
+    manifest = sketch.build(tmp_path, cancelled=True).manifest
+    assert (manifest.traced, manifest.is_empty) == (0, is_empty)

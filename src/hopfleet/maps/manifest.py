@@ -11,6 +11,7 @@ from hopfleet.core.errors import InputError
 
 FORMAT = 2
 MANIFEST = "manifest.json"
+OUTAGE_PROBES = 16  # without one reply
 
 
 class Interval(msgspec.Struct, frozen=True):
@@ -67,8 +68,15 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_empty(self) -> bool:
-        """Whether an outage left it without a traced target. It then replaces no other map."""
-        return not self.traced and not self.cancelled and self.missing.by_outage
+        """Whether an outage left it without a traced target. It then replaces no other map.
+
+        A round that was cancelled needs a sign of one, or it may only have been short.
+        """
+        if self.traced or not self.cancelled:
+            return not self.traced and self.missing.by_outage
+        deaf = sum(why in ("no_probes", "no_reply") for why in self.missing.vantages.values())
+        is_unheard = deaf == self.vantages and self.probes >= OUTAGE_PROBES
+        return is_unheard or bool(self.missing.targets.keys() & {"no_reply", "no_vantage"})
 
 
 def latest_of(manifests: Iterable[Manifest]) -> Manifest | None:
