@@ -1,4 +1,6 @@
+import os
 import shutil
+from pathlib import Path
 
 import pytest
 from cryptography import x509
@@ -12,6 +14,23 @@ from hopfleet.net.authority import make_credentials
 
 def certificates(path):
     return x509.load_pem_x509_certificates(path.read_bytes())
+
+
+def test_every_file_and_its_name_are_synced_and_private(tmp_path, monkeypatch):
+    synced = {}  # by inode: a file's size, or the names in a folder
+
+    def note(descriptor):
+        path = Path(f"/proc/self/fd/{descriptor}")
+        synced[path.stat().st_ino] = contents(path)
+
+    def contents(path):
+        return {each.name for each in path.iterdir()} if path.is_dir() else path.stat().st_size
+
+    monkeypatch.setattr(os, "fsync", note)
+    make_credentials(tmp_path / "keys", ["oslo"])
+    for path in tmp_path, *tmp_path.rglob("*"):
+        assert synced.get(path.stat().st_ino) == contents(path), path
+        assert path == tmp_path or not path.stat().st_mode & 0o077
 
 
 def test_a_second_run_adds_agents_and_hosts_under_the_same_authorities(tmp_path):

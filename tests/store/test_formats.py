@@ -1,6 +1,7 @@
 import itertools
 import zlib
 
+import msgspec
 import pyarrow as pa
 import pytest
 from hypothesis import given, settings
@@ -59,6 +60,21 @@ def test_neighbouring_batches_are_joined_in_order(monkeypatch, limit, count):
     found = list(map(batches.decode, batches.gather(map(batches.encode, saved), None)))
     assert (len(found), numbers(found)) == (count, [0, 1, 2, 3])
     assert pa.concat_tables(each["hops"] for each in found if "hops" in each) == labels
+
+
+def test_batches_say_that_the_second_release_cannot_read_them():
+    """It would take a row that withdraws a tree's steps for one of those steps."""
+    number, tables = msgspec.msgpack.decode(batches.encode(batch(7)))
+
+    def read(number):
+        payloads = [msgspec.msgpack.encode([number, tables])]
+        return numbers(map(batches.decode, batches.gather(payloads, None)))
+
+    assert number > 5
+    assert read(5) == read(number) == [7]
+    for other in 4, number + 1:
+        with pytest.raises(InputError, match=f"format {other}"):
+            read(other)
 
 
 def test_a_directory_from_a_later_release_is_refused(tmp_path):

@@ -8,7 +8,7 @@ import pytest
 
 from hopfleet.store import KeptMaps, Lost, files
 from tests.support.maps import Sketch
-from tests.support.store import batch, flip_bit, map_text, numbers, stalls
+from tests.support.store import Cluster, batch, flip_bit, map_text, numbers, stalls
 
 
 async def test_a_backup_of_a_stopped_replica_is_not_taken_for_a_clean_stop(cluster):
@@ -80,6 +80,23 @@ async def test_a_replica_that_stops_first_takes_the_map_that_it_lacks(cluster):
     assert KeptMaps([cluster.back_up(2)]).versions() == [1]
 
 
+async def test_a_disk_of_a_fleet_that_restarted_more_often_holds_up_no_reader(cluster):
+    for _ in range(12):
+        await (await cluster.start()).client().publish(1, 1, cluster.built("theirs"), epoch=1)
+        await asyncio.sleep(10)
+        cluster.crash()
+    backup = cluster.back_up(0)
+    for index in range(3):
+        cluster.wipe(index)
+    await (await cluster.start()).client().publish(1, 1, cluster.built("ours"), epoch=1)
+    await asyncio.sleep(10)
+    cluster.crash(0)
+    cluster.restore(0, backup)
+    await cluster.start(0)
+    await asyncio.sleep(10)
+    assert not await stalls(cluster.client().highest())
+
+
 async def test_a_replica_with_another_fleets_maps_is_refused_and_keeps_them(cluster):
     backups = []
     for text in "ours", "theirs":
@@ -97,3 +114,34 @@ async def test_a_replica_with_another_fleets_maps_is_refused_and_keeps_them(clus
     assert not cluster.serving(0)
     assert await map_text(cluster.client(), 1) == "theirs"
     assert (KeptMaps([cluster.directory(0)]).directory(1) / "manifest").read_text() == "ours"
+
+
+@pytest.mark.parametrize(("size", "wiped"), [(3, ()), (3, [1]), (5, [1])])
+async def test_nor_do_its_higher_numbers_prune_ours(tmp_path, cluster, size, wiped):
+    cluster = Cluster(tmp_path / "sized", size)
+    store = (await cluster.start()).client()
+    for version in 1, 2, 3:
+        await store.publish(version, version, cluster.built("theirs"), epoch=1)
+    await store.prune(3, 2)
+    await asyncio.sleep(10)
+    cluster.stop()
+    foreign = cluster.back_up(0)
+    for index in range(size):
+        cluster.wipe(index)
+    await (await cluster.start()).client().publish(1, 1, cluster.built("ours"), epoch=1)
+    await asyncio.sleep(10)
+    cluster.crash(0, *wiped)
+    cluster.restore(0, foreign)
+    for index in wiped:
+        cluster.wipe(index)
+    await cluster.start(0, *wiped)
+    await asyncio.sleep(30)
+    assert not cluster.serving(0)
+    assert size == 3 or cluster.serving(1)
+    assert KeptMaps([cluster.directory(2)]).versions() == [1]
+
+    cluster.crash(0, *wiped)
+    for index in 0, *wiped:
+        cluster.wipe(index)
+    await asyncio.wait_for((await cluster.start(0, *wiped)).settle(), 60)
+    assert await map_text(cluster.client(), 1) == "ours"

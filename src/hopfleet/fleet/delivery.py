@@ -8,11 +8,11 @@ from pathlib import Path
 
 import msgspec
 
+from hopfleet.core import durable
 from hopfleet.core.errors import InputError
 from hopfleet.maps.checksums import CHECKSUMS, MapFiles
 from hopfleet.maps.contents import PATTERNS, matching
 from hopfleet.maps.manifest import MANIFEST, Manifest, read_manifest
-from hopfleet.store import files
 from hopfleet.store.shelf import FILES_AT_ONCE
 
 _STAGING = ".hopfleet-staging"
@@ -63,7 +63,7 @@ def deliver(source: Path, out: Path) -> None:
 
 def _stage(source: Path, staged: Path) -> None:
     def copy(origin: str, place: str) -> None:
-        files.sync(Path(shutil.copyfile(origin, place)))
+        durable.sync(Path(shutil.copyfile(origin, place)))
 
     copies = []
     try:
@@ -83,18 +83,18 @@ def _replace(staged: Path, out: Path) -> None:
         raise InputError(f"another map {held.manifest.version} has appeared in {out}")
     old = held.files if held else set()
     _refuse_any(out, new - old)
-    files.replace(out / _JOURNAL, msgspec.json.encode(Held(manifest, old | new)))
+    durable.replace(out / _JOURNAL, msgspec.json.encode(Held(manifest, old | new)))
     for name in MANIFEST, *(old - new):
         (out / name).unlink(missing_ok=True)
-    files.sync(out)
+    durable.sync(out)
     for name in new - {MANIFEST}:
         (out / name).parent.mkdir(exist_ok=True)
         (staged / name).replace(out / name)
     for folder in {(out / name).parent for name in new}:
-        files.sync(folder)
+        durable.sync(folder)
     (staged / MANIFEST).replace(out / MANIFEST)
     (out / _JOURNAL).unlink()
-    files.sync(out)
+    durable.sync(out)
 
 
 def _refuse_any(out: Path, names: set[str]) -> None:

@@ -17,6 +17,7 @@ from hopfleet.control.daemon import Member, find_etcd
 from hopfleet.coordinator.config import Config, JobFiles, Replica
 from hopfleet.coordinator.logs import log_to_file
 from hopfleet.coordinator.processes import Process
+from hopfleet.core import durable
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.core.job import Vantage
 from hopfleet.fleet.delivery import deliver, held_map
@@ -26,7 +27,6 @@ from hopfleet.inputs import read_vantages
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.net.authority import make_credentials
 from hopfleet.net.ports import check_free, free_addresses
-from hopfleet.store import files
 
 PROCESSES = "processes.json"
 CREDENTIALS = "credentials"
@@ -162,7 +162,7 @@ def _read_record(path: Path, replicas: int) -> _Record:
 
 
 def _write_record(path: Path, record: _Record) -> None:
-    files.replace(path, msgspec.json.encode(record))
+    durable.replace(path, msgspec.json.encode(record))
 
 
 def _configure(order: Order, round: int) -> Config:

@@ -31,8 +31,8 @@ from hopfleet.coordinator.processes import (
     kill,
 )
 from hopfleet.coordinator.replica import Note
+from hopfleet.core.durable import opened
 from hopfleet.core.errors import HopfleetError, InputError
-from hopfleet.store.files import opened
 
 POLL_S = 0.1
 STOP_POLL_S = 0.005

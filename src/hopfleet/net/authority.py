@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from hopfleet.core import durable
 from hopfleet.core.errors import InputError
 from hopfleet.net.identity import (
     SERVER_NAME,
@@ -41,7 +42,7 @@ def make_credentials(
     etcd checks host names, so its certificate is issued anew when its members' `hosts` are given.
     """
     for folder in directory, directory / "agents", directory / "authority":
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        durable.make_folder(folder, 0o700)
     holders = {
         coordinator_file(directory): Peer(Role.COORDINATOR),
         operator_file(directory): Peer(Role.OPERATOR),
@@ -56,14 +57,14 @@ def make_credentials(
             names: list[x509.GeneralName] = [x509.UniformResourceIdentifier(peer.uri)]
             if serves:
                 names.append(x509.DNSName(SERVER_NAME))
-            _write(path, fleet.issue(peer.role, names, serves=serves))
+            durable.replace(path, fleet.issue(peer.role, names, serves=serves))
     if not token_file(directory).exists():
-        _write(token_file(directory), secrets.token_hex().encode())
+        durable.replace(token_file(directory), secrets.token_hex().encode())
     if hosts or not etcd_file(directory).exists():
         etcd = _Authority(fleet_path.with_stem("etcd"), issued=etcd_file(directory))
         names = [_host_name(host) for host in dict.fromkeys([LOOPBACK, *hosts])]
-        _write(etcd_trust_file(directory), etcd.certificate.public_bytes(_PEM))
-        _write(etcd_file(directory), etcd.issue("member", names, serves=True))
+        durable.replace(etcd_trust_file(directory), etcd.certificate.public_bytes(_PEM))
+        durable.replace(etcd_file(directory), etcd.issue("member", names, serves=True))
 
 
 class _Authority:
@@ -80,7 +81,7 @@ class _Authority:
                 .add_extension(signs, critical=True)
                 .sign(key, hashes.SHA256())
             )
-            _write(path, _key_text(key) + certificate.public_bytes(_PEM))
+            durable.replace(path, _key_text(key) + certificate.public_bytes(_PEM))
         try:
             text = path.read_bytes()
             loaded = serialization.load_pem_private_key(text, password=None)
@@ -133,10 +134,3 @@ def _host_name(host: str) -> x509.GeneralName:
 
 def _key_text(key: ec.EllipticCurvePrivateKey) -> bytes:
     return key.private_bytes(_PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-
-
-def _write(path: Path, text: bytes) -> None:
-    partial = path.with_suffix(".partial")
-    partial.touch(mode=0o600)
-    partial.write_bytes(text)
-    partial.replace(path)

@@ -18,7 +18,8 @@ from hopfleet.store import segments
 from hopfleet.store.files import Scratch
 from hopfleet.store.logs import Location
 
-FORMAT = 5
+FORMAT = 6
+FIRST_READ = 5  # the same encoding, but 6 has rows that a reader of 5 would misread
 
 # A round has a great many small batches, and Arrow's cost is mostly per table. So neighbours are
 # read as one, up to this size.
@@ -68,8 +69,10 @@ def gather(payloads: Iterable[bytes], wanted: Collection[str] | None) -> Iterato
     size = 0
     for payload in payloads:
         batch = _decode_batch(payload)
-        if batch.format != FORMAT:
-            raise InputError(f"a batch has format {batch.format}; this release reads {FORMAT}")
+        if not FIRST_READ <= batch.format <= FORMAT:
+            raise InputError(
+                f"a batch has format {batch.format}; this release reads {FIRST_READ} to {FORMAT}"
+            )
         for name, (schema, rows) in _decode_tables(batch.tables).items():
             if wanted is None or name in wanted:
                 streams[name] += [rows] if streams[name] else [schema, rows]

@@ -86,8 +86,10 @@ class Store:
         self._replicas.close()
 
     async def save_job(self, round: int, job: Job, epoch: int) -> None:
-        """Begin a round, or revise its job. Raise Fenced if a later leader has done either."""
-        name = await self.stage_job(round, job)
+        await self.adopt_job(round, await self.stage_job(round, job), epoch)
+
+    async def adopt_job(self, round: int, name: str, epoch: int) -> None:
+        """Begin a round with a staged job, or revise its job. Raise Fenced after a later leader."""
         _, writer = await self._logs.take_over(Log(JOB, round), epoch)
         await writer.append(name.encode())
 
@@ -214,6 +216,10 @@ class Store:
             unbuilt=marks.unbuilt,
             pause=marks.pause,
         )
+
+    async def incarnations(self) -> dict[int, int]:
+        """By replica. Each takes a new one whenever it starts."""
+        return merged((await self._replicas.merge(Marks())).values()).incarnations
 
     async def _merge(self, marks: Marks) -> dict[Client, set[Bundle]]:
         holdings = await self._replicas.merge(marks)

@@ -12,7 +12,9 @@ from pathlib import Path
 
 import msgspec
 
+from hopfleet.core import durable
 from hopfleet.core.errors import InputError
+from hopfleet.net import Refused
 from hopfleet.store import files, segments
 from hopfleet.store.errors import Corrupt
 from hopfleet.store.marks import Marks, Segment
@@ -44,7 +46,7 @@ class Disk:
         self._writing_marks = asyncio.Lock()
         self._damaged = False
 
-        files.make_folder(self._segments)
+        durable.make_folder(self._segments)
         # While this is open, no new folder can take over the inode number.
         self._anchor = os.open(self._segments, os.O_RDONLY)
         weakref.finalize(self, os.close, self._anchor)
@@ -54,8 +56,8 @@ class Disk:
         for segment in self._files():
             if self.marks.keeps(segment.log):
                 self._index(segment, segments.scan(self._segments / segment.name))
-                files.sync(self._segments / segment.name)  # a crash may have come before the sync
-        files.sync(self._segments)
+                durable.sync(self._segments / segment.name)  # a crash may have come before the sync
+        durable.sync(self._segments)
         for partial in directory.glob("state.*"):
             partial.unlink(missing_ok=True)
         at_stop = state.items_at_stop
@@ -73,6 +75,8 @@ class Disk:
 
     async def remember(self, marks: Marks) -> None:
         """The marks apply at once, and are durable on return."""
+        if self.marks.contradicts(marks):
+            raise Refused("one of the two replicas has another fleet's `data`")
         self.marks |= marks
         async with self._writing_marks:
             if (marks := self.marks) != self._durable_marks:
@@ -96,7 +100,7 @@ class Disk:
         def write() -> segments.Offsets:
             offsets = segments.append(self._segments / segment.name, payloads)
             if latest < 0:
-                files.sync(self._segments)
+                durable.sync(self._segments)
             return offsets
 
         offsets = await asyncio.to_thread(write)
@@ -174,7 +178,7 @@ class Disk:
 
 def _write_state(path: Path, state: _State) -> None:
     body = bytes([FORMAT]) + msgspec.msgpack.encode(state)
-    files.replace(path, zlib.crc32(body).to_bytes(4) + body)
+    durable.replace(path, zlib.crc32(body).to_bytes(4) + body)
 
 
 def read_marks(directory: Path) -> Marks:

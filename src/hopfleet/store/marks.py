@@ -94,6 +94,8 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     fences: dict[Log, Term] = {}  # writers of earlier terms are refused
     maps: dict[int, Digest] = {}  # the published ones, by version
     incarnations: dict[int, int] = {}  # by replica; it takes a new one whenever it catches up
+    names: frozenset[int] = frozenset()  # drawn for the fleet by its first replicas
+    is_named: bool = False  # a majority has had them, so any two such sets of one fleet meet
 
     def __or__(self, other: "Marks") -> "Marks":
         first_version = max(self.first_version, other.first_version)
@@ -108,6 +110,8 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             first_round=max(self.first_round, other.first_round),
             first_version=first_version,
             dropped=frozenset(n for n in self.dropped | other.dropped if n >= first_version),
+            names=self.names | other.names,
+            is_named=self.is_named or other.is_named,
         )
         for marks in self, other:
             for log, term in marks.fences.items():
@@ -121,7 +125,9 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
         return merged
 
     def contradicts(self, other: "Marks") -> bool:
-        """One version never has two contents, so these would be the marks of two fleets."""
+        """Whether these are the marks of two fleets. One version never has two contents."""
+        if self.is_named and other.is_named and self.names.isdisjoint(other.names):
+            return True
         return any(other.maps.get(version, ours) != ours for version, ours in self.maps.items())
 
     def keeps(self, item: Log | Bundle) -> bool:

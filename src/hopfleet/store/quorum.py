@@ -20,17 +20,19 @@ V = TypeVar("V", bound=Vote)
 log = logging.getLogger(__name__)
 
 
-def superseded(votes: Mapping[int, Vote]) -> list[int]:
+def superseded(votes: Mapping[int, Vote], heeds_all: bool) -> list[int]:
     """The replicas that have restarted since they voted, and may have forgotten it.
 
     A returning replica tells the others its new incarnation in the very call that lists their
     holdings. So a write that it missed there is acknowledged along with that news.
+    A disk that does not serve may be another fleet's, so only a catch-up's last call `heeds_all`.
     """
+    heeded = {replica: vote for replica, vote in votes.items() if vote.serving or heeds_all}
     return [
         replica
-        for replica, vote in votes.items()
+        for replica, vote in heeded.items()
         if vote.incarnations.get(replica, 0)
-        < max(other.incarnations.get(replica, 0) for other in votes.values())
+        < max(other.incarnations.get(replica, 0) for other in heeded.values())
     ]
 
 
@@ -63,7 +65,11 @@ class Replicas:
         return {client: vote for client, vote in votes.items() if vote.serving}
 
     async def ask(
-        self, call: Callable[[Client], Awaitable[V]], enough: Callable[[Collection[V]], bool]
+        self,
+        call: Callable[[Client], Awaitable[V]],
+        enough: Callable[[Collection[V]], bool],
+        *,
+        heeds_all: bool = False,
     ) -> dict[Client, V]:
         """Repeat `call` at each replica until the votes that still count are `enough`."""
         votes: dict[int, V] = {}
@@ -96,7 +102,7 @@ class Replicas:
                 for replica in [replica for replica, task in calls.items() if task.done()]:
                     if (vote := calls.pop(replica).result()) is not None:
                         votes[replica] = vote
-                for replica in superseded(votes):
+                for replica in superseded(votes, heeds_all):
                     del votes[replica]
                 if clock() > complain_at:
                     complain_at = clock() + COMPLAIN_S

@@ -12,8 +12,8 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TypeAlias
 
+from hopfleet.core.durable import opened
 from hopfleet.store.errors import Corrupt
-from hopfleet.store.files import opened
 from hopfleet.store.protocol import MAX_RECORD_BYTES
 
 Offsets: TypeAlias = dict[int, int]  # by sequence

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import secrets
 import shutil
 from asyncio import to_thread
 from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
@@ -11,14 +12,14 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
-from hopfleet.net import Client, Method, Network, Peer, Refused, Server, Unavailable
+from hopfleet.net import Client, Method, Network, Peer, Server, Unavailable
 from hopfleet.net.wire import Reply, Request
 from hopfleet.store import protocol, transfer
 from hopfleet.store.disk import Disk
 from hopfleet.store.errors import PASSING, Corrupt, Fenced
 from hopfleet.store.marks import DRAFT, MAP, Bundle, Marks, Segment
 from hopfleet.store.protocol import CALL_S, Chunk, Held, Holdings, Offer, Progress, Receipt, Record
-from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved, merged
+from hopfleet.store.quorum import RETRY_S, Replicas, covers_all_saved
 
 REPAIR_S = 1.0  # between comparisons, with one peer after another
 COPIES_AT_ONCE = 4  # so that reading, sending and syncing overlap
@@ -127,11 +128,11 @@ class StoreServer:
         return reply
 
     async def _merge(self, disk: Disk, marks: Marks) -> Holdings:
-        if disk.marks.contradicts(marks):
-            raise Refused("its maps differ from the caller's: one has another fleet's `data`")
-        await disk.remember(marks)
+        # An empty disk belongs to the fleet that it catches up from, and not to the first caller.
+        is_wary = marks.is_named and not (disk.marks.is_named or self.serving)
+        await disk.remember(Marks() if is_wary else marks)
         return Holdings(
-            serving=self.serving,
+            serving=self.serving and not is_wary,
             incarnations=disk.marks.incarnations,
             marks=disk.marks,
             # Copied, since later records would belong with later marks.
@@ -192,18 +193,27 @@ class StoreServer:
             trusted = sum(h.serving or (trust_clean_stops and h.stopped_cleanly) for h in heard)
             return covers_all_saved(len(self._replicas.clients), len(heard), len(heard) - trusted)
 
-        async def compare() -> dict[Client, Holdings]:
+        async def compare(*, heeds_all: bool) -> dict[Client, Holdings]:
             async with asyncio.timeout(PATIENCE_S):
                 holdings = await self._replicas.ask(
-                    lambda client: client.call(protocol.MERGE, disk.marks, CALL_S), enough
+                    lambda client: client.call(protocol.MERGE, disk.marks, CALL_S),
+                    enough,
+                    heeds_all=heeds_all,
                 )
-            await disk.remember(merged(holdings.values()))
+            for each in sorted(holdings.values(), key=lambda each: not each.serving):
+                await disk.remember(each.marks)  # singly, since one may be another fleet's
             return holdings
 
-        await compare()
-        incarnation = disk.marks.incarnations.get(self._index, 0) + 1
-        await disk.remember(Marks(incarnations={self._index: incarnation}))
-        heard = await compare()
+        await compare(heeds_all=False)
+        # By chance, so that disks which all come from a backup do not repeat the lost numbers.
+        incarnation = disk.marks.incarnations.get(self._index, 0) + 1 + secrets.randbits(24)
+        names = disk.marks.names or frozenset({secrets.randbits(63)})
+        await disk.remember(Marks(incarnations={self._index: incarnation}, names=names))
+        heard = await compare(heeds_all=True)
+        if 2 * sum(names <= each.marks.names for each in heard.values()) > len(
+            self._replicas.clients
+        ):
+            await disk.remember(Marks(names=names, is_named=True))
         # Reading every kept map would take minutes. Only those matter that count on this copy.
         for bundle in sorted(filter(disk.marks.keeps, disk.shelf.bundles())):
             copies_elsewhere = sum(bundle in holdings.bundles for holdings in heard.values()) - 1

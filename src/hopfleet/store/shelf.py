@@ -11,6 +11,7 @@ from typing import TypeVar
 
 import msgspec
 
+from hopfleet.core import durable
 from hopfleet.store import files
 from hopfleet.store.errors import Corrupt
 from hopfleet.store.marks import DRAFT, MAP, Bundle, Marks
@@ -66,7 +67,7 @@ class Shelf:
         if index := self.sound_index(bundle, thoroughly=thoroughly):
             return index
         # Its other files may be the last copies of their kind.
-        files.make_folder(self._damaged)
+        durable.make_folder(self._damaged)
         with suppress(FileNotFoundError):
             folder.rename(self._damaged / f"{bundle.name}-{os.urandom(4).hex()}")
         raise Corrupt(f"{folder} was damaged and has been set aside")
@@ -86,7 +87,7 @@ class Shelf:
 
     def read(self, place: Place) -> bytes:
         path = self.content(place.bundle) / place.path
-        with files.pinned(self.folder(place.bundle)), files.opened(path) as descriptor:
+        with files.pinned(self.folder(place.bundle)), durable.opened(path) as descriptor:
             return os.pread(descriptor, CHUNK_BYTES, place.offset)
 
     def read_file(self, place: Place) -> bytes:
@@ -107,14 +108,14 @@ class Shelf:
 
     def read_remnant(self, name: str, place: Place) -> bytes:
         path = self._damaged / f"{place.bundle.name}-{name}" / _CONTENT / place.path
-        with files.opened(path) as descriptor:
+        with durable.opened(path) as descriptor:
             return os.pread(descriptor, CHUNK_BYTES, place.offset)
 
     def write(self, chunk: Chunk) -> None:
         """All senders of a bundle write the same bytes, so they share one staging folder."""
         staged = self.scratch / chunk.place.bundle.name
         path = staged / _CONTENT / chunk.place.path
-        with files.pinned(staged), files.opened(path, os.O_WRONLY) as descriptor:
+        with files.pinned(staged), durable.opened(path, os.O_WRONLY) as descriptor:
             if chunk.place.offset > os.fstat(descriptor).st_size:
                 raise OSError(f"{path} lacks an earlier chunk")
             os.pwrite(descriptor, chunk.data, chunk.place.offset)
@@ -124,7 +125,7 @@ class Shelf:
         bundle, index = offer.bundle, offer.index
         with suppress(FileNotFoundError, Corrupt):
             self.verify(bundle)
-            files.sync(self._bundles)  # whoever put it there may have died first
+            durable.sync(self._bundles)  # whoever put it there may have died first
             return {}
         staged = self.scratch / bundle.name
         for folder in ".", *index.folders:
@@ -133,7 +134,7 @@ class Shelf:
             self._adopt_drafts(offer, staged)
             unfinished = {}
             for name, (size, _) in index.files.items():
-                with files.opened(staged / _CONTENT / name, os.O_CREAT) as descriptor:
+                with durable.opened(staged / _CONTENT / name, os.O_CREAT) as descriptor:
                     if (arrived := os.fstat(descriptor).st_size) < size:
                         unfinished[name] = arrived
             if unfinished:
@@ -146,7 +147,7 @@ class Shelf:
 
     def sweep(self, marks: Marks) -> None:
         """Remove what was pruned or abandoned, unless it is in use."""
-        files.make_folder(self.scratch)
+        durable.make_folder(self.scratch)
         for bundle in self.bundles():
             if not marks.keeps(bundle):
                 self._verified.pop(bundle, None)
@@ -170,16 +171,16 @@ class Shelf:
                             os.link(self.content(draft) / name, staged / _CONTENT / name)
 
     def _shelve(self, offer: Offer, staged: Path) -> None:
-        _each(files.sync, staged / _CONTENT, [*offer.index.files, *offer.index.folders, "."])
-        files.replace(staged / _INDEX, msgspec.json.encode(offer.index))
+        _each(durable.sync, staged / _CONTENT, [*offer.index.files, *offer.index.folders, "."])
+        durable.replace(staged / _INDEX, msgspec.json.encode(offer.index))
         states = list(_states(staged, offer.index))
-        files.make_folder(self._bundles)
+        durable.make_folder(self._bundles)
         try:
             staged.rename(self.folder(offer.bundle))
             self._verified[offer.bundle] = states
         except OSError:
             self.verify(offer.bundle)  # all is well if another process was quicker
-        files.sync(self._bundles)
+        durable.sync(self._bundles)
 
 
 def _read_index(folder: Path, bundle: Bundle) -> Index | None:
