@@ -76,7 +76,7 @@ def test_edits_that_differ_are_refused(fleet):
 
 
 def test_copies_that_were_left_behind_are_not_used(behind):
-    assert behind.reload()[2:] == (None, ("The files on b, c are out of date, and not used.",))
+    assert behind.reload()[2:4] == (None, ("The files on b, c are out of date, and not used.",))
     behind.down = {"a"}
     assert behind.start().source is None and behind.blocks(P)
     assert "a did not answer" in refusal(behind.reload)
@@ -221,6 +221,42 @@ def test_a_round_does_not_start_while_a_file_is_written(fleet, monkeypatch):
 
     monkeypatch.setattr(asyncio, "sleep", write_on)
     assert "still being written" in refusal(fleet.start)
+
+
+@pytest.mark.parametrize(("file", "line"), [("blocklist.txt", P), ("targets.txt", Q)])
+def test_nor_while_its_writer_stalls_for_however_long(new_fleet, file, line):
+    (fleet := new_fleet("b")).start()
+    with (fleet.root / "b" / file).open("a") as writer:
+        print(line, file=writer, flush=True)
+        assert "still being written" in refusal(fleet.start)
+        print("3fff:3::/32", file=writer)
+    assert fleet.start().source == "b"
+
+
+def test_a_reload_vouches_for_a_file_that_is_kept_open(fleet):
+    with (fleet.root / "b" / "blocklist.txt").open("a") as writer:
+        print(P, file=writer, flush=True)
+        assert fleet.reload().source == "b" and fleet.blocks(P)
+        assert fleet.start().source is None
+
+
+@pytest.mark.parametrize(
+    ("file", "text", "waits"),
+    [
+        ("blocklist.txt", "", False),
+        ("targets.txt", "no prefix", False),
+        ("blocklist.txt", P, True),
+        ("fleet.toml", TOML.replace("0.5", "0.1"), True),
+    ],
+    ids=["a lift", "bad targets", "a block", "a cut"],
+)
+def test_after_a_restart_only_a_stricter_edit_holds_probing_up(fleet, file, text, waits):
+    fleet.write("b", {file: text})
+    fleet.state = msgspec.structs.replace(fleet.state, unchecked=True)
+    if waits:
+        assert "only the files on b were edited" in refusal(fleet.resume)
+    else:
+        assert fleet.resume().source is None and fleet.blocks("3fff:f::/32")
 
 
 def test_a_restored_round_goes_by_the_replicas_files(fleet):

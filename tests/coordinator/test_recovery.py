@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hopfleet.control.store import MAX_SWAP_BYTES
-from hopfleet.coordinator.catalogue import Catalogue, worth_keeping
+from hopfleet.coordinator.catalogue import Catalogue, Worth, worth_keeping
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.recovery import fence_loaders, squared
 from hopfleet.coordinator.state import Phase, Round, State, decode_state, encode_state
@@ -79,6 +79,19 @@ def test_a_record_that_outlives_the_maps_keeps_their_numbers_from_being_used_aga
 
     state = simulate(scenario())
     assert (state.version, state.latest_round, state.phase) == (1, 7, Phase.PUBLISHED)
+
+
+@pytest.mark.parametrize("last", [2, 7])
+def test_nor_is_that_of_the_backups_running_round_or_once_the_record_is_lost_too(cluster, last):
+    async def scenario():
+        store = await rounds(cluster, 1, running=True)
+        return [
+            await squared(record, store, CONFIG)
+            for record in (State().published(manifest(last)), State())
+        ]
+
+    for state in simulate(scenario()):
+        assert (state.version, state.latest_round, state.phase) == (1, last, Phase.PUBLISHED)
 
 
 @pytest.mark.parametrize("record", [State(), probing(2)])
@@ -158,7 +171,8 @@ def test_no_number_is_used_again_after_every_disk_and_the_control_store_are_lost
     [("GGGG", {3, 4}), ("Geeee", {1, 4, 5}), ("GGeee", {1, 2, 5}), ("GeeeG", {1, 4, 5})],
 )
 def test_empty_maps_neither_pile_up_nor_take_the_places_of_good_ones(cluster, maps, kept):
-    assert worth_keeping({n: kind == "e" for n, kind in enumerate(maps, 1)}, 2) == kept
+    worths = {n: Worth.EMPTY if kind == "e" else Worth.GOOD for n, kind in enumerate(maps, 1)}
+    assert worth_keeping(worths, 2) == kept
 
     async def scenario():
         store = await rounds(cluster, *(int(kind == "G") for kind in maps))
@@ -167,6 +181,32 @@ def test_empty_maps_neither_pile_up_nor_take_the_places_of_good_ones(cluster, ma
         return await cluster.client().versions(len(maps))
 
     assert simulate(scenario()) == sorted(kept)
+
+
+@pytest.mark.parametrize(
+    ("maps", "kept"),
+    [
+        ("GGccc", [1, 2, 5]),
+        ("Gccc", [1, 4]),
+        ("ccc", [2, 3]),
+        ("GcGcG", [3, 5]),
+        ("GGcee", [1, 2, 3, 5]),
+    ],
+)
+def test_a_cancelled_map_that_traced_nothing_is_the_latest_but_ousts_no_other(cluster, maps, kept):
+    async def scenario():
+        store = (await cluster.start()).client()
+        for number, kind in enumerate(maps, 1):
+            made = manifest(number, int(kind == "G"))
+            if kind == "c":
+                made = replace(made, cancelled=True, missing=Missing({"cancelled": 1}))
+            write_manifest(built := cluster.built("map"), made)
+            await store.publish(number, number, built, epoch=1)
+            await Catalogue(store).prune(number, keep_maps=2)
+        assert await Catalogue(store).latest() == len(maps.rstrip("e"))
+        return await cluster.client().versions(len(maps))
+
+    assert simulate(scenario()) == kept
 
 
 def test_a_backup_that_lacks_its_newest_map_gives_the_one_before(cluster):

@@ -52,3 +52,34 @@ def test_a_restored_round_sends_nothing_until_the_files_are_read(site):
     (site.directory / "a" / "blocklist.txt").write_text("2001:db8::/32")
     assert "--from a" in fleet.round("reload", status=1)
     assert "unblock ::/0" in fleet.round("reload", "--from=a")
+
+
+@pytest.mark.parametrize("is_file_outdated", [False, True])
+def test_a_backups_inputs_hold_though_the_control_store_knows_later_rounds(site, is_file_outdated):
+    fleet, store = Deployment(site, "a", "embedded", every_hours=0), site.directory / "data/a/store"
+    (blocklist := site.directory / "blocklist.txt").write_text("::/0")
+    fleet.round("reload")
+    fleet.round("start", "--wait")
+    fleet.stop()
+    backup = shutil.copytree(store, site.directory / "backup")
+    fleet.start()
+    fleet.round("start", "--wait")
+    fleet.stop()
+    shutil.rmtree(store.parent)
+    shutil.copytree(backup, store)
+    if is_file_outdated:
+        blocklist.write_text("")
+    fleet.start()
+
+    def is_refused():
+        with pytest.raises(HopfleetError) as refusal:
+            fleet.client.trace("v000", addresses.text(site.network.target(0)))
+        return "on the blocklist" in str(refusal.value)
+
+    if is_file_outdated:
+        assert "would unblock ::/0" in fleet.round("start", status=1)
+        blocklist.write_text("::/0")
+    site.eventually(is_refused)
+    fleet.round("start", "--wait")
+    assert fleet.client.versions() == [1, 3]
+    assert site.emulator.counters().probes == 0

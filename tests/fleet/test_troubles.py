@@ -24,10 +24,11 @@ def test_a_frozen_builder_loses_its_work(site):
     site.run("round", "pause", "--state=state")
     for replica in held:
         replica.suspend()
-    site.start("round", "cancel", "--state=state")  # which is confirmed only by a majority
+    cancel = site.start("round", "cancel", "--state=state")  # confirmed only by a majority
     psutil.Process(site.pid_of(".builder")).suspend()
     for replica in held:
         replica.resume()
+    assert cancel.wait(60) == 0
     assert fleet.wait(60) == 0
     assert read_manifest(site.directory / "out").version == 1
 

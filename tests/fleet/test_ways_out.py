@@ -25,17 +25,6 @@ def few_targets(site):
     (site.directory / "targets.csv").write_text("\n".join(map(site.network.prefix_text, range(2))))
 
 
-def stop(fleet):
-    for replica in fleet.replicas.values():
-        replica.terminate()
-    for replica in fleet.replicas.values():
-        replica.wait()
-
-
-def start(fleet):
-    fleet.replicas = {name: fleet.start_replica(name) for name in fleet.replicas}
-
-
 def short_round(fleet):
     fleet.round("start")
     fleet.round("cancel", "--wait")
@@ -74,16 +63,16 @@ def test_a_round_that_no_replica_can_build_keeps_its_results_and_ends(site, when
 def test_an_old_copy_of_etcd_takes_back_neither_the_latest_map_nor_a_pause(site):
     fleet, data = Deployment(site, "a", "etcd", every_hours=0), site.directory / "data"
     short_round(fleet)
-    stop(fleet)
+    fleet.stop()
     shutil.copytree(data / "a.control", site.directory / "backup")
-    start(fleet)
+    fleet.start()
     short_round(fleet)
     short_round(fleet)
     fleet.round("pause")
-    stop(fleet)
+    fleet.stop()
     shutil.rmtree(data / "a.control")
     (site.directory / "backup").rename(data / "a.control")
-    start(fleet)
+    fleet.start()
     assert site.eventually(fleet.client.manifest).version == 3
     assert fleet.until(bool).paused
     assert "Round 4 has started" in fleet.round("start")
@@ -94,10 +83,10 @@ def test_a_round_whose_job_is_lost_gives_way_to_the_next(site):
     fleet = Deployment(site, "a", "etcd", every_hours=0)
     fleet.round("pause")
     fleet.round("start")
-    stop(fleet)
+    fleet.stop()
     for path in site.directory.glob("data/a/store/bundles/job.1.*/content/targets.arrow"):
         flip_bit(path, 100)
-    start(fleet)
+    fleet.start()
     fleet.until(lambda status: status.round is None)
     assert "Round 2 has started" in fleet.round("start")
 

@@ -9,8 +9,9 @@ from contextlib import ExitStack
 from hopfleet.client import Client
 from hopfleet.net import free_addresses
 
-PORTS = 8  # that a replica needs for two shards
+PORTS = 8  # that a replica needs for three shards
 CONFIG = "--config=fleet.toml"
+HOPFLEET = "-m", "hopfleet"
 
 
 def free_range(count):
@@ -28,15 +29,15 @@ def free_range(count):
 
 
 class Deployment:
-    def __init__(self, site, names, control, every_hours, apart=False):
+    def __init__(self, site, names, control, every_hours, apart=False, program=HOPFLEET, **job):
         """If `apart`, each replica has its own copy of the files, in a directory of its name."""
-        self._apart = apart
+        self._apart, self.program = apart, program
         self.site, self._names = site, names
         self._head = f'control = "{control}"\nevery_hours = {every_hours}\nkeep_maps = 2\n'
         self._port = free_range(PORTS * len(names))
         self.apis = dict(zip(names, free_addresses(len(names)), strict=True))
         (site.directory / "blocklist.txt").touch()
-        self.configure()
+        self.configure(**job)
         site.run("credentials", "credentials", "--vantages=vantages.csv")
         for name in names if apart else ():
             (site.directory / name).mkdir()
@@ -47,11 +48,11 @@ class Deployment:
             site.start("agent", CONFIG, f"--name={name}")
         self.client = Client(list(self.apis.values()), site.directory / "credentials")
 
-    def configure(self, vantages="vantages.csv", rate=100):
+    def configure(self, vantages="vantages.csv", rate=100, shards=None):
         root = self.site.directory
         text = f'credentials = "{root}/credentials"\ndata = "{root}/data"\n{self._head}'
         text += f'[job]\ntargets = "targets.csv"\nvantages = "{vantages}"\nrate = {rate}\n'
-        text += 'blocklist = "blocklist.txt"\n'
+        text += 'blocklist = "blocklist.txt"\n' + (f"shards = {shards}\n" if shards else "")
         for index, name in enumerate(self._names):
             text += f'[[replica]]\nname = "{name}"\nhost = "127.0.0.1"\n'
             text += f'port = {self._port + PORTS * index}\napi = "{self.apis[name]}"\n'
@@ -59,7 +60,19 @@ class Deployment:
 
     def start_replica(self, name):
         config = f"--config={name}/fleet.toml" if self._apart else CONFIG
-        return self.site.start("coordinator", config, f"--name={name}")
+        return self.site.start("coordinator", config, f"--name={name}", program=self.program)
+
+    def stop(self, names=None):
+        for name in names or self._names:
+            self.replicas[name].terminate()
+        for name in names or self._names:
+            self.replicas[name].wait()
+
+    def start(self, names=None):
+        self.replicas |= {name: self.start_replica(name) for name in names or self._names}
+
+    def until_up(self):
+        return self.until(lambda status: {each.state for each in status.replicas} == {"up"})
 
     def round(self, *arguments, status=0):
         return self.site.run("round", *arguments, CONFIG, status=status)

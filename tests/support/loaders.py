@@ -111,6 +111,7 @@ class Loaders:
     def _run(self, chore, *more):
         leader = min(set(NAMES) - self.down)
         loaded = asyncio.run(chore(self.config(leader), leader, 1, self.state, *more))
+        self.jobs.saved.update(loaded.staged)
         self.state = replace(self.state, round=loaded.round, unchecked=False)
         return loaded
 

@@ -32,11 +32,17 @@ class FleetBackend:
         self._catalogue = Catalogue(self._view.store)
 
     async def latest(self) -> Manifest | None:
-        version = await self._version()
+        try:  # by the record if there is one, so that whoever sees a map finds its round over
+            version = (await self._view.current()).version
+        except Unavailable:
+            version = await self._catalogue.latest()
         return await self._catalogue.manifest(version) if version else None
 
     async def versions(self) -> Sequence[int]:
-        return await self._view.store.versions(await self._version())
+        try:
+            return await self._view.store.versions((await self._view.current()).last_published)
+        except Unavailable:
+            return await self._catalogue.versions()
 
     def open_map(self, version: int) -> AbstractAsyncContextManager[Path]:
         return self._view.store.open_map(version)
@@ -63,10 +69,3 @@ class FleetBackend:
             )
         except Refused as error:
             raise InputError(str(error)) from None
-
-    async def _version(self) -> int:
-        """By the record if there is one, so that whoever sees a map finds its round over."""
-        try:
-            return (await self._view.current()).version
-        except Unavailable:
-            return await self._catalogue.latest()

@@ -1,6 +1,7 @@
 """The maps in the result store: their manifests, and which of them to keep."""
 
 from collections.abc import Mapping
+from enum import IntEnum
 
 import msgspec
 
@@ -8,11 +9,17 @@ from hopfleet.maps.manifest import MANIFEST, Manifest
 from hopfleet.store import NotKept, Store
 
 
+class Worth(IntEnum):
+    EMPTY = 0  # an outage's
+    BLANK = 1  # may be the latest, but traced nothing, as when it was cancelled at once
+    GOOD = 2
+
+
 class Catalogue:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._last: Manifest | None = None  # a map never changes
-        self._is_empty: dict[int, bool] = {}
+        self._worths: dict[int, Worth] = {}
 
     async def manifest(self, version: int) -> Manifest:
         if self._last is None or self._last.version != version:
@@ -22,34 +29,50 @@ class Catalogue:
 
     async def latest(self) -> int:
         """The version that readers get as the latest, or 0."""
-        versions = await self._versions()
-        for version in reversed(versions):
-            if not await self._check_empty(version):
-                return version
-        return max(versions, default=0)
+        versions = await self.versions()
+        return await self._newest(versions, Worth.BLANK) or max(versions, default=0)
+
+    async def model(self, latest: Manifest | None) -> int:
+        """The map that a round learns from, or 0. One that traced nothing may lack the limits."""
+        if latest is None or latest.traced:
+            return latest.version if latest else 0
+        earlier = await self._store.versions(latest.version)
+        return await self._newest(earlier, Worth.GOOD) or latest.version
 
     async def prune(self, round: int, keep_maps: int) -> None:
         """Let go of the batches before that round's, and of the maps not `worth_keeping`."""
-        is_empty = {each: await self._check_empty(each) for each in await self._versions()}
-        kept = worth_keeping(is_empty, keep_maps)
-        await self._store.prune(round, min(kept, default=0), is_empty.keys() - kept)
+        worths = {each: await self._worth(each) for each in await self.versions()}
+        kept = worth_keeping(worths, keep_maps)
+        await self._store.prune(round, min(kept, default=0), worths.keys() - kept)
 
-    async def _versions(self) -> list[int]:
+    async def versions(self) -> list[int]:
         return await self._store.versions((await self._store.highest()).version)
 
-    async def _check_empty(self, version: int) -> bool:
-        if version not in self._is_empty:
+    async def _newest(self, versions: list[int], least: Worth) -> int:
+        for version in reversed(versions):
+            if await self._worth(version) >= least:
+                return version
+        return 0
+
+    async def _worth(self, version: int) -> Worth:
+        if version not in self._worths:
             try:
-                self._is_empty[version] = (await self.manifest(version)).is_empty
+                manifest = await self.manifest(version)
             except (NotKept, msgspec.DecodeError):  # it may have been the latest
-                self._is_empty[version] = False
-        return self._is_empty[version]
+                self._worths[version] = Worth.GOOD
+            else:
+                untraced = Worth.EMPTY if manifest.is_empty else Worth.BLANK
+                self._worths[version] = Worth.GOOD if manifest.traced else untraced
+        return self._worths[version]
 
 
-def worth_keeping(is_empty: Mapping[int, bool], keep_maps: int) -> set[int]:
-    """The last `keep_maps` good maps. The last empty ones fill up to one more than that, for as
-    long as they are not older than a whole set of good ones."""
-    good = sorted(version for version, empty in is_empty.items() if not empty)[-keep_maps:]
-    first = good[0] if len(good) == keep_maps else 0
-    empty = sorted(version for version, empty in is_empty.items() if empty and version > first)
-    return {*good, *empty[len(good) - keep_maps - 1 :]}
+def worth_keeping(worths: Mapping[int, Worth], keep_maps: int) -> set[int]:
+    """The last `keep_maps` good maps, and the latest. The last blank ones fill up to `keep_maps`,
+    and the last empty ones to one more, unless they are older than all of a full set."""
+    good, blank, empty = (
+        sorted((version for version in worths if worths[version] is worth), reverse=True)
+        for worth in (Worth.GOOD, Worth.BLANK, Worth.EMPTY)
+    )
+    kept = {*(good + blank)[:keep_maps], *sorted(good + blank)[-1:]}
+    first = min(kept) if len(kept) >= keep_maps else 0
+    return kept.union([each for each in empty if each > first][: keep_maps + 1 - len(kept)])

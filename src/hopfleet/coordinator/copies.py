@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.disks import has_writer
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Copy, Parts, Past, Schedule, Standing
 
@@ -43,7 +44,8 @@ def look(config: Config, replica: str) -> Copy:
     else:
         parts = {part: value for part, value in parts.items() if part not in FILES}
     age_s = (time.time_ns() - max(stamps.values())) / 1e9
-    return Copy(parts, stamps, _tenancy(config.data / replica / _TENANCY), age_s)
+    is_open = any(map(has_writer, [config.source, *paths.values()]))
+    return Copy(parts, stamps, _tenancy(config.data / replica / _TENANCY), age_s, is_open)
 
 
 def _is_there(path: Path) -> bool:
@@ -127,6 +129,10 @@ class Survey:
         """The replicas that have lost their files, as a mistyped path makes it seem."""
         bare = (name for name in self.copies if name not in self.complete)
         return [name for name in bare if FILES[0] in self._before(name)]
+
+    @property
+    def with_other_restraints(self) -> list[str]:
+        return [name for name in self.copies if RESTRAINTS & self._changes(name).keys()]
 
     def edit(self, *, asked: bool) -> Edit | None:
         """None if the inputs in force still stand. `asked` means by a reload."""

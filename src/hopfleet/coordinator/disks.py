@@ -1,11 +1,19 @@
-"""Whether a disk still takes writes."""
+"""Whether a disk still takes writes, and whether a file is still being written."""
 
 import errno
+import fcntl
 import os
+import signal
 import tempfile
 from pathlib import Path
 
+import psutil
+
+from hopfleet.core.durable import opened
+
 TRIAL_BYTES = 1 << 20
+
+_REMOTE = "nfs", "cifs", "smb"  # these refuse a lease whenever their server has not lent the file
 
 
 def try_writing(directory: Path) -> OSError | None:
@@ -21,3 +29,23 @@ def try_writing(directory: Path) -> OSError | None:
 def is_full(directory: Path) -> bool:
     error = try_writing(directory)
     return error is not None and error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+def has_writer(path: Path) -> bool:
+    """The kernel grants no read lease on a file that any process has open for writing.
+
+    False where it will not say: to any but the file's owner without CAP_LEASE, or on a remote disk.
+    """
+    try:
+        with opened(path, os.O_RDONLY | os.O_NONBLOCK) as file:
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # a writer's SIGIO would be fatal
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    except OSError as error:
+        return error.errno == errno.EAGAIN and not _is_remote(path.resolve())
+    return False
+
+
+def _is_remote(path: Path) -> bool:
+    mounts = {Path(each.mountpoint): each.fstype for each in psutil.disk_partitions(all=True)}
+    kinds = (mounts[place] for place in (path, *path.parents) if place in mounts)
+    return next(kinds, "").startswith(_REMOTE)

@@ -27,7 +27,7 @@ from hopfleet.coordinator.state import (
 )
 from hopfleet.coordinator.status import ask_replicas, ask_workers
 from hopfleet.coordinator.view import View
-from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.errors import HopfleetError, InputError, complaint
 from hopfleet.core.job import Schedule
 from hopfleet.net import Refused, Unavailable
 from hopfleet.store import Fenced, Lost, NotKept, Pause
@@ -58,6 +58,7 @@ class Leader:
         self._state = State()
         self._changing = asyncio.Lock()  # held only to write, so a pause waits behind no chore
         self._loading = asyncio.Lock()  # one loader at a time
+        self._starting = asyncio.Lock()  # held only to save that a round has begun
         self._reread_at = 0.0
         self._in_office = False
 
@@ -71,8 +72,10 @@ class Leader:
         await self._take_office()
         self._in_office = True
         saving = _follow(lambda: (self._state.pause, self._state.duty), self._save_orders)
-        pruning = _follow(lambda: (self._state.duty, self._schedule), self._prune)
-        watches = self._keep_record(), self._keep_tally(), self._heed_workers()
+        pruning = _follow(
+            lambda: (self._state.duty, self._state.unchecked, self._schedule), self._prune
+        )
+        watches = self._keep_record(), self._keep_tally(), self._heed_workers(), self._vouch()
         await together([self._lead(), *watches, saving, pruning])
 
     async def command(self, command: Command, source: str | None = None) -> Obeyed:
@@ -81,12 +84,13 @@ class Leader:
             self._check_idle()
             async with self._loading:
                 self._check_idle()
-                await self._open_round()
+                await self._open_round(unless_paused=False)
         elif command is Command.RELOAD:
             async with self._loading:
                 reload = partial(loading.revise, source=source)
-                change, (_, _, source, notes) = await self._revise(self._state, reload)
+                change, loaded = await self._revise(self._state, reload)
                 await self._change(change)
+                source, notes = loaded.source, loaded.notes
         else:
             paused = partial(self._paused, command is Command.PAUSE)
             await self._change(_cancelled if command is Command.CANCEL else paused)
@@ -110,7 +114,8 @@ class Leader:
 
     async def _save_orders(self) -> None:
         """Where the loss of the control store cannot undo them."""
-        state = self._state
+        async with self._starting:  # no round begins by the schedule once a pause is confirmed
+            state = self._state
         if state.pause.turn:
             await self._store.pause(state.pause)
         if state.round and state.round.cancelled:
@@ -144,9 +149,16 @@ class Leader:
                 if (await self._store.highest()).unbuilt == number:
                     await self._give_up(number, Lost("some of it is lost on every replica"))
 
+    async def _vouch(self) -> NoReturn:
+        """Whichever replicas restart while this one runs, the record is no old copy."""
+        while True:
+            await asyncio.sleep(TALLY_S)
+            if (incarnations := await self._store.incarnations()) != self._state.incarnations:
+                await self._change(partial(replace, incarnations=incarnations))
+
     async def _prune(self) -> None:
-        if self._config.source and self._state.schedule is None:
-            return  # this replica's own `keep_maps` may be an outdated one
+        if self._state.unchecked or (self._config.source and self._state.schedule is None):
+            return  # `keep_maps` may be outdated, and an earlier round may hold the only inputs
         await self._catalogue.prune(self._state.latest_round, self._schedule.keep_maps)
 
     async def _lead(self) -> NoReturn:
@@ -187,7 +199,7 @@ class Leader:
     async def _open_due_round(self) -> None:
         number = self._state.latest_round + 1
         try:
-            await self._open_round()
+            await self._open_round(unless_paused=self._config.only_round is None)
         except InputError as error:
             log.warning("round %d cannot start: %s", number, problem := str(error))
             self._reread_at = time.monotonic() + REREAD_S
@@ -196,27 +208,30 @@ class Leader:
             await self._change(partial(replace, stuck=f"round {number} cannot start: {error}"))
             raise
 
-    async def _open_round(self) -> None:
-        try:
-            round, schedule, *_ = await self._chore("loader", loading.prepare, self._state)
-        except Died:  # if that was after it had saved the job, the round has begun
-            found = await squared(self._state, self._store, self._config)
-            if found.phase is not Phase.PROBING:
-                raise
-            round, schedule = found.round, found.schedule
+    async def _open_round(self, *, unless_paused: bool) -> None:
+        loaded = await self._chore("loader", loading.prepare, self._state)
+        round, schedule = loaded.round, loaded.schedule
         assert round
-        await self._change(
-            partial(
-                replace, round=round, schedule=schedule, problem=None, stuck=None, unchecked=False
-            )
-        )
+        async with self._starting:
+            if unless_paused and self._state.paused:
+                return
+            await self._adopt(loaded)
+            change = partial(replace, round=round, schedule=schedule)
+            await self._change(partial(change, problem=None, stuck=None, unchecked=False))
         log.info("round %d has started, with %d shards", round.number, round.shards)
+
+    async def _adopt(self, loaded: loading.Loaded) -> None:
+        try:
+            for number, name in loaded.staged:
+                await self._store.adopt_job(number, name, self._tenure.epoch)
+        except OSError as error:
+            raise HopfleetError(f"the job cannot be saved: {complaint(error)}") from None
 
     async def _revise(
         self, state: State, chore: Callable[..., Awaitable[loading.Loaded]] = loading.revise
     ) -> tuple[Callable[[State], State], loading.Loaded]:
         """How the record must change for workers to follow, and what was read."""
-        loaded = await self._chore("loader", chore, state)
+        await self._adopt(loaded := await self._chore("loader", chore, state))
         self._reread_at = 0.0
         change = partial(replace, revision=secrets.randbits(63), schedule=loaded.schedule)
         return partial(change, problem=None, unchecked=False), loaded
@@ -227,15 +242,21 @@ class Leader:
         round = self._state.round
         assert round
         log.info("round %d is sealed", round.number)
+        name = "salvager" if round.unbuilt else "builder"
+        building = asyncio.create_task(self._chore("builder", chores.publish, self._state, name))
         try:
-            name = "salvager" if round.unbuilt else "builder"
-            manifest = await self._chore("builder", chores.publish, self._state, name)
+            while not (await asyncio.wait([building], timeout=STEP_S))[0]:
+                if self._state.round and self._state.round.unbuilt != round.unbuilt:
+                    return  # a cancel waits for no builder, which may hang for hours
+            manifest = building.result()
         except (Fenced, TenureLost):
             raise
         except HopfleetError as error:
             if isinstance(error, Lost) or (round.unbuilt and isinstance(error, Crashed)):
                 return await self._give_up(round.number, error)
             return await self._note_failed_build(error)
+        finally:
+            building.cancel()
         with suppress(TimeoutError):
             await asyncio.wait_for(self._prune(), PRUNE_S)
         unbuilt = round.unbuilt if manifest.is_empty else None
@@ -275,11 +296,13 @@ class Leader:
         await self._change(end)
 
     async def _take_office(self) -> None:
-        record, era = await _insist(partial(read_record, self._view.control))
-        state = decode_state(record) or State(unchecked=self._config.source is not None)
-        if state.era != era:
-            state = replace(state, revision=secrets.randbits(63))
+        record, _ = await _insist(partial(read_record, self._view.control))
         await fence_loaders(self._store, self._tenure.epoch)
+        state, now = decode_state(record) or State(), await self._store.incarnations()
+        if self._config.source and state.is_from_before(now, len(self._config.replicas)):
+            state = replace(state, unchecked=True)
+        # The last leader may have saved a job, and not lived to say so.
+        state = replace(state, incarnations=now, revision=secrets.randbits(63))
         state = await squared(state, self._store, self._config)
         if record is None and self._config.only_round and state.phase is Phase.PROBING:
             try:  # an interrupted round goes on under this run's budgets and blocklist

@@ -1,4 +1,7 @@
-"""Chores that take the operator's files into the result store, and a round's job from there."""
+"""Chores that take the operator's files into the result store, and a round's job from there.
+
+They only stage jobs, and the leader puts those in force. So one that dies has changed nothing.
+"""
 
 import asyncio
 import dataclasses
@@ -13,6 +16,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from hopfleet.coordinator import calls
+from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import Edit, Survey, fingerprint, look
 from hopfleet.coordinator.forecast import forecast
@@ -40,6 +44,7 @@ class Loaded(NamedTuple):
     schedule: Schedule | None
     source: str | None  # the replica whose files were read, if any had to be
     notes: tuple[str, ...] = ()  # for the operator
+    staged: tuple[tuple[int, str], ...] = ()  # each job's round and name, to adopt in this order
 
 
 class Wanted(NamedTuple):
@@ -48,14 +53,14 @@ class Wanted(NamedTuple):
     notes: tuple[str, ...] = ()
 
 
-async def prepare(config: Config, replica: str, epoch: int, state: State) -> Loaded:
-    """Save the inputs as the next round's job."""
+async def prepare(config: Config, replica: str, _epoch: int, state: State) -> Loaded:
+    """Stage the inputs as the next round's job."""
     number = max(state.latest_round + 1, config.only_round or 0)
     loader = _Loader(config, replica, state)
     job, source, _ = await loader.wanted(await loader.saved(), asked=False)
-    await config.store(replica).save_job(number, job := _starting(job), epoch)
+    name = await config.store(replica).stage_job(number, job := _starting(job))
     round = Round(number, Phase.PROBING, job.settings.started, job.settings.shards)
-    return Loaded(round, job.schedule, source)
+    return Loaded(round, job.schedule, source, staged=((number, name),))
 
 
 def _starting(job: Job) -> Job:
@@ -70,15 +75,16 @@ async def revise(
     saved = await loader.saved()
     if saved is None and state.phase is not Phase.PUBLISHED:
         raise InputError(f"the job of round {state.latest_round} is lost; reload once it has ended")
-    return await loader.save(saved, await loader.wanted(saved, asked=True, source=source), epoch)
+    return await loader.stage(saved, await loader.wanted(saved, asked=True, source=source), epoch)
 
 
 async def resume(config: Config, replica: str, epoch: int, state: State) -> Loaded:
     """The stored job may come from a backup, so take up the edits that a round's start would."""
     loader = _Loader(config, replica, state)
-    if not state.unchecked or (saved := await loader.saved()) is None:
-        return Loaded(state.round, state.schedule, None)
-    return await loader.save(saved, await loader.wanted(saved, asked=False), epoch)
+    saved = await loader.saved() if state.unchecked else None
+    if saved is None or not await loader.may_be_outdated(saved):
+        return Loaded(state.round, saved.schedule if saved else state.schedule, None)
+    return await loader.stage(saved, await loader.wanted(saved, asked=False), epoch)
 
 
 def revised(job: Job, wanted: Job) -> Job:
@@ -101,7 +107,8 @@ def revised(job: Job, wanted: Job) -> Job:
 async def dry_run(config: Config, replica: str, state: State) -> Forecast:
     loader = _Loader(config, replica, state, only_looks=True)
     job, *_ = await loader.wanted(await loader.saved(), asked=True)
-    async with config.store(replica).open_map(state.version) as directory:
+    store = config.store(replica)
+    async with store.open_map(await Catalogue(store).model(state.manifest)) as directory:
         return forecast(Map(directory), job)
 
 
@@ -141,25 +148,44 @@ class _Loader:
         self._config, self._replica, self._state = config, replica, state
         self._round, self._only_looks = state.latest_round, only_looks
         self._store = config.store(replica)
+        self._is_carried = False  # the saved job is an earlier round's
 
     async def saved(self) -> Job | None:
+        """The inputs in force. A backup may end before a round whose number is still known."""
+        is_lost = self._state.round and self._state.round.lost
         with suppress(NotKept):  # then the files are read, as for a first round
-            return await self._store.load_job(self._round)
+            for number in range(self._round, -1, -1) if is_lost else [self._round]:
+                if job := await self._store.load_job(number):
+                    self._is_carried = number < self._round
+                    return job
         return None
 
-    async def save(self, saved: Job | None, wanted: Wanted, epoch: int) -> Loaded:
+    async def may_be_outdated(self, saved: Job) -> bool:
+        """Disks that were put back as a whole look as after a restart. Then an edit that is
+        stricter than the job may be one that was confirmed. Any other can wait for its reload."""
+        survey = await self._survey(saved.standing, only_needs=None)
+        if survey.is_restored or self._is_carried:
+            return True
+        for name in survey.with_other_restraints:
+            if name not in survey.complete or lifted(await self._read(name), saved):
+                return True
+        return False
+
+    async def stage(self, saved: Job | None, wanted: Wanted, epoch: int) -> Loaded:
         """What a round under way can take from the inputs, and with it the whole for the next."""
-        job, store = wanted.job, self._store
+        job, store, jobs = wanted.job, self._store, {}
         # A start that failed may have left a job, which a later leader would run.
         if await store.fence_job(self._round + 1, epoch):
-            await store.save_job(self._round + 1, _starting(job), epoch)
+            jobs[self._round + 1] = await store.stage_job(self._round + 1, _starting(job))
         if self._state.round and saved:
             standing = job.standing and replace(
                 job.standing, whole=await store.stage_job(self._round, job)
             )
             job = dataclasses.replace(revised(saved, job), standing=standing)
-        await store.save_job(self._round, job, epoch)
-        return Loaded(self._state.round, job.schedule, wanted.source, wanted.notes)
+        jobs[self._round] = await store.stage_job(self._round, job)
+        return Loaded(
+            self._state.round, job.schedule, wanted.source, wanted.notes, (*jobs.items(),)
+        )
 
     async def wanted(self, saved: Job | None, *, asked: bool, source: str | None = None) -> Wanted:
         """The inputs that should be in force. Only a reload, which `asked` for them, lifts any."""
@@ -219,7 +245,9 @@ class _Loader:
         job = await self._read(source)
         assert job.standing
         read = job.standing.seen[source]
-        if (read.parts, read.stamps) != (chosen.parts, chosen.stamps):
+        if (read.parts, read.stamps) != (chosen.parts, chosen.stamps) or (
+            read.is_open and not asked
+        ):
             raise InputError(f"the files on {source} are still being written")
         return job
 

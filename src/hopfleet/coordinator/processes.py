@@ -68,6 +68,9 @@ def fork(name: str, target: Callable[[], object], keep: tuple[int, ...] = ()) ->
             _detach(keep)
             _run(name, target)
             code = 0
+    except Struck as error:
+        log.warning("%s stopped: %s", name, error)
+        kill(os.getpid())
     except BaseException as error:
         if line := complaint(error):
             log.error("%s stopped: %s", name, line)
@@ -121,6 +124,10 @@ class Died(HopfleetError):
     """A child ended without an answer."""
 
 
+class Struck(Died):
+    """A process that this one cannot do without was killed. That is no failure of its own."""
+
+
 class Crashed(HopfleetError):
     """A child failed by a fault in the program, and not in its machine or its input."""
 
@@ -159,6 +166,8 @@ class ForkServer:
 
     async def watch(self) -> NoReturn:
         await asyncio.get_running_loop().sock_recv(self._orders, 1)
+        if os.WIFSIGNALED((await asyncio.to_thread(os.waitpid, self._pid, 0))[1]):
+            raise Struck("the fork server was killed")
         raise Died("the fork server died")
 
     async def run(self, role: str, name: str, work: Callable[[], Awaitable[T]]) -> T:
@@ -181,7 +190,7 @@ class ForkServer:
 
     async def _run(self, role: str, name: str, work: Callable[[], object]) -> bytes:
         ours, theirs = socket.socketpair()
-        with theirs:
+        with theirs, suppress(ConnectionError):  # then `ours` finds nobody there
             socket.send_fds(self._orders, [name.encode()], [theirs.fileno()])
         reader, writer = await asyncio.open_connection(sock=ours)
         pid, ended = 0, False

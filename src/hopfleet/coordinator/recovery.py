@@ -23,7 +23,7 @@ log = logging.getLogger(__name__)
 
 
 async def fence_loaders(store: Store, epoch: int) -> None:
-    """An earlier leader's may still be at work, and would begin a round that nobody knows of."""
+    """An earlier leader may still be at work, and would begin a round that nobody knows of."""
     last = (await store.highest()).round
     for round in last, last + 1:
         await store.fence_job(round, epoch)
@@ -31,8 +31,8 @@ async def fence_loaders(store: Store, epoch: int) -> None:
 
 async def squared(state: State, store: Store, config: Config) -> State:
     highest, before = await store.highest(), state.duty
-    used = state.latest_round
-    if highest.round and not used and config.only_round is None:
+    used, ended = state.latest_round, state.last_published
+    if highest.round and (state.unchecked or not used) and config.only_round is None:
         # These disks may be a backup, while agents hold results of the epochs that followed it.
         # A probe's id is made of its epoch, and the same backup may be restored again.
         await store.skip_to_epoch(highest.epoch + EPOCHS_LOST + secrets.randbelow(EPOCHS_LOST))
@@ -42,11 +42,12 @@ async def squared(state: State, store: Store, config: Config) -> State:
         state = replace(state, unchecked=config.source is not None)
     if highest.version > (state.empty or state.version):
         state = await _with_maps(state, store, highest.version)
-    if highest.round > state.latest_round and highest.round >= used:
+    if highest.round > max(state.latest_round, ended):
         state = await _with_round(state, store, highest)
         if used and state.phase is Phase.PROBING:  # its job may be from before a reload
             state = replace(state, unchecked=config.source is not None)
-    if used > state.latest_round:
+    if used > min(state.latest_round, highest.round):
+        await store.set_aside(used)  # so that its number outlasts the record too
         state = state.without(used)
 
     if state.phase is not Phase.PUBLISHED and state.latest_round == highest.round:

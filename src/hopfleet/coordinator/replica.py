@@ -243,7 +243,7 @@ class _Replica:
             while True:
                 vacancy = await wait_for_vacancy(self._view.mirror, role, early=True)
                 await asyncio.sleep(self._turn(duty, role) * STAGGER_S)
-                if not await self._still_vacant(vacancy):
+                if not (await self._still_vacant(vacancy) and await self._is_record_sound()):
                     await asyncio.sleep(GLANCE_S)
                     continue
                 if worker:
@@ -260,6 +260,10 @@ class _Replica:
         with suppress(Unavailable):
             return await self._view.control.swap(vacancy.seen, {})
         return False
+
+    async def _is_record_sound(self) -> bool:
+        state, incarnations = self._view.state, await self._view.store.incarnations()
+        return not state.is_from_before(incarnations, len(self._config.replicas))
 
     async def _work(self, duty: Duty, vacancy: Vacancy) -> None:
         kind = vacancy.role.partition("-")[0]

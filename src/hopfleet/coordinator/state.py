@@ -81,6 +81,7 @@ class Duty(NamedTuple):
 
 class State(msgspec.Struct, frozen=True):
     era: bytes | None = None  # of the control store when the leader wrote this
+    incarnations: dict[int, int] = {}  # of the replicas, as the leader last knew them
     round: Round | None = None  # the latest
     manifest: Manifest | None = None  # of the latest map, abridged
     empty: int = 0  # the last round, if it traced nothing and so left `manifest` as it was
@@ -134,6 +135,12 @@ class State(msgspec.Struct, frozen=True):
         if self.phase is Phase.PUBLISHED:
             return Duty(STANDBY + self.round.number, 1)
         return Duty(self.round.number, self.round.shards)
+
+    def is_from_before(self, incarnations: Mapping[int, int], replicas: int) -> bool:
+        """Whether most replicas have restarted since a leader vouched for it. All disks may then
+        have been put back to an earlier time, with the control store's, and none could tell."""
+        renewed = sum(self.incarnations.get(each) != now for each, now in incarnations.items())
+        return 2 * renewed > replicas
 
     def next_start(self, every_s: float) -> float | None:
         """A late round defers the next one, and missed rounds are not made up."""

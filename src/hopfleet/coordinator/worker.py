@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 
 from hopfleet.control.tenure import Vacancy
 from hopfleet.coordinator import calls
+from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.chores import last_map, saved_job
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.detours import Route
@@ -99,7 +100,8 @@ class _Worker:
         await self.mandate.claim(self.vacancy, await self.store.highest())
         began = monotonic()
         self.job = await self._load_job()
-        loops = await self.start(await last_map(self.store, self.mandate.state.version, self.held))
+        model = await Catalogue(self.store).model(self.mandate.state.manifest)
+        loops = await self.start(await last_map(self.store, model, self.held))
         gc.freeze()
         await self.server.listen(address)
         log.info("ready in epoch %d after %.1f s", self.mandate.tenure.epoch, monotonic() - began)

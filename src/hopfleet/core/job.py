@@ -73,6 +73,7 @@ class Copy(msgspec.Struct, frozen=True):
     stamps: dict[str, int]  # when each part was written, by that replica's clock
     tenancy: int  # differs once the replica has been replaced or restored; 0 when unknown
     age_s: float = 0.0  # of the newest part
+    is_open: bool = False  # some process may still write to one of its files
 
 
 class Past(msgspec.Struct, frozen=True, array_like=True):

@@ -1,0 +1,92 @@
+"""hopfleet with a fault at one exact step: `python flawed.py FLAW coordinator ...`."""
+
+import os
+import sys
+import threading
+from pathlib import Path
+
+from hopfleet.cli import main
+from hopfleet.coordinator import chores, leader, loading
+from hopfleet.coordinator.processes import kill
+from hopfleet.net import TlsNetwork
+
+TRIGGER = Path("trigger")  # some of them strike only while it is there
+
+
+def leader_dies_once_it_has_saved_a_reload():
+    revise = leader.Leader._revise
+
+    async def fatal(*arguments):
+        outcome = await revise(*arguments)
+        if TRIGGER.exists():
+            TRIGGER.unlink()
+            kill(os.getpid())
+        return outcome
+
+    leader.Leader._revise = fatal
+
+
+def loaders_die_at_their_end():
+    run = leader.Leader._chore
+
+    async def chore(self, role, work, *rest):
+        return await run(self, role, _Fatal(work) if role == "loader" else work, *rest)
+
+    leader.Leader._chore = chore
+    loading.SETTLE_S = 0
+
+
+class _Fatal:
+    def __init__(self, work):
+        self._work = work
+
+    async def __call__(self, *arguments):
+        outcome = await self._work(*arguments)
+        if TRIGGER.exists():
+            kill(os.getpid())
+        return outcome
+
+
+def builders_die_or_hang():
+    def strike():
+        if TRIGGER.exists():
+            _hang() if TRIGGER.read_text() == "hang" else kill(os.getpid())
+
+    _in_whole_builds(strike)
+
+
+def builders_hang_past_a_short_limit():
+    publish = leader.Leader._publish
+
+    async def impatient(self):
+        leader.CHORE_S = 2.0
+        await publish(self)
+
+    leader.Leader._publish = impatient
+    _in_whole_builds(_hang)
+
+
+def _hang():
+    Path("hanging").touch()
+    threading.Event().wait()
+
+
+def _in_whole_builds(strike):
+    build = chores.build
+
+    def struck(job, batches, *rest):
+        if batches != batches.only(["hops"]):
+            strike()
+        return build(job, batches, *rest)
+
+    chores.build = struck
+
+
+def c_is_far_away():
+    if "--name=c" in sys.argv:
+        TlsNetwork.round_trip_s = lambda *_: 0.6
+
+
+if __name__ == "__main__":
+    globals()[sys.argv.pop(1)]()
+    main()

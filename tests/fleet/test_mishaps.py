@@ -1,0 +1,160 @@
+"""Faults and commands that come at the worst moment."""
+
+import asyncio
+import json
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import psutil
+import pytest
+
+from hopfleet.coordinator.config import read_config
+from hopfleet.coordinator.processes import MAX_FAILURES
+from hopfleet.core import addresses
+from hopfleet.net import Client, TlsNetwork, agent_file
+from hopfleet.relay.calls import LINE
+from tests.fleet.test_map import MAP, SLOW
+from tests.fleet.test_ways_out import short_round
+from tests.support.deployment import Deployment
+from tests.support.etcd import needs_etcd
+
+
+def flawed(site, names, flaw, **job):
+    program = Path(__file__).with_name("flawed.py"), flaw
+    (fleet := Deployment(site, names, "embedded", every_hours=0, program=program, **job)).until_up()
+    return fleet
+
+
+def children(site, role):
+    listed = json.loads((site.directory / "data" / "a.processes.json").read_text())
+    return [each["pid"] for each in listed if each["role"] == role]
+
+
+def test_a_block_is_followed_though_its_leader_died_just_after_saving_it(site):
+    fleet = flawed(site, "abc", "leader_dies_once_it_has_saved_a_reload", rate=2, shards=3)
+    fleet.round("reload")
+    fleet.round("start")
+    fleet.until(lambda now: now.round.probes and sum(bool(r.shards) for r in now.replicas) > 1)
+    (site.directory / "blocklist.txt").write_text("::/0")
+    (site.directory / "trigger").touch()
+    fleet.round("reload", status=1)
+    assert site.eventually(fleet.client.manifest).missing.targets.keys() == {"blocked"}
+
+
+@pytest.mark.parametrize("command", ["start", "reload"])
+def test_a_command_whose_loaders_die_at_their_end_has_changed_nothing(site, command):
+    fleet = flawed(site, "a", "loaders_die_at_their_end")
+    short_round(fleet)
+    (site.directory / "blocklist.txt").write_text("::/0")
+    (trigger := site.directory / "trigger").touch()
+    assert "a.loader died" in fleet.round(command, status=1)
+    trigger.unlink()
+    (site.directory / "blocklist.txt").write_text("")
+    fleet.stop()
+    fleet.start()
+    assert fleet.until(bool).round is None
+    assert site.eventually(
+        lambda: fleet.client.trace("v000", addresses.text(site.network.target(0)))
+    )
+    assert "Round 2 has started" in fleet.round("start")
+
+
+def test_the_schedule_starts_no_round_after_a_pause(site):
+    fleet, config = Deployment(site, "a", "embedded", every_hours=0), site.directory / "fleet.toml"
+    fleet.round("pause")
+    config.write_text(config.read_text().replace("every_hours = 0", "every_hours = 1"))
+    fleet.round("reload")
+    with (site.directory / "blocklist.txt").open("a") as blocklist:
+        print("2001:db8:ffff::/48", file=blocklist)  # which the loader leaves to settle
+    site.eventually(lambda: not children(site, "loader"))
+    fleet.round("resume")
+    site.eventually(lambda: children(site, "loader") or fleet.until(bool).round)
+    fleet.round("pause")
+    had_begun = bool(fleet.until(bool).round)
+    fleet.round("reload")  # which waits its turn
+    assert bool(fleet.until(bool).round) == had_begun
+    fleet.round("resume")
+    fleet.until(lambda status: status.round)
+
+
+def test_a_builder_that_hangs_is_killed_in_the_end_and_named(site):
+    fleet = flawed(site, "a", "builders_hang_past_a_short_limit")
+    fleet.round("start")
+    fleet.round("cancel")
+    fleet.until(lambda status: "a.builder did not end in time" in (status.problem or ""))
+
+
+def test_a_cancel_ends_a_stuck_build_and_waits_for_no_builder(site):
+    fleet = flawed(site, "a", "builders_die_or_hang")
+    (trigger := site.directory / "trigger").touch()
+    fleet.round("start")
+    fleet.round("cancel")
+    fleet.until(lambda status: "cannot be built" in (status.problem or ""))
+    trigger.write_text("hang")
+    site.eventually((site.directory / "hanging").exists)
+    fleet.round("cancel")
+    status = fleet.until(lambda status: status.round is None)
+    assert "cancelled while its builders kept failing" in status.problem
+    assert fleet.client.manifest(1).is_empty
+    assert "Round 2 has started" in fleet.round("start")
+
+
+def test_a_distant_replicas_relay_sends_agents_elsewhere(site):
+    fleet = flawed(site, "abc", "c_is_far_away")
+    fleet.round("pause")
+    fleet.round("start")
+    config = read_config(site.directory / "fleet.toml")
+
+    async def offer(name):
+        network, heard = TlsNetwork(agent_file(config.credentials, "v000")), asyncio.Queue()
+        with closing(Client(network, config.replica(name).address)) as client:
+            send, _ = client.stream(LINE, heard.put_nowait)
+            send([])
+            while not (reach := (await asyncio.wait_for(heard.get(), 60)).reach):
+                pass
+        return any(reach.directory.shards), reach.is_all
+
+    fleet.until(lambda status: "on c: most replicas are over" in (status.problem or ""))
+    wanted = [(True, True), (True, True), (False, False)]
+    site.eventually(lambda: [asyncio.run(offer(name)) for name in "abc"] == wanted)
+
+
+def test_a_killed_fork_server_is_no_failure_however_often(site):
+    fleet, killed = site.start(*MAP, *SLOW, "--replicas=1"), set()
+
+    def next_one():
+        assert fleet.poll() is None
+        return {site.pid_of(".forks")} - killed
+
+    for _ in range(MAX_FAILURES + 1):
+        (pid,) = site.eventually(next_one)
+        psutil.Process(pid).kill()
+        killed.add(pid)
+    site.eventually(next_one)
+    lines = (site.directory / "state" / "fleet.log").read_text().splitlines()
+    assert [line for line in lines if json.loads(line)["level"] == "error"] == []
+
+
+@pytest.mark.parametrize("control", ["embedded", pytest.param("etcd", marks=needs_etcd)])
+def test_disks_that_go_back_in_time_together_bring_back_no_lifted_block(site, control):
+    fleet = Deployment(site, "a", control, every_hours=0, rate=2)
+    data, snapshot = site.directory / "data", site.directory / "snapshot"
+    fleet.round("reload")
+    fleet.round("start")
+    fleet.until(lambda status: status.round.probes)
+    fleet.stop()
+    for part in (parts := ("a/store", "a.control")):  # the rest stays, as in a snapshot of a volume
+        shutil.copytree(data / part, snapshot / part)
+    fleet.start()
+    (site.directory / "blocklist.txt").write_text("::/0")
+    fleet.round("reload")
+    site.eventually(fleet.client.versions)
+    fleet.stop()
+    for part in parts:
+        shutil.rmtree(data / part)
+        (snapshot / part).rename(data / part)
+    sent = site.emulator.counters().probes
+    fleet.start()
+    fleet.until(lambda status: status.version or site.emulator.counters().probes > sent)
+    assert site.emulator.counters().probes == sent
