@@ -1,5 +1,6 @@
 import json
 import shutil
+from dataclasses import replace
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -8,6 +9,7 @@ import pytest
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Ending, Purpose
 from hopfleet.core.probes import Method, Outcome
+from hopfleet.inputs import parse_prefix
 from hopfleet.maps import compact, selection
 from hopfleet.maps.reader import Map
 from tests.support.maps import Sketch, ip, path_of, prefix
@@ -21,6 +23,7 @@ def rows(directory, name, *columns):
 @pytest.mark.parametrize(("cancelled", "reason"), [(True, "cancelled"), (False, "no_result")])
 def test_every_target_has_a_row(tmp_path, cancelled, reason):
     sketch = Sketch()
+    sketch.job = replace(sketch.job, blocklist=(parse_prefix(prefix(1)),))
     sketch.add("ends", 0, Ending.NO_REPLY, 0, 0, 0, None)
     sketch.hop(2, 0, 5, 9, outcome=Outcome.UNREACHABLE)
     sketch.add("ends", 0, Ending.UNREACHABLE, 1, 2, 5, 9)

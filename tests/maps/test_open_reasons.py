@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import pyarrow.parquet as pq
 import pytest
 
 from hopfleet.core.findings import Ending
@@ -23,6 +24,7 @@ def test_one_that_is_still_blocked_stays_so(tmp_path):
         sketch.add("ends", target, Ending.BLOCKED, 0, 0, 0, None)
     reasons = unfinished(sketch.build(tmp_path, cancelled=True)).reasons
     assert reasons == {"blocked": 1, "cancelled": 2}
+    assert pq.read_table(tmp_path / "destinations.parquet")["vantage"].null_count == 3
 
 
 @pytest.mark.parametrize(

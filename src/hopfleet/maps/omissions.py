@@ -31,7 +31,8 @@ def withdraw_unheard_ends(prefixes: ix.Prefixes, replies: ix.Replies) -> None:
 def withdraw_lifted_blocks(prefixes: ix.Prefixes, job: Job) -> None:
     """For a cancelled round: a target that a reload has unblocked was still awaiting its turn."""
     is_free = ~Blocklist(job.blocklist).covers(job.targets.address)
-    prefixes.ending[is_free & (prefixes.ending == Ending.BLOCKED)] = ix.NO_ENDING
+    freed = is_free & (prefixes.ending == Ending.BLOCKED)
+    prefixes.ending[freed], prefixes.vantage[freed] = ix.NO_ENDING, NONE
 
 
 def find_missing(
