@@ -1,4 +1,4 @@
-# An outage's map is kept, but the fleet's API denies it
+# An outage's map was kept, but the fleet's API denied it
 
 ## Who found it
 
@@ -10,15 +10,17 @@ After a round that heard nothing, `/v1/maps` was `[1]` and `/v1/maps/2` gave 404
 
 ## Cause
 
-`FleetBackend.versions` stops at the latest good map, where it should stop at the last published one.
+`FleetBackend.versions` stopped at the latest good map.
 
 ## Fix
 
-None was tried: it was found after the last merge.
+It stops at the last published one.
 
 ## Test
 
-`tests/maps/test_open_reasons.py::test_the_fleet_lists_a_map_above_its_latest`, an expected failure.
+`test_the_fleet_serves_an_empty_map_above_its_latest` in `tests/fleet/test_hollow_maps.py`, on real processes. It
+replaces an expected failure on a stub. Its empty map comes from a stuck build, since a round in a real outage takes
+three minutes; that case was run once, and passed.
 
 ## Cost
 
