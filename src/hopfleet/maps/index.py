@@ -85,7 +85,7 @@ def joins(forward: Array, backward: Array, router: int, far: int) -> bool:
 
 
 def _no_rows() -> Array:
-    return np.zeros(0, np.int32)
+    return np.zeros(0, np.int64)  # wide enough for a key
 
 
 class Fleet(msgspec.Struct):
