@@ -5,22 +5,13 @@ from dataclasses import dataclass
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, search, spans
-from hopfleet.maps.branching.arcs import rows_at
-from hopfleet.maps.branching.layers import lay_out
-from hopfleet.maps.branching.widening import Graphs, widen
+from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
+from hopfleet.maps.branching.arcs import arc_key, rows_at
+from hopfleet.maps.branching.widening import widen
+from hopfleet.maps.detours import Bearings, Inlets, Neighbours
 from hopfleet.maps.listed import listed, steps
-from hopfleet.maps.paths import Paths, infer
-from hopfleet.maps.walk import (
-    END,
-    SILENT,
-    UNKNOWN,
-    WIDTH,
-    answering_before,
-    chunks,
-    unmask,
-    walk_masked,
-)
+from hopfleet.maps.paths import Paths, infer, replies_of
+from hopfleet.maps.walk import END, UNKNOWN, WIDTH, chunks, follow_traces, unmask, walk_masked
 
 ANY, SOLE = 0, 1  # the rows of what is counted: pairs with a branch across, and with no other
 
@@ -45,45 +36,105 @@ class Subject:
         return touches
 
 
-def uses(index: ix.Index, vantages: Array, prefixes: Array, subject: Subject) -> Array:
-    """By pair: whether its path lists the subject, and whether no branch avoids it."""
-    found = np.zeros((2, len(prefixes)), bool)
-    gaps = distinct(index.links.gap[subject(index.links.near, index.links.far)])
-    for chunk in chunks(len(prefixes)):
-        vantage, prefix, verdicts = vantages[chunk], prefixes[chunk], found[:, chunk]
-        paths = infer(index, vantage, prefix)
-        rows = _listing(paths, subject, gaps[:0])
-        verdicts[ANY, rows], verdicts[SOLE, rows] = True, _sole_by_hop(paths, subject)[rows]
-        # Another branch's router hides a silent hop, so only the graph shows a link across it.
-        if len(index.arcs.key) and len(rows := distinct(_listing(paths, subject, gaps))):
-            pairs = vantage[rows], prefix[rows]
-            graphs = widen(index, walk_masked(index, *pairs), *pairs)
-            layers = lay_out(graphs, len(rows))
-            whole = layers.paths
-            some, sole = _by_graph(index, graphs, pairs[1], subject)[:, whole]
-            verdicts[ANY, rows[whole]] |= some
-            verdicts[SOLE, rows[whole]] = sole
-            # A pair's own reply may show a branch beside it that the graph lacks.
-            places = rows[layers.places // WIDTH] * WIDTH + layers.places % WIDTH
-            shown = unmask(index, layers.addresses, prefix[places // WIDTH])
-            own = ~np.isin(
-                ix.pair_key(paths.branch_cells, paths.branches), ix.pair_key(places, shown)
-            )
-            beside = paths.branch_cells[own & ~subject.far[paths.branches]]
-            verdicts[SOLE, beside[subject.far[paths.cells.ravel()[beside]]] // WIDTH] = False
-    return found
+class Judge:
+    """Tells for any pairs whether they have a branch across one subject, and no other."""
+
+    def __init__(self, index: ix.Index, subject: Subject) -> None:
+        self._index, self._subject, self._inlets = index, subject, Inlets(index)
+        self._barred = subject
+        if subject.near is None:
+            # A router's other interface is no way round it, be the alias confirmed or not.
+            node = self._inlets.node
+            self._barred = Subject(mask(np.isin(node, node[subject.far[: len(node)]])))
+        self.seen = _seen_crossing(index, subject)
+        self._is_terminal = np.zeros(len(index.addresses.router), bool)
+        self._is_terminal[index.siblings.a[index.siblings.terminal]] = True
+
+    def uses(self, vantages: Array, prefixes: Array, own: bool = True) -> Array:
+        """In the rows ANY and SOLE. Without `own`, a pair's replies count only if it lists them."""
+        found = np.zeros((2, len(prefixes)), bool)
+        if own:
+            found[ANY] = find(self.seen, ix.pair_key(prefixes, vantages)) != NONE
+        for chunk in chunks(len(prefixes)):
+            self._judge(vantages[chunk], prefixes[chunk], found[:, chunk])
+        return found
+
+    def _judge(self, vantages: Array, prefixes: Array, verdicts: Array) -> None:
+        index, subject = self._index, self._subject
+        paths = infer(index, vantages, prefixes)
+        verdicts[ANY, _listing(paths, subject)] = True
+        places, addresses = listed(paths)
+        pairs, rows = replies_of(index.replies, vantages, prefixes)
+        met = [
+            (ix.pair_key(places // WIDTH, addresses), places % WIDTH + 1),
+            (ix.pair_key(pairs, index.replies.address[rows]), index.replies.hop(rows)),
+        ]
+        # A list hides the routers of one branch behind another's silence, and the graph does not.
+        ways = _Ways(index, vantages, prefixes) if len(index.arcs.key) else None
+        if ways:
+            verdicts[ANY, ix.high(ways.keys[ways.crossing(subject)])] = True
+            met.append((ways.keys, np.zeros_like(ways.keys)))
+        keys, hops = map(np.concatenate, zip(*met, strict=True))
+        crossing = verdicts[ANY, ix.high(keys)]
+        neighbours = Neighbours(self._inlets, keys[crossing], hops[crossing])
+        bearings = Bearings(neighbours, self._barred.far, self._barred.near)
+        verdicts[SOLE] = verdicts[ANY]
+        verdicts[SOLE, bearings.with_detours(self._are_last(bearings.keys, prefixes))] = False
+        if ways:
+            verdicts[SOLE, ways.avoiding(self._barred, bearings)] = False
+
+    def _are_last(self, keys: Array, prefixes: Array) -> Array:
+        """Whether each (pair, address) is its prefix's last router, or a balancer's other one."""
+        node, last_hop = self._inlets.node, self._index.prefixes.last_hop[prefixes[ix.high(keys)]]
+        is_own = (last_hop != NONE) & (node[last_hop] == node[ix.low(keys)])
+        return np.asarray(is_own | self._is_terminal[ix.low(keys)])
 
 
-def seen_crossing(index: ix.Index, subject: Subject) -> Array:
+class _Ways:
+    """The graphs of some pairs' branches. `keys` are (pair, address) at the edges' far ends."""
+
+    def __init__(self, index: ix.Index, vantages: Array, prefixes: Array) -> None:
+        cells = walk_masked(index, vantages, prefixes)
+        # A pair with a trace of its own does not follow its tree.
+        cells[follow_traces(index.traces, cells.copy(), vantages, prefixes), 0] = UNKNOWN
+        self._graphs = graphs = widen(index, cells, vantages, prefixes)
+        self._near, self._far = near, far = graphs.near[graphs.edge], graphs.far[graphs.edge]
+        address = unmask(index, graphs.address, prefixes[graphs.path[far]])
+        self.keys = ix.pair_key(graphs.path[far], address)
+        arcs = arc_key(graphs.node[near], graphs.node[far], graphs.gap[graphs.edge])
+        self._is_proved = find(index.arcs.key, arcs) != NONE
+
+    def crossing(self, subject: Subject) -> Array:
+        """A link crosses if it does so from any address of its near place: one router's."""
+        address, order = ix.low(self.keys), self._far.argsort()
+        links, rows = rows_at(self._far[order], self._near)
+        crosses = subject(np.full_like(address, END), address)
+        crosses[links[subject(address[order[rows]], address[links])]] = True
+        return crosses
+
+    def avoiding(self, subject: Subject, bearings: Bearings) -> Array:
+        """The pairs with a whole way that avoids the subject."""
+        graphs, rows = self._graphs, find(bearings.keys, self.keys)
+        is_before = np.zeros(len(graphs.node), bool)
+        is_before[self._far[np.append(bearings.before, False)[rows]]] = True
+        # Behind a per-packet balancer, a spine may mix branches and so skip a router.
+        skips = ~self._is_proved & is_before[self._near] & np.append(bearings.after, False)[rows]
+        is_clear = ~(self.crossing(subject) | skips)
+        near, far, reached = self._near[is_clear], self._far[is_clear], graphs.node == NONE
+        while (fresh := reached[near] & ~reached[far]).any():
+            reached[far[fresh]] = True
+        # A flow that was last heard before the subject has not gone round it.
+        pairs: Array = graphs.path[reached & graphs.is_end & ~is_before]
+        return pairs
+
+
+def _seen_crossing(index: ix.Index, subject: Subject) -> Array:
     """The sorted (prefix, vantage) keys of the pairs whose own replies show the subject."""
     replies, passages = index.replies, index.passages
     rows = np.flatnonzero(subject.far[replies.address])
     if subject.near is not None:
-        stop = replies.key[rows] & ~0xFF
-        owners, before = spans(search(replies.key, stop - 0x100), search(replies.key, stop))
-        rows = rows[owners]
-        same_flow = replies.flow[before] == replies.flow[rows] if len(replies.flow) else False
-        rows = rows[same_flow & subject.near[replies.address[before]]]
+        gaps = index.links.gap[subject(index.links.near, index.links.far)]
+        rows = _following(replies, rows if len(replies.flow) else rows[:0], subject.near, gaps)
     answered = ix.pair_key(ix.high(replies.key[rows]), replies.vantage(rows))
     # A passage may be from before a route changed, so only a map without flows falls back on them.
     rows = np.flatnonzero(subject(passages.near, passages.far) & (not len(replies.flow)))
@@ -91,42 +142,24 @@ def seen_crossing(index: ix.Index, subject: Subject) -> Array:
     return distinct(np.append(answered, ix.pair_key(passages.prefix[rows], passages.vantage[rows])))
 
 
-def _listing(paths: Paths, subject: Subject, gaps: Array) -> Array:
+def _following(replies: ix.Replies, rows: Array, near: Array, gaps: Array) -> Array:
+    """Those replies whose flow was last answered by a `near` address, one of the gaps before."""
+    found = [rows[:0]]
+    for gap in range(int(gaps.max(initial=0)) + 1):
+        rows = rows[replies.hop(rows) > gap + 1]
+        stop = (replies.key[rows] & ~0xFF) - (gap << 8)
+        owners, before = spans(search(replies.key, stop - 0x100), search(replies.key, stop))
+        same_flow = replies.flow[before] == replies.flow[rows[owners]]
+        if gap in gaps:
+            found.append(rows[owners[same_flow & near[replies.address[before]]]])
+        rows = np.delete(rows, owners[same_flow])
+    return np.concatenate(found)
+
+
+def _listing(paths: Paths, subject: Subject) -> Array:
     """The paths that list it, with repeats."""
     if subject.near is None:
         places, addresses = listed(paths)
         return np.compress(subject.far[addresses], places // WIDTH)
-    rows, near, _ = steps(paths, gaps, subject.far)
+    rows, near, _ = steps(paths, np.zeros(0, int), subject.far)
     return np.compress(subject.near[near], rows)
-
-
-def _by_graph(index: ix.Index, graphs: Graphs, prefixes: Array, subject: Subject) -> Array:
-    """A link crosses if it does so from any address of its near place, which are one router's."""
-    near, far = graphs.near[graphs.edge], graphs.far[graphs.edge]
-    address = unmask(index, graphs.address, prefixes[graphs.path[far]])
-    order = far.argsort()
-    links, rows = rows_at(far[order], near)
-    crosses = subject(np.full_like(address, END), address)
-    crosses[links[subject(address[order[rows]], address[links])]] = True
-
-    crossing, clear = np.zeros((2, len(graphs.near)), bool)
-    crossing[graphs.edge[crosses]] = clear[graphs.edge[~crosses]] = True
-    reached = graphs.node == NONE
-    while (fresh := clear & reached[graphs.near] & ~reached[graphs.far]).any():
-        reached[graphs.far[fresh]] = True
-    is_open = np.bincount(graphs.near, minlength=len(reached)) == 0  # where it rejoins is unknown
-    found = np.zeros((2, len(prefixes)), bool)
-    found[:, graphs.path[graphs.far[crossing]]] = True
-    found[SOLE, graphs.path[reached & (graphs.is_end | is_open)]] = False
-    return found
-
-
-def _sole_by_hop(paths: Paths, subject: Subject) -> Array:
-    """For paths that have no graph: the subject is all that a hop lists."""
-    cells = paths.cells.copy()
-    cells.flat[paths.doubted] = SILENT  # either way, its two ends follow one another
-    before = answering_before(cells).ravel()
-    every = subject(before, cells.ravel())
-    every[paths.branch_cells[~subject(before[paths.branch_cells], paths.branches)]] = False
-    every &= ~np.isin(np.arange(len(every)) - 1, paths.branch_cells)
-    return np.asarray(every.reshape(cells.shape).any(axis=1))

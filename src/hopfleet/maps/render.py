@@ -140,6 +140,9 @@ def _more(count: int, shown: Sized) -> Iterator[str]:
 
 
 def traffic(answer: answers.Traffic) -> Iterator[str]:
+    if not answer.pairs:
+        yield f"{answer.subject}: no trace met it, so the map cannot tell what crosses it"
+        return
     about, at_least = ("", "") if answer.exact else ("about ", "at least ")
     for heading, users in (answer.subject, answer), ("with no other known branch", answer.sole):
         yield f"{heading}: {about}{_count(users.pairs, 'path')}, {users.share:.2%} of all"

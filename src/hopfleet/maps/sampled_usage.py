@@ -12,7 +12,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
 from hopfleet.maps.branching.arcs import far_of, near_of
 from hopfleet.maps.candidates import Candidates, Touches
-from hopfleet.maps.passing import ANY, SOLE, Subject, mask, seen_crossing, uses
+from hopfleet.maps.passing import ANY, SOLE, Judge, Subject, mask
 from hopfleet.maps.walk import END, answering_before, chunks, walk
 
 # Each is a second or two of work.
@@ -53,7 +53,8 @@ class _Tally:
         self._hit = [np.zeros(0, np.int64)]  # (tree, vantage) keys that have a branch across
         self.by_vantage = np.zeros((2, vantages))
         self.by_tree, self.by_prefix = np.zeros((2, 2, len(trees)))
-        self.seen = seen_crossing(index, subject)
+        self._judge = Judge(index, subject)
+        self.seen = self._judge.seen
 
     def add_trees(self) -> None:
         near = self._surroundings()
@@ -98,10 +99,9 @@ class _Tally:
         stride = -(-len(pairs) // MAX_PROBED) or 1
         for chunk in chunks(len(pairs := pairs[::stride])):
             prefixes, vantages = ix.high(pairs[chunk]), ix.low(pairs[chunk])
-            own = uses(index, vantages, prefixes, self._subject).astype(int)
-            own[ANY] |= find(seen, pairs[chunk]) != NONE
+            own = self._judge.uses(vantages, prefixes).astype(int)
             trees = self.trees[prefixes]
-            own -= uses(index, vantages, self._deputy[trees], self._subject) & (trees >= 0)
+            own -= self._judge.uses(vantages, self._deputy[trees], own=False) & (trees >= 0)
             for row, changes in enumerate(own):
                 np.add.at(self.by_vantage[row], vantages, changes * stride)
                 np.add.at(self.by_prefix[row], prefixes, changes)
@@ -139,7 +139,7 @@ class _Tally:
             counts[SOLE] = counts[ANY] * alone / np.maximum(drawn, 1)
 
     def _uses(self, vantages: Array, trees: Array) -> tuple[Array, Array]:
-        some, every = uses(self._index, vantages, self._deputy[trees], self._subject)
+        some, every = self._judge.uses(vantages, self._deputy[trees], own=False)
         self._hit.append(ix.pair_key(trees, vantages)[some])
         return some, every
 

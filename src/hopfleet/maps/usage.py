@@ -1,4 +1,4 @@
-"""How many pairs' paths list a router or a link, or whose own replies show it."""
+"""How many pairs have a known branch across a router or a link, or replies that show it."""
 
 from dataclasses import dataclass
 
@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.deputies import Deputies
-from hopfleet.maps.passing import ANY, Subject, seen_crossing, uses
+from hopfleet.maps.passing import Judge, Subject
 from hopfleet.maps.sampled_usage import estimate
 
 MAX_PATHS = 50_000  # to work out unasked, which takes some seconds
@@ -34,10 +34,9 @@ def count(index: ix.Index, vantages: int, subject: Subject, exact: bool) -> Coun
     counts = Counts(
         np.zeros((2, vantages), np.int64), np.zeros((2, len(prefixes)), np.uint16), exact=True
     )
-    seen = seen_crossing(index, subject)
+    judge = Judge(index, subject)
     for vantage, chosen, places in deputies:
-        found = uses(index, np.full_like(chosen, vantage), chosen, subject)[:, places]
-        found[ANY, ix.high(seen[ix.low(seen) == vantage])] = True
+        found = judge.uses(np.full_like(chosen, vantage), chosen)[:, places]
         counts.by_vantage[:, vantage] = found.sum(axis=1)
         counts.by_prefix[:] += found
     return counts

@@ -12,6 +12,7 @@ const SIDES = [
 
 /** `ask(page, signal)` gives another page of the same answer. */
 export function drawCrossing(traffic, ask) {
+  if (!traffic.pairs) return [note("No trace met it, so the map cannot tell what crosses it.")];
   const lists = (suffix, part) =>
     SIDES.map(([items, total, heading, link]) => ({
       label: items + suffix,

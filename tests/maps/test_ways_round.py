@@ -1,0 +1,108 @@
+"""A drain counts the branches that a list of hops hides, and no way round that is not known."""
+
+import pytest
+
+from hopfleet.core.addresses import text
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Hashed
+from hopfleet.lab.simulator import simulate
+from hopfleet.maps import render, traffic, usage
+from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.reader import Map
+from tests.support.maps import Sketch, ip
+
+PAIRS = 18
+PER_PACKET = "X", {"hashed": Hashed.PACKET}
+TRIGGERS = {"per_packet": PER_PACKET, "local": ("b", {"answers_from": "fd00::7"})}
+
+
+class Drains:
+    def __init__(self, drawing, directory):
+        network = drawing.network()
+        self._map = Map(simulate(network, network.job(), directory, seed=network.seed).map_dir)
+        table = self._map.index.addresses
+        seen = set(table.address[table.seen].view("V16").tolist())
+        self._addresses = {
+            name: [text(a) for a in network.addresses_of(router) if a in seen]
+            for router, name in enumerate(drawing.names)
+        }
+
+    def of(self, *names):
+        """The pairs and the sole pairs of a router or a link, whose ends have one address each."""
+        ends = [address for name in names for address in self._addresses[name]]
+        through = traffic.through_router if len(names) == 1 else traffic.through_link
+        assert len(ends) == len(names)
+        answer = through(self._map, *ends)
+        return answer.pairs, answer.sole.pairs
+
+
+@pytest.mark.parametrize("most_paths", [usage.MAX_PATHS, 0], ids=["exact", "estimate"])
+def test_a_branch_behind_the_silence_of_another_is_counted(tmp_path, monkeypatch, most_paths):
+    monkeypatch.setattr(usage, "MAX_PATHS", most_paths)
+    sketch = Sketch(3, vantages=1)
+    sketch.route(0, 0, [1, 2, None, 4, 5])
+    sketch.probe(0, 0, [1, 2, 3, None, 4, 5], flow=1)
+    sketch.link([2, 3, None, 4])
+    sketch.add("members", 1, 0)
+    sketch.add("members", 2, 0)
+    map_ = sketch.build(tmp_path)
+    links = [traffic.through_link(map_, ip(a), ip(b)) for a, b in [(2, 3), (3, 4), (2, 4)]]
+    for answer in traffic.through_router(map_, ip(3)), *links:
+        assert (answer.pairs, answer.sole.pairs) == (3, 0)
+
+
+def test_a_flow_that_crossed_a_gap_counts_whatever_its_path(tmp_path):
+    sketch = Sketch(3, vantages=1)
+    sketch.route(0, 0, [1, 2, 3, 4, 5, 9])
+    sketch.add("members", 1, 0)
+    sketch.add("members", 2, 0)
+    sketch.probe(0, 1, [1, 6, None, None, 7])
+    sketch.probe(0, 2, [1, 6, None, 8, 7])
+    sketch.link([6, None, None, 7])
+    answer = traffic.through_link(sketch.build(tmp_path), ip(6), ip(7))
+    assert [share.name for share in answer.prefixes] == ["2001:db8:2::/48"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("longer", ["a c", "a c d", "a c d e"])
+@pytest.mark.parametrize("trigger", TRIGGERS)
+def test_unequal_branches_are_no_way_round_what_follows_them(tmp_path, trigger, longer, seed):
+    name, traits = TRIGGERS[trigger]
+    drawing = Drawing(seed=seed).sites(f"core X {longer} J K L edge#", targets=6).link("X b J")
+    drains = Drains(drawing.set(name, **traits), tmp_path)
+    for subject in ["X"], ["K"], ["L"], ["edge0"], ["K", "L"], ["L", "edge0"]:
+        pairs, sole = drains.of(*subject)
+        assert sole == pairs > 0, subject
+
+
+def test_the_branches_of_a_per_packet_balancer_go_round_each_other(tmp_path):
+    drawing = Drawing().sites("core X a|b J K edge#", targets=6).set("X", **PER_PACKET[1])
+    drains = Drains(drawing, tmp_path)
+    (a, only_a), (b, only_b) = drains.of("a"), drains.of("b")
+    assert min(a, b) > PAIRS / 2
+    assert (only_a, only_b, drains.of("K")) == (PAIRS - b, PAIRS - a, (PAIRS, PAIRS))
+
+
+def test_links_that_other_pairs_use_backward_hide_no_way_round(tmp_path):
+    sketch = Sketch(1, vantages=1)
+    sketch.route(0, 0, [1, 2, 4, 5])
+    sketch.probe(0, 0, [1, 3, 4, 5], flow=1)
+    for path in [1, 3, 4], [5, 4, 2, 1], [4, 3, 1]:
+        sketch.link(path)
+    assert traffic.through_router(sketch.build(tmp_path), ip(2)).sole.pairs == 0
+
+
+def test_an_unconfirmed_alias_is_no_way_round_its_router(tmp_path):
+    network = Drawing().sites("core X K L edge#", targets=6).widen("X K", 2).network()
+    map_ = Map(simulate(network, network.job(), tmp_path).map_dir)
+    faces = detailed_route(map_, "v000", network.prefix_text(0)).hops[4].addresses
+    assert len(faces) == 2
+    for answer in (traffic.through_router(map_, face) for face in faces):
+        assert answer.sole.pairs == answer.pairs > 0
+
+
+def test_a_router_that_no_trace_met_is_not_called_idle(tmp_path):
+    sketch = Sketch(1, vantages=1, inventory={"mute": [50]})
+    sketch.route(0, 0, [1, None, 3])
+    lines = list(render.traffic(traffic.through_router(sketch.build(tmp_path), "mute")))
+    assert lines == ["mute: no trace met it, so the map cannot tell what crosses it"]
