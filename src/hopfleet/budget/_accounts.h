@@ -63,7 +63,7 @@ typedef struct {
     double turn_at, free_at; /* its queue's next turn, and the end of its last span */
     double slot_s, allowance_s, theta, opens_at;
     double token_s, growth, booked, heard; /* of a router, like all that follows */
-    double caution;
+    double caution, block_part;
     PyObject *family, *block;
     unsigned long long bits; /* see `bloom` */
     double replies, queued, review_replies, review_load, reserve;

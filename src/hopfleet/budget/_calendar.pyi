@@ -42,6 +42,7 @@ class Account:
     heard: float  # and as they came. Costs rise by any excess, and never fall.
     family: Account  # shared with all that may be the same router. Delete it for none.
     block: Account  # shared with the other newcomers of its address block. Likewise.
+    block_part: float  # of a slot, that a reply takes there
     crawls: bool  # it has so low a learned limit that remote chances are not booked there
     frail: bool  # it has no room for surprises, so pools name it from its first reply on
     limited: bool  # it has `Clerk.gates`, and its answers go to `Clerk.watched`

@@ -236,8 +236,9 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
     }
     for (int i = 0; i < routers; i++)
         if (entries->at[i].account->block && entries->at[i].chance > UNLIKELY) {
-            Entry *block = entry_of(entries, (Account *)entries->at[i].account->block);
-            block->chance = smaller(block->chance + entries->at[i].chance, 1);
+            const Account *router = entries->at[i].account;
+            Entry *block = entry_of(entries, (Account *)router->block);
+            block->chance = smaller(block->chance + entries->at[i].chance * router->block_part, 1);
         }
     for (int i = 0; i < o->pooled; i++) {
         Account *pool = o->pools[i];

@@ -14,6 +14,7 @@ from hopfleet.budget.limits import (
 )
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEARNED_CAUTION, LEAST_ROOM, Router, Routers
+from hopfleet.budget.turns import Turns
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import (
     ALIAS,
@@ -62,6 +63,7 @@ class Calendar:
 
     def __init__(self, job: Job, epoch: int, now: float) -> None:
         self.routers = Routers(job, now)
+        self._turns = Turns(self.routers)
         self.limits_changed: list[LimitRow] = []
         self._epoch, self._is_open = epoch, False
         self._shards: dict[int, _Shard] = {}
@@ -171,6 +173,7 @@ class Calendar:
         if self._pools.age(now, may_be_frail=self._clerk.scouting > 0):
             self._clerk.forget_pools()
         self.routers.age()
+        self._turns.renew(self.queues, now)
         self._clerk.serve(now)
 
     def _settle(self, shard: _Shard, booking: Booking, now: float) -> None:

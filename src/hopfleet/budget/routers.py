@@ -32,8 +32,9 @@ FEW_INTERFACES = 100  # so small a network gives too little evidence, and cautio
 
 # A router that answers from its egress shows many addresses at once, and nothing yet ties them. So
 # the newcomers of one address block get what fits beside a router's own slots, for every so many
-# addresses there.
-NEW_REPLIES, BLOCK_BYTES, BLOCK_ADDRESSES = 10, 6, 400
+# addresses there. The proofs that tie them ask all at once, so they then share one router's slots
+# while they are young. That tells less, the more of the network is numbered from that block.
+NEW_REPLIES, YOUNG_REPLIES, BLOCK_BYTES, BLOCK_ADDRESSES = 10, 100, 6, 400
 
 # A wave of probes may all come true, however unlikely each was. So a chance of a quarter pays a
 # whole slot, and at a router with time to spare, one of a sixteenth does.
@@ -53,18 +54,9 @@ FAST_REPLIES = 15  # beyond FAST_RATE: a burst, and those that a late Booking br
 
 class Router(Account):
     __slots__ = (
-        *("addresses", "gates", "hosted", "hosted_by", "identity", "known_since"),
-        *(
-            "ahead",
-            "is_fast",
-            "limits",
-            "name",
-            "pace",
-            "passed_at",
-            "remembered",
-            "timed",
-            "timed_at",
-        ),
+        *("addresses", "ahead", "gates", "has_turn", "hosted", "hosted_by", "identity", "is_fast"),
+        *("known_since", "limits", "name", "needs_turn", "pace", "passed_at", "remembered"),
+        *("timed", "timed_at"),
     )
 
     def __init__(self, identity: Address, usual: Pace, now: float) -> None:
@@ -80,6 +72,7 @@ class Router(Account):
         self.limits: Limits | None = None
         self.gates: dict[Kind | tuple[Kind, int] | None, Account] = {}  # None is for Echoes
         self.booked = self.heard = LEAST_REVIEW_STEP
+        self.needs_turn = self.has_turn = False  # to go as fast as it has earned; see `turns`
         self.is_fast = False  # it has outrun FAST_RATE
         self.timed, self.timed_at, self.ahead = 0.0, now, 0.0  # replies; and those beyond that rate
 
@@ -116,6 +109,7 @@ class Routers(dict[Address, Interface]):
         self._most_replies = 0.0
         self._blocks: defaultdict[bytes, Account] = defaultdict(Account)
         self._block_sizes: Counter[bytes] = Counter()
+        self._onward: dict[Address, bytes] = {}  # the block that each interface first led to
         self._suspected: dict[Address, Address] = {}
         self._suspicions: deque[tuple[float, Address]] = deque()  # and when each ends
         self._hosts: dict[Address, Address | None] = {}
@@ -205,10 +199,19 @@ class Routers(dict[Address, Interface]):
             self._suspicions.append((self.now + PLACING_S, piece.identity))
             self._rehost(piece)
 
-    def passed(self, address: Address) -> None:
+    def passed(self, address: Address, onward: Address | None = None) -> None:
         """A link leads on from it, which is what ties an interface to its router."""
         router = self[address].router
         router.passed_at = min(router.passed_at, self.now)
+        if onward:
+            self._onward.setdefault(address, onward[:BLOCK_BYTES])
+
+    def blocks_of(self, router: Router) -> set[bytes]:
+        """Its addresses' own. If that is one, it may be a neighbour's, so also where it leads."""
+        blocks = {address[:BLOCK_BYTES] for address in router.addresses}
+        if len(blocks) == 1 and (onward := self._onward.get(router.addresses[0])):
+            blocks.add(onward)
+        return blocks
 
     def age(self) -> None:
         while self._suspicions and self._suspicions[0][0] < self.now:
@@ -251,12 +254,16 @@ class Routers(dict[Address, Interface]):
         is_tied = router.face.address in self.signalling
         evidence *= TIED_GAIN if is_tied else 1
         earned = FIRST_PART + PART_PER_REPLY * evidence
-        earned *= min(max(GUARDED_INTERFACES / max(len(self), 1), 1), 2)
+        earned *= self._smallness
         trusted_from = max(TRUSTED_SHARE * self._most_replies, LEAST_TRUSTED)
         trusted = LEAST_TRUST + (1 - LEAST_TRUST) * replies / trusted_from
         if is_tied:
             trusted = 1
-        router.allowance_s = 0.0 if router.name else self.usual.slot_s / min(earned, trusted)
+        part = min(earned, trusted)
+        router.needs_turn = router.is_passed and not router.name and part > LEAST_TRUST
+        if router.needs_turn and not router.has_turn:
+            part = LEAST_TRUST
+        router.allowance_s = 0.0 if router.name else self.usual.slot_s / part
         learned = router.limits.learned.values() if router.limits else ()
         router.crawls = any(limit.rate <= CRAWLING_RATE for limit in learned)
         router.frail = bool(router.name) and full.room < LEAST_ROOM
@@ -267,14 +274,23 @@ class Routers(dict[Address, Interface]):
         router.caution = min(LEAST_CAUTION * max(spare, 1), MOST_CAUTION)
         if full is not router.pace:
             router.caution = LEARNED_CAUTION
-        if router.name is None and replies < NEW_REPLIES:
-            router.block = self._blocks[block := router.identity[:BLOCK_BYTES]]
-            size = max(self._block_sizes[block], BLOCK_ADDRESSES)
-            router.block.slot_s = self.usual.slot_s / BESIDE_PART * BLOCK_ADDRESSES / size
+        if router.name is None and replies < (NEW_REPLIES if is_tied else YOUNG_REPLIES):
+            self._join_block(router, is_new=replies < NEW_REPLIES)
         elif hasattr(router, "block"):
             del router.block
         if router.hosted:
             self.set_pace(router.family, self.usual)
+
+    @property
+    def _smallness(self) -> float:
+        return min(max(GUARDED_INTERFACES / max(len(self), 1), 1), 2)
+
+    def _join_block(self, router: Router, is_new: bool) -> None:
+        router.block = self._blocks[block := router.identity[:BLOCK_BYTES]]
+        size = self._block_sizes[block]
+        slot_s = self.usual.slot_s * BLOCK_ADDRESSES / max(size, BLOCK_ADDRESSES)
+        router.block.slot_s = slot_s / BESIDE_PART
+        router.block_part = 1 if is_new else BESIDE_PART * (1 - size / len(self)) / self._smallness
 
     def learned(self, rate: float) -> Pace:
         return pace(Budget(rate, LEARNED_BURST), self._share, LEARNED_NATS)

@@ -164,7 +164,7 @@ class Keeper:
                 self.calendar.excuse(near)
                 self.calendar.excuse(far)
             else:
-                self.calendar.routers.passed(near)
+                self.calendar.routers.passed(near, far)
 
     def _news_for(self, shard: int, cursor: int) -> tuple[int, list[News]]:
         news: list[News] = []

@@ -4,7 +4,7 @@ import heapq
 from collections import Counter
 from dataclasses import replace
 
-from hopfleet.budget.routers import BLOCK_BYTES
+from hopfleet.budget.routers import BLOCK_BYTES, NEW_REPLIES, YOUNG_REPLIES
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LIVE
 from hopfleet.core.probes import Outcome, Result
@@ -19,9 +19,6 @@ from hopfleet.shard.requests import Request, bunch, spender
 LATE_S = 3.3
 LONGEST_S = 15.0  # that a silence waits for its flow to show the router before it
 MEMORY_S = 20.0
-# To one shard, up to which an interface may not have been tied to its router. Two that are numbered
-# from one block are likelier to be one router's, and are suspected for longer.
-NEW_REPLIES, YOUNG_REPLIES = 10, 100
 NO_CLAIM = -1
 # Most drops would never show as misses, since the planner has no use for a twin. So a silent probe
 # that an unlisted router may have dropped is repeated, for as long as that pays at that router.
@@ -125,6 +122,7 @@ class Witness:
         """Interfaces that lead to one address are likely one router's. The proofs that would tie
         them ask all of them at once, so the calendar must hear of it first."""
         first, gauges = self._before.setdefault(far, near), self._gauges
+        # Two that are numbered from one block are likelier to be, and are suspected for longer.
         young = YOUNG_REPLIES if near[:BLOCK_BYTES] == first[:BLOCK_BYTES] else NEW_REPLIES
         if gauges.replies[near] <= young and not gauges.are_one(near, first):
             self._booker.siblings.append((near, first))
