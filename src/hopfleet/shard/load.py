@@ -46,6 +46,9 @@ class Meter:
         learned = router.limits.standing if router.limits else {}
         rates = {kind: limit.rate for kind, limit in learned.items()}
         accounts = router, *router.gates.values(), *([router.family] if router.hosted else [])
+        waiting = sum(account.waiting for account in accounts)
+        if router.owed_s(now):  # its probes pass between its queue and their pools'
+            waiting = max(waiting, round(router.queued))
         return RouterLoad(
             identity=addresses.text(router.identity),
             name=router.name,
@@ -53,7 +56,7 @@ class Meter:
             rate=min(rates.get(Kind.TOTAL, math.inf), router.pace.budget.rate),
             replies=round(router.replies),
             replies_per_s=self._rates.get(router, 0.0),
-            waiting=sum(account.waiting for account in accounts),
+            waiting=waiting,
             backed_off=bool(rates),
             known_s=max(now - router.known_since, 0.0),
             source_rate=rates.get(Kind.SOURCE),
