@@ -202,6 +202,9 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries 
     if (router->frail) clerk->frail_slot_s = larger(clerk->frail_slot_s, router->slot_s);
     clerk->answering += !responder->replies++;
     router->replies++;
+    double at = claim ? claim->arrival : now;
+    router->calm_replies += was_calm(router, at, at);
+    note_reply(router, at);
     clerk->replies++;
     if (router->limited) {
         PyObject *row = Py_BuildValue("OiN", responder->address, answer->vantage,
@@ -275,6 +278,11 @@ static PyObject *account_owed_s(Account *a, PyObject *args) {
     return PyArg_ParseTuple(args, "d", &now) ? PyFloat_FromDouble(owed_s(a, now)) : NULL;
 }
 
+static PyObject *account_was_calm(Account *a, PyObject *args) {
+    double from, to;
+    return PyArg_ParseTuple(args, "dd", &from, &to) ? PyBool_FromLong(was_calm(a, from, to)) : NULL;
+}
+
 /* Types */
 
 static void account_free(Account *a) {
@@ -327,6 +335,7 @@ static void client_free(Client *client) {
 static PyMethodDef account_methods[] = {
     {"names_frail", (PyCFunction)account_names_frail, METH_NOARGS},
     {"owe", (PyCFunction)account_owe, METH_VARARGS},
+    {"was_calm", (PyCFunction)account_was_calm, METH_VARARGS},
     {"owed_s", (PyCFunction)account_owed_s, METH_VARARGS},
     {NULL},
 };
@@ -348,6 +357,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Acc
      NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
      OBJECT(Account, block), NUMBER(Account, block_part),
      FLAG(Account, limited), FLAG(Account, frail),
+     NUMBER(Account, calm_replies),
      FLAG(Account, crawls), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));

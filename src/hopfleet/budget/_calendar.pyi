@@ -25,6 +25,9 @@ class Account:
         """Take the first free time, for something that has happened already."""
 
     def owed_s(self, now: float) -> float: ...
+    def was_calm(self, from_s: float, to_s: float) -> bool:
+        """Of a router: whether it surely gave no reply then, nor in the second before."""
+
     def names_frail(self) -> bool:
         """Of a pool: whether it adds a frail router to its probes' footprints."""
 
@@ -35,6 +38,7 @@ class Account:
     tightness: float  # by which narrow pools slow down, once it has been heard
     is_shadow: bool  # see `core.bookings.shadow`
     replies: float
+    calm_replies: float  # those with none in the second before
     queued: float  # the chances of claims that have no slot yet
     review_replies: float  # at which it is put in `Clerk.to_review`
     review_load: float  # likewise, for the sum of those two

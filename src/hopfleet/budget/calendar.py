@@ -1,6 +1,5 @@
 """The fleet's one calendar: every shard's probes get their slots here."""
 
-import math
 from collections.abc import Iterable, Mapping
 
 from hopfleet.budget import pools
@@ -12,6 +11,7 @@ from hopfleet.budget.limits import (
     Limit,
     Limits,
 )
+from hopfleet.budget.losses import Losses, was_calm
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEARNED_CAUTION, LEAST_ROOM, Router, Routers
 from hopfleet.budget.turns import Turns
@@ -46,7 +46,6 @@ REMEMBERED_PART = 0.5  # of the last round's replies
 # say. They get what fits beside that router's own slots.
 BUNCHES = 1 << 15
 
-LOSS_MEMORY = 2_000  # replies
 REFUSING = 0.5  # of its replies, from which on a router may refuse any probe
 
 
@@ -70,7 +69,7 @@ class Calendar:
         self._pools = pools.Pools(self.routers.usual.reserve, now)
         self._aliasing, self._paced_for = Account(), -1.0
         self._served_at = self._lead_s = 0.0
-        self._loss = self._loss_at = 0.0
+        self._losses = Losses()
         self._missed: set[Address] = set()  # identities
         self._remembered = 0
         self._clerk = clerk = Clerk()
@@ -105,6 +104,8 @@ class Calendar:
     def credit(self, replies: Mapping[Address, int]) -> None:
         """Count replies that came under an earlier calendar of this round."""
         self._clerk.answering += sum(not self.routers[address].replies for address in replies)
+        for address, count in replies.items():
+            self._router(address).timed += count  # they did not come at once
         self.routers.credit(replies)
 
     def restore(self, rows: Iterable[LimitRow]) -> None:
@@ -157,6 +158,7 @@ class Calendar:
             self._serve(now)
         for router in clerk.to_review:
             self.routers.review(router)
+            self._losses.review(router)
         clerk.to_review.clear()
         shard.last = Slots(self._epoch, now, True, bytes(shard.slots))
         shard.slots.clear()
@@ -245,20 +247,23 @@ class Calendar:
     def _judge(self, router: Router, limits: Limits) -> None:
         are_rare = len(self._missed) < COMMON_MISSES * len(self.routers.by_identity)
         limits.is_fast, limits.is_believed = router.is_fast, router.is_fast or are_rare
+        limits.has_outrun(router.outrun)
+        limits.is_lossy = self._losses.is_lossy(router)
 
     def _miss(self, miss: Miss, now: float) -> None:
         address, refused, at = miss
-        replies = self._clerk.replies
-        self._loss *= math.exp((self._loss_at - replies) / LOSS_MEMORY)
-        self._loss_at = replies
-        router = self._router(address)
+        router, losses = self._router(address), self._losses
+        is_calm = was_calm(router, at)
+        losses.fade(self._clerk.replies)
         if refused is not None:
             self._missed.add(router.identity)
+            if is_calm:
+                losses.count_calm(router)
         limits = self._limits_of(router)
         # Each router counts once, or a tight one would make loss seem usual.
         if refused is not None and not (limits and limits.in_question):
-            self._loss += 1 / LOSS_MEMORY
-        if limits and limits.miss(at, refused, self._loss, now + self._lead_s):
+            losses.count_usual()
+        if limits and limits.miss(at, refused, losses.usual, now + self._lead_s, is_calm):
             self._impose(router)
 
     def _hear(self, router: Router, vantage: int, refused: bool) -> None:

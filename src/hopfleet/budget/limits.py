@@ -3,7 +3,8 @@
 A *miss* is a probe that drew nothing although its twin did. A router with far more misses than
 others goes one rung down a ladder of common limits. Most drops never show as misses, so it leaves a
 rung only if it *outruns* it in a short trial: answers faster than the rung allows. From then on its
-limit is doubled now and then, and ever more seldom if that brings misses back.
+limit is doubled now and then, and ever more seldom if that brings misses back. It also leaves if it
+proves *lossy*: see `losses`.
 
 Where few routers have misses, a per-packet balancer is the likelier cause, and all are *believed*
 as if they had outrun their rungs.
@@ -17,6 +18,8 @@ from hopfleet.core.findings import LimitKind as Kind
 # Many routers allow 10 errors a second or 1, and Linux 1 for each source.
 FAST_RATE = 10.0
 LADDER = (Kind.TOTAL, FAST_RATE), (Kind.SOURCE, 1.0), (Kind.TOTAL, 1.0)
+MIDDLE_RUNGS = (Kind.TOTAL, 4.0), (Kind.TOTAL, 2.0)  # for a router that has outrun those
+RATES = 1.0, 2.0, 4.0, FAST_RATE  # of the rungs
 UNREACHABLES_LADDER = (Kind.UNREACHABLES, FAST_RATE), (Kind.UNREACHABLES, 1.0)
 
 # A sequential test of the fleet's usual loss against this much.
@@ -36,8 +39,11 @@ COMMON_MISSES = 0.05  # of the routers
 LEAST_PATIENCE = 40  # several bursts
 TRIAL_S, TRIAL_GAIN = 6.0, 4  # enough to outrun a rung and its burst, at the default share
 REFUSING_MEMORY = 10  # replies
-REVOKING_MISSES, MISSES_FOR_REPLY = 12, 2  # more than so many for each reply end an excuse
+# An excuse ends after so many misses, beyond these for each reply: at a fast router, at a lossy
+# one, and at any other, which may only share a way with a per-packet balancer.
+REVOKING_MISSES, FAST_MISSES, LOSSY_MISSES, OTHER_MISSES = 12, 2, 0.75, 0.1
 FUTILE_VERDICTS = 4
+CALM_MISSES, CALM_GROWTH = 2, 4  # that lift a lossy router's limits, and the next time
 FEW_MISSES = 0.05  # for each reply
 LARGEST_BURST = 10  # of a bucket that gains 1 token a second
 
@@ -60,6 +66,9 @@ class Limits:
         # It has outrun FAST_RATE, or limits are rare in this network. The calendar tells.
         self.is_believed = False
         self.is_fast = False  # the first of those
+        self.is_lossy = False  # it has misses that no limit explains. Likewise.
+        self._calm_misses, self._calm_needed = 0, CALM_MISSES
+        self._shown = 0.0  # the highest rung that it has outrun in this round, also before this
         self._configured = configured
         self._misses, self._replies = 0, replies
         self._nats = 0.0
@@ -72,13 +81,13 @@ class Limits:
         self._futile = 0  # verdicts that found no lower rung, soon after a change
         self._drawn: dict[Kind | tuple[Kind, int], float] = {}  # until when such a bucket refills
         self._outrun: set[tuple[Kind, float]] = set()  # rungs that it has answered faster than
-        self._excess = 0  # of misses over replies, while it is excused
+        self._excess = 0.0  # of misses over replies, while it is excused or lossy
         self._has_wavered = False
         self._excused = 0  # replies for which misses are put down to another cause
 
     @property
     def in_question(self) -> bool:
-        return bool(self.standing or self._nats or self._excused)
+        return bool(self.standing or self._nats or self._excused or self._excess)
 
     @property
     def is_excused(self) -> bool:
@@ -93,7 +102,8 @@ class Limits:
         self._clean += 1
         self._replies += 1
         self._excused = max(self._excused - 1, 0)
-        self._excess = max(self._excess - MISSES_FOR_REPLY, 0)
+        excused = FAST_MISSES if self.is_fast else LOSSY_MISSES if self.is_lossy else OTHER_MISSES
+        self._excess = max(self._excess - excused, 0)
         self.refusing += (refused - self.refusing) / REFUSING_MEMORY
         is_aside = self._refusals_only and not (refused or self.is_believed)
         weight = 1 / REFUSING_MEMORY if is_aside else 1
@@ -107,6 +117,10 @@ class Limits:
             if full_at > now + LARGEST_BURST:
                 self._outrun.add((kind, 1.0))
 
+    def has_outrun(self, rate: float) -> None:
+        self._shown = rate
+        self._outrun.update((Kind.TOTAL, each) for each in RATES if each <= rate)
+
     def absorb(self, other: "Limits") -> None:
         """Of another piece of the router. What that has outrun is no limit."""
         self._outrun |= other._outrun
@@ -116,14 +130,23 @@ class Limits:
                 if kind is not Kind.UNREACHABLES:
                     self.learned.setdefault(Kind.TOTAL, Limit(FAST_RATE))
 
-    def miss(self, at: float, refused: bool | None, usual_loss: float, booked_until: float) -> bool:
+    def miss(
+        self,
+        at: float,
+        refused: bool | None,
+        usual_loss: float,
+        booked_until: float,
+        is_calm: bool = False,
+    ) -> bool:
         """Whether this changes the limits. `refused` is None for a probe without a twin."""
         self._misses += refused is not None
         if at <= self._lowered_at:
             return False
+        if is_calm:
+            return self._take_loss()
         if self._trial_ends and self._raised and self._raised[1].rate < FAST_RATE:
             return False  # replies alone decide it, or a bad link would keep a router crawling
-        if self._excused:
+        if self._excused or self.is_lossy:
             return self._revoke(booked_until)
         if refused is not None:
             self._refusals_only = refused and (self._refusals_only or not self._nats)
@@ -201,7 +224,7 @@ class Limits:
         return self.is_fast if limit.rate >= FAST_RATE else self._has_outrun(kind, limit)
 
     def _has_outrun(self, kind: Kind, limit: Limit) -> bool:
-        return (kind, 1.0) in self._outrun if limit.rate < FAST_RATE else self.is_believed
+        return (kind, limit.rate) in self._outrun if limit.rate < FAST_RATE else self.is_believed
 
     def _lower_again(self, least_patience: int) -> None:
         assert self._raised
@@ -215,16 +238,32 @@ class Limits:
         foot of the ladder, others drain its bucket, and crawling spares it nothing."""
         self._nats = 0.0
         self._futile = self._futile + 1 if self._clean < LEAST_PATIENCE else 0
-        if self._futile >= FUTILE_VERDICTS and self._rate(Kind.TOTAL) <= LADDER[-1][1]:
-            self._outrun.update(LADDER[1:])
+        if self._futile >= FUTILE_VERDICTS and self._rate(Kind.TOTAL) < FAST_RATE:
+            self._outrun.update(LADDER[1:], MIDDLE_RUNGS)
             self.learned[Kind.TOTAL] = Limit(FAST_RATE)
+
+    def _take_loss(self) -> bool:
+        """Plain loss may have brought it here. Or other pieces drain its bucket, so if it comes
+        back, it stays for longer."""
+        self._calm_misses += 1
+        if not (self.is_lossy and self.standing and self._calm_misses >= self._calm_needed):
+            return False
+        self._calm_misses, self._calm_needed = 0, CALM_GROWTH * self._calm_needed
+        self.learned, self._raised, self._trial_ends, self._nats = {}, None, None, 0.0
+        return True
 
     def _revoke(self, booked_until: float) -> bool:
         """A bad link lets most replies through, and a drained bucket does not."""
         self._excess += 1
         if self._excess < REVOKING_MISSES:
             return False
-        self.learned.setdefault(Kind.TOTAL, Limit(FAST_RATE))
+        self._calm_misses, self._refusals_only = 0, False
+        if self._raised:
+            self._lower_again(FAILED_PATIENCE)
+        elif self._rate(Kind.TOTAL) > FAST_RATE:
+            self.learned[Kind.TOTAL] = Limit(FAST_RATE)
+        elif not self._step_down():
+            self._stay()
         self._excused, self._excess, self._lowered_at, self._clean = 0, 0, booked_until, 0
         return True
 
@@ -236,7 +275,8 @@ class Limits:
         # A believed router was more likely overrun, or has other callers.
         ladder = ((Kind.TOTAL, self._configured / 2), *LADDER) if self.is_believed else LADDER
         unreachables = UNREACHABLES_LADDER[not self.is_believed :] if self._refusals_only else ()
-        for kind, rate in (*unreachables, *ladder):
+        middle = MIDDLE_RUNGS if self._shown else ()
+        for kind, rate in (*unreachables, *ladder, *middle):
             if rate < self._rate(kind) and (kind, rate) not in self._outrun:
                 self.learned[kind] = Limit(rate)
                 if (kind, rate) == LADDER[-1]:  # which would keep it from outrunning this one

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Mapping
 
 from hopfleet.budget._calendar import Account, Interface
-from hopfleet.budget.limits import FAST_RATE, Limits
+from hopfleet.budget.limits import FAST_RATE, LARGEST_BURST, RATES, Limits
 from hopfleet.budget.pace import BESIDE_PART, Pace, pace, usual_pace
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import SHADOW
@@ -49,14 +49,14 @@ REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate 
 # A learned limit has no known burst, and an overrun there costs only a repeat.
 LEARNED_BURST, LEARNED_NATS, LEARNED_CAUTION = 2, 4.0, 1.0
 CRAWLING_RATE = 4.0
-FAST_REPLIES = 15  # beyond FAST_RATE: a burst, and those that a late Booking brings at once
+LATE_S = 0.5  # of replies, that a late Booking brings at once
 
 
 class Router(Account):
     __slots__ = (
-        *("addresses", "ahead", "gates", "has_turn", "hosted", "hosted_by", "identity", "is_fast"),
+        *("addresses", "ahead", "gates", "has_turn", "hosted", "hosted_by", "identity"),
         *("known_since", "limits", "name", "needs_turn", "pace", "passed_at", "remembered"),
-        *("timed", "timed_at"),
+        *("calm_counted", "calm_misses", "outrun", "timed", "timed_at"),
     )
 
     def __init__(self, identity: Address, usual: Pace, now: float) -> None:
@@ -73,14 +73,22 @@ class Router(Account):
         self.gates: dict[Kind | tuple[Kind, int] | None, Account] = {}  # None is for Echoes
         self.booked = self.heard = LEAST_REVIEW_STEP
         self.needs_turn = self.has_turn = False  # to go as fast as it has earned; see `turns`
-        self.is_fast = False  # it has outrun FAST_RATE
-        self.timed, self.timed_at, self.ahead = 0.0, now, 0.0  # replies; and those beyond that rate
+        self.calm_misses, self.calm_counted = 0, 0.0  # see `losses`
+        self.outrun = 0.0  # the highest rung that it has answered faster than
+        self.timed, self.timed_at = 0.0, now  # replies
+        self.ahead = dict.fromkeys(RATES, 0.0)  # and those beyond each rung
 
     def time(self, now: float) -> None:
-        allowed = FAST_RATE * (now - self.timed_at)
-        self.ahead = max(self.ahead + self.replies - self.timed - allowed, 0)
+        for rate, ahead in self.ahead.items():
+            allowed = rate * (now - self.timed_at)
+            ahead = self.ahead[rate] = max(ahead + self.replies - self.timed - allowed, 0)
+            if ahead > LARGEST_BURST + LATE_S * rate:
+                self.outrun = max(self.outrun, rate)
         self.timed, self.timed_at = self.replies, now
-        self.is_fast |= self.ahead > FAST_REPLIES
+
+    @property
+    def is_fast(self) -> bool:
+        return self.outrun >= FAST_RATE
 
     @property
     def whole(self) -> "Router":
@@ -344,7 +352,7 @@ class Routers(dict[Address, Interface]):
             new.owe(probes * new.slot_s, self.now)
         if not old.addresses:
             new.remembered += old.remembered
-            new.is_fast |= old.is_fast
+            new.outrun = max(new.outrun, old.outrun)
             if new.limits is None and new.name is None:
                 new.limits, new.limited = old.limits, old.limited
             elif new.limits and old.limits:

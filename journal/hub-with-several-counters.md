@@ -1,0 +1,42 @@
+# A hub whose counter seemed to be three had three shares
+
+## Who found it
+
+The panel, at 33c6c74: `plain` 88101 with two shards. A developer of the budget, a model, found the cause.
+
+## How it showed
+
+An unlisted hub of 41 interfaces with a shared counter was asked 109 times in a second. Later code drew other flows and passed.
+At 2330f6c, 9 of 17 fresh first rounds of `plain`, `crowded`, `operators` and `narrow` had a peak above 62, where the share is 50.
+The highest were 93, 83, 78 and 76. In each, proofs asked several pieces of one unlisted router at once.
+
+## Cause
+
+Alias probes had tied the hub's addresses into three groups. A counter that also runs by a clock can give one id twice in the
+emulator, when two requests pass each other, and that parts two groups for good. All four split counters that were looked at were of that
+kind. A real router with a counter for each line card would look the same. The budget took two counters for two routers, and
+gave each its whole share after a few hundred replies.
+
+Hubs without a signal came near too: in three busy pieces of 20 to 30 a second, or in 14 young ones of 8.
+
+## Fix
+
+Two rules that need no evidence but addresses. Of the unlisted identities in mid-path that have a /48 in common, one at a time
+goes beyond 15 a second. And the young identities of a /48 share one router's slots, up to 100 replies each.
+The first rule alone left a peak of 82.
+
+Pieces whose addresses have no block in common, or that lie in a block of many hundred addresses, are still bounded only by
+their allowances. That is the known issue of [a hub that nothing gives away](unlisted-hub-in-pieces.md).
+
+## Test
+
+`tests/budget/test_pieces.py`. Four of its five cases failed before.
+
+## Cost
+
+First rounds of `small` with two shards, in virtual time, one run each:
+
+| network | seconds before | after | peak before | after |
+|---|--:|--:|--:|--:|
+| `plain` 91004 | 482 | 432 | 93 | 45 |
+| `operators` 91002 | 332 | 310 | 83 | 52 |
