@@ -56,7 +56,15 @@ and 300 vantages took 439 s, with a highest peak of 48.
 
 | test | was | is |
 |---|---|---|
-| chances of a tenth draw so many replies a second | 22 to 32 | 12 to 13 |
+| chances of a tenth draw so many replies a second | 22 to 32, from one pool | 12 to 13 from 50 pools, and 3.2 from one |
 | slots in 10 s for probes that all go astray to a router of 20 a second | over 80 | over 40 |
-| a probe beside a long queue goes within | 20 ms | 40 ms |
+| a probe beside a long queue goes within | 20 ms | 40 ms, and 115 if its router has not been heard |
 | a bottleneck of 20 a second gets its share from | 16 s | 50 s, with twice the targets and the routers before it listed |
+| a probe that needs two busy routers, neither yet heard, goes within | 1 s | 2.5 s; it takes 2.0 |
+| errors that get slots in 5 s beside echoes, at a router not yet heard | over 200 | over 100; 106 do |
+| the same bottleneck with nothing else listed gets, from 16 s on | 8 a second | 7; the lowest was 7.999999 |
+
+The last three cannot go back safely. A listed router that has not answered in this round may no longer be on the way, so
+probes that name it count as blind, and their pool starts at 20 to 30 a second. That rule is why [a route change between
+rounds](overrun-after-a-route-change.md) overruns nothing. All three are lower bounds on speed. The bounds on bursts beside them are unchanged, and the
+first two still hold at their old values once the routers have been heard.
