@@ -32,8 +32,7 @@ a second, and dropped three quarters of its requests.
 A limit is still learned only by overdrawing it, and one that seldom bites stays unknown.
 
 The ladder has no rung between 10 and 1 a second. A router of 3 a second outruns the lower ones, stays
-at 10, and dropped 16% in a second round. A further rung was not tried. That remains a known issue:
-`test_an_unlisted_router_of_three_a_second_is_spared_in_the_next_round`.
+at 10, and dropped 16% in a second round. [Two rungs were added later](limit-between-rungs.md).
 
 ## Test
 

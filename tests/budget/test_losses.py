@@ -11,21 +11,21 @@ from tests.budget.test_learned_limits import lose_until_noticed
 ROUTER = address(100)
 
 
-def ask(seconds, answers, at_once, wavering=()):
-    """The limits that one unlisted router ends with. `answers` is told each probe's number and
-    slot, and a new probe follows each result."""
-    counter = Counter(Job(range(1_000), (), ()), heard=[ROUTER])
-    counter.book(claim(n, [(ROUTER, 1.0)]) for n in range(at_once))
-    told = 0
+def ask(seconds, answers, at_once, routers=(ROUTER,), wavering=()):
+    """The limits that the first of some unlisted routers ends with. `answers` is told each probe's
+    number at its router and its slot. A new probe follows each result."""
+    counter, count = Counter(Job(range(1_000), (), ()), heard=routers), len(routers)
+    counter.book(claim(n, [(routers[n % count], 1.0)]) for n in range(at_once * count))
     while counter.now < seconds:
         counter.now += 0.1
-        due = [each for each in list(counter.slots.items())[told:] if each[1] < counter.now - 0.5]
-        told += len(due)
-        fates = [(number, at, answers(number, at)) for number, at in due]
+        due = [(n, at) for n, at in counter.slots.items() if at < counter.now - 0.5]
+        fates = [(n, routers[n % count], at, answers(n // count, at)) for n, at in due]
+        for n, _ in due:
+            del counter.slots[n]
         counter.book(
-            [claim(number + at_once, [(ROUTER, 1.0)]) for number, _ in due],
-            answers=[(number, ROUTER, 0, False) for number, _, is_heard in fates if is_heard],
-            misses=[(ROUTER, False, at) for _, at, is_heard in fates if not is_heard],
+            [claim(n + at_once * count, [(router, 1.0)]) for n, router, _, _ in fates],
+            answers=[(n, router, 0, False) for n, router, _, is_heard in fates if is_heard],
+            misses=[(router, False, at) for _, router, at, is_heard in fates if not is_heard],
             wavering=list(wavering),
         )
     limits = counter.calendar.routers[ROUTER].router.limits
@@ -33,8 +33,11 @@ def ask(seconds, answers, at_once, wavering=()):
 
 
 @pytest.mark.parametrize("lost", [(0, 1, 5), (0, 3, 6), (2, 3, 4)])
-def test_a_router_that_loses_three_replies_in_ten_at_any_rate_has_no_limit(lost):
-    assert ask(120, lambda number, _: number % 10 not in lost, at_once=1) == {}
+@pytest.mark.parametrize(("count", "limits"), [(4, {}), (1, {Kind.TOTAL: 10})])
+def test_three_replies_in_ten_are_lost_at_any_rate(lost, count, limits):
+    """One router alone may be a piece of a tight one, and keeps the first rung."""
+    routers = [address(100 + n) for n in range(count)]
+    assert ask(120, lambda number, _: number % 10 not in lost, 1, routers) == limits
 
 
 def test_a_tight_router_on_the_way_to_a_per_packet_balancer_gets_its_limit():

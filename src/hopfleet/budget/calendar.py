@@ -11,7 +11,7 @@ from hopfleet.budget.limits import (
     Limit,
     Limits,
 )
-from hopfleet.budget.losses import Losses, was_calm
+from hopfleet.budget.losses import Losses, is_lossy, was_calm
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEARNED_CAUTION, LEAST_ROOM, Router, Routers
 from hopfleet.budget.turns import Turns
@@ -248,7 +248,8 @@ class Calendar:
         are_rare = len(self._missed) < COMMON_MISSES * len(self.routers.by_identity)
         limits.is_fast, limits.is_believed = router.is_fast, router.is_fast or are_rare
         limits.has_outrun(router.outrun)
-        limits.is_lossy = self._losses.is_lossy(router)
+        limits.is_among_lossy = self._losses.is_among_lossy(router)
+        limits.is_lossy = limits.is_among_lossy or is_lossy(router)
 
     def _miss(self, miss: Miss, now: float) -> None:
         address, refused, at = miss

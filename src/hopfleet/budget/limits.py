@@ -66,7 +66,7 @@ class Limits:
         # It has outrun FAST_RATE, or limits are rare in this network. The calendar tells.
         self.is_believed = False
         self.is_fast = False  # the first of those
-        self.is_lossy = False  # it has misses that no limit explains. Likewise.
+        self.is_lossy = self.is_among_lossy = False  # likewise. Alone, it may be a piece.
         self._calm_misses, self._calm_needed = 0, CALM_MISSES
         self._shown = 0.0  # the highest rung that it has outrun in this round, also before this
         self._configured = configured
@@ -146,7 +146,8 @@ class Limits:
             return self._take_loss()
         if self._trial_ends and self._raised and self._raised[1].rate < FAST_RATE:
             return False  # replies alone decide it, or a bad link would keep a router crawling
-        if self._excused or self.is_lossy:
+        is_slow = self._rate(Kind.TOTAL) <= FAST_RATE
+        if self._excused or self.is_among_lossy or (self.is_lossy and is_slow):
             return self._revoke(booked_until)
         if refused is not None:
             self._refusals_only = refused and (self._refusals_only or not self._nats)
@@ -246,10 +247,12 @@ class Limits:
         """Plain loss may have brought it here. Or other pieces drain its bucket, so if it comes
         back, it stays for longer."""
         self._calm_misses += 1
-        if not (self.is_lossy and self.standing and self._calm_misses >= self._calm_needed):
+        kept = {} if self.is_among_lossy else {Kind.TOTAL: Limit(FAST_RATE)}
+        is_held = any(not kept or limit.rate < FAST_RATE for limit in self.standing.values())
+        if not (self.is_lossy and is_held and self._calm_misses >= self._calm_needed):
             return False
         self._calm_misses, self._calm_needed = 0, CALM_GROWTH * self._calm_needed
-        self.learned, self._raised, self._trial_ends, self._nats = {}, None, None, 0.0
+        self.learned, self._raised, self._trial_ends, self._nats = kept, None, None, 0.0
         return True
 
     def _revoke(self, booked_until: float) -> bool:

@@ -1,8 +1,8 @@
 """Plain loss, as against a limit's drops.
 
 A router that has given no reply for a second is *calm*: it has a token under any limit that can be
-learned. So a miss then is plain loss. Loss often has one cause for a whole network, which a busy
-router's quiet neighbours show.
+learned. So a miss then is plain loss, or another piece of the router took the token. Loss is the
+likelier cause where a good part of an address block has such misses.
 """
 
 import math
@@ -12,8 +12,9 @@ from hopfleet.budget.routers import BLOCK_BYTES, Router
 from hopfleet.core.bookings import LONGEST_DELAY_S
 
 MEMORY = 2_000  # replies
-# Calm misses that make a router or its block lossy: in all, and for each calm reply.
-LEAST_MISSES, LEAST_LOSS = 3, 0.05
+# Calm misses that make a router lossy, or its block: in all, and for each calm reply.
+ROUTER_MISSES, BLOCK_MISSES, LEAST_LOSS = 3, 5, 0.05
+COUNTED_MISSES, COUNTED_REPLIES = 2, 20  # of each router, toward its block
 
 
 class Losses:
@@ -33,17 +34,21 @@ class Losses:
 
     def count_calm(self, router: Router) -> None:
         router.calm_misses += 1
-        self._misses[router.identity[:BLOCK_BYTES]] += 1
+        is_counted = router.calm_misses <= COUNTED_MISSES and router.calm_replies < COUNTED_REPLIES
+        self._misses[router.identity[:BLOCK_BYTES]] += is_counted
 
     def review(self, router: Router) -> None:
-        self._replies[router.identity[:BLOCK_BYTES]] += router.calm_replies - router.calm_counted
-        router.calm_counted = router.calm_replies
+        replies = min(router.calm_replies, COUNTED_REPLIES)
+        self._replies[router.identity[:BLOCK_BYTES]] += replies - router.calm_counted
+        router.calm_counted = replies
 
-    def is_lossy(self, router: Router) -> bool:
+    def is_among_lossy(self, router: Router) -> bool:
         block = router.identity[:BLOCK_BYTES]
-        own = router.calm_misses, router.calm_replies
-        counts = own, (self._misses[block], self._replies[block])
-        return any(misses >= max(LEAST_MISSES, LEAST_LOSS * replies) for misses, replies in counts)
+        return self._misses[block] >= max(BLOCK_MISSES, LEAST_LOSS * self._replies[block])
+
+
+def is_lossy(router: Router) -> bool:
+    return router.calm_misses >= max(ROUTER_MISSES, LEAST_LOSS * router.calm_replies)
 
 
 def was_calm(router: Router, sent_at: float) -> bool:

@@ -1,0 +1,31 @@
+# An unlisted limit of 2 to 4 replies a second was never learned
+
+## Who found it
+
+A developer, a model, while mending [another fault of the ladder](tight-routers-overrun-again.md).
+
+## How it showed
+
+Last hops of 3 a second dropped 27% of their requests in a first round, and 16% in a second.
+
+## Cause
+
+Such a router outruns the rungs of 1 a second. The next was 10, at which it is asked 5 times a second.
+
+## Fix
+
+There are rungs at 4 and at 2, for a router that has outrun 1. Every router's replies are now timed against each rung from its
+first reply on, so it goes only to rungs that it has not outrun.
+
+That timing had a fault of its own. A new keeper took the replies of its predecessor's time as having come at once, so
+every busy router seemed to have outrun 10 a second, and could lose its limit.
+
+## Test
+
+`tests/budget/test_overruns.py::test_an_unlisted_router_of_a_few_a_second_is_spared_in_the_next_round`, which was an expected failure.
+In `tests/budget/test_losses.py`, the tests of the lowest rung and of a takeover.
+
+## Cost
+
+Second rounds at 2, 3 and 4 a second dropped 1.0, 0 and 1.2%, in virtual time. The one at 3 took 113 s in place of 87.
+A router of 10 a second with a burst of 1 has misses on any rung, and now often ends at 4.
