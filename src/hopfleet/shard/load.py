@@ -47,7 +47,7 @@ class Meter:
         rates = {kind: limit.rate for kind, limit in learned.items()}
         accounts = router, *router.gates.values(), *([router.family] if router.hosted else [])
         waiting = sum(account.waiting for account in accounts)
-        if router.owed_s(now):  # its probes pass between its queue and their pools'
+        if router.name and router.owed_s(now):  # its probes pass between its queue and their pools'
             waiting = max(waiting, round(router.queued))
         return RouterLoad(
             identity=addresses.text(router.identity),
