@@ -4,6 +4,7 @@ No trace shows that a path is wrong, since the flows that bear it out may be rar
 how rare they are. So each address that it lists is a claim, with a known chance of going unseen.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -59,7 +60,12 @@ def claims_of(
     # Without this answer, the sample would have stopped sooner.
     enough = np.array([rules.flows_needed(max(n - 1, 1)) for n in range(widths.max() + 1)])
     flows = np.where(seen, np.minimum(asked[place], enough[widths[place]]), asked[place])
-    return Claims(place // WIDTH, seen, (1 - share) ** flows)
+    odds = (1 - share) ** flows
+    # Each of a hop's addresses may well go unseen, but hardly any so many of them together.
+    missed, missed_share = (np.bincount(place, part * ~seen)[place] for part in (1, share))
+    choices = np.array(list(map(math.comb, listed_here, missed.astype(int))), float)
+    together = choices * (1 - missed_share.clip(max=1)) ** flows
+    return Claims(place // WIDTH, seen, np.where(seen, odds, np.minimum(odds, together)))
 
 
 def _answers(probes: Probes, ends: Array) -> Array:
