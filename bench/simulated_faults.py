@@ -1,15 +1,10 @@
 """Seeded rounds on tiny networks in virtual time, with an incident every few seconds.
 
 Prints each seed that breaks a promise. To replay one: --first SEED --seeds 1 --keep DIR.
-
-The seeds in expected_failures.json must fail, and by just the known issues that it names. Any
-change to the product draws other flows, so `--seeds 312 --record` writes that file anew. It
-takes no failure that is not a known issue.
 """
 
 import argparse
 import gc
-import json
 import multiprocessing
 import os
 import sys
@@ -19,13 +14,11 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
-import numpy as np
 import pyarrow.parquet as pq
 
 from hopfleet.core.job import Settings
 from hopfleet.lab.audit import audit
 from hopfleet.lab.emulator import SIZES, generate
-from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import random_conditions, simulate
 
 warnings.filterwarnings("ignore", "coroutine .* was never awaited")  # as a crashed shard's are
@@ -33,9 +26,6 @@ warnings.filterwarnings("ignore", "coroutine .* was never awaited")  # as a cras
 TINY = SIZES["small"].changed(
     ["agents=4", "prefixes=100", "routers=100", "core_routers=9", "transits=4", "origins=10"]
 )
-EXPECTED = Path(__file__).with_name("expected_failures.json")
-UNDECIDED_LOOP = "known issue: a loop that reads in two ways has no last hop"
-KNOWN_ISSUES = {UNDECIDED_LOOP}
 
 
 def stormy_round(seed, out_dir):
@@ -48,9 +38,7 @@ def stormy_round(seed, out_dir):
 def broken_promises(run):
     score = audit(run.network, run.map_dir, run.counters, pairs=2000)
     rows = pq.read_table(run.map_dir / "destinations.parquet").to_pylist()
-    given_up = {(row["prefix"], row["reason"]) for row in rows if row["reason"]}
-    looping = np.flatnonzero(run.network.prefixes["fate"] == Fate.LOOP).tolist()
-    undecided = {(run.network.prefix_text(prefix), "inconclusive") for prefix in looping}
+    given_up = [(row["prefix"], row["reason"]) for row in rows if row["reason"]]
 
     def shown(word):
         return [cases[0] for kind, cases in score.examples.items() if word in kind]
@@ -61,8 +49,7 @@ def broken_promises(run):
         f"overruns {shown('overrun')}": score.load.overruns == 0,
         "too many Echo Requests": score.load.echo_overruns == 0,
         "targets are missing": score.targets.accounted.share == 1,
-        f"targets were given up {sorted(given_up - undecided)[:3]}": given_up <= undecided,
-        UNDECIDED_LOOP: given_up.isdisjoint(undecided),
+        f"targets were given up {given_up[:3]}": not given_up,
         f"false last hops {shown('last hops')}": score.targets.false_last_hops == 0,
         f"wrong hops or endings {shown('endings')}": score.targets.wrong_ends == 0,
         f"false links {shown('false')}": score.links.false == 0,
@@ -89,31 +76,19 @@ def main():
     parser.add_argument("--seeds", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--keep", type=Path, metavar="DIR", help="for the maps")
-    parser.add_argument("--record", action="store_true", help="update the expected failures")
     options = parser.parse_args()
     # The order of a set of addresses is part of a run, so the workers' hashes are seeded too.
     os.environ.update(PYTHONHASHSEED="0", OPENBLAS_NUM_THREADS="1")
     seeds = range(options.first, options.first + options.seeds)
     failed = failovers = longest_s = 0
-    expected = {int(seed): issues for seed, issues in json.loads(EXPECTED.read_text()).items()}
     one = partial(check, maps=options.keep)
     with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
         for seed, broken, count, round_s in pool.map(one, seeds):
             failovers, longest_s = failovers + count, max(longest_s, round_s)
-            if options.record:
-                expected[seed] = [each for each in broken if each in KNOWN_ISSUES]
-            is_as_expected = broken == expected.get(seed, [])
-            failed += not is_as_expected
-            if broken or not is_as_expected:
-                verdict = "; ".join(broken) or "passed, but is expected to fail"
-                print(f"seed {seed}{' (expected)' * is_as_expected}: {verdict}", flush=True)
-    expected = {seed: issues for seed, issues in sorted(expected.items()) if issues}
-    if options.record:
-        EXPECTED.write_text(json.dumps(expected, indent=2) + "\n")
-    print(
-        f"{failed} of {options.seeds} failed, besides {len(expected.keys() & seeds)} expected to; "
-        f"{failovers} failovers; longest {longest_s:.0f} s"
-    )
+            if broken:
+                failed += 1
+                print(f"seed {seed}: {'; '.join(broken)}", flush=True)
+    print(f"{failed} of {options.seeds} failed; {failovers} failovers; longest {longest_s:.0f} s")
     sys.exit(bool(failed))
 
 

@@ -1,4 +1,4 @@
-# A loop that reads in two ways has no last hop
+# A loop that reads in two ways had no last hop
 
 ## Who found it
 
@@ -6,23 +6,44 @@ The seeded storms, once they checked for targets that were given up.
 
 ## How it showed
 
-In 4 of 312 stormy rounds one looping target ended `unfinished: inconclusive`. Faults do not cause it.
+In 4 of 312 stormy rounds a looping target ended `unfinished: inconclusive`. Faults did not cause
+it. Where routers cannot be probed, a loop behind a hidden ingress was guessed, and often wrongly.
 
 ## Cause
 
-The census no longer guesses a loop's last router where the replies fit two: see [loops
-misread](loops-misread.md).
+In `a b c b c`, the ways to `a` and `c` did not count as alike after a silent router. They were
+taken with the round's own protocol alone, which many routers ignore, and from one vantage. Both
+ways also end alike at a border that guards its routers, or at a hub, and that passed for one
+router.
 
 ## Fix
 
-None. Leaning one way left 17 of 10,350 loops wrong in place of 10, and a false last hop is worse than a
-missing one.
+Every other way is taken with Echoes, and the loop's own way in counts as one to `a`. All four flows
+are taken before ways count as alike. Unless `b` and `c` share a subnet, the way to `b` must go
+further, which it does not at a guard or a hub. A loop that is still open is entered by up to 8
+other flows. Then only a shared subnet, or other prefixes' ends at the same hop, decide. Identities
+no longer do, since the loop itself joins `a` and `c`. A doubtful loop is saved only after its
+block's review, so no successor takes it for settled.
+
+The census alone, with 30% of prefixes looping on `plain` and `operators`: before, 2 wrong and 21
+inconclusive of 10,800 loops. After, on seeds that were not tuned on, none wrong and 8 inconclusive
+of 18,000.
+
+Two rules failed. Taking addresses whose distances differ by three or more for two routers left 48
+of 27,000 wrong, because balancers that hash only the destination have such branches. Taking a way
+to `c` through `b` for proof left 5 wrong.
+
+Still open, where routers are guarded and no other prefix ends at either one. If `b` answers from its
+loopback and the reply hop limits happen to fit, the loop is `inconclusive`. If it answers from its
+egress, or is silent with the guard right before `a`, the likelier reading is taken and can be wrong.
+Calling those inconclusive would lose every lone loop of a guarded network, and every loop through a
+silent router and one that ignores probes.
 
 ## Test
 
-The seeds in `bench/expected_failures.json`, which must fail in just this way. `python -m
-bench.simulated_faults --seeds 312 --record` writes that list again after a change that redraws flows.
+`tests/planner/test_loop_ends.py`, where three expected failures show what is open. The storms have no
+expected failures any more, so their list and `--record` are gone.
 
 ## Cost
 
-Such a map is `partial`.
+With 30% of prefixes looping, the census sent about as many probes, and took 40 to 100% longer.

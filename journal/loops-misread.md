@@ -31,14 +31,14 @@ Taking ways that end apart for two routers was far worse, with 571 wrong: balanc
 the destination enter one router by different links. Leaning one way in the doubtful cases left 17
 wrong.
 
-Still open: where a router of the loop hides its ingress, and probes toward the routers take other
+Later: see [a loop that reads in two ways](loop-that-reads-in-two-ways.md). Then open: where a router of the loop hides its ingress, and probes toward the routers take other
 routes or none, the signs that remain can mislead. Calling all such loops inconclusive would lose
 every loop of a network that guards its routers' addresses and does not number links from shared
 subnets.
 
 ## Test
 
-`tests/planner/test_loop_ends.py`, whose last test shows what is open.
+`tests/planner/test_loop_ends.py`.
 
 ## Cost
 

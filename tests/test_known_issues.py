@@ -9,7 +9,7 @@ ROOT = Path(__file__).parents[1]
 def test_each_known_issue_has_an_expected_failure_and_none_is_unlisted():
     section = (ROOT / "README.md").read_text().partition("## Known issues")[2].partition("\n## ")[0]
     listed = {title.lower() for title in re.findall(r"^- \*\*(.+?)\.\*\*", section, re.M)}
-    files = {*(ROOT / "tests").rglob("*.py"), ROOT / "bench" / "expected_failures.json"}
+    files = set((ROOT / "tests").rglob("*.py"))
     texts = "".join(path.read_text() for path in files - {Path(__file__)})
     named = re.findall(r'(?:"known issue: |known_issue\(")([^"{]+)"', texts)
     assert listed == {title.lower() for title in named}

@@ -252,4 +252,4 @@ def test_a_few_ends_make_a_loops_router_new_only_at_the_same_hop(ends_at_c, last
     trace.routers = dict(enumerate(map(address, "abcbc"), 3))
     trace.turn = range(4, 6)
     ends = defaultdict(Counter, {address("c"): Counter(ends_at_c)})
-    assert last_of_loop(trace, ends.__getitem__, bytes) == last
+    assert last_of_loop(trace, ends.__getitem__) == last

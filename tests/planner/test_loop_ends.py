@@ -6,8 +6,9 @@ from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
-from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Source
+from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, PortReply, Quirk, Source
 from tests.support.census import Count
+from tests.support.known import known_issue
 
 SEEDS = range(6)
 
@@ -43,10 +44,78 @@ def test_loops_on_real_operators_graphs():
     assert len(count.unfinished()) <= 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: a loop behind a hidden ingress"
+@pytest.mark.parametrize("seed", [2, 14, 25, 30])
+def test_loops_beside_hubs_and_triangles(seed):
+    shape = ["looping=0.3", "prefixes=1500"]
+    count = Count(Profile.named("operators", SIZES["small"], shape).network(seed), seed=seed)
+    assert not count.wrong()
+    assert len(count.unfinished()) <= 3
+
+
+def lone_loops(chain="core mid# agg# edge#", seed=0):
+    """No other prefix shows which router is the last."""
+    return Drawing(seed=seed).sites(chain, 40, targets=1, fates=[Fate.LOOP])
+
+
+@pytest.mark.parametrize("answers", [{"port_reply": PortReply.PROBED}, {"echoes": True}])
+@pytest.mark.parametrize(("silent", "hop"), [("mid#", 6), ("edge#", 5), ("mid# edge#", 5)])
+def test_a_lone_loop_beside_silent_routers_is_read(answers, silent, hop):
+    drawing = lone_loops().set("agg#", **answers).set(silent, silent=True)
+    assert ends(drawing, 0) == {(Ending.LOOP, hop)}
+
+
+LOOPBACK, EGRESS = {"source": Source.LOOPBACK}, {"source": Source.TO_DESTINATION}
+SILENT, OPEN = {"silent": True}, known_issue("a loop behind a hidden ingress")
+
+
+@pytest.mark.parametrize(
+    ("guard", "hiding"),
+    [
+        ("up#", LOOPBACK),
+        ("core", LOOPBACK),
+        ("up#", SILENT),
+        pytest.param("core", SILENT, marks=OPEN),
+        pytest.param("up#", EGRESS, marks=OPEN),
+    ],
 )
-def test_a_loop_behind_a_hidden_ingress_where_routers_cannot_be_probed():
-    drawing = Drawing().sites("core mid# agg# edge#", 40, targets=1, fates=[Fate.LOOP])
-    drawing.set("agg#", source=Source.LOOPBACK).set("up#", filters=Filter.GUARDS)
-    assert not Count(drawing.network()).wrong()
+def test_a_loop_behind_a_hidden_ingress_where_routers_cannot_be_probed(guard, hiding):
+    count = Count(lone_loops().set("agg#", **hiding).set(guard, filters=Filter.GUARDS).network())
+    assert not count.wrong()
+    assert len(count.unfinished()) < 20
+
+
+def test_plain_loops_are_read_where_routers_cannot_be_probed():
+    assert ends(lone_loops().set("up#", filters=Filter.GUARDS), 0) == {(Ending.LOOP, 6)}
+
+
+@known_issue("a loop that reads in two ways has no last hop")
+def test_a_lone_loop_through_a_loopback_where_routers_cannot_be_probed():
+    drawing = lone_loops().set("edge#", **LOOPBACK).set("up#", filters=Filter.GUARDS)
+    assert not Count(drawing.network()).unfinished()
+
+
+@pytest.mark.parametrize(("forwarding", "hop"), [("mid#", 6), ("agg#", 6), ("edge#", 5)])
+def test_a_loop_beside_a_router_that_forwards_expired_packets(forwarding, hop):
+    drawing = loops(0).set("agg#", echoes=True).set(forwarding, quirks=Quirk.FORWARDS_EXPIRED)
+    assert ends(drawing, 0) == {(Ending.LOOP, hop)}
+
+
+def test_a_loop_whose_first_turn_takes_another_link():
+    drawing = lone_loops().set("agg# edge#", echoes=True).set("edge#", quirks=Quirk.ZEROES_LABEL)
+    for site in range(40):
+        drawing.widen(f"agg{site} edge{site}", 4)
+    assert ends(drawing, 0) == {(Ending.LOOP, 6)}
+
+
+@pytest.mark.parametrize("slow", ["agg#", "edge#"])
+def test_a_loop_through_a_router_that_often_answers_late(slow):
+    drawing = lone_loops().set("agg# edge#", echoes=True).set(slow, quirks=Quirk.SLOW)
+    assert ends(drawing, 0) == {(Ending.LOOP, 6)}
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_a_loop_behind_per_packet_branches_of_two_lengths(seed):
+    drawing = loops(seed, "core fork# long# mid# agg# edge#").set("fork#", hashed=Hashed.PACKET)
+    for site in range(8):
+        drawing.link(f"fork{site} mid{site}")
+    assert ends(drawing.set("agg#", echoes=True), seed) <= {(Ending.LOOP, 7), (Ending.LOOP, 8)}

@@ -10,7 +10,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Tasks, Turnstile
 from hopfleet.planner import constants
-from hopfleet.planner.census.trace import End, Trace, is_from_host
+from hopfleet.planner.census.trace import End, Trace, WayBack, is_from_host
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
@@ -36,6 +36,9 @@ class Context:
     own_loss: Loss = field(default_factory=Loss)  # of repeats, each at another router
     ended: set[int] = field(default_factory=set)  # prefixes
     glimpses: dict[int, End] = field(default_factory=dict)  # a predecessor's, by prefix
+    ways_back: dict[tuple[Address, Address], WayBack] = field(default_factory=dict)  # if sure
+    # By a loop's last two addresses: the routers before the first, on ways to the second.
+    before_loops: dict[tuple[object, ...], set[Address | None]] = field(default_factory=dict)
     routed: dict[int, int] = field(default_factory=dict)  # a traced prefix, by block
 
     def __post_init__(self) -> None:
@@ -133,11 +136,15 @@ class Asker:
             window.leave()
 
     async def ask_of(
-        self, trace: Trace, footprints: list[tuple[int, Footprint]], kind: str, wait_s: float = 0.0
-    ) -> None:
+        self,
+        trace: Trace,
+        footprints: Sequence[tuple[int, Footprint]],
+        kind: str,
+        wait_s: float = 0.0,
+    ) -> list[Result]:
         """Probe hops whose responders the caller knows better."""
         asks = [(hop, footprint, kind, None) for hop, footprint in footprints]
-        await self._send(trace, asks, wait_s, None)
+        return await self._send(trace, asks, wait_s, None)
 
     async def find_change(self) -> Result | None:
         """Ask for its first answer again. The new result, if the route has changed since."""
@@ -162,7 +169,7 @@ class Asker:
         asks: Sequence[tuple[int, Footprint, Hashable, _Odds | None]],
         wait_s: float,
         guess: Address | None,
-    ) -> None:
+    ) -> list[Result]:
         prober, vantages, flow = self.context.prober, self.context.vantages, trace.flow
         router = self.context.router
         since, has_missed, wait_s = prober.now, False, max(wait_s, self._least_wait_s)
@@ -191,3 +198,4 @@ class Asker:
             self.first = replace(flow, results={}), top
         if has_missed and not await vantages.was_hearing(flow, since, wait_s):
             raise Unheard
+        return [future.value for future in futures if future.value]

@@ -12,7 +12,9 @@ from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.inquiry import Inquiry, Precedents
+from hopfleet.planner.census.loops import is_plain
 from hopfleet.planner.census.opinions import Opinion
+from hopfleet.planner.census.stops import Stops
 from hopfleet.planner.census.trace import End, Trace, distance
 from hopfleet.planner.census.view import View
 from hopfleet.planner.census.views import Views
@@ -35,6 +37,7 @@ class Block:
         self._rank, self._hint, self._on_end = rank, hint, on_end
         self._views = Views(context, prefixes, rank)
         self._precedents = Precedents(context)
+        self._stops = Stops(context, self._views)
         self._twins = Group(self._prober.tasks)
         self._announced: dict[int, End] = {}
         self._in_order: list[int] = []  # of those
@@ -43,13 +46,16 @@ class Block:
         self._suspects: dict[int, End] = {}
         self._behind: Counter[Address] = Counter()
 
-    async def run(self, saved: dict[int, End], suspects: dict[int, End]) -> None:
-        """A predecessor has found the `saved` ends, and the `suspects`, which need a review."""
+    async def run(self, saved: dict[int, End], suspects: dict[int, End], dark: list[int]) -> None:
+        """A predecessor has found the `saved` ends, and the `suspects`, which need another trace.
+        It had not yet reviewed the `dark` ones."""
         self._suspects = suspects
         self._noted |= saved
         self._context.ended.update(saved)
         for prefix, end in saved.items():
             self._announce(prefix, end)
+        for prefix in dark:
+            self._adopt(prefix, saved[prefix])
         prefixes = [prefix for prefix in self._prefixes if prefix not in saved]
         self._context.random.shuffle(prefixes)  # so that each last hop has work from the start
         await self._survey_all(prefixes)
@@ -58,11 +64,23 @@ class Block:
             await self._prober.sleep(constants.OUTAGE_S)
             self._views.forget()
             self._precedents = Precedents(self._context)
-            await self._survey_all(again[: constants.FEW_TRIES])
-            if any(self._noted[prefix].last_hop for prefix in again):
-                await self._survey_all(again[constants.FEW_TRIES :])
+            few = again[: constants.FEW_TRIES]
+            await self._prober.tasks.gather(self._survey(p, is_canvass=p == few[0]) for p in few)
+            if any(self._noted[prefix].last_hop for prefix in few):
+                await self._survey_all([p for p in again if not self._noted[p].last_hop])
+        if stopped := await self._stops.find():
+            self._precedents = Precedents(self._context)
+            await self._survey_all(stopped)
         await self._review()
         await self._twins.finish()
+
+    def _adopt(self, prefix: int, end: End) -> None:
+        if (view := self._views.best([], end.vantage)) and view.vantage == end.vantage:
+            trace = view.asker.new_trace(prefix)
+            trace.looked_past = trace.awaited = end.hop
+            view.adopt(trace, end)
+            self._open[prefix] = view, trace
+            self._stops.take(Opinion(view, trace, end, False))
 
     async def has_rerouted(self) -> bool:
         """Whether the block's earliest answers no longer hold. Then all so far are outdated."""
@@ -128,22 +146,26 @@ class Block:
             if await view.ask_again(trace):
                 return
             if trace.refusal:  # it may have taken the token that another path's refusal needed
-                self._views.doubt_ends_at(distance(trace.refusal) - 1)
+                for hop in distance(trace.refusal) - 1, distance(trace.refusal):
+                    self._views.doubt_ends_at(hop)
             await view.finish(trace)
             first = Opinion.of(view, trace)
-        del self._open[prefix]
         await self._survey(prefix, first)
 
-    async def _survey(self, prefix: int, first: Opinion | None = None) -> None:
+    async def _survey(
+        self, prefix: int, first: Opinion | None = None, *, is_canvass: bool = False
+    ) -> None:
+        self._open.pop(prefix, None)
         guesses = self._hint(prefix), self._between_neighbours
         inquiry = Inquiry(self._context, self._views, self._precedents, prefix, *guesses)
         glimpse = self._context.glimpses.pop(prefix, None)
         if saved := self._suspects.pop(prefix, glimpse):
             verdict = await inquiry.resume(saved, is_confirmed=saved is not glimpse)
         else:
-            verdict = await inquiry.run(first)
+            verdict = await (inquiry.canvass() if is_canvass else inquiry.run(first))
         if isinstance(verdict, Opinion):
             self._context.routed[self._prefixes[0]] = prefix
+            self._stops.take(verdict)
             self._conclude(verdict.view, verdict.trace)
         else:
             self._save(prefix, verdict, 0)
@@ -167,8 +189,8 @@ class Block:
         if not trace.turn:  # the prober compares a retry with the result before it
             flow.results = {hop: r for hop, r in flow.results.items() if hop == trace.top + 1}
         is_strained = view.record(trace, end.last_hop, end.hop).is_strained
-        if is_strained and trace.is_open() and not trace.is_at_host():
-            return
+        if (is_strained and trace.is_open() and not trace.is_at_host()) or not is_plain(trace):
+            return  # until the review, or a successor would take it for settled
         self._note(view, trace)
         if not trace.turn and trace.names_router(end.last_hop):
             count = self._behind[end.last_hop] = self._behind[end.last_hop] + 1

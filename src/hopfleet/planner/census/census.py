@@ -1,5 +1,6 @@
 """One shard's census."""
 
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from random import Random
@@ -45,7 +46,9 @@ class Census:
         glimpses = _ends_in(saved, "glimpses").items()
         self._context.glimpses = {p: end for p, end in glimpses if p not in self._saved}
         self._suspects = _suspects(self._saved, saved)
-        rows = saved["searched"].column(0).to_pylist() if self._suspects else ()
+        self._dark = _may_be_refused(self._saved)
+        is_resumed = self._saved and "searched" in saved
+        rows = saved["searched"].column(0).to_pylist() if is_resumed else ()
         self._reviewed = {key for keys in rows for key in keys}
 
     @property
@@ -66,8 +69,10 @@ class Census:
         self._suspects -= suspects
         # Ends are saved at once, and revised when the block is done.
         open_ends = {} if key in self._reviewed else {p: saved.pop(p) for p in sorted(suspects)}
+        dark = [] if key in self._reviewed else sorted(self._dark.intersection(saved))
+        self._dark.difference_update(prefixes)
         block = self._blocks[prefixes[0]] = Block(self._context, prefixes, rank, self._hint, on_end)
-        await block.run(saved, open_ends)
+        await block.run(saved, open_ends, dark)
         self._context.prober.note("searched", [key])
 
     async def regroup(
@@ -126,6 +131,16 @@ def _suspects(ends: dict[int, End], saved: Findings) -> set[int]:
     links = zip(saved["links"]["near"].to_pylist(), saved["links"]["far"].to_pylist(), strict=True)
     passed = {near for near, far in links if far in last_hops}
     return {p for p, end in ends.items() if end.ending <= Ending.REACHED and end.last_hop in passed}
+
+
+def _may_be_refused(ends: dict[int, End]) -> set[int]:
+    """The dark prefixes, but for those of a router that has left many dark and refused none."""
+    dark = {prefix: end.last_hop for prefix, end in ends.items() if end.ending is Ending.DARK}
+    counts = Counter(dark.values())
+    for end in ends.values():
+        if end.ending in (Ending.UNREACHABLE, Ending.PACKET_TOO_BIG):
+            del counts[end.last_hop]
+    return {prefix for prefix, router in dark.items() if counts[router] < constants.USUAL_ENDS}
 
 
 def _last_ends(last: Map, job: Job) -> Callable[[int], End | None]:

@@ -7,9 +7,11 @@ from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
+from hopfleet.core.probes import MAX_FLOW
 from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
+from hopfleet.planner.census.loops import is_plain
 from hopfleet.planner.census.opinions import Jury, Opinion
 from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.view import Shunned, View
@@ -47,6 +49,7 @@ class Inquiry:
         self._last, self._guess = last, guess
         self._tried: list[int] = []
         self._failure = Ending.NO_VANTAGE
+        self._is_refused = False
 
     async def run(self, first: Opinion | None = None) -> Opinion | End:
         """The opinion that holds, or an end that says why none does."""
@@ -55,8 +58,22 @@ class Inquiry:
             self._failure = Ending.INCONCLUSIVE
             if verdict := first if first.is_certain else await self._confirm(first):
                 self._views.vouch(verdict.view)
-                return verdict
+                verdict.trace.is_refused_elsewhere = self._is_refused
+                return verdict if is_plain(verdict.trace) else await self._enter_again(verdict)
         return End(self._failure, None, 0, self._tried[0] if self._tried else 0)
+
+    async def canvass(self) -> Opinion | End:
+        """Like `run`, but it goes on to further vantages while all are stopped on their way."""
+        verdict = await self.run()
+        while isinstance(verdict, End) and verdict.ending is Ending.INCONCLUSIVE:
+            most, views = constants.MOST_OPINIONS, self._views
+            if len(self._tried) >= most or not (view := views.best(self._tried, None)):
+                break
+            self._tried.append(view.vantage)
+            if await views.gets_out(view, self._prefix):
+                self._tried, self._last = [], None
+                return await self.run()
+        return verdict
 
     async def resume(self, saved: End, *, is_confirmed: bool) -> Opinion | End:
         """A predecessor's end has had its long look, and perhaps its second opinion."""
@@ -73,6 +90,22 @@ class Inquiry:
                     return opinion
         return await self.run()
 
+    async def _enter_again(self, loop: Opinion) -> Opinion:
+        """A loop that reads in two ways may read in one to a flow that comes another way."""
+        tried = [loop.view.vantage]
+        # A fickle loop takes hundreds of probes, and its balancer may lie on every way.
+        for _ in range(constants.FEW_TRIES if loop.trace.is_fickle else constants.WAYS_INTO_LOOP):
+            view = self._views.best(tried, None) or self._views.best(tried := [], None)
+            if view is None:
+                break
+            tried.append(view.vantage)
+            with suppress(Unsent):
+                other = await self._trace(view, None, is_steady=False)
+                is_better = other and other.trace.turn and is_plain(other.trace)
+                if other and is_better and not await self._views.is_blind(other):
+                    return other
+        return loop
+
     async def _confirm(self, first: Opinion) -> Opinion | None:
         jury, disputes, end = self._jury, self._precedents.disputes, first.end
         if end.ending is Ending.DARK:
@@ -81,7 +114,7 @@ class Inquiry:
         if not (second := await self._hear(first)):
             is_alone = len(self._context.job.vantages) == 1 and not first.trace.is_rewritten()
             return first if is_alone else await self._decide([first])
-        if jury.agree(first, second) and not first.is_odd:
+        if jury.agree(first, second) and not (first.is_odd or first.address in self._views.stops):
             jury.networks.add(first.network)
             self._views.vouch(second.view)
             return first
@@ -144,10 +177,16 @@ class Inquiry:
         far_ends = [each for each in far if not await views.is_passed(each)]
         if len(far) == 1 and len(opinions) > 1:  # the others were stopped at home
             return next(iter(far_ends), None)
-        for a, b in combinations(far_ends, 2):
-            if await views.has_address(a, b.address) and await views.has_address(b, a.address):
-                return a
-        return None
+        near = [each for each in candidates if each.end.hop <= constants.OWN_HOPS]
+
+        async def if_one(a: Opinion, b: Opinion) -> Opinion | None:
+            are_one = await views.has_address(a, b.address) and await views.has_address(
+                b, a.address
+            )
+            return a if are_one else None
+
+        tests = (if_one(a, b) for a, b in combinations(far_ends + near, 2))
+        return next(filter(None, await self._context.prober.tasks.gather(tests)), None)
 
     async def _look_back(self, opinion: Opinion) -> None:
         """Its path may pass the router at which another's ends."""
@@ -176,16 +215,21 @@ class Inquiry:
                 continue
             tried.append(view.vantage)
             if opinion:
+                self._is_refused |= opinion.trace.refusal is not None
                 return opinion
             if self._failure is Ending.NO_VANTAGE:
                 self._failure = Ending.NO_REPLY
         return None
 
-    async def _trace(self, view: View, first: Opinion | None) -> Opinion | None:
+    async def _trace(
+        self, view: View, first: Opinion | None, *, is_steady: bool = True
+    ) -> Opinion | None:
         """None if no router answers, or the vantage stays cut off."""
         counterparts, is_late = self._precedents.counterparts, bool(first and first.trace.is_late())
         for _ in range(constants.FEW_TRIES):
-            trace = view.asker.new_trace(self._prefix, is_begun=first is not None)
+            trace = view.asker.new_trace(self._prefix, is_begun=first is not None or not is_steady)
+            if not is_steady:
+                trace.flow.number = self._context.random.randint(0, MAX_FLOW)
             trace.twin = first.address if first and trace.names_router(first.address) else None
             try:
                 await view.window.enter(0)

@@ -6,10 +6,11 @@ from collections.abc import Callable
 from itertools import pairwise
 
 from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.core.probes import Outcome
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker
 from hopfleet.planner.census.trace import Trace, WayBack
-from hopfleet.planner.census.way_back import way_back
+from hopfleet.planner.census.way_back import is_second_turn, way_back
 
 
 class Loops:
@@ -25,7 +26,13 @@ class Loops:
     async def follow(self, trace: Trace) -> None:
         """Set `trace.turn` if its top router has come round again, and goes on doing so."""
         routers, top = trace.routers, trace.top
-        if not (period := trace.period()):
+        if not trace.period():
+            return
+        if top in trace.zeroes:  # the next hop shows whether it answered in another's place
+            await self._asker.ask_of(trace, [(top + 1, [(routers[top], 0.5)])], "loop")
+            top = trace.top
+        trace.drop_early()
+        if trace.top < top or not (period := trace.period()):
             return
         # Placed by the hop modulo the period, so that all traces through one loop agree.
         members = tuple(routers.get(top - (top - phase) % period) for phase in range(period))
@@ -33,32 +40,116 @@ class Loops:
         is_unbroken = not trace.arrival and max(trace.misses, default=0) < top - period
         if members in self._walked:
             turn, walked = self._walked[members]
-            way_in = walked.routers.get(turn[0] - 1)
-            if turn[0] == 1 or await self._router(trace, turn[0] - 1, way_in) == way_in:
+            if await self._enters_alike(trace, walked, turn):
                 if is_unbroken or await self._goes_on(trace, top, turn):
                     trace.routers, trace.turn = walked.routers | routers, turn
+                    trace.zeroes += walked.zeroes
                     trace.way_back = walked.way_back
                     trace.flow.results |= walked.flow.results
                 return
         entry = await self._entry(trace, top - period, period, set())
         if await self._goes_on(trace, top, range(entry, entry + period)):
-            turn = await self._first_turn(trace, entry)
-            trace.way_back = await way_back(self._asker.context, trace, turn)
+            turn, fickle = await self._first_turn(trace, entry)
+            read = self._read_fickle(trace, turn, fickle) if fickle else self._read(trace, turn)
+            turn, trace.way_back = await read
             trace.turn = turn
             # Where addresses take turns, another prefix may not have heard those of this turn.
-            if len({trace.routers[h] for h in trace.routers if h >= turn[0]}) <= len(turn):
+            if not trace.is_fickle:
                 self._walked[members] = turn, trace
+
+    async def _read(self, trace: Trace, turn: range) -> tuple[range, WayBack]:
+        """Where a router changes what its neighbour hashes, the first turn may cross another of
+        several parallel links than all later ones."""
+        context, routers, hop = self._asker.context, trace.routers, turn[0] - 1
+        await self._look_before(trace, hop)
+        verdict = await way_back(context, trace, turn)
+        before, a = routers.get(hop - 1), routers.get(hop)
+        if verdict is not WayBack.YES and a and len(await self._sample(trace, hop, {a}) | {a}) > 1:
+            # Behind a per-packet balancer, `a` may have come from another branch than the turn.
+            members = {router for at, router in routers.items() if at > turn[-1]}
+            start = await self._entry(trace, turn[0], len(turn), members)
+            return await self._read_fickle(trace, range(start, start + len(turn)), members)
+        if verdict is WayBack.NO or len(turn) > 2 or not (before and a and share_a_link(before, a)):
+            return turn, verdict
+        if turn[0] not in routers or _come_back_alike(trace, hop - 1, turn[0]) is False:
+            return turn, verdict
+        await self._look_before(trace, hop - 1)
+        if is_second := await is_second_turn(context, trace, turn):
+            await self._router(trace, hop - 2, None, constants.FEW_TRIES)
+            return await self._read(trace, range(hop - 1, hop + 1))
+        return turn, WayBack.TORN if is_second is None else verdict
+
+    async def _read_fickle(
+        self, trace: Trace, turn: range, members: set[Address]
+    ) -> tuple[range, WayBack]:
+        """Each reply may come by another branch, or the route has changed. So the first turn is
+        put together from many replies, and every address before it may be the way back's twin."""
+        trace.is_fickle = True
+        if len(turn) > 2:
+            return turn, WayBack.TORN
+        heard = {hop: await self._sample(trace, hop, members) for hop in (turn[0] - 1, *turn)}
+        first = turn[0]
+        while first < turn[0] + constants.LONG_LOOK and members.isdisjoint(heard[first]):
+            first += 1
+            heard[first + 1] = await self._sample(trace, first + 1, members)
+        if members.isdisjoint(heard[first]):
+            return turn, WayBack.TORN
+        trace.routers[first] = min(heard[first] & members)
+        if seconds := heard[first + 1] & members - heard[first]:
+            trace.routers[first + 1] = min(seconds)
+        else:  # the other router is silent
+            trace.routers.pop(first := first - 1, None)
+            heard[first - 1] = await self._sample(trace, first - 1, members)
+        turn, doubtful = range(first, first + 2), []
+        trace.flow.results.pop(first - 1, None)
+        for before in sorted(set().union(*heard.values()) - members) * (first > 1):
+            trace.routers[first - 1] = before
+            verdict = await way_back(self._asker.context, trace, turn)
+            if verdict is WayBack.YES:
+                return turn, verdict
+            if verdict is not WayBack.NO:
+                doubtful.append((before, verdict))
+        if not doubtful:
+            return turn, WayBack.NO
+        trace.routers[first - 1], verdict = doubtful[0]
+        return turn, verdict
+
+    async def _sample(self, trace: Trace, hop: int, members: set[Address]) -> set[Address]:
+        """Who answers at a hop now."""
+        footprint = [(each, 1 / len(members)) for each in sorted(members)]
+        asks = [(hop, footprint)] * constants.MOST_TRIES * (hop > 0)
+        results = await self._asker.ask_of(trace, asks, "among")
+        return {r.responder for r in results if r.responder and r.outcome is Outcome.TIME_EXCEEDED}
+
+    async def _enters_alike(self, trace: Trace, walked: Trace, turn: range) -> bool:
+        """Two prefixes may go round between the same routers, and come in at different ones."""
+        for hop in range(max(turn[0] - 1, 1), turn[-1] + 1):
+            known = walked.routers.get(hop)
+            if await self._router(trace, hop, known) != known:
+                return False
+        return True
+
+    async def _look_before(self, trace: Trace, hop: int) -> None:
+        """For the last router that answers before the one at this hop."""
+        if hop in trace.routers:
+            for before in range(hop - 1, max(hop - 1 - constants.HOPS_AT_ONCE, 0), -1):
+                if await self._router(trace, before, None):
+                    return
 
     async def _goes_on(self, trace: Trace, top: int, turn: range) -> bool:
         """A longer route, branches of two lengths or a shared address repeat too, but not for
         long."""
-        router, period = trace.routers[top], len(turn)
+        if (router := trace.routers.get(top)) is None:
+            return False
+        period = len(turn)
         far = top + period * max(-((top - turn[0] - constants.LONG_LOOK) // period), 0)
         return far > constants.LONGEST_PATH or await self._router(trace, far, router) == router
 
-    async def _first_turn(self, trace: Trace, start: int) -> range:
-        """`start` is a hop in the loop. Silent routers and lost replies can make a period seem a
-        multiple of the true one, so it is taken from a stretch in which every hop was asked."""
+    async def _first_turn(self, trace: Trace, start: int) -> tuple[range, set[Address]]:
+        """With all the loop's addresses, if they take turns. `start` is a hop in the loop.
+
+        Silent routers and lost replies can make a period seem a multiple of the true one, so it
+        is taken from a stretch in which every hop was asked."""
         routers = trace.routers
         for hop in range(start, min(start + constants.MOST_TRIES, constants.LONGEST_PATH)):
             await self._router(trace, hop, routers.get(hop - 2))
@@ -66,59 +157,61 @@ class Loops:
         gaps = [b[1] - a[1] for a, b in pairwise(seen) if a[0] == b[0]]
         members, period = {address for address, _ in seen}, math.gcd(*gaps)
         # Behind a per-packet balancer each hop may show any of them, or a router before them.
-        is_fickle = len(members) > period or (period == 1 and len(members) > 1)
+        is_fickle = len(members) > period or (period == 1 and max(trace.misses, default=0) > start)
         if period == 1:
-            period = min((gap for gap in gaps if gap > 1), default=2)
+            period = max(min([len(members), *(gap for gap in gaps if gap > 1)]), 2)
         for hop in list(range(trace.top - period + 1, trace.top + 1)) * is_fickle:
-            for _ in range(constants.MOST_TRIES):
-                await self._ask_among(trace, hop, members)
-                members.update(filter(None, [routers.get(hop)]))
+            members |= await self._sample(trace, hop, members)
         entry = await self._entry(trace, start, period, members if is_fickle else set())
         before = await self._router(trace, entry - 2, None) if entry > 2 else None
         if before and before in members and trace.names_router(before):  # one took its turn late
             return await self._first_turn(trace, entry - 2)
-        return range(entry, entry + period)
+        return range(entry, entry + period), members if is_fickle else set()
 
     async def _entry(self, trace: Trace, entry: int, period: int, fickle: set[Address]) -> int:
         """Go back from a hop in the loop, for as long as its routers answer. `fickle` has all
         their addresses if they take turns."""
         routers = trace.routers
         for hop in range(entry, entry + period):
-            await self._router(trace, hop, None)
+            await self._in_phase(trace, hop, period)
         members = fickle | {address for hop, address in routers.items() if hop >= entry}
         while entry > 1:
-            expected = routers.get(entry - 1 + period)
-            found = await self._router(trace, entry - 1, expected)
+            expected, found = await self._in_phase(trace, entry - 1, period)
             if found not in members and fickle:
-                found = await self._hunt(trace, entry - 1, members)
+                found = min(await self._sample(trace, entry - 1, members) & members, default=found)
             if found not in members and found != expected:
                 break
             entry -= 1
         return entry
 
-    async def _hunt(self, trace: Trace, hop: int, members: set[Address]) -> Address | None:
-        for _ in range(constants.MOST_TRIES):
-            await self._ask_among(trace, hop, members)
-            if trace.routers.get(hop) in members:
+    async def _in_phase(
+        self, trace: Trace, hop: int, period: int
+    ) -> tuple[Address | None, Address | None]:
+        """Who has answered whole turns after a hop, and who answers there. It takes many silences
+        to rule out a router that has dropped replies."""
+        later = range(hop + period, trace.top + 1, period)
+        expected = next((trace.routers[each] for each in later if each in trace.routers), None)
+        is_lossy = expected and any(each in trace.misses for each in later)
+        tries = constants.MOST_TRIES if is_lossy else constants.FEW_TRIES
+        return expected, await self._router(trace, hop, expected, tries)
+
+    async def _router(
+        self, trace: Trace, hop: int, expected: Address | None, tries: int = 0
+    ) -> Address | None:
+        """Retries wait for a token, and for a slow router's answer."""
+        tries = tries or (constants.FEW_TRIES if expected else 1)
+        while hop > 0 and hop not in trace.routers and not trace.refusal:
+            if (misses := trace.misses.get(hop, 0)) >= tries or hop in trace.zeroes:
                 break
-        return trace.routers.get(hop)
-
-    async def _ask_among(self, trace: Trace, hop: int, members: set[Address]) -> None:
-        footprint = [(each, 1 / len(members)) for each in sorted(members)]
-        await self._asker.ask_of(trace, [(hop, footprint)], "among")
-
-    async def _router(self, trace: Trace, hop: int, expected: Address | None) -> Address | None:
-        tries = constants.FEW_TRIES if expected else 1
-        while hop not in trace.routers and trace.misses.get(hop, 0) < tries and not trace.refusal:
-            if hop in trace.misses:
+            if misses:
                 await self._asker.pause()
-            await self._asker.ask_of(trace, [(hop, [(expected, 1.0)] if expected else [])], "loop")
+            asks = [(hop, [(expected, 1.0)] if expected else [])]
+            await self._asker.ask_of(trace, asks, "loop", constants.LATE_REPLY_S * bool(misses))
+            trace.drop_early()
         return trace.routers.get(hop)
 
 
-def last_of_loop(
-    trace: Trace, ends_of: Callable[[Address], Counter[int]], router: Callable[[Address], Address]
-) -> int:
+def last_of_loop(trace: Trace, ends_of: Callable[[Address], Counter[int]]) -> int:
     """The hop of the last router that is new to the path.
 
     In `a b c b c`, `c` is mostly the way back into the router of `a`. It is a new router if `b`
@@ -128,39 +221,55 @@ def last_of_loop(
     """
     assert trace.turn
     turn, routers = trace.turn, trace.routers
-    *earlier, last = (hop for hop in turn if hop in routers)
-    if last != turn[-1] or turn[0] - 1 not in routers:
-        return last
-    # Identities are generous, and the loop itself gives `a` and `c` a common successor.
-    is_alike = _come_back_alike(trace, turn[0] - 1, last)
-    if is_alike is False or trace.way_back is WayBack.NO:
-        return last
+    *earlier, last = (hop for hop in (turn[0] - 1, *turn) if hop in routers)
+    if (is_way_back := _is_way_back(trace)) is None:
+        ends_at_c = ends_of(routers[last])
+        is_new = last in ends_at_c or ends_at_c.total() >= constants.USUAL_ENDS
+        is_way_back = not is_new or (_fits(trace) and bool(ends_of(routers[earlier[-1]])))
+    return earlier[-1] if is_way_back else last
+
+
+def is_plain(trace: Trace) -> bool:
+    """Whether no other flow could show more of where its loop turns, if it has one."""
+    if not trace.turn or trace.is_fickle or _is_way_back(trace) is not None:
+        return not trace.is_fickle
+    return trace.way_back is not WayBack.OPEN and _fits(trace)
+
+
+def is_a_guess(trace: Trace, ends_of: Callable[[Address], Counter[int]]) -> bool:
+    """Whether a loop still reads in two ways. Other prefixes decide by ending at just one of the
+    two routers, and as far away."""
+    if not (turn := trace.turn) or _is_way_back(trace) is not None:
+        return False
+    *_, before, last = (hop for hop in (turn[0] - 1, *turn) if hop in trace.routers)
+    chosen = last_of_loop(trace, ends_of)
+    if _fits(trace) and chosen == before:
+        return False
+    other = before + last - chosen
+    return chosen not in ends_of(trace.routers[chosen]) or other in ends_of(trace.routers[other])
+
+
+def _is_way_back(trace: Trace) -> bool | None:
+    """Whether the first turn ends in the router before it, as far as the trace itself tells."""
+    assert trace.turn
+    first, last = trace.turn[0] - 1, trace.turn[-1]
+    if first not in trace.routers or last not in trace.routers:
+        return False
+    is_unlike = _come_back_alike(trace, first, last) is False
     if trace.way_back is WayBack.YES:
-        return [turn[0] - 1, *earlier][-1]
-    a, c = routers[turn[0] - 1], routers[last]
-    ends_at_c = last in ends_of(c) or ends_of(c).total() >= constants.USUAL_ENDS
-    if not earlier:  # `b` is silent
-        return turn[0] - 1 if (is_alike and not ends_at_c) or router(a) == router(c) else last
-    if router(a) == router(c):
-        return earlier[-1]
-    b = routers[earlier[-1]]
-    is_way_back = len(turn) > 2 or share_a_link(b, c)
-    return last if ends_at_c and not (ends_of(b) and is_way_back) else earlier[-1]
+        return None if is_unlike else True
+    return False if is_unlike or trace.way_back is WayBack.NO else None
 
 
-def is_a_guess(
-    trace: Trace, ends_of: Callable[[Address], Counter[int]], router: Callable[[Address], Address]
-) -> bool:
-    """Whether two readings of a loop are equally likely. Other prefixes decide by ending at just
-    one of the two routers."""
-    if trace.way_back is not WayBack.TORN or not (turn := trace.turn):
+def _fits(trace: Trace) -> bool:
+    """Whether `b` and `c` look like the two ends of a link that is crossed there and back."""
+    assert trace.turn
+    if trace.way_back is WayBack.LIKELY:
+        return True
+    b, c = (trace.routers.get(hop) for hop in trace.turn[-2:])
+    if not (b and c) or trace.way_back not in (WayBack.UNTOLD, WayBack.OPEN):
         return False
-    a, c = trace.routers[turn[0] - 1], trace.routers[turn[-1]]
-    if router(a) == router(c) or _come_back_alike(trace, turn[0] - 1, turn[-1]) is False:
-        return False
-    chosen = trace.routers[last_of_loop(trace, ends_of, router)]
-    other = c if chosen != c else trace.routers.get(turn[-2], a)
-    return not ends_of(chosen) or bool(ends_of(other))
+    return len(trace.turn) > 2 or share_a_link(b, c)
 
 
 def _come_back_alike(trace: Trace, first: int, second: int) -> bool | None:

@@ -24,6 +24,7 @@ class Record:
     has_host: bool = False  # a destination's own quote has put it right behind
     seems_at_host: bool = False  # or a destination's answer, where something may hide routers
     has_refused: bool = False
+    quotes: bool = False  # a hop limit of 1 in its Time Exceeded, where some always quote 0
     is_passed: Task[bool] | None = None  # on the way to other blocks
     is_on_every_way: Task[bool] | None = None
 

@@ -5,9 +5,11 @@ from typing import NamedTuple
 
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
-from hopfleet.core.probes import PORT_UNREACHABLE, Outcome, Result
-from hopfleet.planner.constants import LONGEST_PATH, REFILL_S
+from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome, Result
+from hopfleet.planner.constants import FEW_TRIES, LONGEST_PATH, REFILL_S
 from hopfleet.planner.probing import Flow
+
+_SUBNET_BYTES = 8
 
 
 class End(NamedTuple):
@@ -20,10 +22,16 @@ class End(NamedTuple):
 class WayBack(Enum):
     """Whether a loop's first turn ends in the router before it, by probes toward both."""
 
-    UNTOLD = auto()
+    UNTOLD = auto()  # those routers cannot be probed
     YES = auto()
     NO = auto()
-    TORN = auto()  # they were answered, and make neither likelier
+    LIKELY = auto()  # both ways end as the loop's way in does, as they would at a guard too
+    OPEN = auto()  # they were answered, and did not tell
+    TORN = auto()  # and only the second passed the router in between
+
+    @property
+    def is_sure(self) -> bool:
+        return self in (WayBack.YES, WayBack.NO)
 
 
 def is_from_host(result: Result, flow: Flow | None = None) -> bool:
@@ -31,12 +39,31 @@ def is_from_host(result: Result, flow: Flow | None = None) -> bool:
     firewall may say that a port is unreachable too, and the `flow` may have met it as a router."""
     if result.outcome is Outcome.REACHED or result.responder == result.target:
         return True
-    if result.outcome is not Outcome.UNREACHABLE or result.code != PORT_UNREACHABLE:
+    if not _is_about_a_port(result) or result.method is not Method.UDP:
         return False
-    met = flow.results.values() if flow else ()
-    return not any(
-        r.outcome is Outcome.TIME_EXCEEDED and r.responder == result.responder for r in met
-    )
+    return not (flow and any(_is_refuser(each, result) for each in flow.results.values()))
+
+
+def _is_about_a_port(result: Result) -> bool:
+    return result.outcome is Outcome.UNREACHABLE and result.code == PORT_UNREACHABLE
+
+
+def _is_refuser(router: Result, refusal: Result) -> bool:
+    """Whether a Time Exceeded and a Port Unreachable are one router's, from whichever addresses.
+
+    They come back alike, and from equally far, or one hop apart if it lowers the hop limit before
+    it refuses. A host's reply has crossed one more router.
+    """
+    if router.outcome is not Outcome.TIME_EXCEEDED or refusal.responder is None:
+        return False
+    if router.responder == refusal.responder:
+        return True
+    if not (_is_about_a_port(refusal) and router.quoted_hop_limit and refusal.quoted_hop_limit):
+        return False
+    if refusal.responder[:_SUBNET_BYTES] == refusal.target[:_SUBNET_BYTES]:
+        return False
+    gap = distance(refusal) - router.hop_limit
+    return gap in (0, 1) and router.reply_hop_limit == refusal.reply_hop_limit
 
 
 def distance(result: Result) -> int:
@@ -51,6 +78,8 @@ class Trace:
         "asked_at",
         "awaited",
         "flow",
+        "is_fickle",
+        "is_refused_elsewhere",
         "looked_past",
         "misses",
         "refusal",
@@ -60,6 +89,7 @@ class Trace:
         "turn",
         "twin",
         "way_back",
+        "zeroes",
     )
 
     def __init__(self, flow: Flow) -> None:
@@ -71,19 +101,25 @@ class Trace:
         self.arrival: Result | None = None  # the nearest reply from the destination
         self.turn: range | None = None  # the hops of a loop's first turn
         self.way_back = WayBack.UNTOLD
+        self.is_fickle = False  # that turn is put together from replies that came by several ways
         self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
         self.looked_past = 0  # a hop, after which a predecessor has taken the long look
         self.twin: Address | None = None  # another vantage's last hop, which may be this one's
         self.asked_at = 0.0  # when a silence past the top was last put to the test again
         self.sweeps = 0  # that have done so since its router last spent a token
+        self.is_refused_elsewhere = False  # the same prefix, for another vantage
+        self.zeroes: tuple[int, ...] = ()  # the hops whose routers quoted a hop limit of 0
 
     def take(self, result: Result) -> None:
         hop = result.hop_limit
         if result.responder and result.outcome is Outcome.TIME_EXCEEDED:
             self.routers[hop] = result.responder
             self.top = max(self.top, hop)
+            if not result.quoted_hop_limit:
+                self.zeroes += (hop,)
         elif result.responder and not is_from_host(result, self.flow):
-            self.refusal = result
+            if result.quoted_hop_limit or not self.refusal:
+                self.refusal = result
         else:
             self.misses[hop] = self.misses.get(hop, 0) + 1
             if result.responder and not (
@@ -92,6 +128,17 @@ class Trace:
                 self.arrival = result
         if self.arrival and not is_from_host(self.arrival, self.flow):
             self.arrival, self.refusal = None, self.arrival
+
+    def drop_early(self) -> None:
+        """A router that quotes a hop limit of 0, and not always, then answers for one before it
+        which forwards expired packets. That hop is as good as silent."""
+        routers = self.routers
+        placed = {routers[hop] for hop in routers if hop not in self.zeroes} if self.zeroes else ()
+        for hop in self.zeroes:
+            if routers.get(hop) in placed:
+                del routers[hop]
+                self.misses[hop] = FEW_TRIES
+        self.top = max(routers)
 
     @property
     def has_two_lengths(self) -> bool:
@@ -161,7 +208,11 @@ class Trace:
         if refusal := self.refusal:
             too_big = refusal.outcome is Outcome.PACKET_TOO_BIG
             ending = Ending.PACKET_TOO_BIG if too_big else Ending.UNREACHABLE
-            met = [hop for hop, address in routers.items() if address == refusal.responder]
+            met = sorted(hop for hop, address in routers.items() if address == refusal.responder)
+            if not met and top and _is_about_a_port(refusal) and distance(refusal) <= top + 1:
+                return End(ending, routers[top], top, vantage)  # such a reply makes no hop
+            if top in self.zeroes and met[-1:] == [top] and distance(refusal) > top:
+                met = []  # it answered there for a router that forwards expired packets
             if met and (min(met) < top or self.names_router(routers[top])):
                 return End(ending, routers[top], top, vantage)
             return End(ending, refusal.responder, distance(refusal), vantage)

@@ -62,14 +62,14 @@ class View:
     def end_of(self, trace: Trace) -> End:
         if not trace.turn:
             return trace.end()
-        hop = last_of_loop(trace, partial(self._ends_of, trace), self._context.router)
+        hop = last_of_loop(trace, partial(self._ends_of, trace))
         address, turn = trace.routers[hop], trace.turn
         if trace.names_router(address):  # a period may be a multiple of the true one
             hop = next((h for h in turn if h < hop and trace.routers.get(h) == address), hop)
         return End(Ending.LOOP, address, hop, self.vantage)
 
     def is_a_guess(self, trace: Trace) -> bool:
-        return is_a_guess(trace, partial(self._ends_of, trace), self._context.router)
+        return is_a_guess(trace, partial(self._ends_of, trace))
 
     def _ends_of(self, trace: Trace, address: Address) -> Counter[int]:
         return self.record(trace, address, 0).end_hops
@@ -86,6 +86,7 @@ class View:
         await ask(trace, [hop], ("first", is_late), at, constants.DISCOVERY_S * is_patient)
         await self._descend(trace, at)
         await self._climb(trace)
+        await self._place_refusal(trace)
         if hop := self.end_of(trace).hop:
             self._learn_length(hop)
         else:
@@ -106,6 +107,13 @@ class View:
             count = 1 if is_near and not is_astray else constants.HOPS_AT_ONCE
             hops = range(hop, max(hop - count, 0), -1)
             await self.asker.ask(trace, hops, ("down", is_placed), at)
+
+    async def _place_refusal(self, trace: Trace) -> None:
+        """One that quotes a hop limit of 0 has got past a router that forwards expired packets."""
+        for _ in range(constants.FEW_TRIES):
+            if (refusal := trace.refusal) and not refusal.quoted_hop_limit:
+                asks = [(refusal.hop_limit + constants.SHORT_LOOK, [(refusal.responder, 1.0)])]
+                await self.asker.ask_of(trace, asks, "place", constants.DISCOVERY_S)
 
     def adopt(self, trace: Trace, end: End) -> None:
         """Take a predecessor's finished trace, of which only the end is left."""
@@ -151,6 +159,7 @@ class View:
             if trace.top == top:
                 break
             await self._climb(trace)
+        await self._place_refusal(trace)
         if seemed and (hop := self.end_of(trace).hop) > seemed:
             # Or all traces would go on starting before a silent router.
             self._lengths -= Counter([seemed])
@@ -255,6 +264,8 @@ class View:
         top, record = trace.top, self._record_at_top(trace)
         if top in self._lossy_hops and not (record.has_host or record.has_refused or trace.arrival):
             least = 2 * constants.FEW_TRIES  # other work may keep that router's bucket drained
+        if top in trace.zeroes and record.quotes:
+            least = 2 * constants.FEW_TRIES  # it has answered for the router before it
         if self._is_on_rare_branch(record):
             tries = max(least, record.tries(constants.PATCHY_MISSES))
         else:
@@ -280,12 +291,15 @@ class View:
         if trace.asked_at < record.rested_at:
             trace.sweeps = 0
             return True
-        # Other work may keep a small bucket of refusals drained for a while.
-        sweeps = 2 * constants.FEW_TRIES * self._loses_refusals(trace)
-        return trace.sweeps < sweeps or bool(self._wanted(trace, 1, 1))
+        return trace.sweeps < self._quiet_sweeps(trace) or bool(self._wanted(trace, 1, 1))
 
-    def _loses_refusals(self, trace: Trace) -> bool:
-        return self._record_at_top(trace).has_refused and trace.top - 1 in self._lossy_hops
+    def _quiet_sweeps(self, trace: Trace) -> int:
+        """That make an end dark. Until the review, probes that wait for no late refusal may have
+        taken the token for each one. Other work may keep a small bucket drained even then."""
+        if trace.arrival:
+            return 0
+        is_losing = self._record_at_top(trace).has_refused and trace.top - 1 in self._lossy_hops
+        return 2 * constants.FEW_TRIES if is_losing or trace.is_refused_elsewhere else 1
 
     def doubt_all(self) -> None:
         self._doubted_at = self._prober.now
@@ -297,7 +311,8 @@ class View:
     def _silent_hops(self, trace: Trace) -> list[int]:
         """Where an answer would change the end."""
         if turn := trace.turn:
-            return [hop for hop in (turn[0] - 1, *turn) if hop and hop not in trace.routers]
+            heard = {0, *trace.routers, *trace.zeroes}
+            return [] if trace.is_fickle else [h for h in (turn[0] - 1, *turn) if h not in heard]
         top, onward = trace.top, self._record_at_top(trace).onward
         # One lost reply may have hidden the rest of the path.
         if trace.asked_at < self._doubted_at and top != trace.looked_past:
@@ -310,7 +325,7 @@ class View:
         if self.is_shunned:
             raise Shunned
         top, record, hops = trace.top, self._record_at_top(trace), self._silent_hops(trace)
-        trace.asked_at = self._prober.now
+        trace.asked_at = began = self._prober.now
         trace.sweeps += 1
         if not hops:
             return True
@@ -320,9 +335,11 @@ class View:
                 return True
             self._loops.forget()
             raise Unheard
-        await self._ask_past(trace, hops, constants.DISCOVERY_S * self._loses_refusals(trace))
+        wait_s = 0 if trace.arrival else constants.DISCOVERY_S + constants.LATE_REPLY_S
+        await self._ask_past(trace, hops, wait_s)
         await self._insist(trace, top, 1, 1)
         if trace.ends_at(top):
+            trace.asked_at = began  # only the first probes have waited for a late refusal
             return True
         record.ends = max(record.ends - 1, 0)
         await self._climb(trace)
@@ -345,7 +362,8 @@ class View:
             for hop in hops
         ]
         if not missed:
-            return await self.asker.ask_of(trace, footprints, "onward", wait_s)
+            await self.asker.ask_of(trace, footprints, "onward", wait_s)
+            return
         trace.asked_at = self._prober.now
         await self.asker.ask_of(trace, footprints, "again", wait_s)
         refused = trace.refusal is not None and distance(trace.refusal) > top
@@ -365,6 +383,7 @@ class View:
         record.end_hops[end.hop] += 1
         record.has_host |= trace.is_at_target() and trace.is_quoted()
         record.seems_at_host |= trace.is_at_target() and not trace.is_rewritten()
+        record.quotes |= end.hop == trace.top and end.hop not in trace.zeroes
         record.has_refused |= trace.refusal is not None
         if trace.refusal:  # it may have taken the token that a path which seems dark needed
             record.rested_at = self._prober.now + constants.REFILL_S

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.probes import Method
 from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker, Context, Unheard
@@ -22,6 +23,7 @@ class Views:
         self._has_yielded = False
         self._owners: dict[tuple[int, Address, Address], Task[bool]] = {}
         self._struck: set[int] = set()
+        self.stops: set[Address] = set()  # where some vantages end, and another gets further
 
     def askers(self) -> list[Asker]:
         return [view.asker for view in self._views.values()]
@@ -47,6 +49,17 @@ class Views:
         if vantage is None and (vantage := self._vantages.pick(tried)) is None:
             return None
         return self._view_of(vantage)
+
+    def others(self, view: View, count: int) -> list[View]:
+        views = [view]
+        while len(views) <= count and (other := self.best([v.vantage for v in views], None)):
+            views.append(other)
+        return views[1:]
+
+    def set_aside(self, address: Address, better: View) -> None:
+        self.stops.add(address)
+        self._views = {better.vantage: better} | self._views
+        self.vouch(better)
 
     def _view_of(self, vantage: int) -> View:
         if vantage not in self._views:
@@ -74,13 +87,19 @@ class Views:
 
     async def retry(self, vantage: int) -> None:
         """Give a bad vantage the block's first prefix."""
-        view, self._has_yielded = self._view_of(vantage), True
+        self._has_yielded = True
+        await self.gets_out(self._view_of(vantage), self._prefixes[0])
+
+    async def gets_out(self, view: View, prefix: int) -> bool:
+        """Whether it gets further toward a prefix than its own way. Then it is vouched for."""
         with suppress(Unsent, Unheard):
-            trace = view.asker.new_trace(self._prefixes[0])
+            trace = view.asker.new_trace(prefix)
             await view.approach(trace, None)
             opinion = Opinion.of(view, trace)
             if opinion and not await self.is_blind(opinion):
                 self.vouch(view)
+                return True
+        return False
 
     async def is_blind(self, opinion: Opinion) -> bool:
         """Whether the vantage may be stopped there whatever the prefix."""
@@ -88,6 +107,8 @@ class Views:
         record = view.record(trace, opinion.address, end.hop)
         if trace.is_rewritten() or opinion.is_certain or record.has_host:
             return trace.is_rewritten()
+        if opinion.address in self.stops:
+            return True
         if record.is_on_every_way is None:
             record.is_on_every_way = self._prober.tasks.spawn(self._is_on_every_way(view, end))
         return await record.is_on_every_way
@@ -116,10 +137,13 @@ class Views:
         async def look() -> bool:
             view, trace, end, _ = opinion
             with suppress(Unsent, Unheard):
-                await view.asker.ask(trace, [end.hop - 1], "back")
-                way = await way_to(self._context, trace, address, end.hop, 0)
-                is_there = way.is_at_host() and way.top == end.hop - 1
-                return is_there and way.routers[way.top] == trace.routers.get(way.top)
+                if end.hop > 1:
+                    await view.asker.ask(trace, [end.hop - 1], "back")
+                for method in None, Method.ICMP:
+                    way = await way_to(self._context, trace, address, end.hop, 0, method)
+                    if way.arrival:
+                        is_there = way.is_at_host() and way.top == end.hop - 1
+                        return is_there and way.routers.get(way.top) == trace.routers.get(way.top)
             return False
 
         if (key := (opinion.view.vantage, opinion.address, address)) not in self._owners:

@@ -4,68 +4,179 @@ If it is, they are reached in one way, however the looping prefix is routed. If 
 to `c` is that to `a` and two hops more, or another altogether.
 """
 
+from collections import defaultdict
 from contextlib import suppress
+from typing import TypeAlias
 
-from hopfleet.core.addresses import Address, share_a_link
+from hopfleet.core.addresses import Address, is_unique_local, share_a_link
 from hopfleet.core.findings import Purpose
+from hopfleet.core.probes import Method
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.trace import Trace, WayBack, distance
 from hopfleet.planner.probing import Flow, Unsent
 
+_End: TypeAlias = tuple[int, Address]  # a way's last router, after its hop
+
 
 async def way_back(context: Context, loop: Trace, turn: range) -> WayBack:
-    hop = turn[0] - 1
-    a, b, c = (loop.routers.get(each) for each in (hop, turn[-2], turn[-1]))
-    if not (a and c and loop.names_router(a) and loop.names_router(c)):
+    a, c = loop.routers.get(turn[0] - 1), loop.routers.get(turn[-1])
+    if not (a and c):
         return WayBack.UNTOLD
-    ways: dict[Address, list[Trace]] = {a: [], c: []}
-
-    def ends(address: Address) -> set[tuple[Address, int]]:
-        return {(context.router(way.routers[way.top]), way.top) for way in ways[address] if way.top}
-
-    def passes(toward: Address, router: Address | None) -> bool:
-        return any(router in way.routers.values() for way in ways[toward])
-
+    if not (loop.names_router(a) and loop.names_router(c)):
+        # A router that hides its address does so whichever way a packet comes.
+        is_hiding = any(not (loop.names_router(each) or is_unique_local(each)) for each in (a, c))
+        return WayBack.NO if is_hiding else WayBack.UNTOLD
+    if (a, c) in context.ways_back:
+        return context.ways_back[a, c]
+    verdict = WayBack.UNTOLD
     with suppress(Unsent):
+        verdict = await _Ways(context, loop, turn).judge()
+    if verdict.is_sure:
+        context.ways_back[a, c] = verdict
+    return verdict
+
+
+async def is_second_turn(context: Context, loop: Trace, turn: range) -> bool | None:
+    """Whether the hop before `a` is on the router of `b`. None if they cannot be probed.
+
+    Were it not, both might hang on the router of `a`. So only the loop's own way in counts.
+    """
+    with suppress(Unsent):
+        ways = _Ways(context, loop, range(turn[0] - 1, turn[0] + 1))
+        if (verdict := await ways.compare()) is not WayBack.UNTOLD:
+            return verdict is WayBack.YES or (verdict is WayBack.OPEN and ways.are_as_traced())
+    return None
+
+
+class _Ways:
+    def __init__(self, context: Context, loop: Trace, turn: range) -> None:
+        self._context, self._loop, self._hop = context, loop, turn[0] - 1
+        self._a, self._c = loop.routers[self._hop], loop.routers[turn[-1]]
+        self._b = loop.routers.get(turn[-2])
+        self._to: defaultdict[Address, list[Trace]] = defaultdict(list)
+        self._before = context.before_loops.setdefault((self._b, self._c), set())
+        self._turn = [(hop - self._hop, loop.routers.get(hop)) for hop in turn]
+        self._way_in = Trace(loop.flow)  # the loop's own, to `a`
+        self._way_in.routers = {hop: each for hop, each in loop.routers.items() if hop < self._hop}
+        self._way_in.top = max(self._way_in.routers, default=0)
+
+    async def compare(self) -> WayBack:
+        """By the signs that leave no doubt."""
+        a, c = self._a, self._c
+        to_a, to_c = self._to[a], self._to[c]
         for number in range(constants.WAY_BACK_FLOWS):
-            for address in a, c:
-                ways[address].append(await way_to(context, loop, address, hop, number))
-            to_a, to_c = ways[a][-1], ways[c][-1]
-            if to_a.arrival and to_c.arrival and to_a.arrival.responder == to_c.arrival.responder:
-                return WayBack.YES
-            if passes(c, a) or passes(a, c):
+            await self._follow(a, number)
+            await self._follow(c, number)
+            if self._passes(c, a) or self._passes(a, c) or a in self._before:
                 return WayBack.NO
-            if passes(c, b):  # to both, if they are spokes of a hub, or one router behind `b`
-                return WayBack.TORN if passes(a, b) else WayBack.NO
-            if not (ends(a) and ends(c)):
+            if _sources(to_a) & _sources(to_c):
+                return WayBack.YES
+            if number and not any(way.top or way.arrival for way in to_a + to_c):
                 return WayBack.UNTOLD
-            if shared := ends(a) & ends(c):
-                before = loop.routers.get(hop - 1)
-                is_as_traced = before and (context.router(before), hop - 1) in shared
-                is_near = any(top >= hop - 1 for _, top in shared)
-                if is_as_traced or to_a.is_at_host() or to_c.is_at_host() or (b and is_near):
-                    return WayBack.YES
-                # Both also end alike at a silent hub, or at a border that guards the routers.
-                return WayBack.TORN if is_near or to_a.arrival or to_c.arrival else WayBack.UNTOLD
-        # Balancers that hash only the destination may lead to one router by two ways.
-        if not (b and share_a_link(b, c)):
-            return WayBack.TORN
-    return WayBack.UNTOLD
+        return WayBack.OPEN
+
+    def are_as_traced(self) -> bool:
+        """Whether `c` has answered in the very place of `a`."""
+        alike = [way for way in self._to[self._c] if _ends([way]) == _ends([self._way_in])]
+        return self._hop in _distances(alike)
+
+    async def judge(self) -> WayBack:
+        if (verdict := await self.compare()) is not WayBack.OPEN:
+            return verdict
+        a, b, c = self._a, self._b, self._c
+        to_a, to_c = self._to[a], self._to[c]
+        if b and self._passes(c, b):
+            if await self._passes_twin(b):
+                return WayBack.NO
+            # They may be spokes of a hub, or one router that is reached through it too.
+            return WayBack.OPEN if self._passes(a, b) else WayBack.TORN
+        for end in sorted(_ends([self._way_in, *to_a]) & _ends(to_c)):
+            if await self._leads_to_one_router(end):
+                return WayBack.YES
+        is_as_traced = (self._hop - 1, self._loop.routers.get(self._hop - 1)) in _ends(to_c)
+        is_untested = not (b and self._loop.names_router(b)) and not _distances(to_a + to_c)
+        return WayBack.LIKELY if is_as_traced and is_untested else WayBack.OPEN
+
+    async def _follow(self, address: Address, number: int) -> Trace:
+        """Many routers answer only Echoes, and some only the round's own probes."""
+        method = Method.ICMP if number % 2 else None
+        way = await way_to(self._context, self._loop, address, self._hop, number, method)
+        self._to[address].append(way)
+        return way
+
+    def _passes(self, toward: Address, router: Address) -> bool:
+        return any(router in way.routers.values() for way in self._to[toward])
+
+    async def _passes_twin(self, b: Address) -> bool:
+        """Whether a way to `c` has come through what other flows meet in the place of `a`. If `c`
+        were the way back, those would be its own router's addresses."""
+        context, own, hop, before = self._context, self._loop.flow, self._hop, self._before
+        for way in self._to[self._c]:
+            if way.top > 1 and way.routers[way.top] == b:
+                before.add(way.routers.get(way.top - 1) or await _ask(context, way, way.top - 1))
+        if self._a in before:
+            return True
+        for _ in range(constants.MOST_TRIES):
+            other = Trace(context.flows.draw(own.vantage, own.prefix, own.rank))
+            twin = await _ask(context, other, hop, self._a)
+            if twin in before - {None, b, self._c}:
+                turn = [await _ask(context, other, hop + n, each) for n, each in self._turn]
+                if turn == [each for _, each in self._turn]:
+                    return True
+        return False
+
+    async def _leads_to_one_router(self, end: _End) -> bool:
+        """Of the last router on ways to both addresses."""
+        to_a, to_c = (
+            _distances([way for way in self._to[each] if _ends([way]) == {end}])
+            for each in (self._a, self._c)
+        )
+        b, top, is_as_traced = self._b, end[0], _ends([self._way_in]) == {end}
+        distances = to_c & (to_a | {self._hop} if is_as_traced else to_a)
+        if not (b and self._loop.names_router(b)):  # a silence before both could be its own
+            return top + 1 in distances or (is_as_traced and self._hop in distances)
+        if not distances and (to_c or _distances(self._to[self._a])):
+            return False
+        if distances and share_a_link(b, self._c):
+            return True
+        # Both also end alike at a hub, or at a border that guards them. Then `b` is no further.
+        for number in range(constants.WAY_BACK_FLOWS):
+            if (await self._follow(b, number)).top >= min(distances, default=top + 1):
+                return True
+        return False
 
 
-async def way_to(context: Context, loop: Trace, address: Address, hop: int, number: int) -> Trace:
+def _sources(ways: list[Trace]) -> set[Address | None]:
+    return {way.arrival.responder for way in ways if way.arrival}
+
+
+def _ends(ways: list[Trace]) -> set[_End]:
+    return {(way.top, way.routers[way.top]) for way in ways if way.top}
+
+
+def _distances(ways: list[Trace]) -> set[int]:
+    """At which the address itself has answered."""
+    arrivals = filter(None, (way.arrival for way in ways))
+    return {distance(each) for each in arrivals if each.responder == each.target}
+
+
+async def way_to(
+    context: Context,
+    loop: Trace,
+    address: Address,
+    hop: int,
+    number: int,
+    method: Method | None = None,
+) -> Trace:
     """The last hops toward an address that is thought to be about `hop` away."""
     own = loop.flow
-    flow = Flow(own.vantage, own.method, address, own.number ^ number, rank=own.rank)
+    method = own.method if method is None else method
+    flow = Flow(own.vantage, method, address, own.number ^ number, rank=own.rank)
     flow.purpose, way = Purpose.ALIAS, Trace(flow)
 
     async def ask(at: int) -> None:
-        likely = loop.routers.get(at) if at < hop else None
-        footprint = [(likely, constants.PASSING)] if likely else []
-        if not (result := await context.prober.probe(flow, at, footprint, ("census", "loop"))):
-            raise Unsent
-        way.take(result)
+        await _ask(context, way, at, loop.routers.get(at) if at < hop else None)
 
     first = max(hop - 1, 1)
     for at in range(first, hop + constants.LONG_LOOK):
@@ -78,3 +189,13 @@ async def way_to(context: Context, loop: Trace, address: Address, hop: int, numb
         if not way.top:
             await ask(at)
     return way
+
+
+async def _ask(
+    context: Context, way: Trace, hop: int, likely: Address | None = None
+) -> Address | None:
+    footprint = [(likely, constants.PASSING)] if likely else []
+    if not (result := await context.prober.probe(way.flow, hop, footprint, ("census", "loop"))):
+        raise Unsent
+    way.take(result)
+    return way.routers.get(hop)
