@@ -28,7 +28,8 @@ Of 130 routers in each of three maps of 400 prefixes, given with all their addre
 | of those found, true | 90.3%, 96.0%, 99.5% | 86.3%, 92.9%, 97.9% |
 
 At first, links that other pairs use backward put a true branch after the subject, and the second map had 91.0% in the last row.
-Such links are left out now. In the first map, two routers still have a false way round for two pairs each.
+Such links are left out now. A pair that had not met every router of a long per-packet branch also got a false detour, by a
+false link. So all that per-packet links join to the subject is before or after it, met or not. In the first map, two routers still have a false way round for two pairs each.
 
 ## Test
 

@@ -67,19 +67,43 @@ class Neighbours:
         return np.asarray(found)
 
 
-class Bearings:
-    """A way enters the subject at a `far` address, and from a `near` one unless that is None."""
+class Sides:
+    """Masks of addresses. A way enters the subject at a `far` one, and from a `near` one unless
+    that is None. Per-packet links join those `before` and `after` to it.
 
-    def __init__(self, neighbours: Neighbours, far: Array, near: Array | None) -> None:
+    Such links can skip routers, and a pair may not have met the ones that they skip.
+    """
+
+    def __init__(self, links: ix.Links, far: Array, near: Array | None) -> None:
+        self.far, self.near = far, near
+        scrambled = links.take(np.flatnonzero(links.doubt == ix.PER_PACKET))
+        self.before = _spread(far if near is None else near, scrambled.far, scrambled.near)
+        self.after = _spread(far, scrambled.near, scrambled.far)
+
+
+def _spread(chosen: Array, tails: Array, heads: Array) -> Array:
+    found = chosen.copy()
+    while (fresh := found[tails] & ~found[heads]).any():
+        found[heads[fresh]] = True
+    return found
+
+
+class Bearings:
+    """Which of each pair's addresses are before the subject, and which are at it or after it."""
+
+    def __init__(self, neighbours: Neighbours, sides: Sides) -> None:
         self._neighbours, self.keys = neighbours, neighbours.keys
-        entered = far[ix.low(self.keys)]
-        self._beyond = neighbours.led_to(entered)
+        address = ix.low(self.keys)
+        entered, before, after = sides.far[address], sides.before[address], sides.after[address]
+        self._beyond = after & ~entered | neighbours.led_to(after)
         self.after = entered | self._beyond
-        if near is None:
-            self.before = neighbours.leading_to(entered) & ~entered
+        self.before = before | neighbours.leading_to(before)
+        if sides.near is None:
+            self.before &= ~entered
         else:
-            left = neighbours.beside(near[ix.low(self.keys)])
-            self.before, self._beyond = left | neighbours.leading_to(left), self.after
+            self.before |= neighbours.beside(sides.near[address])
+            self.before |= neighbours.leading_to(self.before)
+            self._beyond = self.after
 
     def with_detours(self, is_last: Array) -> Array:
         """The pairs with a way that parts before the subject, and does not lead to it. That way

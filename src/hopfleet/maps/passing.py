@@ -8,7 +8,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
 from hopfleet.maps.branching.arcs import arc_key, rows_at
 from hopfleet.maps.branching.widening import widen
-from hopfleet.maps.detours import Bearings, Inlets, Neighbours
+from hopfleet.maps.detours import Bearings, Inlets, Neighbours, Sides
 from hopfleet.maps.listed import listed, steps
 from hopfleet.maps.paths import Paths, infer, replies_of
 from hopfleet.maps.walk import END, UNKNOWN, WIDTH, chunks, follow_traces, unmask, walk_masked
@@ -46,6 +46,7 @@ class Judge:
             # A router's other interface is no way round it, be the alias confirmed or not.
             node = self._inlets.node
             self._barred = Subject(mask(np.isin(node, node[subject.far[: len(node)]])))
+        self._sides = Sides(index.links, self._barred.far, self._barred.near)
         self.seen = _seen_crossing(index, subject)
         self._is_terminal = np.zeros(len(index.addresses.router), bool)
         self._is_terminal[index.siblings.a[index.siblings.terminal]] = True
@@ -77,7 +78,7 @@ class Judge:
         keys, hops = map(np.concatenate, zip(*met, strict=True))
         crossing = verdicts[ANY, ix.high(keys)]
         neighbours = Neighbours(self._inlets, keys[crossing], hops[crossing])
-        bearings = Bearings(neighbours, self._barred.far, self._barred.near)
+        bearings = Bearings(neighbours, self._sides)
         verdicts[SOLE] = verdicts[ANY]
         verdicts[SOLE, bearings.with_detours(self._are_last(bearings.keys, prefixes))] = False
         if ways:
