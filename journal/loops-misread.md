@@ -21,7 +21,8 @@ before a tail had all its entrances.
 The ways to `a` and to `c` are compared with each other (`census/way_back.py`). Where they leave
 both readings equally likely and no other prefix decides, the target is `inconclusive`. The period
 comes from 16 hops in a row, and addresses that take turns are collected before the start is sought.
-Ways back are sought once the tail is written; no test shows that case.
+Ways back are sought once the tail is written; `test_a_tail_that_loops_shows_the_way_back_to_each_entrance`
+fails otherwise.
 
 The census alone, without aliases, with 30% of prefixes looping on `plain` and `operators`: of
 10,350 loops on the seeds that were tuned on, 33 were wrong before, and 10 after with 28

@@ -22,8 +22,11 @@ holds behind branches of unequal length too. Planners get the refusal only after
 the quote restored, and the builder restores it by the same finding. No reader of quotes needs to
 know. The emulator has the habit as `Quirk.LOWERS_FIRST`.
 
-A router that lowers and also refuses from another address than it says Time Exceeded from is not
-recognised. Linux does not do that.
+A router may also refuse from another address than it says Time Exceeded from, though Linux does not.
+Then both replies must arrive with one hop limit, and an Echo must reach the refusing address at that
+hop, after the same router. Equal hop limits alone would misplace one in seven of the emulator's
+routers that refuse in place of a Time Exceeded. Still open: such a router that answers no Echo, or
+refuses with code 0, is a hop too far. `tests/planner/test_odd_ends.py` shows both sides.
 
 ## Test
 

@@ -6,8 +6,12 @@ import pytest
 
 from hopfleet.core.addresses import parse
 from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome, Result
+from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import PortReply
 from tests.aliases.test_resolver import interfaces
 from tests.support.alias_signals import Responder, World
+from tests.support.scripted import Round
 
 BEFORE, SOURCE = parse("2001:db8:e::1"), parse("2001:db8:f::1")
 
@@ -96,3 +100,26 @@ def test_a_firewall_is_no_alias_of_the_routers_behind_it(behind, echo, lowers):
 def test_a_routers_own_refusals_still_join_its_addresses(echo):
     world = Refusing(0, echo)
     assert world.alias_sets() == [{SOURCE, *world.router}]
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+def test_a_firewall_that_drops_echoes_is_no_alias_in_the_map(tmp_path, monkeypatch, is_silent):
+    """It refuses UDP before it checks the hop limit, so only the links give it away."""
+    drawing = Drawing().sites("core wall a|b edge").widen("core wall", 2)
+    network = drawing.set("core wall", port_reply=PortReply.COMMON).network()
+    [wall], behind = drawing.routers("wall"), drawing.routers("a b edge")
+    network.routers["silent"][wall] = is_silent
+    draft = Routers.draft
+
+    def guarded(self, vantage, method, target, *rest):
+        if network.router_of(target) not in behind:
+            return draft(self, vantage, method, target, *rest)
+        self._traits[wall] = self._traits[wall]._replace(silent=False)
+        answer = draft(self, vantage, method, network.addresses_of(wall)[0], *rest)
+        self._traits[wall] = self._traits[wall]._replace(silent=is_silent)
+        return answer
+
+    monkeypatch.setattr(Routers, "draft", guarded)
+    aliases = Round(network, network.job(), tmp_path).score.aliases
+    assert aliases.precision.share == 1
+    assert aliases.recall.part >= 3  # the core's

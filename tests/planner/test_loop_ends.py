@@ -9,6 +9,7 @@ from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, PortReply, Quirk, Source
 from tests.support.census import Count
 from tests.support.known import known_issue
+from tests.support.scripted import Round
 
 SEEDS = range(6)
 
@@ -119,3 +120,16 @@ def test_a_loop_behind_per_packet_branches_of_two_lengths(seed):
     for site in range(8):
         drawing.link(f"fork{site} mid{site}")
     assert ends(drawing.set("agg#", echoes=True), seed) <= {(Ending.LOOP, 7), (Ending.LOOP, 8)}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_tail_that_loops_shows_the_way_back_to_each_entrance(tmp_path, seed):
+    drawing = Drawing(6, "gw# up#", seed).sites("in0|in1|in2 agg edge", targets=30)
+    for n in range(6):
+        drawing.link(f"up{n} in{n % 3}")
+    for n in range(3):
+        drawing.link(f"in{n} side{n} far")
+    network = drawing.sites("side0 far", targets=1, fates=[Fate.LOOP]).network()
+    network.routes["asn"] = network.routes["asn"][0]
+    result = Round(network, network.job(), tmp_path, drawing.names, seed=seed).check_promises()
+    assert {f"far side{n}" for n in range(3)} <= result.links()

@@ -3,12 +3,26 @@
 import pytest
 
 from hopfleet.core.findings import Ending
+from hopfleet.core.job import Settings
 from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Quirk
 from tests.support.census import Count
+from tests.support.known import known_issue
 from tests.support.scripted import Round
+
+
+def refuse_from_loopback(monkeypatch, network, router):
+    draft = Routers.draft
+
+    def rewritten(self, *probe):
+        answer = draft(self, *probe)
+        if answer and answer.router == router and answer.outcome == Outcome.UNREACHABLE:
+            answer.responder = network.address(network.routers["first_interface"][router])
+        return answer
+
+    monkeypatch.setattr(Routers, "draft", rewritten)
 
 
 @pytest.mark.parametrize("quirks", [0, Quirk.LOWERS_FIRST])
@@ -18,15 +32,7 @@ def test_a_port_unreachable_from_a_firewalls_loopback_is_not_the_targets(
     drawing = Drawing().sites("core agg edge", fates=[Fate.UNREACHABLE]).set("edge", quirks=quirks)
     network, [edge] = drawing.network(), drawing.routers("edge")
     network.prefixes["code"] = PORT_UNREACHABLE
-    draft = Routers.draft
-
-    def refuse_from_loopback(self, *probe):
-        answer = draft(self, *probe)
-        if answer and answer.router == edge and answer.outcome == Outcome.UNREACHABLE:
-            answer.responder = network.address(network.routers["first_interface"][edge])
-        return answer
-
-    monkeypatch.setattr(Routers, "draft", refuse_from_loopback)
+    refuse_from_loopback(monkeypatch, network, edge)
     result = Round(network, network.job(), tmp_path, drawing.names)
     assert result.ends() == {("unreachable", "edge", 5)}
 
@@ -64,3 +70,42 @@ def test_a_last_hop_after_a_router_that_forwards_expired_packets_has_its_true_di
         ends = Count(network, seed=seed).ends.values()
         through_y = {network.addresses_of(edge)[-1] for edge in drawing.routers("edge#")}
         assert {end.hop for end in ends if end.last_hop not in through_y} == {6}
+
+
+@pytest.mark.parametrize(
+    ("fate", "code", "echoes"),
+    [
+        (Fate.UNREACHABLE, 1, True),
+        (Fate.LATE_UNREACHABLE, 3, True),
+        pytest.param(
+            Fate.UNREACHABLE, 1, False, marks=known_issue("a lowered refusal from another address")
+        ),
+    ],
+)
+def test_a_lowered_refusal_from_a_loopback_is_no_further_hop(
+    tmp_path, monkeypatch, fate, code, echoes
+):
+    drawing = Drawing().sites("core agg edge", fates=[fate])
+    network = drawing.set("edge", quirks=Quirk.LOWERS_FIRST, echoes=echoes).network()
+    network.prefixes["code"] = code
+    refuse_from_loopback(monkeypatch, network, *drawing.routers("edge"))
+    result = Round(network, network.job(), tmp_path, drawing.names).check_promises()
+    assert result.ends() == {("unreachable", "edge", 5)}
+    assert result.path() == "gw0 up0 core agg edge"
+
+
+def test_a_router_that_refuses_in_place_of_its_time_exceeded_is_not_the_one_before(tmp_path):
+    drawing = Drawing().sites("core agg# edge#", 30, 1, [Fate.UNREACHABLE])
+    network = drawing.set("edge#", quirks=Quirk.FORWARDS_EXPIRED, echoes=True).network()
+    assert Round(network, network.job(), tmp_path).score.targets.wrong_ends == 0
+
+
+@pytest.mark.parametrize("protocol", ["icmp", "tcp"])
+@pytest.mark.parametrize("odd", [{"quirks": Quirk.HOSTS_EXPIRE}, {"answers_from": "destination"}])
+def test_a_hosts_time_exceeded_is_told_from_a_routers_by_any_protocol(tmp_path, protocol, odd):
+    drawing = Drawing().sites("core a|b agg edge", fates=[Fate.ANSWERS]).link("core agg")
+    network = drawing.set("edge", **odd).network()
+    job = network.job(settings=Settings(protocol=protocol))
+    result = Round(network, job, tmp_path, drawing.names).check_promises()
+    assert {ending for ending, *_ in result.ends()} == {"reached"}
+    assert ({name for _, name, _ in result.ends()} == {"edge"}) == ("quirks" in odd)

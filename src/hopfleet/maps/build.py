@@ -140,7 +140,7 @@ def _index(
     written = write_hops(out_dir, selection, book, labels, found["outdated"], pool)
     siblings = aside.submit(compact.siblings, found["siblings"], book)
     numbered = aside.map(book.columns, [found[name] for name in NUMBERED_AHEAD])
-    aliases = compact.aliases(found["aliases"], book)
+    aliases = compact.aliases(found["aliases"], found["links"], book)
     router, inventory = compact.routers(job.inventory, aliases, book)
     prefixes = compact.prefixes(job, found, book)
     stand_ins = spines.stand_ins(found["stand_ins"], book)

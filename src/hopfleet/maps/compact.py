@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import is_identity
-from hopfleet.core.findings import ADDRESS, SCHEMAS, Findings
+from hopfleet.core.findings import ADDRESS, SCHEMAS, Findings, Signals
 from hopfleet.core.job import Job, Router
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import (
@@ -123,8 +123,17 @@ def prefixes(job: Job, found: Findings, book: AddressBook) -> ix.Prefixes:
     )
 
 
-def aliases(table: pa.Table, book: AddressBook) -> ix.Aliases:
-    return ix.Aliases(**book.columns(table))
+def aliases(table: pa.Table, links: pa.Table, book: AddressBook) -> ix.Aliases:
+    """No link leads from a router to itself. A source that refuses for both ends of one is a
+    firewall's, and names no alias."""
+    found, ends = book.columns(table), book.columns(links)
+    is_common = found["signals"] & Signals.COMMON_SOURCE.value != 0
+    source = np.arange(len(book), dtype=np.int32)
+    source[found["address"][is_common]] = found["alias"][is_common]
+    near, far = ends["near"][~ends["per_packet"]], ends["far"][~ends["per_packet"]]
+    firewalls = source[near[(near != far) & (source[near] == source[far])]]
+    found["alias"] = np.where(is_common & np.isin(found["alias"], firewalls), NONE, found["alias"])
+    return ix.Aliases(**found)
 
 
 def identities(table: pa.Table, book: AddressBook) -> Array:

@@ -16,11 +16,13 @@ from msgspec import structs
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import NO_PREFIX, Purpose
-from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Outcome, Result
 from hopfleet.core.tasks import Task, Work
 from hopfleet.planner import constants
 from hopfleet.planner.census.trace import distance, is_from_host
 from hopfleet.planner.probing import Flow, Footprint, Prober
+
+_NO_ROUTE = 0  # the code
 
 _Test: TypeAlias = Callable[[Flow, Result], Work[bool]]
 
@@ -65,10 +67,18 @@ class Meanings:
 
     async def _is_host(self, flow: Flow, reply: Result) -> bool:
         """Then its Port Unreachable for the next hop limit says that one hop was to spare."""
-        if flow.method is not Method.UDP:  # its answers to the others quote nothing
+        target, hop = reply.target, reply.hop_limit
+        after = await self._ask(flow, hop + 1, [], 0.0, tries=2)
+        if flow.method is Method.UDP:
+            return _said(after) == (target, Outcome.UNREACHABLE, 2)
+        if after is None or after.outcome is not Outcome.REACHED:
             return False
-        after = await self._ask(flow, reply.hop_limit + 1, [], 0.0, tries=2)
-        return after == (reply.target, Outcome.UNREACHABLE, 2)
+        # Such an answer quotes nothing. UDP may take a branch of another length.
+        flow.method, flow.results = Method.UDP, {}
+        far = await self._ask(flow, min(hop + constants.LONG_LOOK, MAX_HOP_LIMIT), [], 0.0)
+        if far is None or far.responder != target or far.outcome is not Outcome.UNREACHABLE:
+            return False
+        return _said(await self._ask(flow, distance(far), [], 0.0)) == (target, reply.outcome, 1)
 
     async def _lowers(self, flow: Flow, refusal: Result) -> bool:
         """A router that gets a hop limit of 1 either refuses the probe or says Time Exceeded. If
@@ -78,10 +88,25 @@ class Meanings:
             return False
         if refusal.quoted_hop_limit > 1:
             last = await self._ask(flow, hop, [(address, 1.0)], constants.DISCOVERY_S)
-            if last != (address, Outcome.UNREACHABLE, 1):
+            if _said(last) != (address, Outcome.UNREACHABLE, 1):
                 return False
         before = await self._ask(flow, hop - 1, [(address, 0.5)], constants.REFILL_S)
-        return before == (address, Outcome.TIME_EXCEEDED, 1)
+        if before is None or _said(before)[1:] != (Outcome.TIME_EXCEEDED, 1):
+            return False
+        if before.responder == address:
+            return True
+        # A route is looked up before any hop limit, so that refusal may be the next router's.
+        is_alike = before.reply_hop_limit == refusal.reply_hop_limit and refusal.code != _NO_ROUTE
+        return is_alike and address is not None and await self._lies_at(flow, address, hop - 1)
+
+    async def _lies_at(self, flow: Flow, address: Address, hop: int) -> bool:
+        """Whether an Echo reaches an address at that hop, from the router that the flow does."""
+        way = Flow(flow.vantage, Method.ICMP, address, flow.number, purpose=Purpose.ALIAS)
+        echo = await self._ask(way, hop, [], 0.0, tries=2)
+        if echo is None or echo.outcome is not Outcome.REACHED or hop == 1:
+            return echo is not None and echo.outcome is Outcome.REACHED
+        own = await self._ask(flow, hop - 1, [], 0.0, tries=2)
+        return own is not None and _said(own) == _said(await self._ask(way, hop - 1, [], 0.0))
 
     async def _ask(
         self,
@@ -90,12 +115,19 @@ class Meanings:
         footprint: Footprint,
         wait_s: float,
         tries: int = 2 * constants.FEW_TRIES,
-    ) -> tuple[Address, Outcome, int] | None:
-        """The first answer's sender, kind and quote. A bucket refills during each wait."""
+    ) -> Result | None:
+        """The first answer. A bucket refills during each wait."""
         for _ in range(tries):
             result = await self._prober.probe(flow, hop, footprint, ("meaning", wait_s), wait_s)
             if result is None:
                 break
             if result.responder:
-                return result.responder, result.outcome, result.quoted_hop_limit
+                return result
         return None
+
+
+def _said(answer: Result | None) -> tuple[Address | None, Outcome, int]:
+    """Its sender, kind and quote."""
+    if answer is None:
+        return None, Outcome.UNANSWERED, 0
+    return answer.responder, answer.outcome, answer.quoted_hop_limit
