@@ -4,7 +4,7 @@ import pytest
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Settings
-from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
+from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Quirk
@@ -109,3 +109,16 @@ def test_a_hosts_time_exceeded_is_told_from_a_routers_by_any_protocol(tmp_path, 
     result = Round(network, job, tmp_path, drawing.names).check_promises()
     assert {ending for ending, *_ in result.ends()} == {"reached"}
     assert ({name for _, name, _ in result.ends()} == {"edge"}) == ("quirks" in odd)
+
+
+@known_issue("a host that ignores UDP can be its own last hop")
+def test_a_hosts_time_exceeded_is_told_from_a_routers_though_it_ignores_udp(tmp_path, monkeypatch):
+    drawing = Drawing().sites("core agg edge", fates=[Fate.ANSWERS])
+    network, draft = drawing.set("edge", quirks=Quirk.HOSTS_EXPIRE).network(), Routers.draft
+
+    def without_udp(self, vantage, method, *probe):
+        return None if method == Method.UDP else draft(self, vantage, method, *probe)
+
+    monkeypatch.setattr(Routers, "draft", without_udp)
+    job = network.job(settings=Settings(protocol="icmp"))
+    assert Round(network, job, tmp_path, drawing.names).ends() == {("reached", "edge", 5)}
