@@ -124,3 +124,10 @@ def test_a_dispute_leaves_the_silences_before_it_alone(sketch, tmp_path):
     sketch.probe(2, 1, [21, 2, 8])
     sketch.link([21, 2, 8])
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 * 12 2 3|8 4 ? 6"
+
+
+def test_a_silence_is_in_doubt_however_far_after_a_stray_answer(sketch, tmp_path):
+    infer(sketch, 1, [11, 2, 3, 4, 5, None, 6])
+    sketch.hop(1, 1, 3, 30)
+    sketch.link([30, 40])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|30 4 5 ? 6"

@@ -31,7 +31,7 @@ def doubted_silences(index: ix.Index, paths: Listing) -> Array:
     vantages, prefixes = paths.vantages[rows], paths.prefixes[rows]
     sighted = distinct(np.append(paths.own, paths.lent))
 
-    doubted = _beside_strays(index, flat, paths.expected, sighted)[silent]
+    doubted = _after_strays(index, flat, paths.expected, sighted)[silent]
     doubted |= hops > _undisputed(index, paths)[rows]
     is_shown = is_belied = np.zeros(len(silent), bool)
     if len(index.entrances.least_gap):
@@ -178,16 +178,24 @@ def _at(keys: Array, places: Array) -> tuple[Array, Array]:
     return owners, ix.low(keys[rows])
 
 
-def _beside_strays(index: ix.Index, flat: Array, expected: Array, sighted: Array) -> Array:
-    """Which cells are at or next to a hop where the vantage found only unexpected routers."""
+def _after_strays(index: ix.Index, flat: Array, expected: Array, sighted: Array) -> Array:
+    """Which cells are at or next to a hop where the vantage found only unexpected routers. If a
+    link leads on from one, that way may be longer or shorter, and all later cells count too."""
     router, places = index.addresses.router, ix.high(sighted)
     stray = np.zeros(flat.size + 2, bool)
     stray[places + 1] = (flat[places] >= 0) | (flat[places] == SILENT)
     expected = expected[stray[ix.high(expected) + 1]]
     routers = distinct(ix.pair_key(ix.high(expected), router[ix.low(expected)]))
     stray[places[find(routers, ix.pair_key(places, router[ix.low(sighted)])) != NONE] + 1] = False
-    beside: Array = stray[:-2] | stray[1:-1] | stray[2:]
-    return beside
+    parting = np.zeros(flat.size, bool)
+    parting[
+        places[
+            stray[places + 1] & (find(index.links.near, ix.low(sighted).astype(np.int32)) != NONE)
+        ]
+    ] = True
+    after: Array = np.logical_or.accumulate(parting.reshape(-1, WIDTH), axis=1).ravel()
+    after |= stray[:-2] | stray[1:-1] | stray[2:]
+    return after
 
 
 def _are_unexplained(index: ix.Index, paths: Listing, silent: Array, fitting: Array) -> Array:
