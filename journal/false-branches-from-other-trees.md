@@ -36,6 +36,9 @@ Tried, on the same saved rounds:
 | a veto at 1 nat, not 2 | the same paths, and 0.3 less recall |
 | at a router with over 16 links, only those heard toward the tree | cured all three crowded rounds, for 1.8 of recall. The rule taken cures two and costs none |
 
+A router whose address follows the destination makes a diamond of hundreds of sides. Reading paths through it took gigabytes, with the square of that width, and the first
+version of the veto took its cube: over 50 GB. Such diamonds no longer serve other trees, and the veto is worked out once for each tree and arc.
+
 Still open: behind a per-packet hub whose branches differ in length, a vantage that sent few probes there lacks a whole flow.
 
 ## Test

@@ -1,5 +1,7 @@
 """Branches and detours that other trees suggest, and that a path must not list."""
 
+import tracemalloc
+
 import pytest
 
 from hopfleet.core.findings import Ending
@@ -131,3 +133,16 @@ def test_a_silence_is_in_doubt_however_far_after_a_stray_answer(sketch, tmp_path
     sketch.hop(1, 1, 3, 30)
     sketch.link([30, 40])
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|30 4 5 ? 6"
+
+
+def test_the_memory_for_a_path_does_not_grow_with_the_square_of_a_fork(sketch, tmp_path):
+    measure(sketch, 0, *([1, 2, side, 5, 6] for side in range(100, 300)))
+    map_ = sketch.build(tmp_path)
+    tracemalloc.start()
+    try:
+        found = list(routes(map_, [0] * 100, [0] * 100))
+        peak = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert len(found[0].hops[2].addresses) == 200
+    assert peak < 50e6

@@ -31,6 +31,7 @@ REACH = 6  # nodes ahead that an arc is known to lead to
 # only one counts against it. Its flows may all have hashed alike, but a false diamond spoils every
 # path through it.
 SUPPORT, MOST_DOUBT = 1.0, 2.0
+MOST_SIDES = 32  # of a diamond that serves other trees; each path's work grows with their square
 
 
 def find_diamonds(index: ix.Index, flows: Array, pool: Executor) -> tuple[ix.Forks, ix.Leads]:
@@ -119,6 +120,7 @@ def _forks(parts: list[_Trees], leads: Array, width: Array, pool: Executor) -> i
     # The sides of a wide diamond are seldom all seen toward one tree.
     group = components(len(sides), a[sound], b[sound])
     order = group.argsort()
+    order = order[np.bincount(group, minlength=len(group))[group[order]] <= MOST_SIDES]
     a, b = (order[rows] for rows in pairs_in_runs(group[order]))
     both = np.sort(ix.pair_key(np.concatenate([a, b]), np.concatenate([b, a])))
     return ix.Forks(sides[ix.high(both)], ix.high(sides[ix.low(both)]).astype(np.int32))
