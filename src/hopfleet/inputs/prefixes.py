@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
-from itertools import chain, islice
+from itertools import chain, islice, pairwise
 from socket import AF_INET6, inet_pton
 
 import numpy as np
@@ -42,6 +42,11 @@ _WORD = re.compile(r'[^\s,;|"]+')
 _LENGTH = re.compile(r"/?(\d+)(\.0*)?")  # a data frame saves 48 as 48.0
 _PREFIX = re.compile(r":[0-9a-f]*:[0-9a-f]*/\d", re.IGNORECASE)
 _STRAY_LENGTH = re.compile(r"(?<![\w/])(/|(prefix ?len|len|length|mask)\b)[ :=]*\d{1,3}\b", re.I)
+_MASK = re.compile(
+    r"/?(?P<bits>\d{1,3})([.,]0*)?([ -]?bits?)?|(0x)?f{4}[\da-f:.]*|255\.[\d.]+", re.I
+)
+_SIZE_HEADING = re.compile(r"mask|bits|size|cidr|pre?fi?x|len(gth)?\b")
+_COUNTER_HEADING = re.compile(r"#|id|no\.?|nr\.?|index|row|line|port|ticket|unnamed: 0")
 _RANGE_MARKS = ("-", "\N{EN DASH}", "to")
 _NO_ADDRESS = bytes(16)
 _NOT_PUNCTUATION = bytes(set(range(256)) - set(b'\n,;\t| "#/'))
@@ -138,7 +143,8 @@ def read_listing(source: Source, *, blocks: bool = False) -> Listing:
         for network, length, origin in mrt.routes(source):
             entries.add(network, length, _NO_ADDRESS, origin, source.position)
     else:
-        rows = _rows(source, entries)
+        table = Table(source, _COLUMNS, ("prefix",), or_else=("address",))
+        rows = _rows(source, table, entries)
         if blocks:
             source.shortcut = None
         for cells, whole in rows:
@@ -148,7 +154,7 @@ def read_listing(source: Source, *, blocks: bool = False) -> Listing:
                 skip_ipv4(source, whole)
                 continue
             if blocks:
-                _check_block(entries.last, cells, whole)
+                _check_block(entries.last, cells, whole, table)
 
     written = np.frombuffer(entries.networks, np.uint8).reshape(-1, 16)
     lengths = np.frombuffer(entries.lengths, np.uint8)
@@ -167,14 +173,35 @@ def read_listing(source: Source, *, blocks: bool = False) -> Listing:
     return listing
 
 
-def _check_block(entry: tuple[Address, int], cells: Sequence[str], whole: Sequence[str]) -> None:
+def _check_block(
+    entry: tuple[Address, int], cells: Sequence[str], whole: Sequence[str], table: Table
+) -> None:
     _refuse_others(entry, whole)
-    (network, _), (prefix, bits, address, _) = entry, map(str.strip, cells)
-    if not (bits or "/" in (prefix or address) or any(network[8:])):
+    (network, length), (prefix, bits, address, _) = entry, map(str.strip, cells)
+    written = prefix or address
+    if "/" in written and (other := _LENGTH.fullmatch(bits)) and int(other[1]) < length:
+        raise ValueError(f"{quote(written)} has a second length, {quote(bits)}; keep one")
+    if bits or "/" in written:
+        return
+    if not any(network[8:]):
         raise ValueError(
-            f"{quote(prefix or address)} looks like a network; give its length, "
-            "or /128 for that one address"
+            f"{quote(written)} looks like a network; give its length, or /128 for that one address"
         )
+    # In a list, the word before serves as a heading.
+    for heading, cell in table.unread() if table.header else pairwise(whole):
+        if _may_be_a_length(heading.lower(), cell.strip()):
+            raise ValueError(
+                f"{quote(cell.strip())} may be the length; write ADDRESS/LENGTH, "
+                "with /128 for that one address"
+            )
+
+
+def _may_be_a_length(heading: str, cell: str) -> bool:
+    if _SIZE_HEADING.search(heading) and any(map(str.isdigit, cell)):
+        return cell.removeprefix("/") != "128"
+    if _COUNTER_HEADING.fullmatch(heading) or not (mask := _MASK.fullmatch(cell)):
+        return False
+    return int(mask["bits"] or 0) < 128
 
 
 def _refuse_others(entry: tuple[Address, int], words: Sequence[str]) -> None:
@@ -197,9 +224,10 @@ def nonzero(addresses: NDArray[np.uint8]) -> NDArray[np.bool_]:
     return np.asarray((halves[:, 0] | halves[:, 1]) != 0)
 
 
-def _rows(source: Source, entries: _Entries) -> Iterable[tuple[Sequence[str], Sequence[str]]]:
+def _rows(
+    source: Source, table: Table, entries: _Entries
+) -> Iterable[tuple[Sequence[str], Sequence[str]]]:
     """Each line as the cells of `_COLUMNS`, and as words. Plain blocks go straight to `entries`."""
-    table = Table(source, _COLUMNS, ("prefix",), or_else=("address",))
     if table.header:
         layout = table.separator, len(table.header), table.places
         source.shortcut = partial(entries.add_block, *layout) if all(table.header[1:]) else None

@@ -20,6 +20,7 @@ Columns: TypeAlias = Mapping[str, Sequence[str]]  # each name, with the others t
 
 _NAMES = ("name", "router", "vantage")  # columns in which a # may be part of the value
 _COMMENT = re.compile(r'\s*("?#(?![,;|"])|; )')  # a header may begin with a column named #
+_IPV4 = re.compile(r"\d{1,3}(\.\d{1,3}){3}")
 _REMARK = re.compile(r"(?<=\s)#(?=\s)")
 
 
@@ -57,6 +58,12 @@ class Table:
     @property
     def ignored(self) -> list[str]:
         return [name for at, name in enumerate(self.header) if name and at not in self._read]
+
+    def unread(self) -> Iterator[tuple[str, str]]:
+        """The latest row's ignored cells, after their headings. A data frame's index is none."""
+        for at, name in enumerate(self.header):
+            if at not in self._read and any(self.header[: at + 1]):
+                yield name, self.cells[at]
 
     def rows(self) -> Iterator[Sequence[str]]:
         """Cells in the order of `columns`, not yet stripped; an absent one is empty."""
@@ -133,7 +140,10 @@ class Table:
             named = {name for name, others in self._columns.items() if {name, *others} & {*header}}
             # A title has spaces too, so a header split at them must consist of columns alone.
             is_title = separator == " " and len(named) < len(cells)
-            if not is_title and any(names and named.issuperset(names) for names in wanted):
+            is_row = any(map(_IPV4.match, header))  # whose `type` may be `network`
+            if not (is_title or is_row) and any(
+                names and named.issuperset(names) for names in wanted
+            ):
                 self.separator, self.header = separator, header
                 return True
         return False
