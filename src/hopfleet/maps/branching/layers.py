@@ -38,7 +38,7 @@ def lay_out(graphs: Graphs, path_count: int, least: Array | None = None) -> Laye
         if least is not None:
             silences[length < least] = most
         whole = ends[price[ends] // _SILENCE <= silences[graphs.path[ends]]]
-        whole = whole[price[whole].argsort()[::-1]]  # so that the cheapest is assigned last
+        whole = whole[price[whole].argsort(kind="stable")[::-1]]  # the cheapest is assigned last
         length[graphs.path[whole]], end[graphs.path[whole]] = hops, whole
         silences[graphs.path[whole]] = price[whole] // _SILENCE
     if len(prices) > MAX_HOP_LIMIT + 1:
@@ -82,7 +82,7 @@ def _spread(graphs: Graphs, shown: Array) -> tuple[list[Array], list[Array], lis
         if not len(edge):
             break
         now = (due == hop) | (hop > MAX_HOP_LIMIT)
-        order = offer[now].argsort()
+        order = offer[now].argsort(kind="stable")  # no tie may depend on the other paths
         arriving, offered = edge[now][order], offer[now][order]
         edge, due, offer = edge[~now], due[~now], offer[~now]
         cheapest = first_rows(graphs.far[arriving])
