@@ -9,7 +9,7 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps import render
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.questions import watched
-from tests.support.maps import Sketch, prefix
+from tests.support.maps import Sketch, ip, prefix
 
 
 @pytest.mark.parametrize("refused", [True, False])
@@ -42,3 +42,36 @@ def test_a_lost_reply_measures_no_router(tmp_path):
     for _ in range(3):
         sketch.probe(1, 0, [7, 2, None, None])
     assert watched(sketch.build(tmp_path)).paths[0].unmeasured == [3, 4]
+
+
+@pytest.mark.parametrize("other", [[1, 2, 6, 7], [1, 2, 5, 6, 7], [1, 2, 7]])
+def test_the_last_hop_its_time_and_distance_are_the_pairs_own(tmp_path, other):
+    sketch = Sketch(2, vantages=1, inventory={"edge": [4, 7]})
+    sketch.job = dataclasses.replace(sketch.job, watched=((0, 1),))
+    sketch.route(0, 0, [1, 2, 3, 4])
+    sketch.probe(0, 0, other, flow=1)
+    sketch.link(other)
+    sketch.add("members", 1, 0)
+    sketch.add("ends", 1, Ending.DARK, 0, 0, len(other), 7)
+    sketch.probe(0, 1, other, rtt_ms=50.0)
+    (path,) = watched(sketch.build(tmp_path)).paths
+    assert (path.last_hop.address, path.rtt_ms) == (ip(7), 50.0)
+    assert (path.hops, path.unmeasured) == (len(other), [])
+
+
+def test_a_path_that_goes_on_after_its_last_hop_is_in_doubt(tmp_path):
+    sketch = Sketch(1, vantages=1)
+    sketch.job = dataclasses.replace(sketch.job, watched=((0, 0),))
+    sketch.route(0, 0, [1, 2, 3])
+    sketch.hop(0, 0, 5, 8, flow=1)
+    answer = watched(sketch.build(tmp_path))
+    assert (answer.in_doubt, answer.paths[0].ending) == (1, "inconclusive")
+
+
+def test_a_longer_way_to_the_same_last_hop_puts_no_whole_trace_in_doubt(tmp_path):
+    sketch = Sketch(1, vantages=1)
+    sketch.job = dataclasses.replace(sketch.job, watched=((0, 0),))
+    sketch.route(0, 0, [1, 2, 3])
+    sketch.hop(0, 0, 5, 3, flow=1)
+    answer = watched(sketch.build(tmp_path))
+    assert (answer.in_doubt, answer.paths[0].ending, answer.paths[0].hops) == (0, "dark", 3)

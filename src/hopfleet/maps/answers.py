@@ -143,8 +143,8 @@ class WatchedPath(msgspec.Struct):
     ending: str
     hops: int
     unmeasured: list[int]  # the hops for which the pair has no reply, and met no silence
-    last_hop: Interface | None
-    rtt_ms: float | None  # to the last hop
+    last_hop: Interface | None  # the last to answer this pair
+    rtt_ms: float | None  # the quickest of those replies
 
 
 class Watched(msgspec.Struct):

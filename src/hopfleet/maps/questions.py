@@ -1,5 +1,7 @@
 """Questions that one table, or a few paths, answer."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from hopfleet.core import addresses
@@ -16,7 +18,7 @@ from hopfleet.maps.answers import (
     Watched,
     WatchedPath,
 )
-from hopfleet.maps.arrays import NONE, find
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
 from hopfleet.maps.listing import matching_names, matching_prefixes
@@ -97,46 +99,79 @@ def watched(map_: Map, limit: int = 100, offset: int = 0, match: str = "") -> Wa
     vantages, prefixes = vantages[chosen], prefixes[chosen]
     found = list(routes(map_, vantages, prefixes))
     pairs = zip(vantages.tolist(), prefixes.tolist(), found, strict=True)
-    unmeasured = [_unmeasured(map_, *pair) for pair in pairs]
+    own = [_own_trace(map_, *pair) for pair in pairs]
     sure = is_traced(map_.index.prefixes.ending[prefixes])
-    sure &= np.array([not hops for hops in unmeasured], bool)
+    sure &= np.array([not each.unmeasured for each in own], bool)
     shown = np.argsort(sure, kind="stable")[offset : offset + limit]
-    paths = [_watched(map_, found[n], unmeasured[n]) for n in shown]
+    paths = [_watched(map_, found[n], own[n]) for n in shown]
     return Watched(len(found), int((~sure).sum()), paths)
 
 
-def _unmeasured(map_: Map, vantage: int, prefix: int, route: Route) -> list[int]:
-    """The hops at which the pair's own probes met neither a router nor a silence.
+class _OwnTrace(NamedTuple):
+    hops: int
+    unmeasured: list[int]  # at which its probes met neither a router nor a silence
+    last: Array  # the rows of the last router's replies
 
-    Evidence cannot tell: it speaks of all branches, and of the longest, where one flow was traced.
-    """
-    index, router = map_.index, map_.index.addresses.router
-    _, rows = replies_of(index.replies, np.array([vantage]), np.array([prefix]))
-    heard, senders = index.replies.hop(rows), index.replies.address[rows]
-    last_hop = index.prefixes.last_hop[prefix]
-    is_last = np.isin(map_.texts(senders), route.hops[-1].addresses if route.hops else ())
-    if last_hop != NONE:
-        is_last |= router[senders] == router[last_hop]
-    hops = np.arange(1, len(route.hops) + 1)[: heard[is_last].min(initial=len(route.hops))]
+
+def _own_trace(map_: Map, vantage: int, prefix: int, route: Route) -> _OwnTrace:
+    """The route cannot tell: it speaks of all branches, and of the longest, where one flow was
+    traced."""
+    index, replies = map_.index, map_.index.replies
+    _, rows = replies_of(replies, np.array([vantage]), np.array([prefix]))
+    heard, length = replies.hop(rows), len(route.hops)
+    last, has_ended = _last_replies(map_, rows, prefix, route)
+    hops = np.arange(1, min(length, int(replies.hop(last)[0]) if has_ended else length) + 1)
+    # Further on, the route may be unknown only because a longer branch leads to the same routers.
+    passed = {*map_.texts(replies.address[last])}.union(
+        *(h.addresses for h in route.hops[: len(hops)])
+    )
+    goes_on = not passed.issuperset(map_.texts(replies.address[rows[heard > len(hops)]]))
+    unknown = [
+        h.hop for h in route.hops[: None if goes_on else len(hops)] if h.evidence == "unknown"
+    ]
     silences = ix.reply_key(np.array([prefix]), vantage, hops, Outcome.UNANSWERED)
     # A silence after the pair's last reply may be an outage's, or a filter's.
     is_met = (find(index.misses.key, silences) != NONE) & (hops < heard.max(initial=0))
-    unknown = [hop.hop for hop in route.hops[: len(hops)] if hop.evidence == "unknown"]
-    return sorted({*np.setdiff1d(hops[~is_met], heard).tolist(), *unknown})
+    unmeasured = sorted({*np.setdiff1d(hops[~is_met], heard).tolist(), *unknown})
+    return _OwnTrace(max([len(hops), *unknown]), unmeasured, last)
 
 
-def _watched(map_: Map, route: Route, unmeasured: list[int]) -> WatchedPath:
-    detailed = detailed_route(map_, route.vantage, route.prefix)
-    last = next((hop for hop in reversed(detailed.hops) if hop.interfaces), None)
-    is_anothers = detailed.stops_short and detailed.status == "traced"
-    is_anothers &= detailed.ending != "unreachable"
+def _last_replies(map_: Map, rows: Array, prefix: int, route: Route) -> tuple[Array, bool]:
+    """Of a pair's replies, those from its last hop or else its furthest router, and whether the
+    route ends there. The first gives its distance, by the flow that was answered most widely."""
+    index, replies = map_.index, map_.index.replies
+    if not len(rows):
+        return rows, False
+    breadth = np.zeros(len(rows), int)
+    if len(replies.flow):
+        flows = np.unique(replies.flow[rows], return_inverse=True)[1]
+        breadth = np.bincount(ix.high(distinct(ix.pair_key(flows, replies.hop(rows)))))[flows]
+    is_late = replies.outcome(rows) != Outcome.TIME_EXCEEDED  # it may have been sent past its end
+    rows = rows[np.lexsort((replies.hop(rows), -breadth, is_late))]
+    senders, last_hop = replies.address[rows], index.prefixes.last_hop[prefix]
+    is_last = np.zeros(len(rows), bool)
+    for group in index.addresses.router, index.nodes.node:
+        if last_hop != NONE and len(group):
+            is_last |= group[senders] == group[last_hop]
+    firsts = first_rows(senders)
+    sender = senders[
+        is_last.argmax() if is_last.any() else firsts[replies.hop(rows[firsts]).argmax()]
+    ]
+    is_listed = bool(route.hops) and map_.texts(np.array([sender]))[0] in route.hops[-1].addresses
+    return rows[senders == sender], bool(is_last.any()) or is_listed
+
+
+def _watched(map_: Map, route: Route, own: _OwnTrace) -> WatchedPath:
+    detailed, replies = detailed_route(map_, route.vantage, route.prefix), map_.index.replies
+    is_anothers = detailed.stops_short and len(route.hops) in own.unmeasured
+    is_anothers &= detailed.status == "traced" and detailed.ending != "unreachable"
     return WatchedPath(
         route.vantage,
         route.prefix,
         detailed.status,
         "inconclusive" if is_anothers else detailed.ending,
-        hops=len(route.hops),
-        unmeasured=unmeasured,
-        last_hop=last.interfaces[0] if last else None,
-        rtt_ms=last.rtt_ms if last else None,
+        own.hops,
+        own.unmeasured,
+        last_hop=next(iter(map_.interfaces(replies.address[own.last[:1]])), None),
+        rtt_ms=round(float(replies.rtt_ms[own.last].min()), 3) if len(own.last) else None,
     )
