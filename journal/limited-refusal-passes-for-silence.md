@@ -22,9 +22,12 @@ Every dark end is asked once more in the review, and all probes of a sweep wait 
 another vantage saw refused takes six sweeps. A successor reviews the dark ends of unfinished blocks,
 but for those of a router that has left 16 dark and refused none.
 
+A refusal that the review finds puts all other views' dark ends in doubt, since its router lies at
+another hop for them.
+
 ## Test
 
-`tests/planner/test_odd_ends.py`: the two tests of limited refusals. `tests/planner/test_stops.py`:
+`tests/planner/test_odd_ends.py`: the three tests of limited refusals. `tests/planner/test_stops.py`:
 `test_a_successor_reviews_the_dark_ends_that_it_was_left`.
 
 ## Cost

@@ -5,8 +5,9 @@ import pytest
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Settings
 from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome
-from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator import SIZES, Routers
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.tables import Fate, Quirk
 from tests.support.census import Count
 from tests.support.known import known_issue
@@ -122,3 +123,11 @@ def test_a_hosts_time_exceeded_is_told_from_a_routers_though_it_ignores_udp(tmp_
     monkeypatch.setattr(Routers, "draft", without_udp)
     job = network.job(settings=Settings(protocol="icmp"))
     assert Round(network, job, tmp_path, drawing.names).ends() == {("reached", "edge", 5)}
+
+
+def test_limited_refusals_are_heard_whichever_vantage_holds_each_end():
+    network = Profile.named("field", SIZES["small"], ["link_failures=0"]).network(105)
+    ends = Count(network, seed=105).ends
+    dark = [prefix for prefix, end in ends.items() if end.ending is Ending.DARK]
+    fates = network.prefixes["fate"][dark][~network.mute[network.prefixes["router"][dark]]]
+    assert set(fates.tolist()) == {Fate.DARK}

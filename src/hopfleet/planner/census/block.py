@@ -146,8 +146,7 @@ class Block:
             if await view.ask_again(trace):
                 return
             if trace.refusal:  # it may have taken the token that another path's refusal needed
-                for hop in distance(trace.refusal) - 1, distance(trace.refusal):
-                    self._views.doubt_ends_at(hop)
+                self._views.doubt_ends_near(view, distance(trace.refusal))
             await view.finish(trace)
             first = Opinion.of(view, trace)
         await self._survey(prefix, first)

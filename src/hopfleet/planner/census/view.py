@@ -304,9 +304,9 @@ class View:
     def doubt_all(self) -> None:
         self._doubted_at = self._prober.now
 
-    def doubt_ends_at(self, hop: int) -> None:
-        """Until the router after them has a token again."""
-        self._rested_at[hop] = self._prober.now + constants.REFILL_S
+    def doubt_ends_at(self, hops: Sequence[int]) -> None:
+        """Until a router there has a token again."""
+        self._rested_at |= dict.fromkeys(hops, self._prober.now + constants.REFILL_S)
 
     def _silent_hops(self, trace: Trace) -> list[int]:
         """Where an answer would change the end."""

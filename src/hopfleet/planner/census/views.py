@@ -28,9 +28,10 @@ class Views:
     def askers(self) -> list[Asker]:
         return [view.asker for view in self._views.values()]
 
-    def doubt_ends_at(self, hop: int) -> None:
+    def doubt_ends_near(self, own: View, hop: int) -> None:
+        """At or before a router that one view has at this hop, and the others at any."""
         for view in self._views.values():
-            view.doubt_ends_at(hop)
+            view.doubt_ends_at([hop - 1, hop] if view is own else range(constants.LONGEST_PATH))
 
     def forget(self) -> None:
         self._views = {}
