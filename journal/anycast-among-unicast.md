@@ -35,6 +35,9 @@ as a tree's prefixes afford. A router is spared only after 90 s of work.
 Tried and dropped: 26 spots for each prefix on `small`. Its rounds took 440,000 probes for 237,000 and over twice the time, and had
 no more right paths, since generated networks have few such prefixes.
 
+The first version made rounds with last hops of 1 reply a second take twice as long, and 43 cases ran out of time. Cutting the
+spots short by time did not mend that. Such a last hop now gets none.
+
 In a large job a prefix gets 4 spots, so one that differs for few vantages can still be missed.
 
 ## Test

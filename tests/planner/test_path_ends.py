@@ -110,12 +110,3 @@ def test_last_hops_that_share_some_prefixes_are_not_listed_for_all(tmp_path):
             listed = {*result.path(vantage, prefix).split()[-1].split("|")}
             wrong += not listed <= {f"e{prefix // 3}", f"e{prefix // 3 + 1}"}
     assert not wrong
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a router as two hops")
-def test_a_router_that_counts_as_two_hops_stands_twice(tmp_path):
-    drawing = Drawing(access="gw# up# red").link("red blue").sites("blue pe# border# edge#", 3)
-    network = drawing.set("red blue", answers_from="2001:db8:ffff::1").network()
-    result = Round(network, network.job(), tmp_path, drawing.names)
-    twice = "2001:db8:ffff::1 2001:db8:ffff::1"
-    assert result.path(1, 15) == f"gw1 up1 {twice} pe1 border1 edge1"

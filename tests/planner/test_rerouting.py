@@ -6,8 +6,10 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed
 from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
+from hopfleet.planner.rerouting import Milestones
 from hopfleet.shard.notebook import to_findings
 from hopfleet.shard.shard import Shard
+from tests.planner.test_chains import bench
 from tests.support.scripted import Round
 
 
@@ -56,6 +58,44 @@ def test_a_successor_notices_or_finishes_it(tmp_path, searching_s, share):
     crash = Incident(searching_s + share * rest_s, Mishap.CRASH, "shard")
     result = play(drawing, tmp_path / "crashed", conditions=Conditions(incidents=(crash,)))
     assert (result.run.failovers, restarts(result), ways(result)) == (1, 1, {"p q"})
+
+
+def test_a_change_that_moves_few_walks_is_noticed():
+    ways = {}
+    prober, tracer, tree = bench(lambda flow: ways.get(flow.number, "a b c"), "c")
+    milestones, flows = Milestones(tracer), [tracer.flow(tree, 0) for _ in range(500)]
+    for flow in flows:
+        prober.run(tracer.ask(flow, 2, (), "span"))
+        milestones.add(flow)
+    ways[flows[0].number] = "a x c"
+    assert prober.run(milestones.find_change())
+
+
+def test_a_change_on_the_way_to_one_last_hop_is_noticed(tmp_path):
+    """No vantage's walk toward a tree goes there."""
+
+    def drawn(at_s):
+        drawing = Drawing(4).sites("core border agg# edge#", 11, targets=6)
+        drawing.sites("core border in a b join far", targets=1)
+        network = drawing.reroute("in a b join", "in p q join", at_s).network()
+        network.routes["asn"] = network.routes["asn"][0]
+        drawing.network = lambda: network
+        return drawing
+
+    result = play(drawn(0.6 * play(drawn(1e6), tmp_path / "quiet").run.round_s), tmp_path / "map")
+    assert {result.path(v, 66).partition("core ")[2] for v in range(4)} == {
+        "border in p q join far"
+    }
+
+
+@pytest.mark.parametrize("share", [0.5, 0.55, 0.6, 0.8])
+def test_a_change_in_the_second_pass_is_noticed_too(tmp_path, searching_s, share):
+    def drawn(at_s):
+        return rerouted(searching_s + 2).reroute("p q join", "p x join", at_s)
+
+    once = play(rerouted(searching_s + 2), tmp_path / "once").run.round_s
+    result = play(drawn(share * once), tmp_path / "map")
+    assert ways(result) == {"p x"}
 
 
 def test_a_per_packet_balancer_is_no_route_change(tmp_path):

@@ -26,6 +26,9 @@ class InstantProber:
         self.sent, self.rows = [], defaultdict(list)
         self._answer, self._waiting = answer, []
 
+    def learned_rate(self, at):
+        return None
+
     def load_s(self, at):
         return self.heat(at) * 1000
 

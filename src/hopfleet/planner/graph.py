@@ -7,6 +7,7 @@ paths from: interfaces share a node only where they share an identity and the li
 
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
+from hashlib import blake2s
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address, share_a_link
@@ -16,6 +17,7 @@ from hopfleet.core.job import Router
 Between: TypeAlias = tuple[Address | None, ...]
 
 THE_TARGET: Address = b"target"  # among those: whichever address was probed
+_STAND_INS = bytes.fromhex("0100000000000000")  # RFC 6666's prefix, which no router answers from
 _NO_ARCS: frozenset["Arc"] = frozenset()  # most have none, and an empty set takes 216 bytes
 _NONE_TAKEN = bytearray()
 
@@ -297,6 +299,11 @@ class Graph:
 def key_of(address: Address) -> int:
     """A hash that is the same in every process."""
     return hash(int.from_bytes(address))
+
+
+def stand_in(name: bytes) -> Address:
+    """For a hop between two interfaces, which a path cannot be joined by."""
+    return _STAND_INS + blake2s(name, digest_size=8).digest()
 
 
 def _marker(number: int) -> Interface:

@@ -92,7 +92,9 @@ class Origin:
 
     def _goal(self, prefix: int) -> Interface | None:
         address = self._ends[prefix].last_hop
-        return self._tracer.graph.interface(address) if address and is_identity(address) else None
+        if not (address and is_identity(address)) or address in self._tracer.twofold.addresses:
+            return None
+        return self._tracer.graph.interface(address)
 
     def _unfitness(self, prefix: int) -> int:
         return _FITNESS.index(self._ends[prefix].ending)
@@ -222,7 +224,7 @@ class Origin:
             if not node:
                 group.start(self._place_nameless(route, prefixes, group))
             elif site := self._site(route, self._goal(prefixes[0]), prefixes, can_wait=can_wait):
-                group.start(self._join(route, site, prefixes))
+                group.start(self._place_named(route, site, prefixes, group))
             else:
                 self._unplaced += prefixes
 
@@ -239,6 +241,15 @@ class Origin:
             return None
         expected = len(prefixes) * len(self.prefixes) // len(self._ends)
         return route.add_site(self._tree(leader, route.tree), expected, name)
+
+    async def _place_named(
+        self, route: Route, site: Site, prefixes: list[int], group: Group
+    ) -> None:
+        """The site's walks may find that its last hop's address stands for two hops."""
+        await self._join(route, site, prefixes)
+        leaders = self._destination.leaders
+        if nameless := [k for k in prefixes if not (k in leaders or self._goal(k))]:
+            await self._place_nameless(route, nameless, group)
 
     async def _place_nameless(self, route: Route, prefixes: list[int], group: Group) -> None:
         """Many routers may answer from one address that is no identity, such as a link-local one.

@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Hashable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
@@ -32,6 +32,10 @@ class Flow:
     purpose: Purpose | None = Purpose.MAP  # None keeps the results out of the findings
     rank: int = 0  # the lowest goes first where probes queue
     results: dict[int, Result] = field(default_factory=dict)  # the latest, by hop limit
+
+    def again(self) -> "Flow":
+        """The same flow, without its results."""
+        return replace(self, results={})
 
 
 class Unsent(Exception):
@@ -84,6 +88,9 @@ class Prober(Protocol):
     def load_s(self, address: Address) -> float:
         """The time that a router needs for all that the fleet has asked of it, queued probes
         included. Pooled over what may be one router."""
+
+    def learned_rate(self, address: Address) -> float | None:
+        """Of a router that has turned out to be tighter than configured."""
 
     def heat(self, address: Address) -> float:
         """That, as a share of the hottest router's."""

@@ -28,7 +28,9 @@ class Reading:
         replies: dict[int, Interface] = {}
         nameless: dict[int, Address | None] = {}
         for hop, result in results.items():
-            if address := router_of(result):
+            if (address := router_of(result)) in self._tracer.twofold.addresses:
+                nameless[hop] = address
+            elif address:
                 # The router before one that answers twice forwards expired packets.
                 if self._tracer.is_early(result) or router_of(results.get(hop + 1)) == address:
                     nameless[hop] = None

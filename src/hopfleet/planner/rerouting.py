@@ -7,23 +7,26 @@ gone. A flow keeps to its path for as long as routing does, so old walks tell.
 from dataclasses import replace
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import NO_PREFIX, Purpose
-from hopfleet.core.probes import Outcome
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner import constants
-from hopfleet.planner.probing import Flow
+from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.planner.proving import router_of
 from hopfleet.planner.tracer import Tracer
 
 
 class Milestones:
-    """A random few of the walks so far, each with the routers that it met."""
+    """A random few of the walks so far, each with the routers that it met. The flows that first
+    met each interface count too, so that no link fails unseen."""
 
     def __init__(self, tracer: Tracer) -> None:
         self._tracer = tracer
         self._walks: list[tuple[Flow, dict[int, Address]]] = []
-        self._count = 0
+        self._inherited: list[tuple[Flow, dict[int, Address]]] = []
+        self._count = self._last_id = 0
 
     def add(self, flow: Flow) -> None:
         self._count += 1
@@ -33,44 +36,52 @@ class Milestones:
         elif (place := self._tracer.random.randrange(self._count)) < len(self._walks):
             self._walks[place] = flow, met
 
-    def restore(self, hops: pa.Table) -> None:
+    def restore(self, hops: pa.Table, outdated: int | None) -> None:
         """Single answers that a predecessor has saved stand in for its walks."""
-        tracer, names = (
-            self._tracer,
-            ["vantage", "prefix", "target", "flow", "hop_limit", "responder"],
-        )
-        for row in tracer.random.sample(range(len(hops)), min(len(hops), constants.MILESTONES)):
-            [result] = hops.slice(row, 1).to_pylist()
-            vantage, prefix, target, number, hop, router = map(result.__getitem__, names)
-            is_mapping = result["purpose"] == Purpose.MAP and prefix != NO_PREFIX
-            if is_mapping and result["outcome"] == Outcome.TIME_EXCEEDED and router != target:
-                flow = replace(
-                    tracer.flows.steady(vantage, prefix, 0), target=target, number=number
-                )
-                self._walks.append((flow, {hop: router}))
-        self._count = len(self._walks)
+        tracer, field = self._tracer, pc.field
+        names = ["vantage", "prefix", "target", "flow", "hop_limit", "responder"]
+        is_mapping = (field("purpose") == int(Purpose.MAP)) & (field("prefix") != NO_PREFIX)
+        is_hop = field("outcome") == int(Outcome.TIME_EXCEEDED)
+        hops = hops.filter(is_mapping & is_hop & (field("id") > (outdated or -1))).select(names)
+        rows = set(tracer.random.sample(range(len(hops)), min(len(hops), constants.MILESTONES)))
+        rows.update(pc.index_in(hops["responder"].unique(), hops["responder"]).to_pylist())
+        for result in hops.take(pa.array(sorted(rows), pa.int64())).to_pylist():
+            vantage, prefix, target, number, hop, router = result.values()
+            if router != target and is_identity(router):
+                flow = tracer.flows.steady(vantage, prefix, 0)
+                self._inherited.append((replace(flow, target=target, number=number), {hop: router}))
 
     async def find_change(self) -> int | None:
-        """If too many now go another way, the id of a probe after all that are outdated."""
+        """If any now goes another way, the id of a probe after all that are outdated."""
         tracer, present = self._tracer, set(self._tracer.prober.alive)
-        walks = [walk for walk in self._walks if walk[0].vantage in present]
-        moved = list(filter(None, await tracer.tasks.gather(self._moved(*each) for each in walks)))
-        return max(moved) if len(moved) > constants.REROUTED * len(walks) else None
+        firsts = [(flow, {hop: at}) for at, (flow, hop) in tracer.vantages.first_met.items()]
+        heat = tracer.prober.heat
+        others = [
+            (flow, {hop: at for hop, at in met.items() if heat(at) <= constants.SAMPLED_HEAT})
+            for flow, met in (*self._walks, *self._inherited)
+        ]
+        walks = [walk for walk in (*firsts, *others) if walk[0].vantage in present]
+        moved: list[bool] = []
 
-    async def _moved(self, flow: Flow, met: dict[int, Address]) -> int | None:
-        asks = (self._ask_again(replace(flow, results={}), *each) for each in met.items())
-        return max(filter(None, await self._tracer.tasks.gather(asks)), default=None)
+        async def ask(walk: tuple[Flow, dict[int, Address]]) -> None:
+            asks = (self._has_moved(walk[0].again(), *each) for each in walk[1].items())
+            moved.extend(await tracer.tasks.gather(asks))
 
-    async def _ask_again(self, flow: Flow, hop: int, was: Address) -> int | None:
+        await tracer.tasks.each(walks, ask, min(len(walks), constants.MOST_WALKS))
+        return self._last_id if any(moved) else None
+
+    async def _has_moved(self, flow: Flow, hop: int, was: Address) -> bool:
         """A per-packet balancer gives other answers too, but not always the same one."""
-        prober = self._tracer.prober
-        if prober.heat(was) > constants.SAMPLED_HEAT:
-            return None
-        result = await prober.probe(flow, hop, [(was, constants.PASSING)], ("milestone",))
-        if not result or (now := router_of(result)) in (None, was):
-            return None
+        result = await self._ask(flow, hop, [(was, constants.PASSING)], "milestone")
+        if (now := router_of(result)) in (None, was):
+            return False
         for _ in range(constants.PROOF_TURNS):
-            again = await prober.probe(flow, hop, [(now, 0.9)], ("milestone", "again"))
+            again = await self._ask(flow, hop, [(now, 0.9)], "milestone", "again")
             if not again or again.responder not in (now, None):
-                return None
-        return result.id
+                return False
+        return True
+
+    async def _ask(self, flow: Flow, hop: int, footprint: Footprint, *like: str) -> Result | None:
+        if result := await self._tracer.prober.probe(flow, hop, footprint, like):
+            self._last_id = max(self._last_id, result.id)
+        return result

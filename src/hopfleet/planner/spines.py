@@ -1,15 +1,12 @@
 """Write trees down for the map: one flow's path from each vantage, by interface."""
 
-from hashlib import blake2s
 from itertools import count
 
 from hopfleet.core.addresses import Address
 from hopfleet.planner import constants
-from hopfleet.planner.graph import THE_TARGET, Arc, Interface, Node
+from hopfleet.planner.graph import THE_TARGET, Arc, Interface, Node, stand_in
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
-
-_STAND_INS = bytes.fromhex("0100000000000000")  # RFC 6666's prefix, which no router answers from
 
 
 class Spines:
@@ -132,9 +129,9 @@ class Spines:
             if shown is None:
                 gap += 1
                 continue
-            name = blake2s(near.address + far.address + bytes([number]), digest_size=8).digest()
-            self._note("stand_ins", _STAND_INS + name, None if shown == THE_TARGET else shown)
-            hops.append((_STAND_INS + name, gap))
+            name = stand_in(near.address + far.address + bytes([number]))
+            self._note("stand_ins", name, None if shown == THE_TARGET else shown)
+            hops.append((name, gap))
             gap = 0
         hops.append((None if far is self._end else far.address, gap))
         return hops

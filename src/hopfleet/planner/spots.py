@@ -13,7 +13,7 @@ from dataclasses import dataclass, replace
 from itertools import chain, cycle, islice, product, zip_longest
 from typing import NamedTuple
 
-from hopfleet.core.tasks import Task
+from hopfleet.core.tasks import Task, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Interface, Node
 from hopfleet.planner.probing import Footprint, Unsent
@@ -77,7 +77,8 @@ class _Way:
         layer = self._layers[hop] or [arc]
         usual = {each for k in layer for each in self.interfaces(k)}
         fars = [*{k.far: k.links[0].far for k in (arc, *layer)}.values()][: constants.FOOTPRINT]
-        footprint = [(far.address, constants.PASSING / len(fars)) for far in fars]
+        sure = constants.PASSING / len(fars) if len(fars) > 1 else 0.9
+        footprint = [(far.address, sure) for far in fars]
         is_last = self._tree.ends_at(arc.far)
         return Spot((self.vantage, hop), fars[0], only or usual, footprint, is_last, bool(only))
 
@@ -99,7 +100,7 @@ def _lay_out(tracer: Tracer, tree: Tree, most: int, is_wanted: Callable[[Arc], b
     branches = _branches(ways, is_wanted)
     if len(lasts) + len(steps) <= most:
         singles = [way.spot(arc, way.spine[arc]) for arc, way in steps.items()]
-        return list(islice(chain(lasts, singles, branches), most))
+        return list(islice(chain(lasts[:1], singles, lasts[1:], branches), most))
     # Where a way enters the last network, a reply vouches for most of the turns before.
     entries, used = [], Counter[Node]()
     for way, arcs in reversed(spines):
@@ -144,6 +145,8 @@ class Spots:
         self._tracer, self._leader, self._spots = tracer, leader, spots
         self._rank = tracer.rank(tree.destination, Stage.GRAFT)
         self._lasts = [spot for spot in spots if spot.is_last and not spot.is_branch]
+        self._gate = Turnstile(tracer.tasks, constants.SPOTS_AT_ONCE)
+        self._left_s = constants.SPOTTING_S
         self.surprises: list[Sighting] = []  # where the tree has its last hop
 
     @classmethod
@@ -168,7 +171,7 @@ class Spots:
     async def _part_last_hops(self, last: Spot) -> None:
         """The map lists each last hop that the leader has met. Its tree may lack some, or take
         them for one router, since a search serves all trees."""
-        if self._tracer.is_hot(last.at):
+        if self._tracer.is_hot(last.at) or self._crawls(last):
             return
         with suppress(Unsent):
             met = Counter(filter(None, await self._ask(self._leader, last, constants.AIMED_TRIES)))
@@ -178,31 +181,46 @@ class Spots:
                 self._spots += [replace(last, usual={end}, is_branch=True) for end in ends]
 
     async def strangers(self, prefixes: Sequence[int]) -> dict[int, Spot]:
-        """Each with the first spot at which it differs."""
+        """Each with the first spot at which it differs. If a tight router makes them run late,
+        only the first spots are asked."""
         found: dict[int, int] = {}
+        count, tracer = len(self._spots) * len(prefixes), self._tracer
+        gate = self._gate
+        gate.width = max(gate.width, count // constants.SPOT_TURNS)
+        self._left_s += count / tracer.rate
 
         async def test(pair: tuple[int, int]) -> None:
-            spot, prefix = self._spots[number := pair[0]], pair[1]
+            number, prefix = pair
+            await gate.enter(number)
+            is_in_time, since = self._left_s > 0 or number < constants.SURE_SPOTS, tracer.prober.now
             with suppress(Unsent):
-                is_due = prefix not in found and self._is_due(prefix, number)
-                if is_due and await self._strays(prefix, spot):
+                is_due = is_in_time and prefix not in found and self._is_due(prefix, number)
+                if is_due and await self._strays(prefix, self._spots[number]):
                     found[prefix] = min(number, found.get(prefix, number))
+                else:
+                    spent_s = min(tracer.prober.now - since, constants.SLOWEST_SPOT_S)
+                    self._left_s -= spent_s / gate.width
+            gate.leave()
 
-        count = len(self._spots) * len(prefixes)
-        width = min(max(constants.SPOTS_AT_ONCE, count // constants.SPOT_TURNS), count)
-        await self._tracer.tasks.each(product(range(len(self._spots)), prefixes), test, width)
+        pairs = product(range(len(self._spots)), prefixes)
+        await tracer.tasks.each(pairs, test, min(int(gate.width), count))
         return {prefix: self._spots[number] for prefix, number in found.items()}
 
     def _is_due(self, prefix: int, number: int) -> bool:
         """A hot router is spared, but for one spot at the last hop for each prefix."""
         spot = self._spots[number]
-        if spot.flows and spot.flows.done and not spot.flows.value:
+        if (spot.flows and spot.flows.done and not spot.flows.value) or self._crawls(spot):
             return False
         if not self._tracer.is_hot(spot.at):
             return True
         if spot not in self._lasts:
             return False
         return number == self._spots.index(self._lasts[prefix % len(self._lasts)])
+
+    def _crawls(self, spot: Spot) -> bool:
+        """A probe for each prefix would take minutes there. The hops before tell nearly as much."""
+        rate = self._tracer.prober.learned_rate(spot.at.address)
+        return rate is not None and rate < constants.SLOWEST_SPOTTED
 
     async def _strays(self, prefix: int, spot: Spot) -> bool:
         met: list[Interface | None] = []

@@ -26,7 +26,7 @@ from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Destination
 
 # The findings that other shards, and a successor, follow.
-SHARED = ("links", "crossed", "claimed", "searched")
+SHARED = ("stand_ins", "links", "crossed", "claimed", "searched")
 
 
 class Survey:
@@ -43,6 +43,7 @@ class Survey:
     ) -> None:
         self._given = prober, job, index, random, previous
         self._identities: dict[Address, Address] = {}
+        self._passes = 1 + len(saved["afresh"])
         self._was_alone = len(saved["alone"]) > 0
         self._outdated: int | None = pc.max(saved["afresh"]["id"]).as_py()  # results up to this id
         if self._outdated is None and len(saved["kept"]):
@@ -52,6 +53,7 @@ class Survey:
 
     def _begin_afresh(self, outdated: int) -> None:
         self._outdated = outdated
+        self._passes += 1
         self._begin({name: schema.empty_table() for name, schema in SCHEMAS.items()})
         self._tracer.prober.note("afresh", outdated)
         self.identify(self._identities)
@@ -63,7 +65,7 @@ class Survey:
             prober, job, tracer.flows, random, saved, previous, tracer.vantages, tracer.proving.loss
         )
         spanning = Spanning(tracer)
-        spanning.milestones.restore(saved["hops"])
+        spanning.milestones.restore(saved["hops"], self._outdated)
         self._crew = Crew(
             tracer, self.census, spanning, Spines(tracer), _placed(saved, self._outdated)
         )
@@ -84,7 +86,7 @@ class Survey:
         self._tracer.tasks.spawn(self._watch_company())
         await self._run()
         await self._redo_in_company()
-        if self._outdated is None and (
+        while self._passes < constants.MOST_PASSES and (
             change := await self._crew.spanning.milestones.find_change()
         ):
             self._begin_afresh(change)
@@ -171,10 +173,12 @@ class Survey:
 
     def follow(self, table: str, rows: Sequence[Row]) -> None:
         tracer, graph = self._tracer, self._tracer.graph
-        if table == "links":
+        if table == "stand_ins":
+            tracer.twofold.follow(rows)
+        elif table == "links":
             tracer.proving.follow(rows)
             for near, far, gap, is_doubted in rows:
-                if not is_doubted:
+                if not is_doubted and tracer.twofold.addresses.isdisjoint((near, far)):
                     graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
         elif table == "crossed":
             tracer.counts.follow(rows)

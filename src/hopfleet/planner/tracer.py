@@ -21,6 +21,7 @@ from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
 from hopfleet.planner.proving import Pair, Proving, router_of
 from hopfleet.planner.stretches import Stretches
 from hopfleet.planner.tree import Destination, Evidence, Place, Tree
+from hopfleet.planner.twofold import Twofold
 
 
 class Stage(IntEnum):
@@ -51,6 +52,7 @@ class Tracer:
         self.vantages = Vantages(prober, len(job.vantages), random)
         self.proving = Proving(prober)
         self.pairings = Group(prober.tasks)  # proofs that no walk waits for
+        self.twofold = Twofold(prober, self.proving, self.pairings)
         self.tying: dict[Interface, Future[None]] = {}  # new ones, whose link some walk is finding
         self.leads: dict[Interface, Lead] = {}  # the oldest first
         self.graph = Graph(len(job.vantages), job.inventory)
@@ -66,8 +68,9 @@ class Tracer:
         # Whether flows that end at the first stay silent where the second, a last hop, could be.
         self.silences: dict[tuple[Interface, Interface], Task[bool]] = {}
         self.at_once = max(constants.PAIRS_AT_ONCE // len(job.vantages), 1)  # blocks being spanned
+        self.rate = job.settings.budget.rate  # of a usual router
         # For each prefix. On a tight budget a round's time follows its probes, wherever they land.
-        spots = min(constants.JOB_SPOTS / max(len(job.targets), 1), job.settings.budget.rate)
+        spots = min(constants.JOB_SPOTS / max(len(job.targets), 1), self.rate)
         self.spots = max(int(spots), constants.FEWEST_SPOTS)
         self._dear: set[Node] = set()
         self._priced_at = prober.now
@@ -148,6 +151,8 @@ class Tracer:
         elif result and is_expired and result.hop_limit > constants.OWN_HOPS:
             self.far_sighted.add(flow.vantage)
         if result is None or (address := router_of(result)) is None or self.is_early(result):
+            return None
+        if address in self.twofold.addresses:
             return None
         interface = self.graph.interface(address)
         interface.seen_by |= 1 << flow.vantage

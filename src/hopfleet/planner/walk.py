@@ -47,6 +47,7 @@ class Walk:
             if silences != self._reading.nameless:  # a proof has found one of them untrue
                 continue
             if is_heard and all(self._will_do(leg, insist) for leg in unproven):
+                self._tracer.twofold.prove_links(self._flow)
                 return self._commit(legs)
             break
         return None
@@ -68,6 +69,8 @@ class Walk:
         legs: list[_Leg] = []
         loops = tree.loops
         for _ in range(3 * constants.LONGEST_PATH):
+            if await self._has_met_twofold(at, legs):
+                return None
             tree.refresh()
             if not loops and (tree.loops or self._finds_loop()):
                 return None
@@ -79,6 +82,10 @@ class Walk:
             while free in self._reading.nameless:
                 free += 1
             if self._reading.ends_at(at, hop, free, last):
+                if at is tree.goal and not tree.loops:
+                    await self._tracer.twofold.look_past(self._flow, hop, at.address)
+                    if await self._has_met_twofold(at, legs):
+                        return None
                 return [*legs, self._last_leg(at, hop, free)]
             if last == free:
                 legs.append(leg := self._measured_leg(at, hop, last))
@@ -101,6 +108,18 @@ class Walk:
                 legs += _inferred_legs(advice.path[:-1], Evidence.BRIDGED)
                 legs.append(_Leg(link.near, at, link.between, evidence))
         return None
+
+    async def _has_met_twofold(self, at: Interface, legs: list[_Leg]) -> bool:
+        """Whether it has taken such an address for a router, so that another walk must try."""
+        twofold, tree = self._tracer.twofold, self._tree
+        if trial := twofold.suspicion(self._flow):
+            await trial
+            self._reading.update()
+        if not twofold.addresses:
+            return False
+        if tree.goal and tree.goal.address in twofold.addresses:
+            tree.goal = None
+        return any(each.address in twofold.addresses for each in (at, *[k.near for k in legs]))
 
     def _mends(self, at: Interface) -> bool:
         """Whether to go on along the tree, since its way on was seen from behind a per-packet

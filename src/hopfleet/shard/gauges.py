@@ -29,6 +29,7 @@ class Gauges:
     def __init__(self, vantages: int) -> None:
         self.identities: dict[Address, Address] = {}
         self.loads_s: dict[Address, float] = {}  # by identity, of the whole fleet
+        self.learned: dict[Address, float] = {}  # the last rate of each unlisted limit
         self.hottest_s = SHORTEST_ROUND_S
         self.replies: defaultdict[Address, int] = defaultdict(int)
         self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
@@ -55,6 +56,9 @@ class Gauges:
 
     def load_s(self, address: Address) -> float:
         return self.loads_s.get(self.identities.get(address, address), 0.0)
+
+    def learned_rate(self, address: Address) -> float | None:
+        return self.learned.get(address) or self.learned.get(self.identities.get(address, address))
 
     def heat(self, address: Address) -> float:
         return self.load_s(address) / self.hottest_s

@@ -21,11 +21,14 @@ from hopfleet.maps.merges import find_wavering
 
 
 def _current(index: ix.Index) -> ix.Links:
-    """Without the links into an address that answered only before a route change."""
+    """Without the links into an address that answered only before a route change, and
+    those of an address that stands for two hops."""
     replies, count = index.replies, len(index.addresses.router)
     old = np.bincount(replies.address[replies.key & 0xFF == Outcome.LATE], minlength=count)
     is_gone = (old > 0) & (old == np.bincount(replies.address, minlength=count))
-    return index.links.take(~is_gone[index.links.far])
+    is_twofold = np.isin(np.arange(count), index.stand_ins.shown)
+    near, far = index.links.near, index.links.far
+    return index.links.take(~(is_gone[far] | is_twofold[near] | is_twofold[far]))
 
 
 def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:

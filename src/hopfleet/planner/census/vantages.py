@@ -11,6 +11,7 @@ from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
 from hopfleet.planner.census.trace import distance
 from hopfleet.planner.probing import Flow, Prober
+from hopfleet.planner.proving import router_of
 
 
 @dataclass(slots=True)
@@ -39,6 +40,7 @@ class _Record:
 class Vantages:
     def __init__(self, prober: Prober, count: int, random: Random) -> None:
         self._prober, self._random = prober, random
+        self.first_met: dict[Address, tuple[Flow, int]] = {}  # each router, with the hop
         self._records = [_Record() for _ in range(count)]
         self._started = prober.now
         self.bad: set[int] = set()
@@ -65,6 +67,8 @@ class Vantages:
     def heard(self, flow: Flow, reply: Result) -> None:
         record, now = self._records[flow.vantage], self._prober.now
         record.heard_at, record.flow = now, record.flow or flow
+        if reply.responder not in self.first_met and (router := router_of(reply)):
+            self.first_met[router] = flow.again(), reply.hop_limit
         if reply.outcome is not Outcome.TIME_EXCEEDED:
             is_prompt = reply.quoted_hop_limit and reply.rtt_ms < 1000 * constants.FRESH_S
             if is_prompt and distance(reply) * record.replies > record.hops:
