@@ -158,11 +158,8 @@ TAIL_SPOTS = 12  # for a tail's own prefix, on which all behind its last hop rel
 LAST_HOP_FLOWS = 8  # of those; they miss one in 256 of the prefixes that have a second last hop
 WIDEST_FORK = 4  # whose branches are each looked for; that takes the square of this in flows
 # Of one tree, so that heat is known before a router has too many; or more, for these turns.
-SPOTS_AT_ONCE, SPOT_TURNS = 16, 64
-SPOTTING_S = 20.0  # more than the default budget needs for them, after which they run late
-SLOWEST_SPOT_S = 8.0  # what one takes beyond this is an outage's doing, and does not count
+SPOTS_AT_ONCE, SPOT_TURNS = 32, 32
 SLOWEST_SPOTTED = 5  # replies a second
-SURE_SPOTS = 2  # are asked however late
 TREE_PROBES = 8  # for each vantage, with the searches
 MOST_ROUTES = 8  # in a block; few origins have more providers
 

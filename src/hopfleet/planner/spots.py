@@ -146,7 +146,6 @@ class Spots:
         self._rank = tracer.rank(tree.destination, Stage.GRAFT)
         self._lasts = [spot for spot in spots if spot.is_last and not spot.is_branch]
         self._gate = Turnstile(tracer.tasks, constants.SPOTS_AT_ONCE)
-        self._left_s = constants.SPOTTING_S
         self.surprises: list[Sighting] = []  # where the tree has its last hop
 
     @classmethod
@@ -181,29 +180,22 @@ class Spots:
                 self._spots += [replace(last, usual={end}, is_branch=True) for end in ends]
 
     async def strangers(self, prefixes: Sequence[int]) -> dict[int, Spot]:
-        """Each with the first spot at which it differs. If a tight router makes them run late,
-        only the first spots are asked."""
+        """Each with the first spot at which it differs."""
         found: dict[int, int] = {}
-        count, tracer = len(self._spots) * len(prefixes), self._tracer
-        gate = self._gate
+        count, gate = len(self._spots) * len(prefixes), self._gate
         gate.width = max(gate.width, count // constants.SPOT_TURNS)
-        self._left_s += count / tracer.rate
 
         async def test(pair: tuple[int, int]) -> None:
             number, prefix = pair
             await gate.enter(number)
-            is_in_time, since = self._left_s > 0 or number < constants.SURE_SPOTS, tracer.prober.now
             with suppress(Unsent):
-                is_due = is_in_time and prefix not in found and self._is_due(prefix, number)
+                is_due = prefix not in found and self._is_due(prefix, number)
                 if is_due and await self._strays(prefix, self._spots[number]):
                     found[prefix] = min(number, found.get(prefix, number))
-                else:
-                    spent_s = min(tracer.prober.now - since, constants.SLOWEST_SPOT_S)
-                    self._left_s -= spent_s / gate.width
             gate.leave()
 
         pairs = product(range(len(self._spots)), prefixes)
-        await tracer.tasks.each(pairs, test, min(int(gate.width), count))
+        await self._tracer.tasks.each(pairs, test, min(int(gate.width), count))
         return {prefix: self._spots[number] for prefix, number in found.items()}
 
     def _is_due(self, prefix: int, number: int) -> bool:

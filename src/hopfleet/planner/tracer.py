@@ -68,9 +68,8 @@ class Tracer:
         # Whether flows that end at the first stay silent where the second, a last hop, could be.
         self.silences: dict[tuple[Interface, Interface], Task[bool]] = {}
         self.at_once = max(constants.PAIRS_AT_ONCE // len(job.vantages), 1)  # blocks being spanned
-        self.rate = job.settings.budget.rate  # of a usual router
         # For each prefix. On a tight budget a round's time follows its probes, wherever they land.
-        spots = min(constants.JOB_SPOTS / max(len(job.targets), 1), self.rate)
+        spots = min(constants.JOB_SPOTS / max(len(job.targets), 1), job.settings.budget.rate)
         self.spots = max(int(spots), constants.FEWEST_SPOTS)
         self._dear: set[Node] = set()
         self._priced_at = prober.now

@@ -82,7 +82,7 @@ class Walk:
             while free in self._reading.nameless:
                 free += 1
             if self._reading.ends_at(at, hop, free, last):
-                if at is tree.goal and not tree.loops:
+                if at is tree.goal and not tree.loops and self._step in ("span", "graft"):
                     await self._tracer.twofold.look_past(self._flow, hop, at.address)
                     if await self._has_met_twofold(at, legs):
                         return None
