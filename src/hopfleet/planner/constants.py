@@ -154,7 +154,8 @@ WITNESSES = 16  # tests of the prefixes behind a last hop, whether they arrive a
 MISSED_ARRIVAL = 0.001  # the chance that one which does seems not to
 # At which each prefix is compared with its tree: in all of a job, and no fewer for each prefix.
 JOB_SPOTS, FEWEST_SPOTS = 24_000, 4
-TAIL_SPOTS = 12  # for a tail's own prefix, on which all behind its last hop rely
+SPOTS_BY_RATE = 0.01  # at most, times its square: 100 at the usual rate, and 4 at a fifth of it
+TAIL_SPOTS = 3  # times as many for a tail's own prefix, on which all behind its last hop rely
 LAST_HOP_FLOWS = 8  # of those; they miss one in 256 of the prefixes that have a second last hop
 WIDEST_FORK = 4  # whose branches are each looked for; that takes the square of this in flows
 # Of one tree, so that heat is known before a router has too many; or more, for these turns.

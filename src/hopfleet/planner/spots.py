@@ -163,7 +163,7 @@ class Spots:
 
     @classmethod
     def borrowed_by(cls, tracer: Tracer, tail: Tree, base: Tree) -> "Spots":
-        most = max(tracer.spots, constants.TAIL_SPOTS)
+        most = tracer.spots * constants.TAIL_SPOTS
         spots = _lay_out(tracer, tail, most, lambda arc: arc.near not in tail.next)
         return cls(tracer, tail, base.prefix, spots)
 

@@ -69,8 +69,8 @@ class Tracer:
         self.silences: dict[tuple[Interface, Interface], Task[bool]] = {}
         self.at_once = max(constants.PAIRS_AT_ONCE // len(job.vantages), 1)  # blocks being spanned
         # For each prefix. On a tight budget a round's time follows its probes, wherever they land.
-        spots = min(constants.JOB_SPOTS / max(len(job.targets), 1), job.settings.budget.rate)
-        self.spots = max(int(spots), constants.FEWEST_SPOTS)
+        spots = max(constants.JOB_SPOTS // max(len(job.targets), 1), constants.FEWEST_SPOTS)
+        self.spots = min(spots, max(int(constants.SPOTS_BY_RATE * job.settings.budget.rate**2), 2))
         self._dear: set[Node] = set()
         self._priced_at = prober.now
 
