@@ -98,6 +98,12 @@ def test_a_change_in_the_second_pass_is_noticed_too(tmp_path, searching_s, share
     assert ways(result) == {"p x"}
 
 
+def test_a_wide_balancer_is_no_route_change(tmp_path):
+    """The sample's flows are the first to meet some of its branches."""
+    drawing = Drawing(4).sites("core agg# edge#", 3, targets=20).widen("core agg0", 64)
+    assert restarts(play(drawing, tmp_path)) == 0
+
+
 def test_a_per_packet_balancer_is_no_route_change(tmp_path):
     drawing = Drawing(4).link("core a|b|c join").sites("join agg# edge#", 12, targets=3)
     assert restarts(play(drawing.set("core", hashed=Hashed.PACKET), tmp_path)) == 0

@@ -68,7 +68,8 @@ class Vantages:
         record, now = self._records[flow.vantage], self._prober.now
         record.heard_at, record.flow = now, record.flow or flow
         if reply.responder not in self.first_met and (router := router_of(reply)):
-            self.first_met[router] = flow.again(), reply.hop_limit
+            own = replace(flow, target=reply.target, number=reply.flow, results={})
+            self.first_met[router] = own, reply.hop_limit
         if reply.outcome is not Outcome.TIME_EXCEEDED:
             is_prompt = reply.quoted_hop_limit and reply.rtt_ms < 1000 * constants.FRESH_S
             if is_prompt and distance(reply) * record.replies > record.hops:
