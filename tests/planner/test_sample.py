@@ -20,7 +20,7 @@ def run(job, path, prefixes, saved=None, **options):
         reply = {"outcome": Outcome.TIME_EXCEEDED, "responder": address(name)}
         return None if name == "*" else reply | {"quoted_hop_limit": 1}
 
-    prober, random = InstantProber(answer, **options), Random(1)
+    prober, random = InstantProber(answer, len(job.vantages), **options), Random(1)
     tracer = Tracer(prober, job, random)
     tracer.vantages.was_hearing = AsyncMock(return_value=True)  # its checks are not the sample's
     prober.run(Sample(tracer, job, prefixes, saved or {}).run())
