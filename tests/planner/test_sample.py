@@ -98,7 +98,7 @@ def test_a_router_that_runs_out_of_unreachables_is_not_asked_for_more():
         reply = expired if hop_limit == 1 else next(tokens, None)
         return reply and reply | {"quoted_hop_limit": hop_limit}
 
-    job, prober, random = Sketch(1).job, InstantProber(answer), Random(1)
+    job, prober, random = Sketch(1).job, InstantProber(answer, 3), Random(1)
     prober.run(Sample(Tracer(prober, job, random), job, [0], {}).run())
     assert sum(result.hop_limit > 1 for _, result in prober.sent) == 2
 
