@@ -115,7 +115,7 @@ def _misses(
         crossed = passages.prefix[rows], passages.vantage[rows]
         keys.append(ix.reply_key(*crossed, there, Outcome.UNANSWERED))
     met = np.concatenate(keys)
-    met = met[find(map_.index.misses.key, met) != NONE]
+    met = met[map_.index.misses.went_unanswered(met)]
     met = met[np.sort(first_rows(met))[:MAX_REASONS]]
     names = [map_.vantages[each].name for each in ix.vantage_of(met).tolist()]
     return list(map(Miss, names, map_.prefix_texts(ix.high(met)), ix.hop_of(met).tolist()))

@@ -135,7 +135,10 @@ def add_up(
     # Whoever answers in place of a router that forwards expired packets is not at that hop.
     early = np.flatnonzero(np.concatenate(expired))
     if len(early := early[np.isin(joined.address[early], all_habits.quoting)]):
-        missed = distinct(np.append(missed, joined.key[early] & ~0xFF | Outcome.UNANSWERED))
+        skipped = joined.key[early] & ~0xFF | Outcome.UNANSWERED
+        skipped = skipped[find(np.sort(missed), skipped) == NONE]
+        instead = skipped & ~0xFF | Outcome.TIME_EXCEEDED
+        missed = distinct(np.concatenate([missed, skipped, instead]))
         joined = ix.Replies(*(np.delete(column, early) for column in vars(joined).values()))
     return Tally(
         probes=selection.probes,

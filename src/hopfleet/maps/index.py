@@ -14,6 +14,7 @@ import pyarrow as pa
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Job, Origins, Router, Settings, Vantage
+from hopfleet.core.probes import Outcome
 from hopfleet.maps.arrays import NONE, Array, distinct, find, to_arrow, to_numpy
 from hopfleet.maps.checksums import CheckedColumn, MapFiles, MappedFile
 
@@ -202,9 +203,18 @@ class Replies:
 
 @dataclass(frozen=True)
 class Misses:
-    """Hops at which probes of purpose MAP drew nothing, too often for lost replies. In order."""
+    """Hops at which probes of purpose MAP drew nothing, too often for lost replies. In order.
+
+    So did the hop of a router that forwards expired packets. If the next router answered all the
+    probes instead, that hop has a second key, with TIME_EXCEEDED.
+    """
 
     key: Array  # reply_key
+
+    def went_unanswered(self, keys: Array) -> Array:
+        """Whether each key with UNANSWERED is here, and no router answered in that hop's place."""
+        instead = keys & ~0xFF | Outcome.TIME_EXCEEDED
+        return np.asarray((find(self.key, keys) != NONE) & (find(self.key, instead) == NONE))
 
 
 @dataclass(frozen=True)

@@ -13,7 +13,7 @@ from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts
 from hopfleet.maps.branching.layers import lay_out
 from hopfleet.maps.branching.vetoes import for_tree_or_base
 from hopfleet.maps.branching.widening import widen
-from hopfleet.maps.doubts import Listing, doubted_silences, is_dead_end, was_missed
+from hopfleet.maps.doubts import Listing, doubted_silences, is_dead_end
 from hopfleet.maps.reader import Map
 from hopfleet.maps.walk import (
     END,
@@ -92,8 +92,9 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     extra = extra[(shown >= 0) & (shown != ix.low(extra))]
     measured[ix.high(extra[find(got, extra) == NONE])] = False
     paths, columns = np.nonzero(cells == SILENT)
-    probed = index, vantages[paths], prefixes[paths], columns + 1
-    measured[paths * WIDTH + columns] = was_missed(*probed) & ~is_dead_end(*probed)
+    probed = ix.reply_key(prefixes[paths], vantages[paths], columns + 1, Outcome.UNANSWERED)
+    is_dead = is_dead_end(index, vantages[paths], prefixes[paths], columns + 1)
+    measured[paths * WIDTH + columns] = index.misses.went_unanswered(probed) & ~is_dead
     return Paths(cells, measured.reshape(cells.shape), ix.high(extra), ix.low(extra), doubted)
 
 
