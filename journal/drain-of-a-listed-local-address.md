@@ -17,7 +17,7 @@ exception for listed ones.
 ## Fix
 
 A map gives each listed unique-local address to its router when it is opened, so all questions and the graph exports agree, also
-on earlier maps. The exception in `unseen` is gone. The builder still proves no link at such an address.
+on earlier maps. The exception in `unseen` is gone. New maps name it in `interfaces.parquet` too. The builder still proves no link at such an address.
 
 ## Test
 

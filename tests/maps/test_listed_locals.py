@@ -1,5 +1,6 @@
 """Every question takes a listed unique-local address for an interface of its router."""
 
+import pyarrow.parquet as pq
 import pytest
 
 from hopfleet.maps import traffic
@@ -34,3 +35,5 @@ def test_a_router_that_answers_from_its_listed_unique_local_address(tmp_path, ot
     assert ">inner<" in "".join(graphml(map_))
     assert [each.name for each in unseen(map_)] == ["spare"]
     assert neighbourhood(map_, "fd00::9").name is None
+    rows = pq.read_table(tmp_path / "interfaces.parquet").to_pylist()
+    assert [row["address"] for row in rows if row["router"] == "inner"] == [LOCAL]

@@ -12,7 +12,7 @@ from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
 from hopfleet.maps import compact, spines
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, gather, strings
+from hopfleet.maps.arrays import NONE, Array, gather, strings
 from hopfleet.maps.branching.learning import with_branches
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.compact import AddressBook
@@ -25,6 +25,7 @@ from hopfleet.maps.hops import (
     restore_quotes,
     write_hops,
 )
+from hopfleet.maps.inventory import with_listed_locals
 from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage
 from hopfleet.maps.limits import write_limits
 from hopfleet.maps.links import judge
@@ -110,7 +111,7 @@ def build(
         traced=int(is_traced(index.prefixes.ending).sum()),
         links=len(tables["links"]),
         interfaces=len(tables["interfaces"]),
-        routers=len(distinct(index.addresses.router[index.addresses.seen])),
+        routers=len(tables["interfaces"]["router"].unique()),
         estimate=quality,
         missing=missing,
         checksum=checksum,
@@ -188,7 +189,7 @@ def _write_tables(
 ) -> dict[str, pa.Table]:
     tables = {
         "destinations": _destinations(index.prefixes, book, labels, cancelled),
-        "interfaces": _interfaces(index.addresses, book, job),
+        "interfaces": _interfaces(with_listed_locals(index.addresses, job.inventory), book, job),
         **_links(index.links, book),
     }
     for name, table in tables.items():
