@@ -99,7 +99,7 @@ class Client:
         target: str = "",
         router: str = "",
     ) -> answers.Diff:
-        """By default, since the map before."""
+        """By default, since the last map before that was neither cancelled nor left empty."""
         query = {"since": since, "limit": limit, "offset": offset}
         only = {"vantage": vantage, "target": target, "router": router}
         return self._ask(answers.Diff, version, "/diff", **query, **only)

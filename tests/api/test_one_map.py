@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 from itertools import chain
+from urllib.request import Request, urlopen
 
 import pytest
 
@@ -50,6 +51,24 @@ def test_an_empty_map_is_neither_the_latest_nor_the_one_before(serve, outage):
     assert (answer.old, answer.gone.count > 0) == (1, True)
     with pytest.raises(NotFound):
         Client(serve(SavedMaps(outage[1:]))).diff()
+
+
+def test_a_cancelled_map_is_the_one_before_only_if_no_other_is_kept(serve, tmp_path):
+    short = Sketch(40)
+    short.route(0, 0, [1, 6, 100, 300])
+    cancelled = short.build(tmp_path / "2", 2, cancelled=True).directory
+    maps = build(tmp_path / "1", 1, 5), cancelled, build(tmp_path / "3", 3, 6)
+    answer = Client(serve(SavedMaps(maps))).diff()
+    assert (answer.old, answer.pairs_compared) == (1, 40)
+    assert Client(serve(SavedMaps(maps[1:]))).diff().old == 2
+
+
+@pytest.mark.parametrize("route", ["", "/unseen", "/files/links.parquet"])
+def test_head_tells_what_get_would(url, route):
+    address = f"{url}/v1/maps/2{route}"
+    with urlopen(Request(address, method="HEAD")) as head, urlopen(address) as got:
+        assert (head.read(), head.headers["Map-Version"]) == (b"", "2")
+        assert int(head.headers["Content-Length"]) == len(got.read())
 
 
 def test_a_states_latest_map_is_its_newest_good_one(outage):

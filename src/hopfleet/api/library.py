@@ -78,10 +78,16 @@ class Library:
             return read_manifest(directory)
 
     async def before(self, version: int) -> int:
-        """The map to compare one with. Beside an outage's empty map nothing would differ."""
+        """The map to compare one with. Beside an outage's empty map nothing would differ, and a
+        cancelled one hides the changes in all that it lacks."""
+        cancelled = []
         for earlier in reversed(await self.versions()):
-            if earlier < version and not (await self.manifest(earlier)).is_empty:
-                return earlier
+            if earlier < version and not (manifest := await self.manifest(earlier)).is_empty:
+                if not manifest.cancelled:
+                    return earlier
+                cancelled.append(earlier)
+        if cancelled:
+            return cancelled[0]
         raise web.HTTPNotFound(reason=f"no map before map {version} is kept")
 
     async def check(self, directory: Path, name: str) -> None:

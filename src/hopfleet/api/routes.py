@@ -185,7 +185,7 @@ async def link_crossing(
 @route(f"{_MAP}/diff")
 async def changes(
     call: Call,
-    since: Annotated[int, Meta(ge=0, description="The other map; 0 for the one before.")] = 0,
+    since: Annotated[int, Meta(ge=0, description="The other map; 0 for the last whole one.")] = 0,
     vantage: Annotated[str, Meta(description="Only this vantage's paths.")] = "",
     target: Annotated[str, Meta(description="Only the targets in or around this prefix.")] = "",
     router: Annotated[str, Meta(description="Only what touches this router.")] = "",

@@ -79,7 +79,8 @@ class _Server:
     def app(self) -> web.Application:
         app = web.Application(middlewares=[self._guard], client_max_size=MAX_BODY_BYTES)
         for route in ROUTES:
-            app.router.add_route(route.method, route.path, partial(self._answer, route))
+            for method in ("GET", "HEAD") if route.method == "GET" else (route.method,):
+                app.router.add_route(method, route.path, partial(self._answer, route))
         app.router.add_get("/v1/openapi.json", _description)
         app.router.add_get("/", _index)
         app.router.add_static("/page", PAGE)
