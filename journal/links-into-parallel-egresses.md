@@ -15,11 +15,12 @@ was not followed back, and no search looked for the pairs that were lacking.
 Once several routers lead to an address of a bundle, its other addresses are followed back too. A router that shares two of a node's addresses with another is searched for the rest. The drawn network now has 87 to 90%.
 `narrow` 77108 went from 97.28% of links to 99.86%, in one run each.
 
-Still open: while the egresses are new and have identities of their own, two ways in seem to have two successors in common, and become one node for good. Each pair is then found for only one of them.
-Counting such successors by where they lead would also part true aliases before a diamond, and was not tried.
+That left a second cause. While the egresses are new and have identities of their own, two ways in seem to have two successors in common, and become one node. Each pair was then found for only one of them.
+Now such a node is parted by the routers before it, if it leads nowhere else (`Graph.part_before`). That is done where two ways in share addresses, or where over three addresses all lead to one.
+Parting before every wide bundle was not tried: early in a round it would take hubs apart. The drawn network then had all its links on 12 seeds, for 6,000 to 6,500 probes.
 
 ## Test
-`tests/planner/test_turns.py`. The rest is expected to fail.
+`tests/planner/test_turns.py`.
 
 ## Cost
 On the drawn network, 4,200-4,900 probes became 4,800-4,900. On `narrow` 77108, 266,000 became 317,000, and 230 s became 315, with the flows for turn-offs included.

@@ -77,10 +77,5 @@ def test_ways_in_are_paired_with_egresses_that_pass_for_parallel_links(recalls):
     assert np.mean(recalls) > 0.8
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="known issue: links into a router that answers from many egresses are missed",
-)
 def test_every_way_in_is_paired_with_every_egress(recalls):
     assert min(recalls) == 1

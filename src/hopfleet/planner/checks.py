@@ -84,7 +84,7 @@ async def _check_silence(tracer: Tracer, tree: Tree, link: Link) -> None:
     if len(places) * gap < constants.DEAR * (link.near.node.price + link.far.node.price):
         await tracer.tasks.gather(_meet(tracer, tree, link, place) for place in places)
         return
-    for place in tracer.random.choices(places, k=constants.TRIES):
+    for place in tracer.random.choices(places, k=constants.SILENCE_TRIES):
         if _is_settled(tree, link.near):
             return
         with suppress(Unsent):
@@ -92,14 +92,18 @@ async def _check_silence(tracer: Tracer, tree: Tree, link: Link) -> None:
 
 
 async def _meet(tracer: Tracer, tree: Tree, link: Link, place: Place) -> None:
-    """An answer in the silence's place is taken into the tree."""
+    """An answer in the silence's place is taken into the tree. It may be another branch's."""
     vantage, hop = place
-    flow = tracer.flow(tree, vantage)
     with suppress(Unsent):
-        for at in range(hop + 1, hop + link.arc.length):
-            if await tracer.ask(flow, at, [(None, 0.9)], _STEP):
-                await Walk(tracer, tree, flow, _STEP).run(tracer.graph.vantages[vantage], 0)
+        for tries in range(constants.SILENCE_TRIES):
+            flow = tracer.flow(tree, vantage)
+            for at in range(hop + 1, hop + link.arc.length):
+                if await tracer.ask(flow, at, [(None, 0.9)], _STEP):
+                    break
+            else:
                 return
+            if not tries:
+                await Walk(tracer, tree, flow, _STEP).run(tracer.graph.vantages[vantage], 0)
 
 
 async def _cross(tracer: Tracer, tree: Tree, link: Link, place: Place) -> None:

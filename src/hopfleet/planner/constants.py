@@ -102,6 +102,7 @@ SHARED_BY = 4  # vantages, from which on a step is written for the tree and not 
 # doubles the paths that checks put right, but most further replies would come from the hubs.
 CHECKED_FROM = 1.5
 COMMON_SILENCE = 0.05  # of a tree's vantages, from which on a silence is always measured
+SILENCE_TRIES = 8  # flows, of which one meets a silence that lies on one branch of three
 STRAGGLERS = 0.1  # of a tree's walks, which sorting and grafting do not wait for
 
 # Searches
@@ -124,7 +125,7 @@ FIRST_LEADS = 8  # at once after one router, and more for each that brings no ot
 LEAD_S = 30.0  # in which a search nearly always ties an interface that another step has met
 PASSING = 0.6  # of flows that are aimed at a router in mid-path
 HOPELESS = 24  # flows for each that passes a router, beyond which another tree must find it
-WIDEST_WAVE, MOST_WAVES = 64, 8  # flows at a router at once, and turns; enough for 16 links
+WIDEST_WAVE, MOST_WAVES = 64, 16  # flows at a router at once, and turns; for 16 links of a rare one
 MOST_NEXT_HOPS = 128  # of a router toward one prefix; few balance over even half as many
 STEPS_BACK = 5  # from a reply off the tree; few branches are longer
 IDENTITY_S = 1.5  # until the keeper has judged a new link

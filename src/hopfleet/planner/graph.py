@@ -221,6 +221,18 @@ class Graph:
             self._apart.add(interface)
             self._move([interface], Node(interface.address))
 
+    def part_before(self, far: Node) -> None:
+        """`far` may hide its ingress, so leading to the same addresses of it makes no two interfaces
+        one router. Those that lead nowhere else stay together only as parallel links."""
+        for near in [k for k in far.ways_in if len(k.interfaces) > 1 and len(k.arcs) == 1]:
+            ways: dict[Node | None, list[Interface]] = {}
+            for each in near.interfaces:
+                ways.setdefault(each.before[0].near.node if each.before else None, []).append(each)
+            if len(ways) > 1 and near.interfaces[0].address not in self._listed:
+                self._apart.update(near.interfaces)
+                for some in [*ways.values()][1:]:
+                    self._move(some, Node(some[0].identity))
+
     def join_leaves(self, a: Interface, b: Interface) -> bool:
         """Take two interfaces for one router, until either leads on."""
         if a.node is b.node or a.address in self._listed or b.address in self._listed:

@@ -1,11 +1,13 @@
 """A prefix that loops shows each link into its last hop from the other side."""
 
+import math
 from contextlib import suppress
+from itertools import cycle, islice
 
 from hopfleet.planner import constants
 from hopfleet.planner.effort import stopping_point
 from hopfleet.planner.graph import Arc, Interface
-from hopfleet.planner.probing import Unsent
+from hopfleet.planner.probing import Footprint, Unsent
 from hopfleet.planner.search import Aim
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
@@ -30,6 +32,53 @@ async def turn_back(tracer: Tracer, tree: Tree, prefix: int) -> None:
             last_hop = node.interfaces[0]
             turns.append(_Turn(tracer, tree, prefix, last_hop, set()).run(last_hop, []))
     await tracer.tasks.gather(turns)
+    await _circle(tracer, tree, prefix)
+
+
+async def _circle(tracer: Tracer, tree: Tree, prefix: int) -> None:
+    """The tree may lack a way in. But a packet goes round until it expires, so far enough out any
+    vantage's flow shows its own way back, whatever its distance."""
+    base = tree.base or tree
+    vantages = [vantage for [(vantage, _)] in base.doors.values()]
+    turns = cycle(tracer.random.sample(vantages, len(vantages)))
+    after: dict[Interface, dict[Interface, None]] = {}  # that this loop has shown, both ways round
+
+    async def send(vantage: int) -> None:
+        flow = tracer.flows.draw(vantage, prefix, tree.destination.rank)
+        spine = base.spine(tracer.graph.vantages[vantage].node)
+        hop = min(sum(arc.length for arc in spine) + constants.LONG_LOOK, constants.LONGEST_PATH)
+        known = [*after] or [k for goal in [tree.goal] if goal for k in _beside(goal)]
+        with suppress(Unsent):
+            if not (one := await tracer.ask(flow, hop, _evenly(known), "circle")):
+                return
+            likely = [*after.get(one, _beside(one)[1:])]
+            if not (other := await tracer.ask(flow, hop + 1, _evenly(likely), "circle")):
+                return
+            after.setdefault(one, {})[other] = after.setdefault(other, {})[one] = None
+            await tracer.proving.prove(flow, hop, hop + 1)
+            if (other.address, one.address, 0) not in tracer.proving.proven:
+                await tracer.ask(flow, hop + 2, _evenly([one]), "circle")
+                await tracer.proving.prove(flow, hop + 1, hop + 2)
+
+    sent = 0
+    for _ in range(constants.MOST_WAVES):
+        ways = sum(map(len, after.values())) // 2
+        due = math.ceil(stopping_point(ways + 1) * math.sqrt(tracer.effort.care))
+        wave = min(due - sent, constants.TRIES + sent, constants.WIDEST_WAVE)
+        if wave <= 0 or (sent and not after):
+            return
+        sent += wave
+        await tracer.tasks.gather(map(send, islice(turns, wave)))
+
+
+def _beside(interface: Interface) -> list[Interface]:
+    """Itself, and then one of each router that leads to its own."""
+    return [interface, *(k.interfaces[0] for k in interface.node.ways_in if k.interfaces)]
+
+
+def _evenly(likely: list[Interface]) -> Footprint:
+    likely = likely[: constants.FOOTPRINT]
+    return [(each.address, 0.9 / len(likely)) for each in likely]
 
 
 def _name(arc: Arc) -> tuple[int, ...]:

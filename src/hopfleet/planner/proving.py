@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from functools import cache
-from itertools import product
+from itertools import pairwise, product
 from typing import NamedTuple, TypeAlias
 
 from hopfleet.core.addresses import Address, is_identity
@@ -92,6 +92,7 @@ class Proving:
         self._failures: Counter[Pair] = Counter()
         self._light: dict[Pair, _Sighting] = {}  # this shard's, proven while they were not suspect
         self._light_at: dict[Address, list[Pair]] = {}
+        self._gaps: list[_Sighting] = []  # that this shard has proved, and not asked again
         self._reviews = Group(prober.tasks)
 
     async def prove(self, flow: Flow, near_hop: int, far_hop: int) -> bool:
@@ -121,7 +122,9 @@ class Proving:
             (self._add_doubted if per_packet else self._add_proven)((near, far, gap))
 
     async def finish(self) -> None:
-        """Wait for the proofs that new suspicions have reopened."""
+        """Ask the silences again, and wait for the proofs that new suspicions have reopened."""
+        gaps, self._gaps = self._gaps, []
+        await self._prober.tasks.each(gaps, self._ask_again, min(len(gaps), constants.MOST_WALKS))
         await self._reviews.finish()
 
     def _is_worth_trying(self, pair: Pair, flow: Flow, near_hop: int) -> bool:
@@ -191,6 +194,7 @@ class Proving:
                 self._light_at.setdefault(near, []).append(pair)
                 self._light_at.setdefault(far, []).append(pair)
             self._add_proven(pair)
+            self._gaps += [sighting] * bool(sighting.silent_hops)
         sighting.flow.results.clear()
         return True
 
@@ -224,6 +228,25 @@ class Proving:
         if router := router_of(heard.get(sighting.silent_hops[0])):
             self._lossy_after[pair[0]] = router
         return not heard and None not in got
+
+    async def _ask_again(self, sighting: _Sighting) -> None:
+        """A router that was overdrawn all through a proof answers once the round has calmed down.
+        The links to and from it then refute the gap."""
+        prober, flow = self._prober, replace(sighting.flow, results={})
+        asked = []
+        for turn in range(constants.TRIES if flow.vantage in prober.alive else 0):
+            await prober.sleep(constants.REFILL_S * bool(turn))
+            asked += [
+                prober.probe(flow, hop, [(None, 0.9)], ("prove", "silence"))
+                for hop in sighting.silent_hops
+            ]
+        heard = {k.hop_limit: k for each in asked if (k := await each) and router_of(k)}
+        ends = [sighting.near_hop, sighting.silent_hops.stop] if heard else []
+        for hop in ends:
+            await prober.probe(flow, hop, [], ("prove", "ends"))
+        flow.results.update(heard)
+        for hops in pairwise(sorted([*ends, *heard])):
+            await self.prove(flow, *hops)
 
     async def _outlasts_limit(
         self, pair: Pair, sighting: _Sighting, results: dict[int, Result]

@@ -15,6 +15,7 @@ from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.stepping import step_from
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
+from hopfleet.topology.rules import flows_needed
 
 
 @dataclass(slots=True, eq=False)
@@ -50,6 +51,7 @@ class _Tally(Aim):
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
     lacks: set[Interface] = field(default_factory=set)  # next hops that it is thought to have
+    lacks_since: int = 0  # so many had passed
     vantages: int = 0  # a bit for each whose flow has passed
 
 
@@ -149,7 +151,7 @@ class Search:
     async def _tie(self, loose: Interface, known_to: Tree) -> None:
         """Find a way on from a router that one of the two trees leads to."""
         tracer, tree = self._tracer, self._tree
-        tally = _Tally(at=loose, promise=tracer.effort.care / 2)
+        tally = _Tally(at=loose, promise=tracer.effort.care)
         for wanted in range(1, len(constants.AIMED_WAVES) + 1):  # each may wait out silences
             tree.refresh()
             if loose.node in tree.next or tally.hits >= constants.TRIES:
@@ -192,7 +194,7 @@ class Search:
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
             if is_new or (stretch not in searched and effort.flows(tree, node) >= 1):
                 if node not in tallies:
-                    tallies[node] = _Tally(at=arc.links[0].near, promise=math.sqrt(effort.care))
+                    tallies[node] = _Tally(at=arc.links[0].near, promise=effort.care)
                     effort.tries += not is_new
                 elif is_new and not tallies[node].has_new_arc and len(tree.next[node]) > 1:
                     effort.finds += arc.flows <= tallies[node].passed
@@ -230,21 +232,28 @@ class Search:
             self._look_for(bundles[0][0], [far.interfaces[0] for far in ways_out])
         # Egresses that all lead to one address make one node, and look like parallel links.
         for far in dict.fromkeys(arc.far for arcs in tree.next.values() for arc in arcs):
-            if len(far.interfaces) > 1 and far.is_shared:
-                wide = [k for k in tree.ways_in(far) if len(k.interfaces) > 1 and not k.between]
-                for arc, other in permutations(wide, 2):
-                    if len(arc.interfaces & other.interfaces) > 1:
-                        self._look_for(arc, [link.far for link in other.links])
+            is_funnel = far.is_tentative and len(far.interfaces) > constants.PAIRINGS
+            if (is_funnel and not tree.ends_at(far)) or (far.is_shared and self._overlaps(far)):
+                self._tracer.graph.part_before(far)
+                self._enrol()
+                for arc, other in self._overlaps(far):
+                    self._look_for(arc, [link.far for link in other.links])
+
+    def _overlaps(self, far: Node) -> list[tuple[Arc, Arc]]:
+        """Two ways in that share several of its addresses."""
+        self._tree.refresh()
+        wide = [k for k in self._tree.ways_in(far) if len(k.interfaces) > 1 and not k.between]
+        return [(a, b) for a, b in permutations(wide, 2) if len(a.interfaces & b.interfaces) > 1]
 
     def _look_for(self, arc: Arc, fars: list[Interface]) -> None:
         """Search an arc's near router for those that it is not yet known to lead to."""
         tracer, near = self._tracer, arc.near
         unpaired = [far for far in fars if not _leads_to(near, far)]
-        if keys := [
-            key for k in unpaired if (key := tracer.claim(key_of(k.address), near.own_key))
-        ]:
+        name = near.own_key, len(near.interfaces)  # a node that was parted is searched anew
+        if keys := [key for k in unpaired if (key := tracer.claim(key_of(k.address), *name))]:
             tally = self._tallies.setdefault(near, _Tally(at=arc.links[0].near))
             tally.lacks.update(unpaired)
+            tally.lacks_since = tally.passed
             tally.claimed += keys
             tracer.begin_searches(keys)
             self._start(tally, is_served=False)
@@ -274,7 +283,7 @@ class Search:
             return 0
         effort = self._tracer.effort
         spent = 0 if at_any_cost else tally.missed + tally.waste
-        cost = 1 + spent / (tally.hits + math.sqrt(effort.care))
+        cost = 1 + spent / (tally.hits + effort.care)
         lacking = effort.flows(self._tree, tally.at.node, cost, is_new=tally.has_new_arc)
         lacking -= tally.passed
         width = sum([len(arc.interfaces) for arc in arcs])
@@ -284,9 +293,10 @@ class Search:
                 flows = sum([arc.flows for arc in bundle])
                 lacking = max(lacking, (flows_due(bundle) - flows) * width / links)
                 if flows < stopping_point(links) / 2:
-                    tally.promise = max(tally.promise, 2 * links * math.sqrt(effort.care))
+                    tally.promise = max(tally.promise, 2 * links * effort.care)
         if unpaired := sum([not _leads_to(tally.at.node, far) for far in tally.lacks]):
-            lacking = max(lacking, stopping_point(width + unpaired) - tally.passed)
+            due = tally.lacks_since + flows_needed(width + unpaired, constants.MISS / effort.care)
+            lacking = max(lacking, due - tally.passed)
         return lacking - tally.pending
 
     def _around(self, node: Node) -> list[Node]:

@@ -176,11 +176,15 @@ class Walk:
     def _measured_leg(self, near: Interface, hop: int, far_hop: int) -> _Leg:
         far, tracer, proof = self._reading.replies[far_hop], self._tracer, None
         between = tuple([self._reading.nameless[h] for h in range(hop + 1, far_hop)])
-        if hop and not any(between) and not _equivalent(near, far, between):
+        # A doubted link is in the graph for want of better, and only a steady flow can prove it.
+        mends = (
+            self._is_mending and (near.address, far.address, len(between)) in tracer.proving.doubted
+        )
+        if hop and not any(between) and (mends or not _equivalent(near, far, between)):
             # Walks of any rank may come to wait for it.
             work = tracer.proving.prove(replace(self._flow, rank=0), hop, far_hop)
             proof = tracer.tasks.spawn(work)
-            if known := _paired(near, far, between):
+            if not mends and (known := _paired(near, far, between)):
                 tracer.pairings.start(self._pair(near, far, between, proof))
                 near, proof = known.near, None
         return _Leg(near, far, between, Evidence.MEASURED, hop, proof)
