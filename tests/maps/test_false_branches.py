@@ -7,6 +7,7 @@ import pytest
 from hopfleet.core.findings import Ending
 from hopfleet.maps.paths import routes
 from tests.maps.test_branches import infer, measure, one_router
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, path_of
 
 
@@ -146,3 +147,21 @@ def test_the_memory_for_a_path_does_not_grow_with_the_square_of_a_fork(sketch, t
         tracemalloc.stop()
     assert len(found[0].hops[2].addresses) == 200
     assert peak < 50e6
+
+
+@known_issue("a path turns back")
+def test_a_path_ends_at_a_last_hop_that_it_passes_by_another_address(sketch, tmp_path):
+    sketch.route(0, 0, [1, 60, 5, 4])
+    graft(sketch, 1, 0, [5, 61])
+    sketch.add("identities", 61, 60)
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 60"
+
+
+@known_issue("a small map can miss a gate")
+def test_a_vantage_that_sent_nothing_past_a_per_packet_balancer_gets_a_whole_flow(sketch, tmp_path):
+    take_turns(sketch, 0, [1, 2, 3, 30, 40, 6], [1, 2, 4, 31, 41, 6])
+    sketch.onward(0, [1, 2, 3, 31, 41, 6])
+    sketch.join(0, 1, [11, 2])
+    hops = [set(hop.split("|")) for hop in path_of(sketch.build(tmp_path), 1, 0).split()[2:5]]
+    flows = [("3", "30", "40"), ("4", "31", "41")]
+    assert any(all(map(set.__contains__, hops, flow)) for flow in flows)

@@ -222,7 +222,7 @@ class Graph:
             self._move([interface], Node(interface.address))
 
     def part_before(self, far: Node) -> None:
-        """`far` may hide its ingress, so leading to the same addresses of it makes no two interfaces
+        """`far` may hide its ingress, so leading to the same addresses of it makes no interfaces
         one router. Those that lead nowhere else stay together only as parallel links."""
         for near in [k for k in far.ways_in if len(k.interfaces) > 1 and len(k.arcs) == 1]:
             ways: dict[Node | None, list[Interface]] = {}
