@@ -21,6 +21,7 @@ START_QUANTILE = 0.95  # of a block's path lengths; probes past the end cost no 
 HOPS_AT_ONCE = 3  # on the way down, where time matters more than probes
 LARGE_BLOCK = 64  # prefixes, enough to hide the waits of some behind others
 FIRST_PREFIXES, BULK_WINDOW = 64, 8_000  # of each block at once, and of the rest in a shard
+REVIEWED_AT_ONCE = 600  # of a block; each waits for a late refusal, so about 100 a second
 LAST_RANK = 1 << 20  # beyond any block's
 WINDOW_GROWTH, WIDEST_WINDOW = 8, 4_000  # prefixes under way: more for each length found, at most
 SHORT_LOOK, LONG_LOOK = 2, 9  # hops past a router: that are asked again, and at all

@@ -129,7 +129,7 @@ class Block:
         while doubtful := await self._doubtful(widely=False) or await self._doubtful(widely=True):
             self._context.random.shuffle(doubtful)
             await self._prober.sleep(constants.REFILL_S)
-            await self._prober.tasks.each(doubtful, self._revisit, constants.LARGE_BLOCK)
+            await self._prober.tasks.each(doubtful, self._revisit, constants.REVIEWED_AT_ONCE)
 
     async def _doubtful(self, *, widely: bool) -> list[int]:
         async def sift(first: int) -> list[int]:
