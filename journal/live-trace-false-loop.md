@@ -14,7 +14,10 @@ Any step that came twice was a loop, also one from an address to itself.
 
 ## Fix
 
-Such a step must come as often as a silence must last to end a path.
+A step that comes twice is a loop only if a probe with one of the three highest hop limits expires too.
+
+The first fix only asked more repeats of a step from an address to itself. A second tester, a model, then found the same false loop behind a
+per-packet balancer with unequal branches, in 3 of 8 traces.
 
 ## Test
 
@@ -22,4 +25,4 @@ Such a step must come as often as a silence must last to end a path.
 
 ## Cost
 
-A trace into a router that loops packets to itself shows it about ten times, not three.
+Three more probes for a trace that seems to loop.

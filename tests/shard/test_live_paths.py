@@ -3,7 +3,7 @@
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate, Quirk
+from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Source
 from hopfleet.lab.simulator import simulate
 from hopfleet.shard.shard import Shard
 from tests.shard.test_between_rounds import trace_live
@@ -107,3 +107,14 @@ def test_an_outage_behind_a_silent_router_is_no_end(tmp_path, at_s):
 def test_three_routers_that_answer_from_one_global_address_are_no_loop(tmp_path):
     drawing = site("core a b c d edge").set("a b c", answers_from="2001:db8:ffff::1")
     assert traced(drawing, tmp_path).endswith(" d edge host")
+
+
+@pytest.mark.parametrize("fate", [Fate.ANSWERS, Fate.DARK])
+def test_routers_that_recur_behind_a_per_packet_balancer_are_no_loop(tmp_path, fate):
+    drawing = Drawing().link("pp l1 l2 m").sites("core pp m n o p q edge", fates=[fate])
+    drawing.set("pp", hashed=Hashed.PACKET).set("m", source=Source.LOOPBACK)
+    network = drawing.network()
+    asked = [[(0, network.target(0, n + 1))] for n in range(12)]
+    _, traces = trace_live(network, *asked, out=tmp_path)
+    assert len(traces) == 12
+    assert all(trace[-1].responder in (None, trace[-1].target) for trace in traces)

@@ -2,12 +2,12 @@
 
 from itertools import pairwise, takewhile
 
-from hopfleet.core.addresses import is_identity, text
+from hopfleet.core.addresses import text
 from hopfleet.core.bookings import TRACE_TIMEOUT_S
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
-from hopfleet.planner.constants import DISCOVERY_S, LONG_LOOK, LONGEST_PATH
+from hopfleet.planner.constants import DISCOVERY_S, FEW_TRIES, LONG_LOOK, LONGEST_PATH
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.dispatcher import Dispatcher
 
@@ -58,7 +58,7 @@ def _sent(result: Result | None) -> Result:
 async def _walk(prober: Dispatcher, flow: Flow, until: float) -> list[Result]:
     asked: list[Future[Result | None]] = []
     retried: set[int] = set()
-    asked_at = 0.0
+    asked_at, may_loop = 0.0, True
     while prober.now <= until:
         known = [_sent(each.value) for each in asked if each.done]
         answers = [each for each in known if each.responder]
@@ -73,6 +73,10 @@ async def _walk(prober: Dispatcher, flow: Flow, until: float) -> list[Result]:
             results.append(_sent(each.value))
             if len(results) == LONGEST_PATH or _has_ended(results):
                 return results
+            if may_loop and _seems_to_loop(results):
+                if await _never_arrives(prober, flow):
+                    return results
+                may_loop = False
         goes_on = all(each.outcome is Outcome.TIME_EXCEEDED for each in answers)
         # Only a silence is looked past: a probe that is merely queued may be the last router's.
         is_due = len(asked) == last or (last + 1 in retried and prober.now > asked_at + PATIENCE_S)
@@ -87,18 +91,19 @@ def _has_ended(results: list[Result]) -> bool:
     responders = [each.responder for each in results]
     if not results or responders[-1] is None:
         return len(results) >= LONG_LOOK and not any(responders[-LONG_LOOK:])
-    return results[-1].outcome is not Outcome.TIME_EXCEEDED or _has_looped(
-        # A quote of 0 is a packet that the router before forwarded, though it had expired.
-        [each.responder for each in results if each.quoted_hop_limit or not each.responder]
-    )
+    return results[-1].outcome is not Outcome.TIME_EXCEEDED
 
 
-def _has_looped(responders: list[bytes | None]) -> bool:
-    """A loop repeats its steps. But one address may answer for several routers in a row."""
-    steps = list(pairwise(responders))
-    if not steps or steps.count(steps[-1]) < (2 if len(set(steps[-1])) > 1 else LONG_LOOK):
-        return False
-    return any(is_identity(address) for address in steps[-1] if address)
+def _seems_to_loop(results: list[Result]) -> bool:
+    """A loop repeats its steps. So may routers that share an address, or follow a balancer."""
+    steps = list(pairwise(each.responder for each in results))
+    return bool(steps and results[-1].responder) and steps[-1] in steps[:-1]
+
+
+async def _never_arrives(prober: Dispatcher, flow: Flow) -> bool:
+    """Several hop limits are tried, since some of a loop's routers may be silent."""
+    asked = [_ask(prober, flow, LONGEST_PATH - n) for n in range(FEW_TRIES)]
+    return Outcome.TIME_EXCEEDED in [_sent(await each).outcome for each in asked]
 
 
 async def _stays_silent(prober: Dispatcher, flow: Flow, results: list[Result]) -> bool:
