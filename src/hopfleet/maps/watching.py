@@ -45,7 +45,9 @@ def _rows(index: ix.Index, pairs: Array) -> Iterator[tuple[int, int]]:
         for before, hop, address in zip([0, *hops], hops, addresses.tolist(), strict=False):
             between = np.arange(before + 1, hop)
             is_met = was_missed(index, vantages[[n]], prefixes[[n]], between).all()
-            if is_met and (not before or (address, len(between)) in gaps):
+            # No link proves a silence at the start, where an outage would leave the same.
+            is_usual = not before and (listed[between - 1] == SILENT).all()
+            if is_met and (is_usual or (address, len(between)) in gaps):
                 cells[between - 1] = SILENT
             cells[hop - 1] = address
         keys = ix.reply_key(prefixes[[n]], vantages[n], np.arange(len(cells)) + 1, 0)
