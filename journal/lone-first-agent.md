@@ -15,9 +15,11 @@ With no second vantage alive, the census accepts a lone view. Late vantages got 
 
 ## Fix
 
-A shard puts on record that it found ends with one vantage there. If another has joined by the time it is done, it begins again, as
+A shard puts on record that an end got no second opinion. If two vantages hear by the time it is done, it begins again, as
 after a large route change. Waiting for a second agent was the other way. It would only have moved the fault past the wait, and held up a fleet with one agent.
-A successor that takes over in the second pass keeps those first ends that it finds saved.
+A successor that takes over in the second pass drops the ends of the blocks that are not yet redone.
+
+The first form of the fix counted connected agents. A second tester, a model, broke it with three that were connected and heard nothing.
 
 ## Test
 

@@ -99,7 +99,7 @@ SCHEMAS: dict[str, pa.Schema] = {
     "expiring": _schema(prefix=_U32),
     # Its route changed in mid-round, so results up to this `id` say nothing of its path.
     "outdated": _schema(prefix=_U32, id=pa.int64()),
-    # This vantage was the only one there while ends were found, so they had no second opinion.
+    # An end rests on this vantage alone, as no second opinion came.
     "alone": _schema(vantage=_U16),
     # The shard began again, for that reason or as many routes changed after the probe with `id`.
     "afresh": _schema(id=pa.int64()),

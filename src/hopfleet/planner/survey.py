@@ -44,7 +44,6 @@ class Survey:
         self._given = prober, job, index, random, previous
         self._identities: dict[Address, Address] = {}
         self._passes = 1 + len(saved["afresh"])
-        self._was_alone = len(saved["alone"]) > 0
         self._outdated: int | None = pc.max(saved["afresh"]["id"]).as_py()  # results up to this id
         if self._outdated is None and len(saved["kept"]):
             self._begin_afresh(pc.max(saved["hops"]["id"]).as_py())
@@ -61,14 +60,15 @@ class Survey:
     def _begin(self, saved: Findings) -> None:
         prober, job, index, random, previous = self._given
         self._tracer = tracer = Tracer(prober, job, random, index)
+        tracer.vantages.was_alone = len(saved["alone"]) > 0
+        if self._outdated is not None:
+            saved = _since(saved, self._outdated)
         self.census = Census(
             prober, job, tracer.flows, random, saved, previous, tracer.vantages, tracer.proving.loss
         )
         spanning = Spanning(tracer)
         spanning.milestones.restore(saved["hops"], self._outdated)
-        self._crew = Crew(
-            tracer, self.census, spanning, Spines(tracer), _placed(saved, self._outdated)
-        )
+        self._crew = Crew(tracer, self.census, spanning, Spines(tracer), _placed(saved))
         self._absentees = Absentees(tracer, spanning, self._crew.spines, saved)
         blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
         self._blocks = [block for block in blocks if job.targets.asn[block[0]]]
@@ -83,7 +83,6 @@ class Survey:
         self._sorting = Turnstile(tracer.tasks, self._at_once)
 
     async def run(self) -> None:
-        self._tracer.tasks.spawn(self._watch_company())
         await self._run()
         await self._redo_in_company()
         while self._passes < constants.MOST_PASSES and (
@@ -92,18 +91,10 @@ class Survey:
             self._begin_afresh(change)
             await self._run()
 
-    async def _watch_company(self) -> None:
-        prober, job = self._given[:2]
-        while len(job.vantages) > 1 and not (self._was_alone or self._is_mapped):
-            ended, alive = self.census.ended, prober.alive
-            await prober.sleep(constants.REPRICE_S)
-            if self.census.ended > ended and len(alone := min(alive, prober.alive, key=len)) == 1:
-                self._was_alone = True
-                prober.note("alone", alone[0])
-
     async def _redo_in_company(self) -> None:
         """A lone view may have ended short, and trees were built on that."""
-        if self._was_alone and self._outdated is None and len(self._tracer.prober.alive) > 1:
+        vantages = self._tracer.vantages
+        if vantages.was_alone and self._outdated is None and len(vantages.hearing()) > 1:
             self._begin_afresh(0)
             await self._run()
 
@@ -202,11 +193,16 @@ class Survey:
         return Progress(self._targets, ended, done / 3, sorted(self.census.vantages.bad))
 
 
-def _placed(saved: Findings, outdated: int | None) -> set[int]:
-    """The prefixes that a predecessor has put in a tree that it has finished. If it has begun
-    again, only those of the blocks that it has finished since."""
+def _since(saved: Findings, outdated: int) -> Findings:
+    """Once a predecessor has begun again, only the blocks that it has finished since count."""
+    redone = saved["outdated"].filter(pc.field("id") >= outdated)["prefix"]
+    return saved | {
+        name: saved[name].filter(pc.is_in(saved[name]["prefix"], redone))
+        for name in ("members", "ends", "glimpses")
+    }
+
+
+def _placed(saved: Findings) -> set[int]:
+    """The prefixes that a predecessor has put in a tree that it has finished."""
     members, trees = saved["members"], saved["trees"]["tree"]
-    if outdated is not None:
-        redone = saved["outdated"].filter(pc.field("id") >= outdated)["prefix"]
-        members = members.filter(pc.is_in(members["prefix"], redone))
     return set(members["prefix"].filter(pc.is_in(members["tree"], trees)).to_pylist())

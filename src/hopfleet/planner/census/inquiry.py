@@ -112,6 +112,7 @@ class Inquiry:
             row = self._prefix, end.ending, end.vantage, end.hop, end.last_hop
             self._context.prober.note("glimpses", *row)
         if not (second := await self._hear(first)):
+            self._context.vantages.note_alone(first.view.vantage)
             is_alone = len(self._context.job.vantages) == 1 and not first.trace.is_rewritten()
             return first if is_alone else await self._decide([first])
         if jury.agree(first, second) and not (first.is_odd or first.address in self._views.stops):

@@ -44,6 +44,17 @@ class Vantages:
         self._records = [_Record() for _ in range(count)]
         self._started = prober.now
         self.bad: set[int] = set()
+        self.was_alone = False
+
+    def note_alone(self, vantage: int) -> None:
+        """Its view of an end was taken without a second opinion, since none came."""
+        if not self.was_alone and len(self._records) > 1:
+            self.was_alone = True
+            self._prober.note("alone", vantage)
+
+    def hearing(self) -> list[int]:
+        records = self._records
+        return [n for n in self._prober.alive if records[n].heard_at >= records[n].deaf_at]
 
     def trusted(self) -> Sequence[int]:
         alive = self._prober.alive
