@@ -38,6 +38,7 @@ from hopfleet.net import (
 from hopfleet.net.ports import reserve
 from hopfleet.relay.trunks import Trunks
 from hopfleet.shard.barring import needs_new_plan, without_barred
+from hopfleet.shard.identifier import needs_new_identifier
 from hopfleet.shard.keeper import FOLLOWED, RESOLVE_S, Keeper
 from hopfleet.shard.reports import Advice
 from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
@@ -134,7 +135,7 @@ class _Worker:
                 gc.freeze()
 
     async def _revise(self) -> None:
-        """A planner's vantages and targets are fixed. So return if they change, for a successor."""
+        """A planner's vantages, targets and ties are fixed. Return if they change, for another."""
         while True:
             if (revision := self.mandate.state.revision) != self.mandate.revision:
                 before, self.job = self.job, await self._load_job()
@@ -142,6 +143,8 @@ class _Worker:
                     return log.info("stopping: there are new vantages")
                 if self.vacancy.role != KEEPER and needs_new_plan(before, self.job):
                     return log.info("stopping: other targets are blocked")
+                if self.vacancy.role == KEEPER and needs_new_identifier(before, self.job):
+                    return log.info("stopping: an address has left its router")
                 self.planner.revise(self.job)
                 self.mandate.revision = revision
             await asyncio.sleep(REPORT_S)

@@ -17,7 +17,7 @@ def lifted(old: Job, new: Job) -> list[str]:
         lifts.append(
             f"unblock {_some([f'{addresses.text(p.network)}/{p.length}' for p in opened])}"
         )
-    if _exceeds(after.budget, before.budget):
+    if exceeds(after.budget, before.budget):
         lifts.append(f"raise the default budget to {_text(after.budget)}")
     if raised := list(dict.fromkeys(_raised_routers(old, new))):
         lifts.append(f"raise the budget of {_some(raised)}")
@@ -34,14 +34,14 @@ def _raised_routers(old: Job, new: Job) -> Iterator[str]:
     for router in old.inventory:
         heirs = [owners.pop(address, None) for address in router.addresses]
         is_split = len(heirs) > 1 and any(not heir or heir is not heirs[0] for heir in heirs)
-        if is_split or _exceeds((heirs[0] or new.settings).budget, router.budget):
+        if is_split or exceeds((heirs[0] or new.settings).budget, router.budget):
             yield router.name
     for router in owners.values():
-        if _exceeds(router.budget, old.settings.budget):
+        if exceeds(router.budget, old.settings.budget):
             yield router.name
 
 
-def _exceeds(budget: Budget, other: Budget) -> bool:
+def exceeds(budget: Budget, other: Budget) -> bool:
     return budget.rate > other.rate or budget.burst > other.burst
 
 

@@ -10,6 +10,7 @@ import numpy as np
 from hopfleet.aliases.identities import Identities
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
+from hopfleet.core.restraints import exceeds
 from hopfleet.maps.arrays import packed
 from hopfleet.maps.reader import Map
 from hopfleet.planner.constants import ROTATION
@@ -42,13 +43,15 @@ class Identifier:
     def __init__(
         self, job: Job, last: Map | None, saved: dict[Address, Address], is_current: bool
     ) -> None:
-        self._identities, self._is_current = Identities(job.inventory), is_current
+        self._identities, self._is_current = Identities(job.inventory), is_current and not saved
         hosts: dict[Address, Address | None] = {}
         if last:  # its identities are ties that this round's evidence can undo
             is_recorded = len(last.index.identities.identity)
             identities, hosts = _recorded(last) if is_recorded else _weighed_anew(last, job)
+            if last.inventory != job.inventory:
+                identities = _without_gains(identities, job)
             self._identities.remember(identities)
-        self.first = self._identities.settle() | saved
+        self.first = self._identities.settle() | _without_gains(saved, job)
         self.first_hosts = {self.first.get(piece, piece): host for piece, host in hosts.items()}
 
     def weigh(self, evidence: Evidence) -> Verdict:
@@ -63,6 +66,25 @@ class Identifier:
                 identities.succeed(self.first)
                 self._is_current = True
         return Verdict({}, {}, self._is_current)
+
+
+def needs_new_identifier(old: Job, new: Job) -> bool:
+    """Whether an address has left its listed router. Nothing unties what an inventory has tied."""
+    owners = {address: each.addresses[0] for each in new.inventory for address in each.addresses}
+    heirs = ({owners.get(address) for address in each.addresses} for each in old.inventory)
+    return any(None in each or len(each) > 1 for each in heirs)
+
+
+def _without_gains(ties: dict[Address, Address], job: Job) -> dict[Address, Address]:
+    """An earlier inventory may have made a tie, so none gives an unlisted address a higher budget.
+    Those of one router stay together."""
+    budgets = {address: each.budget for each in job.inventory for address in each.addresses}
+    usual, apart = job.settings.budget, dict[Address, Address]()
+    return ties | {
+        address: apart.setdefault(identity, address)
+        for address, identity in ties.items()
+        if address not in budgets and exceeds(budgets.get(identity, usual), usual)
+    }
 
 
 def _recorded(last: Map) -> _Earlier:

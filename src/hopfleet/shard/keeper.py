@@ -63,9 +63,12 @@ class Keeper:
         tables = gather(saved)
         self._unweighed = deque((name, part) for name in EVIDENCE for part in _parts(tables[name]))
         self.busy = bool(self._unweighed)  # catching up
-        self.identifier = Identifier(job, last, dict(to_rows(tables["identities"])), not self.busy)
-        self.calendar.routers.identify(self.identifier.first)
-        self.calendar.routers.host(self.identifier.first_hosts)
+        routers = self.calendar.routers
+        published: dict[Address, Address] = dict(to_rows(tables["identities"]))
+        self.identifier = Identifier(job, last, published, not self.busy)
+        routers.identify(self.identifier.first)
+        routers.moved |= {address: routers[address].router.identity for address in published}
+        routers.host(self.identifier.first_hosts)
         if last:
             counts = last.index.addresses
             replies = zip(packed(counts.address), counts.replies.tolist(), strict=True)

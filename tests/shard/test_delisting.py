@@ -1,0 +1,69 @@
+"""An address that leaves a listed router loses that router's budget."""
+
+from dataclasses import replace
+
+import pytest
+
+from hopfleet.core.addresses import text
+from hopfleet.core.job import Budget, Router
+from hopfleet.shard.identifier import needs_new_identifier
+from hopfleet.shard.keeper import Keeper
+from hopfleet.shard.notebook import to_findings
+from tests.shard.test_keeper import EPOCH, JOB, addresses, advice, caught_up, links
+from tests.support.maps import Sketch
+
+BIG, EDGE, ALIAS = addresses("a", 3)
+
+
+def listing(*routers, job=JOB, rate=1000):
+    inventory = (Router(f"r{n}", each, Budget(rate)) for n, each in enumerate(routers))
+    return replace(job, inventory=tuple(inventory))
+
+
+def rate_of(keeper, address):
+    return keeper.calendar.routers[address].router.rate
+
+
+@pytest.mark.parametrize(
+    ("after", "has_left"),
+    [
+        ([(BIG,)], True),
+        ([(EDGE,)], True),
+        ([(BIG,), (EDGE,)], True),
+        ([], True),
+        ([(ALIAS, EDGE, BIG)], False),
+        ([(BIG, EDGE), (ALIAS,)], False),
+    ],
+)
+def test_a_keeper_gives_way_only_when_an_address_leaves_its_router(after, has_left):
+    assert needs_new_identifier(listing((BIG, EDGE)), listing(*after)) == has_left
+
+
+@pytest.mark.parametrize("evidence", [[], links([EDGE], addresses("e", 2))])
+def test_a_successor_gives_no_unlisted_address_a_higher_budget_on_a_saved_tie(evidence):
+    saved = to_findings({"identities": [(EDGE, BIG), (ALIAS, BIG)], "links": evidence})
+    keeper = Keeper(listing((BIG,)), EPOCH, 0.0, [saved])
+    assert [rate_of(keeper, each) for each in (BIG, EDGE, ALIAS)] == [1000, 100, 100]
+    told = advice(keeper).identities
+    assert told[EDGE] == told[ALIAS] != BIG
+    told = caught_up(keeper)
+    assert (told[EDGE], told[ALIAS]) == (EDGE, ALIAS)
+
+
+def test_a_saved_tie_to_a_tighter_router_holds_until_the_evidence_is_weighed():
+    saved = to_findings({"identities": [(EDGE, BIG)]})
+    keeper = Keeper(listing((BIG,), rate=10), EPOCH, 0.0, [saved])
+    assert rate_of(keeper, EDGE) == 10
+    caught_up(keeper)
+    assert rate_of(keeper, EDGE) == 100
+
+
+def test_the_next_round_takes_no_higher_budget_from_the_last_maps_inventory(tmp_path):
+    sketch = Sketch()
+    sketch.job = listing((BIG, EDGE), job=sketch.job)
+    sketch.link([text(BIG), text(ALIAS), text(EDGE)])
+    sketch.add("identities", text(EDGE), text(BIG))
+    sketch.add("hosts", text(ALIAS), text(ALIAS))
+    last = sketch.build(tmp_path / "map").directory
+    keeper = Keeper(listing((BIG,), job=sketch.job), EPOCH, 0.0, previous=last)
+    assert rate_of(keeper, EDGE) == 100
