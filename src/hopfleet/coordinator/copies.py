@@ -20,6 +20,7 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.disks import has_writer
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Copy, Parts, Past, Schedule, Standing
+from hopfleet.inputs import RULES
 
 MAX_PAST = 10_000
 FILES = "targets", "vantages", "routers", "blocklist", "watch", "origins"
@@ -133,6 +134,14 @@ class Survey:
     @property
     def with_other_restraints(self) -> list[str]:
         return [name for name in self.copies if RESTRAINTS & self._changes(name).keys()]
+
+    @property
+    def misread(self) -> list[str]:
+        """The replicas whose blocks and budgets are in force as an earlier release read them."""
+        if self._standing.rules >= RULES:
+            return []
+        in_force = {item for item in self._in_force.items() if item[0] in RESTRAINTS}
+        return [n for n in self.complete if in_force and in_force <= self.copies[n].parts.items()]
 
     def edit(self, *, asked: bool) -> Edit | None:
         """None if the inputs in force still stand. `asked` means by a reload."""

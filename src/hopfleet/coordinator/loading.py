@@ -26,6 +26,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.job import Copy, Job, Schedule, Standing
 from hopfleet.core.restraints import lifted
 from hopfleet.core.status import Forecast
+from hopfleet.inputs import RULES
 from hopfleet.maps.reader import Map
 from hopfleet.net import Client, Refused, Unavailable
 from hopfleet.shard.barring import confined
@@ -89,12 +90,13 @@ async def resume(config: Config, replica: str, epoch: int, state: State) -> Load
 
 def revised(job: Job, wanted: Job) -> Job:
     """Findings name targets and vantages by position, so those stay. New vantages go last."""
-    names = {vantage.name for vantage in job.vantages}
+    names, staying = ({each.name for each in one.vantages} for one in (job, wanted))
     return dataclasses.replace(
         wanted,
         targets=confined(job.targets, Blocklist(wanted.blocklist)),
         watched=job.watched,
         vantages=job.vantages + tuple(each for each in wanted.vantages if each.name not in names),
+        departed=tuple(n for n, each in enumerate(job.vantages) if each.name not in staying),
         settings=replace(
             job.settings,
             budget=wanted.settings.budget,
@@ -132,7 +134,11 @@ def _read_files(config: Config, replica: str) -> Job:
     if (again := look(config, replica)).stamps != copy.stamps or again.parts != copy.parts:
         raise InputError(f"the files on {replica} changed while they were being read")
     standing = Standing(
-        fingerprint(copy.parts), current.schedule, parts=copy.parts, seen={replica: copy}
+        fingerprint(copy.parts),
+        current.schedule,
+        parts=copy.parts,
+        seen={replica: copy},
+        rules=RULES,
     )
     return dataclasses.replace(job, standing=standing)
 
@@ -166,7 +172,7 @@ class _Loader:
         survey = await self._survey(saved.standing, only_needs=None)
         if survey.is_restored or self._is_carried:
             return True
-        for name in survey.with_other_restraints:
+        for name in survey.with_other_restraints + survey.misread[:1]:
             if name not in survey.complete or lifted(await self._read(name), saved):
                 return True
         return False
@@ -201,10 +207,11 @@ class _Loader:
         if not source and self._state.unchecked and survey.is_restored and survey.absent:
             raise survey.unanswered("after a restore every replica's files must be read")
         edit = Edit([source]) if source else survey.edit(asked=asked)
+        is_misread = edit is None and survey.misread and survey.current
         if edit is None:
             if asked and not self._only_looks:
                 _check_unedited(survey)
-            if saved and (whole := await self._whole(saved)):
+            if saved and not is_misread and (whole := await self._whole(saved)):
                 job = dataclasses.replace(whole, standing=survey.renewed(None, lifts=False))
                 return Wanted(job, None, _left(survey, job))
             if not survey.current:
@@ -217,7 +224,8 @@ class _Loader:
             advice = edit.doubt or "if that is meant, run `hopfleet round reload`"
             raise InputError(f"the files on {source} would {'; '.join(lifts)}: {advice}")
         job = dataclasses.replace(job, standing=survey.renewed(job.standing, lifts=bool(lifts)))
-        return Wanted(job, source, _lifting(lifts) + _left(survey, job))
+        is_as_before = is_misread and saved and not (lifts or lifted(job, saved))
+        return Wanted(job, None if is_as_before else source, _lifting(lifts) + _left(survey, job))
 
     async def _whole(self, saved: Job) -> Job | None:
         if not (saved.standing and saved.standing.whole):

@@ -94,6 +94,7 @@ class Standing(msgspec.Struct, frozen=True):
     parts: Parts = {}
     seen: dict[str, Copy] = {}  # by replica, as last looked at
     past: list[Past] = []
+    rules: int = 0  # the `inputs.RULES` by which the files were read
 
 
 @dataclass(frozen=True)
@@ -124,6 +125,7 @@ class Job:
     watched: tuple[tuple[int, int], ...] = ()  # (vantage id, prefix id), to be traced in full
     origins: Origins = field(default_factory=Origins)
     standing: Standing | None = None
+    departed: tuple[int, ...] = ()  # the vantages that the inputs no longer name
 
     def without_targets(self) -> Job:
         """For one shard that only serves others' needs, such as live traces."""

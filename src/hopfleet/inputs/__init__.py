@@ -12,6 +12,7 @@ from hopfleet.inputs.targets import read_blocklist, read_origins, read_targets
 from hopfleet.inputs.watch import read_watched
 
 __all__ = [
+    "RULES",
     "load_job",
     "parse_prefix",
     "read_blocklist",
@@ -20,6 +21,8 @@ __all__ = [
     "read_targets",
     "read_vantages",
 ]
+
+RULES = 1  # raise it when any file is read otherwise than before, so that fleets read theirs again
 
 
 def load_job(

@@ -15,6 +15,7 @@ class Attendance:
         self.is_outage, self._opened_at = False, now
         self._desk, self._alive = desk, desk.alive
         self._served: list[int] = []
+        self._departed: set[int] = set()
         self._absent_since = dict.fromkeys(range(vantages), now)
 
     @property
@@ -24,7 +25,16 @@ class Attendance:
 
     def expect(self, vantages: Iterable[int]) -> None:
         """Those that have served this shard's earlier owners."""
-        self._served = sorted({*self._served, *vantages})
+        alive = self._desk.alive
+        gone = (
+            self._departed.difference(alive) if alive else ()
+        )  # with nobody there, it is an outage
+        self._served = sorted({*self._served, *vantages}.difference(gone))
+
+    def excuse(self, departed: Iterable[int]) -> None:
+        """The operator has taken these out of the fleet, so their absence is no outage."""
+        self._departed = set(departed)
+        self.expect(())
 
     def tick(self, now: float) -> None:
         desk = self._desk

@@ -79,6 +79,7 @@ class Shard:
         prober.sent = len(tables["hops"])
         prober.gauges.restore(tables["hops"])
         prober.attendance.expect(tables["hops"]["vantage"].unique().to_pylist())
+        prober.attendance.excuse(job.departed)
         random = Random(f"{job.settings.seed} {round} {index} {epoch}")
         self.plan = make_plan(prober, *_part(job, index), random, tables, previous)
         for name in SHARED:  # the keeper passes on only the other shards'
@@ -204,6 +205,7 @@ class Shard:
         """Apply a changed blocklist to the running round."""
         self._job = job
         self.prober.revise(job)
+        self.prober.attendance.excuse(job.departed)
 
     def trace(self, vantage: str, target: Address) -> Future[list[Result] | HopfleetError]:
         """A live traceroute, ahead of the round's work. It enters no findings. Poll `.done`."""
