@@ -1,13 +1,18 @@
 """hopfleet with a fault at one exact step: `python flawed.py FLAW coordinator ...`."""
 
+import asyncio
 import os
 import sys
 import threading
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from hopfleet.cli import main
+from hopfleet.control.embedded import EmbeddedStore
 from hopfleet.coordinator import chores, leader, loading
 from hopfleet.coordinator.processes import kill
+from hopfleet.coordinator.state import STATE_KEY
 from hopfleet.net import TlsNetwork
 
 TRIGGER = Path("trigger")  # some of them strike only while it is there
@@ -85,6 +90,21 @@ def _in_whole_builds(strike):
 def c_is_far_away():
     if "--name=c" in sys.argv:
         TlsNetwork.round_trip_s = lambda *_: 0.6
+
+
+def pauses_are_only_in_the_record():
+    """As under the second release."""
+    leader.Leader._paused = lambda _, on, state: replace(state, paused=on)
+
+
+def reads_take_two_long_round_trips():
+    get = EmbeddedStore.get
+
+    async def slow(self, key):
+        await asyncio.sleep(0.8 * (key == STATE_KEY))
+        return await get(self, key)
+
+    EmbeddedStore.get = slow
 
 
 if __name__ == "__main__":

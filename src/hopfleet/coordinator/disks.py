@@ -13,6 +13,8 @@ from hopfleet.core.durable import opened
 
 TRIAL_BYTES = 1 << 20
 
+_FULL = errno.ENOSPC, errno.EDQUOT
+_BROKEN = errno.EROFS, errno.EIO, errno.EUCLEAN, errno.EBADMSG, errno.ESTALE
 _REMOTE = "nfs", "cifs", "smb"  # these refuse a lease whenever their server has not lent the file
 
 
@@ -27,8 +29,17 @@ def try_writing(directory: Path) -> OSError | None:
 
 
 def is_full(directory: Path) -> bool:
+    return _fails_with(directory, _FULL)
+
+
+def is_broken(directory: Path) -> bool:
+    """Unlike a wrong path or owner, this may befall a disk that was sound."""
+    return _fails_with(directory, _BROKEN)
+
+
+def _fails_with(directory: Path, numbers: tuple[int, ...]) -> bool:
     error = try_writing(directory)
-    return error is not None and error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return error is not None and error.errno in numbers
 
 
 def has_writer(path: Path) -> bool:

@@ -304,6 +304,8 @@ class Leader:
         # The last leader may have saved a job, and not lived to say so.
         state = replace(state, incarnations=now, revision=secrets.randbits(63))
         state = await squared(state, self._store, self._config)
+        if state.paused and not state.pause.on:  # an earlier release kept it only in the record
+            state = self._paused(True, state)
         if record is None and self._config.only_round and state.phase is Phase.PROBING:
             try:  # an interrupted round goes on under this run's budgets and blocklist
                 change, _ = await self._revise(state)

@@ -17,12 +17,12 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import look
 from hopfleet.coordinator.detours import Junction
 from hopfleet.coordinator.disks import is_full
-from hopfleet.coordinator.fitness import ANSWER_S, Fitness
+from hopfleet.coordinator.fitness import ANSWER_S, FAR_S, Fitness
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import Died, ForkServer, Process
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
 from hopfleet.coordinator.status import gather_identities, gather_status
-from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
+from hopfleet.coordinator.view import View
 from hopfleet.coordinator.worker import run_worker
 from hopfleet.core.directory import Directory
 from hopfleet.core.errors import HopfleetError, InputError
@@ -38,6 +38,8 @@ STAGGER_S = 0.4  # between one replica's turn to take a vacant role and the next
 STOP_S = 60.0  # to finish copying a map; systemd waits for 90
 GLANCE_S = 0.05  # between looks at what this process already knows
 REPEAT_S = 1.0  # an unchanged note
+MEMBER_S = 4 * FAR_S  # a read takes two round trips, and may wait for one that is under way
+MEMBER_POLL_S = 0.2
 
 T = TypeVar("T")
 
@@ -70,6 +72,7 @@ class _Replica:
             self._view.network, config.addresses, index, config.store_dir(name)
         )
         self._own_member = config.control_store(name, alone=True)
+        self._has_member = False
         self._fitness = Fitness(self._view)
         self._leader: Leader | None = None
         self._map_dir: str | None = None
@@ -100,6 +103,7 @@ class _Replica:
                         view.follow(),
                         relay.run(),
                         self._fitness.run(),
+                        self._watch_own_member(),
                         self._children.watch(),
                         self._stand_for_leader(),
                         self._host_workers(),
@@ -121,7 +125,9 @@ class _Replica:
         return None if self._fitness.is_too_far else self._view.directory()
 
     async def _health(self) -> calls.Health:
-        directory, serving = self._config.store_dir(self._name), await self._is_serving()
+        directory = self._config.store_dir(self._name)
+        # Both of its stores count toward a majority, so another replica may be taken down.
+        serving = self._has_member and self._store.serving
         # etcd needs room for a whole log segment, and stops well before the disk is quite full.
         cramped = not serving and directory.exists() and not self._store.has_room
         if cramped or await asyncio.to_thread(is_full, directory):
@@ -142,12 +148,16 @@ class _Replica:
         except InputError as error:
             raise Refused(str(error)) from None
 
-    async def _is_serving(self) -> bool:
-        """Both of its stores count toward a majority, so another replica may be taken down."""
-        with suppress(Unavailable, TimeoutError):
-            await asyncio.wait_for(self._own_member.get(STATE_KEY), ASK_TIMEOUT_S / 2)
-            return self._store.serving
-        return False
+    async def _watch_own_member(self) -> NoReturn:
+        """A read takes a distant member several round trips, longer than a caller would wait."""
+        while True:
+            try:
+                await asyncio.wait_for(self._own_member.get(STATE_KEY), MEMBER_S)
+            except (Unavailable, TimeoutError):
+                self._has_member = False
+            else:
+                self._has_member = True
+            await asyncio.sleep(MEMBER_POLL_S)
 
     async def _command(self, command: calls.Command, source: str | None = None) -> calls.Obeyed:
         if self._leader is None or not self._leader.leads:

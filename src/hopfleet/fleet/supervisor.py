@@ -21,7 +21,7 @@ from typing import Self
 
 import msgspec
 
-from hopfleet.coordinator.disks import is_full
+from hopfleet.coordinator.disks import is_broken, is_full
 from hopfleet.coordinator.processes import (
     MAX_FAILURES,
     STABLE_S,
@@ -135,14 +135,19 @@ class Supervisor:
         return notes
 
     def check_room(self) -> None:
-        """For a whole fleet: raise if full disks keep it from saving anything more."""
+        """For a whole fleet: raise if its disks keep it from saving anything more."""
         if time.monotonic() < self._room_checked + ROOM_CHECK_S:
             return
         self._room_checked = time.monotonic()
         services = [*self._running.values(), *self._waiting]
         replicas = [s.data_dir for s in services if s.role == "coordinator" and s.data_dir]
-        if is_full(home := self._listing.parent) or 2 * sum(map(is_full, replicas)) > len(replicas):
-            raise HopfleetError(f"{home}: the disk is full; make room, and run again to go on")
+        home = self._listing.parent
+        for test, trouble in (
+            (is_full, "is full; make room"),
+            (is_broken, "takes no writes; mend it"),
+        ):
+            if test(home) or 2 * sum(map(test, replicas)) > len(replicas):
+                raise HopfleetError(f"{home}: the disk {trouble}, and run again to go on")
 
     def _start(self) -> None:
         now = time.monotonic()
@@ -167,9 +172,10 @@ class Supervisor:
             failed = code > 0 and now - service.started < STABLE_S
             service.failures = service.failures + 1 if failed else 0
             if service.failures >= MAX_FAILURES:
-                if not any(map(is_full, filter(None, (self._listing.parent, service.data_dir)))):
+                places = filter(None, (self._listing.parent, service.data_dir))
+                if not any(is_full(place) or is_broken(place) for place in places):
                     raise HopfleetError(f"{service.role} {service.name} keeps failing")
-                service.failures = MAX_FAILURES  # it is tried again until there is room
+                service.failures = MAX_FAILURES  # it is tried again until the disk takes writes
             log.warning(
                 "%s %s ended with status %d; restarting it", service.role, service.name, code
             )
