@@ -103,7 +103,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "alone": _schema(vantage=_U16),
     # The shard began again, for that reason or as many routes changed after the probe with `id`.
     "afresh": _schema(id=pa.int64()),
-    # Trees that the second release took over from the last map. Its successors begin again too.
+    # Trees that the second release took over from the last map. Any earlier release's batches are
+    # read with a row here, as their ends may be false too. Its successors begin again.
     "kept": _schema(tree=_U32, like=_U32),
     # Confirmed adjacencies. `per_packet` marks those where one flow took several paths.
     "links": _schema(near=ADDRESS, far=ADDRESS, gap=_U8, per_packet=pa.bool_()),

@@ -75,7 +75,7 @@ class Shard:
         self._may_probe = False
 
         batches = list(saved)
-        tables = gather(batches)
+        tables = gather(batches) | _since_afresh(batches)
         prober.sent = len(tables["hops"])
         prober.gauges.restore(tables["hops"])
         prober.attendance.expect(tables["hops"]["vantage"].unique().to_pylist())
@@ -217,6 +217,13 @@ class Shard:
         method = Method[self._job.settings.protocol.upper()]
         flow = Flow(names.index(vantage), method, target, 0, purpose=None)
         return self.prober.tasks.spawn(trace_live(self.prober, flow, vantage))
+
+
+def _since_afresh(batches: list[Findings]) -> Findings:
+    """What a predecessor that began again had given up stays given up."""
+    start = max((n for n, batch in enumerate(batches) if batch.get("afresh")), default=0)
+    tables = gather(batches[start:])
+    return {name: tables[name] for name in ("ends", "glimpses", "searched")}
 
 
 def _part(job: Job, index: int) -> tuple[Job, int]:

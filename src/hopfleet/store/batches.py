@@ -13,7 +13,7 @@ import msgspec
 import pyarrow as pa
 
 from hopfleet.core.errors import InputError
-from hopfleet.core.findings import Findings
+from hopfleet.core.findings import SCHEMAS, Findings
 from hopfleet.store import segments
 from hopfleet.store.files import Scratch
 from hopfleet.store.logs import Location
@@ -73,7 +73,10 @@ def gather(payloads: Iterable[bytes], wanted: Collection[str] | None) -> Iterato
             raise InputError(
                 f"a batch has format {batch.format}; this release reads {FIRST_READ} to {FORMAT}"
             )
-        for name, (schema, rows) in _decode_tables(batch.tables).items():
+        tables = _decode_tables(batch.tables)
+        if batch.format < FORMAT and "hops" in tables and "kept" not in streams:
+            tables = _inherited() | tables
+        for name, (schema, rows) in tables.items():
             if wanted is None or name in wanted:
                 streams[name] += [rows] if streams[name] else [schema, rows]
                 size += rows.size
@@ -82,6 +85,13 @@ def gather(payloads: Iterable[bytes], wanted: Collection[str] | None) -> Iterato
             streams, size = defaultdict(list), 0
     if streams:
         yield streams
+
+
+@cache
+def _inherited() -> dict[str, tuple[_Frame, _Frame]]:
+    """Tells a successor that an earlier release's rules gave these ends and trees."""
+    mark = pa.table([[0], [0]], schema=SCHEMAS["kept"])
+    return _decode_tables(_decode_batch(encode({"kept": mark})).tables)
 
 
 def decode(streams: _Streams) -> Findings:

@@ -1,0 +1,37 @@
+"""A successor does not build on what an earlier release has found."""
+
+import msgspec
+import pytest
+
+from hopfleet.core.findings import Ending
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
+from hopfleet.shard.notebook import gather, to_findings, to_rows
+from hopfleet.shard.shard import Shard
+from hopfleet.store import batches
+from tests.support.scripted import Round
+
+NETWORK = Drawing(3).sites("core agg# edge#", 3, targets=3, fates=[Fate.ANSWERS]).network()
+
+
+def stored(findings, number):
+    _, tables = msgspec.msgpack.decode(batches.encode(findings))
+    payload = msgspec.msgpack.encode([number, tables])
+    return list(map(batches.decode, batches.gather([payload] * 2, None)))
+
+
+@pytest.mark.parametrize("has_begun_again", [False, True])
+def test_an_earlier_releases_false_ends_are_found_again(tmp_path, has_begun_again):
+    found = gather(Round(NETWORK, NETWORK.job(), tmp_path / "first").run.batches)
+    assert not gather(stored({"hops": found["hops"]}, batches.FORMAT))["kept"]
+    false = [(prefix, Ending.LOOP, *rest) for prefix, _, *rest in to_rows(found["ends"])]
+    saved = stored({"hops": found["hops"]} | to_findings({"ends": false}), 5)
+    saved += [to_findings({"afresh": [(0,)]})] * has_begun_again  # and died before its first end
+
+    def resumed(job, round, index, epoch, now, _, previous):
+        return Shard(job, round, index, epoch, now, saved, previous)
+
+    result = Round(NETWORK, NETWORK.job(), tmp_path / "resumed", make_shard=resumed)
+    ends = {row[0]: row[1] for row in to_rows(gather(result.run.batches)["ends"])}
+    assert ends == {row[0]: row[1] for row in to_rows(found["ends"])}
+    assert Ending.LOOP not in ends.values()
