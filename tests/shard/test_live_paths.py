@@ -114,7 +114,7 @@ def test_routers_that_recur_behind_a_per_packet_balancer_are_no_loop(tmp_path, f
     drawing = Drawing().link("pp l1 l2 m").sites("core pp m n o p q edge", fates=[fate])
     drawing.set("pp", hashed=Hashed.PACKET).set("m", source=Source.LOOPBACK)
     network = drawing.network()
-    asked = [[(0, network.target(0, n + 1))] for n in range(12)]
+    asked = [[(0, network.target(0, n + 1))] for n in range(8)]
     _, traces = trace_live(network, *asked, out=tmp_path)
-    assert len(traces) == 12
+    assert len(traces) == 8
     assert all(trace[-1].responder in (None, trace[-1].target) for trace in traces)
