@@ -61,6 +61,8 @@ class Tally:
 @dataclass(frozen=True)
 class _Part:
     routers: Array
+    asked: Array  # that answered alias probes to themselves, as a host does too
+    hosts: Array  # that said Port Unreachable for a target
     errors: Array
     replies: ix.Replies
     expired: Array  # for each reply
@@ -116,12 +118,12 @@ def write_hops(
 def add_up(
     selection: Selection, written: list[Future[_Part]], book: AddressBook, pool: Executor
 ) -> Tally:
-    seen = np.zeros(len(book), bool)
+    seen, asked, hosts = np.zeros((3, len(book)), bool)
     errors = np.bincount(book.ids(selection.late), minlength=len(book))
     replies, expired, misses, dead_ends, sightings, habits = [], [], [], [], [], []
     while written:
         part = written.pop(0).result()
-        seen[part.routers] = True
+        seen[part.routers] = asked[part.asked] = hosts[part.hosts] = True
         errors += np.bincount(part.errors, minlength=len(book))
         sightings.append(part.sightings)
         habits.append(part.habits)
@@ -143,7 +145,7 @@ def add_up(
     return Tally(
         probes=selection.probes,
         answers=selection.answers,
-        seen=seen,
+        seen=seen | asked & ~hosts,
         errors=errors.astype(np.uint32),
         replies=joined,
         misses=ix.Misses(missed),
@@ -300,8 +302,11 @@ def _write_part(
     flows = flow_hashes(table)
     heard = answers_of(table, responder, flows)
     sightings, habits = sight(Answers(*(column[purpose != Purpose.SAMPLE] for column in heard)))
+    is_alias = purpose == Purpose.ALIAS
     return _Part(
-        routers=responder[routed & (elsewhere | (purpose == Purpose.ALIAS))],
+        routers=responder[routed & elsewhere & (is_alias | ~refused)],
+        asked=responder[routed & is_alias],
+        hosts=responder[routed & refused & ~is_alias],
         errors=responder[error],
         replies=ix.Replies(
             key[mapped], responder[mapped], rtt_ms[mapped], (flows[mapped] >> 32).astype(np.uint32)
