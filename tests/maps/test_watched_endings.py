@@ -75,3 +75,16 @@ def test_a_longer_way_to_the_same_last_hop_puts_no_whole_trace_in_doubt(tmp_path
     sketch.hop(0, 0, 5, 3, flow=1)
     answer = watched(sketch.build(tmp_path))
     assert (answer.in_doubt, answer.paths[0].ending, answer.paths[0].hops) == (0, "dark", 3)
+
+
+def test_nor_does_a_longer_way_to_its_other_interface(tmp_path):
+    sketch = Sketch(2, vantages=1)
+    sketch.job = dataclasses.replace(sketch.job, watched=((0, 1),))
+    sketch.route(0, 0, [1, 2, 3])
+    sketch.add("members", 1, 0)
+    sketch.add("ends", 1, Ending.DARK, 0, 0, 3, 3)
+    sketch.add("aliases", 3, 1, 9)
+    sketch.probe(0, 1, [1, 2, 3])
+    sketch.hop(0, 1, 4, 9, flow=1)
+    answer = watched(sketch.build(tmp_path))
+    assert (answer.in_doubt, answer.paths[0].ending, answer.paths[0].hops) == (0, "dark", 3)

@@ -24,6 +24,7 @@ from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.paths import replies_of, routes
 from hopfleet.maps.reader import Map
+from hopfleet.maps.walk import END, WIDTH, follow_traces
 
 
 def neighbourhood(map_: Map, name_or_address: str) -> Neighbourhood:
@@ -119,13 +120,15 @@ def _own_trace(map_: Map, vantage: int, prefix: int, route: Route) -> _OwnTrace:
     index, replies = map_.index, map_.index.replies
     _, rows = replies_of(replies, np.array([vantage]), np.array([prefix]))
     heard, length = replies.hop(rows), len(route.hops)
-    last, has_ended = _last_replies(map_, rows, prefix, route)
+    last, has_ended = _last_replies(map_, rows, vantage, prefix, route)
     hops = np.arange(1, min(length, int(replies.hop(last)[0]) if has_ended else length) + 1)
     # Further on, the route may be unknown only because a longer branch leads to the same routers.
-    passed = {*map_.texts(replies.address[last])}.union(
-        *(h.addresses for h in route.hops[: len(hops)])
+    # It then lists none of the replies from there.
+    passed, ahead = (
+        {address for hop in part for address in hop.addresses}
+        for part in (route.hops[: len(hops)], route.hops[len(hops) :])
     )
-    goes_on = not passed.issuperset(map_.texts(replies.address[rows[heard > len(hops)]]))
+    goes_on = not (ahead - passed).isdisjoint(map_.texts(replies.address[rows[heard > len(hops)]]))
     unknown = [
         h.hop for h in route.hops[: None if goes_on else len(hops)] if h.evidence == "unknown"
     ]
@@ -136,7 +139,9 @@ def _own_trace(map_: Map, vantage: int, prefix: int, route: Route) -> _OwnTrace:
     return _OwnTrace(max([len(hops), *unknown]), unmeasured, last)
 
 
-def _last_replies(map_: Map, rows: Array, prefix: int, route: Route) -> tuple[Array, bool]:
+def _last_replies(
+    map_: Map, rows: Array, vantage: int, prefix: int, route: Route
+) -> tuple[Array, bool]:
     """Of a pair's replies, those from its last hop or else its furthest router, and whether the
     route ends there. The first gives its distance, by the flow that was answered most widely."""
     index, replies = map_.index, map_.index.replies
@@ -149,7 +154,9 @@ def _last_replies(map_: Map, rows: Array, prefix: int, route: Route) -> tuple[Ar
     is_late = replies.outcome(rows) != Outcome.TIME_EXCEEDED  # it may have been sent past its end
     rows = rows[np.lexsort((replies.hop(rows), -breadth, is_late))]
     senders, last_hop = replies.address[rows], index.prefixes.last_hop[prefix]
-    is_last = np.zeros(len(rows), bool)
+    trace = np.full((1, WIDTH), END)  # may end at an unconfirmed alias of the last hop
+    follow_traces(index.traces, trace, np.array([vantage]), np.array([prefix]))
+    is_last = np.isin(senders, trace[trace != END][-1:])
     for group in index.addresses.router, index.nodes.node:
         if last_hop != NONE and len(group):
             is_last |= group[senders] == group[last_hop]
