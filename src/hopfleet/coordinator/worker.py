@@ -241,7 +241,7 @@ class _ShardWorker(_Worker):
         if self.mandate.state.unchecked:
             raise Refused("the fleet waits until its replicas' files have been read")
         if self._traces >= MAX_TRACES:
-            raise Refused(f"{MAX_TRACES} live traces are running already")
+            raise Unavailable(f"{MAX_TRACES} live traces are running already")
         try:
             results = self.planner.trace(trace.vantage, trace.target)
         except InputError as error:
