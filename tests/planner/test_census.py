@@ -56,7 +56,7 @@ def test_a_large_last_hop_answers_about_twice_for_each_prefix_and_its_upstream_h
     count = count_right(drawing)
     assert requests_at(count, *drawing.routers("edge0")) < 4_100
     assert requests_at(count, *drawing.routers("agg0")) < 10
-    assert count.probes < 18 * 2_000
+    assert count.probes < 20 * 2_000
 
 
 def test_each_kind_of_ending_is_told_apart():

@@ -8,7 +8,7 @@ from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome
 from hopfleet.lab.emulator import SIZES, Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
-from hopfleet.lab.emulator.tables import Fate, Quirk
+from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk
 from tests.support.census import Count
 from tests.support.known import known_issue
 from tests.support.scripted import Round
@@ -131,3 +131,15 @@ def test_limited_refusals_are_heard_whichever_vantage_holds_each_end():
     dark = [prefix for prefix, end in ends.items() if end.ending is Ending.DARK]
     fates = network.prefixes["fate"][dark][~network.mute[network.prefixes["router"][dark]]]
     assert set(fates.tolist()) == {Fate.DARK}
+
+
+@pytest.mark.parametrize("fate", [Fate.ANSWERS, Fate.ANSWERS_AS_STRANGER, Fate.LATE_UNREACHABLE])
+@pytest.mark.parametrize("rejoins", ["m#", "mid#", "agg#", "edge#"])
+def test_a_target_behind_per_packet_branches_of_two_lengths_has_its_true_last_hop(fate, rejoins):
+    drawing = Drawing(4).sites("core fork# l# m# mid# agg# edge#", 20, 1, [fate])
+    for site in range(20):
+        drawing.link(f"fork# {rejoins}".replace("#", str(site)))
+    count = Count(drawing.set("fork#", hashed=Hashed.PACKET).network())
+    assert not count.wrong()
+    ending = Ending.UNREACHABLE if fate is Fate.LATE_UNREACHABLE else Ending.REACHED
+    assert {end.ending for end in count.ends.values()} == {ending}

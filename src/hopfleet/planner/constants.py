@@ -38,6 +38,7 @@ REFILL_S = 1.0  # the tightest common limit gains a token in this time
 OPINIONS = 3  # vantages, the fewest that have a majority
 # Further vantages: for an end that no answering target bears out, and for a block without any end.
 WITNESSES_OF_AN_END, MOST_OPINIONS = 4, 32
+HOST_TRIES = 8  # of which one would take the longer of two per-packet branches
 USUAL_ENDS = 16  # at a router, which make it likelier to be a loop's last than one that has none
 WAY_BACK_FLOWS = 4  # toward two addresses of one router, of which some enter it alike
 WAYS_INTO_LOOP = 8  # further flows into one that reads in two ways, of which most would tell

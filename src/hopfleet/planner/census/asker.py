@@ -39,6 +39,7 @@ class Context:
     ways_back: dict[tuple[Address, Address], WayBack] = field(default_factory=dict)  # if sure
     # By a loop's last two addresses: the routers before the first, on ways to the second.
     before_loops: dict[tuple[object, ...], set[Address | None]] = field(default_factory=dict)
+    firewalls: set[Address] = field(default_factory=set)  # that refuse from another address
     routed: dict[int, int] = field(default_factory=dict)  # a traced prefix, by block
 
     def __post_init__(self) -> None:

@@ -231,7 +231,9 @@ def last_of_loop(trace: Trace, ends_of: Callable[[Address], Counter[int]]) -> in
 
 def is_plain(trace: Trace) -> bool:
     """Whether no other flow could show more of where its loop turns, if it has one."""
-    if not trace.turn or trace.is_fickle or _is_way_back(trace) is not None:
+    if not trace.turn:
+        return True
+    if trace.is_fickle or _is_way_back(trace) is not None:
         return not trace.is_fickle
     return trace.way_back is not WayBack.OPEN and _fits(trace)
 

@@ -22,11 +22,22 @@ class Record:
     rested_at: float = -math.inf  # when the router that answered the last has a token again
     is_patchy: bool = False  # it answered a probe, and then not the same one
     has_host: bool = False  # a destination's own quote has put it right behind
+    is_next_to_hosts: bool = False  # and has stayed there when it was asked again
     seems_at_host: bool = False  # or a destination's answer, where something may hide routers
-    has_refused: bool = False
+    refusals: int = 0  # prefixes
+    lost_refusals: int = 0  # of those, that a probe had found silent
     quotes: bool = False  # a hop limit of 1 in its Time Exceeded, where some always quote 0
     is_passed: Task[bool] | None = None  # on the way to other blocks
     is_on_every_way: Task[bool] | None = None
+
+    @property
+    def has_refused(self) -> bool:
+        return self.refusals > 0
+
+    def silences(self) -> int:
+        """That rule out a refusal, where some are lost."""
+        missing = (self.lost_refusals + 1) / (self.refusals + 2)
+        return min(math.ceil(math.log(constants.FALSE_END_RISK, missing)), 2 * constants.FEW_TRIES)
 
     @property
     def is_strained(self) -> bool:

@@ -79,6 +79,7 @@ class Trace:
         "awaited",
         "flow",
         "is_fickle",
+        "is_hosts_refusal",
         "is_refused_elsewhere",
         "looked_past",
         "misses",
@@ -101,23 +102,24 @@ class Trace:
         self.arrival: Result | None = None  # the nearest reply from the destination
         self.turn: range | None = None  # the hops of a loop's first turn
         self.way_back = WayBack.UNTOLD
-        self.is_fickle = False  # that turn is put together from replies that came by several ways
+        self.is_fickle = False  # its replies have come by several ways
         self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
         self.looked_past = 0  # a hop, after which a predecessor has taken the long look
         self.twin: Address | None = None  # another vantage's last hop, which may be this one's
         self.asked_at = 0.0  # when a silence past the top was last put to the test again
         self.sweeps = 0  # that have done so since its router last spent a token
         self.is_refused_elsewhere = False  # the same prefix, for another vantage
+        self.is_hosts_refusal = False  # a Port Unreachable, whichever router it is like
         self.zeroes: tuple[int, ...] = ()  # the hops whose routers quoted a hop limit of 0
 
     def take(self, result: Result) -> None:
-        hop = result.hop_limit
+        hop, flow = result.hop_limit, None if self.is_hosts_refusal else self.flow
         if result.responder and result.outcome is Outcome.TIME_EXCEEDED:
             self.routers[hop] = result.responder
             self.top = max(self.top, hop)
             if not result.quoted_hop_limit:
                 self.zeroes += (hop,)
-        elif result.responder and not is_from_host(result, self.flow):
+        elif result.responder and not is_from_host(result, flow):
             if result.quoted_hop_limit or not self.refusal:
                 self.refusal = result
         else:
@@ -126,8 +128,15 @@ class Trace:
                 self.arrival and distance(self.arrival) < distance(result)
             ):
                 self.arrival = result
-        if self.arrival and not is_from_host(self.arrival, self.flow):
+        if self.arrival and not is_from_host(self.arrival, flow):
             self.arrival, self.refusal = None, self.arrival
+
+    def supposed_firewall(self) -> Address | None:
+        """The source of a refusal that could be a host's, and has said no Time Exceeded."""
+        refusal = self.refusal
+        if refusal and is_from_host(refusal) and refusal.responder not in self.routers.values():
+            return refusal.responder if self.top else None
+        return None
 
     def drop_early(self) -> None:
         """A router that quotes a hop limit of 0, and not always, then answers for one before it
@@ -213,7 +222,7 @@ class Trace:
                 return End(ending, routers[top], top, vantage)  # such a reply makes no hop
             if top in self.zeroes and met[-1:] == [top] and distance(refusal) > top:
                 met = []  # it answered there for a router that forwards expired packets
-            if met and (min(met) < top or self.names_router(routers[top])):
+            if met and not self.is_fickle and (min(met) < top or self.names_router(routers[top])):
                 return End(ending, routers[top], top, vantage)
             return End(ending, refusal.responder, distance(refusal), vantage)
         if not top:

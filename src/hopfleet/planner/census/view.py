@@ -86,6 +86,8 @@ class View:
         await ask(trace, [hop], ("first", is_late), at, constants.DISCOVERY_S * is_patient)
         await self._descend(trace, at)
         await self._climb(trace)
+        if await self._is_host_after_all(trace):
+            await self._climb(trace)
         await self._place_refusal(trace)
         if hop := self.end_of(trace).hop:
             self._learn_length(hop)
@@ -109,11 +111,36 @@ class View:
             await self.asker.ask(trace, hops, ("down", is_placed), at)
 
     async def _place_refusal(self, trace: Trace) -> None:
-        """One that quotes a hop limit of 0 has got past a router that forwards expired packets."""
+        """One that quotes a hop limit of 0 has got past a router that forwards expired packets.
+        One from a router that was passed may have come by a shorter per-packet branch."""
+        source = trace.refusal and trace.refusal.responder
+        if source and source != trace.routers.get(trace.top) and not trace.is_fickle:
+            for hop in [hop for hop, router in trace.routers.items() if router == source][:1]:
+                trace.is_fickle = not await self._is_steady(trace, hop)
         for _ in range(constants.FEW_TRIES):
             if (refusal := trace.refusal) and not refusal.quoted_hop_limit:
                 asks = [(refusal.hop_limit + constants.SHORT_LOOK, [(refusal.responder, 1.0)])]
                 await self.asker.ask_of(trace, asks, "place", constants.DISCOVERY_S)
+
+    async def _is_host_after_all(self, trace: Trace) -> bool:
+        """Of a Port Unreachable that only hop limits tie to the top router. They say nothing
+        behind a per-packet balancer, and then the trace is opened again."""
+        firewalls, top = self._context.firewalls, trace.top
+        if (source := trace.supposed_firewall()) is None or source in firewalls:
+            return False
+        if await self._is_steady(trace, top):
+            firewalls.add(source)
+            return False
+        self._is_fickle = trace.is_hosts_refusal = True
+        trace.arrival, trace.refusal = trace.refusal, None
+        return True
+
+    async def _is_steady(self, trace: Trace, hop: int) -> bool:
+        """Whether no other than the router at a hop ever answers there."""
+        router = trace.routers[hop]
+        asks = [(hop, [(router, 1.0)])] * constants.HOST_TRIES
+        answers = await self.asker.ask_of(trace, asks, "repeat")
+        return {each.responder for each in answers} <= {router, None}
 
     def adopt(self, trace: Trace, end: End) -> None:
         """Take a predecessor's finished trace, of which only the end is left."""
@@ -149,9 +176,8 @@ class View:
         while trace.is_open():
             top, record = trace.top, self._record_at_top(trace)
             self._is_fickle |= trace.has_two_lengths
-            if not record.is_trusted and trace.is_at_host() and not record.passes:
+            if trace.is_at_host() and not record.is_next_to_hosts:
                 await self._ask_host_again(trace, record)
-                record.is_trusted |= trace.top == top
             await self._ask_for_refusal(trace, top)
             if record.is_trusted or not await self._look_first(trace, top, record):
                 await self._look_far(trace, top)
@@ -159,6 +185,9 @@ class View:
             if trace.top == top:
                 break
             await self._climb(trace)
+        if await self._is_host_after_all(trace):
+            await self._climb(trace)
+            return await self.finish(trace)
         await self._place_refusal(trace)
         if seemed and (hop := self.end_of(trace).hop) > seemed:
             # Or all traces would go on starting before a silent router.
@@ -167,10 +196,16 @@ class View:
         self._learn(trace)
 
     async def _ask_host_again(self, trace: Trace, record: Record) -> None:
-        """Its answer came before the router's, and the route may have grown longer in between."""
-        router = trace.flow.results.get(trace.top)
-        if trace.arrival and router and trace.arrival.id <= router.id and not record.ends:
-            await self.asker.ask_of(trace, [(trace.top + 1, _NOBODY)], "host")
+        """The route may have grown longer since it answered. Or a per-packet balancer has sent
+        it a probe by a shorter branch than the router's."""
+        top = trace.top
+        answers = await self.asker.ask_of(
+            trace, [(top + 1, _NOBODY)] * constants.HOST_TRIES, "host"
+        )
+        self._is_fickle |= trace.has_two_lengths
+        if trace.top == top and any(each.responder for each in answers):
+            record.is_next_to_hosts = not self._is_fickle
+            record.is_trusted |= not record.passes
 
     def _record_at_top(self, trace: Trace) -> Record:
         return self.record(trace, trace.routers[trace.top], trace.top)
@@ -298,8 +333,10 @@ class View:
         taken the token for each one. Other work may keep a small bucket drained even then."""
         if trace.arrival:
             return 0
-        is_losing = self._record_at_top(trace).has_refused and trace.top - 1 in self._lossy_hops
-        return 2 * constants.FEW_TRIES if is_losing or trace.is_refused_elsewhere else 1
+        if trace.is_refused_elsewhere:
+            return 2 * constants.FEW_TRIES
+        record = self._record_at_top(trace)
+        return record.silences() if record.has_refused and trace.top - 1 in self._lossy_hops else 1
 
     def doubt_all(self) -> None:
         self._doubted_at = self._prober.now
@@ -384,10 +421,11 @@ class View:
         record.has_host |= trace.is_at_target() and trace.is_quoted()
         record.seems_at_host |= trace.is_at_target() and not trace.is_rewritten()
         record.quotes |= end.hop == trace.top and end.hop not in trace.zeroes
-        record.has_refused |= trace.refusal is not None
+        record.refusals += trace.refusal is not None
         if trace.refusal:  # it may have taken the token that a path which seems dark needed
             record.rested_at = self._prober.now + constants.REFILL_S
         if trace.has_lost_refusal():
+            record.lost_refusals += 1
             self._lossy_hops.add(end.hop - 1)
         record.is_trusted |= trace.refusal is not None
         hops = trace.routers | {end.hop: end.last_hop}
