@@ -33,7 +33,8 @@ That test's bound on probes a prefix went from 18 to 20. It measured 17.5, and n
 ## Test
 
 `tests/planner/test_odd_ends.py`:
-`test_a_target_behind_per_packet_branches_of_two_lengths_has_its_true_last_hop`.
+`test_a_target_behind_per_packet_branches_of_two_lengths_has_its_true_last_hop`,
+and a whole round after it.
 
 ## Cost
 

@@ -143,3 +143,11 @@ def test_a_target_behind_per_packet_branches_of_two_lengths_has_its_true_last_ho
     assert not count.wrong()
     ending = Ending.UNREACHABLE if fate is Fate.LATE_UNREACHABLE else Ending.REACHED
     assert {end.ending for end in count.ends.values()} == {ending}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_per_packet_branches_of_two_lengths_at_the_core_move_no_last_hop(tmp_path, seed):
+    drawing = Drawing(seed=seed).link("core a b join").link("core c join")
+    network = drawing.sites("join agg# edge#", 3).set("core", hashed=Hashed.PACKET).network()
+    targets = Round(network, network.job(), tmp_path, seed=seed).score.targets
+    assert targets.false_last_hops == targets.wrong_ends == 0
