@@ -34,6 +34,8 @@ Tried, on the same saved rounds:
 |---|---|
 | no diamonds at all | 0.1 points of paths, for 9 of branch recall |
 | a veto at 1 nat, not 2 | the same paths, and 0.3 less recall |
+| no diamond's side across a silence | +0.03 points of paths on 18 later rounds, for 0.6 of recall |
+| no guessed way on from a branch to its own sibling | +0.1 on those, and 2.2 on one, for 0.5 of recall. It would drop the commonest longer branch |
 | at a router with over 16 links, only those heard toward the tree | cured all three crowded rounds, for 1.8 of recall. The rule taken cures two and costs none |
 
 A router whose address follows the destination makes a diamond of hundreds of sides. Reading paths through it took gigabytes, with the square of that width, and the first

@@ -6,7 +6,7 @@ import pytest
 
 from hopfleet.core.findings import Ending
 from hopfleet.maps.paths import routes
-from tests.maps.test_branches import infer, measure, one_router
+from tests.maps.test_branches import infer, measure, one_budget, one_router
 from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, path_of
 
@@ -147,6 +147,22 @@ def test_the_memory_for_a_path_does_not_grow_with_the_square_of_a_fork(sketch, t
         tracemalloc.stop()
     assert len(found[0].hops[2].addresses) == 200
     assert peak < 50e6
+
+
+def test_two_routers_stay_apart_that_share_only_an_address_on_a_lan(sketch, tmp_path):
+    ours, theirs = (30, 31, 32), (60, 61, 62)
+    measure(sketch, 2, *([1, 2, near, far] for near in ours for far in (40, 41, 50)), [1, 3, 51])
+    measure(sketch, 3, *([1, 4, near, far] for near in theirs for far in (70, 71, 50)))
+    one_budget(sketch, *ours, *theirs)
+    one_router(sketch, 40, 41)
+    one_router(sketch, 70, 71)
+    for far in 40, 41, 50, 51, 70, 71:
+        sketch.link([far, far // 10 * 10 + 5])
+    sketch.probe(2, 0, [21, 60, 70, 75])
+    sketch.link([21, 60, 70, 75])
+    sketch.route(0, 0, [1, 2, 30, 40, 45])
+    sketch.join(0, 1, [11, 2])
+    assert path_of(sketch.build(tmp_path), 1, 0) == "11 2 30|31|32 40|41 45"
 
 
 @known_issue("a path turns back")

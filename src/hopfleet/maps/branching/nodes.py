@@ -57,6 +57,7 @@ def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> A
     generous = parted(_with_last_hops(kinds, _joined(kinds.router, a, b), near, ends))
     wiring = kinds.router[near[gap == 0]], far[gap == 0]
     telling = ~np.isin(after, after[_are_wired_apart(*wiring, generous, a, b)])
+    telling &= ~np.isin(after, _sole_ties(*wiring, len(identity)))
     after, a, b = after[telling], a[telling], b[telling]
     is_ingress = varies(generous, views)[after]  # it is neither a loopback nor a face
     router = _joined(kinds.router, a[is_ingress], b[is_ingress])
@@ -114,6 +115,17 @@ def _may_be_egress(index: ix.Index, identity: Array, near: Array, far: Array) ->
     ends = (packed(index.addresses.address[each]) for each in (near, far))
     is_egress = np.fromiter(map(share_a_link, *ends), bool, len(near))
     return np.isin(identity, identity[near[is_egress]])
+
+
+def _sole_ties(near: Array, far: Array, count: int) -> Array:
+    """The addresses that alone would join two sets of aliases, each of which shares several of its
+    own. So does an exchange's LAN, where no alias probe has told its members apart."""
+    before = distinct(ix.pair_key(far, near))
+    a, b = (ix.low(before[each]) for each in pairs_in_runs(ix.high(before), MOST_COMPARED))
+    is_firm = _in_common(distinct(ix.pair_key(near, far)), a, b) > 1
+    group = components(count, a[is_firm], b[is_firm])
+    ties = distinct(ix.pair_key(far, group[near])[np.bincount(group)[group[near]] >= LEAST_ALIASES])
+    return neighbours(ties)[0]
 
 
 def _are_wired_apart(near: Array, far: Array, node: Array, a: Array, b: Array) -> Array:
