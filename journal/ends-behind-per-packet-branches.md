@@ -24,6 +24,7 @@ the router's hop is, and any other answer there reopens the end.
 On 48 drawn networks with such a balancer before every site, 94 of 1,680 ends were wrong before this
 and the fixes of loops, and 1 after. With even branches, 8 probes all take the short one once in 256
 times, so that remains.
+It is more likely where the long branch is rare, which an expected failure shows.
 
 The new draw made one refusal get lost in the test of a large last hop, and all its 1,400 dark ends
 were then swept six times. The sweeps now follow the share of a router's refusals that were lost.

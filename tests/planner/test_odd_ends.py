@@ -151,3 +151,11 @@ def test_per_packet_branches_of_two_lengths_at_the_core_move_no_last_hop(tmp_pat
     network = drawing.sites("join agg# edge#", 3).set("core", hashed=Hashed.PACKET).network()
     targets = Round(network, network.job(), tmp_path, seed=seed).score.targets
     assert targets.false_last_hops == targets.wrong_ends == 0
+
+
+@known_issue("a rare per-packet branch can move a last hop")
+def test_a_lone_target_behind_a_rare_long_branch_has_its_true_last_hop():
+    drawing = Drawing().sites("core fork# long# agg# edge#", 200, 1, [Fate.ANSWERS])
+    for site in range(200):
+        drawing.link(f"fork{site} agg{site}").widen(f"fork{site} agg{site}", 7)
+    assert not Count(drawing.set("fork#", hashed=Hashed.PACKET).network()).wrong()
