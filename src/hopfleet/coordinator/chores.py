@@ -5,18 +5,25 @@ import logging
 import os
 import shutil
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import AsyncExitStack
+from itertools import chain
 from pathlib import Path
 
+from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import State
 from hopfleet.core.errors import InputError
+from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.maps.build import build
+from hopfleet.maps.limits import read_limits
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.maps.reader import Map
+from hopfleet.planner.probing import Row
+from hopfleet.shard.notebook import to_findings
 from hopfleet.store import Lost, NotKept, Store
+from hopfleet.store.batches import Batches
 from hopfleet.store.transfer import together
 
 log = logging.getLogger(__name__)
@@ -53,15 +60,26 @@ async def publish(config: Config, replica: str, epoch: int, state: State) -> Man
     times, cancelled = (min(round.started, time.time()), time.time()), round.cancelled
     if round.unbuilt:
         batches, cancelled = batches.only(["hops"]), False
+    findings = await _with_last_limits(batches, store, state) if cancelled else batches
 
     def make(directory: Path, drafted: Callable[[], None]) -> None:
-        made = build(job, batches, directory, round.number, *times, cancelled, drafted)
+        made = build(job, findings, directory, round.number, *times, cancelled, drafted)
         assert made.is_empty or not round.unbuilt, "it must not become the latest"
         log.info("map %d was built in %.1f s", round.number, time.monotonic() - began)
 
     await build_and_copy(store, round.number, epoch, config.data / replica / "building", make)
     async with store.open_map(round.number) as published:  # an earlier builder's may stand
         return read_manifest(published)
+
+
+async def _with_last_limits(batches: Batches, store: Store, state: State) -> Iterable[Findings]:
+    """The first shard hands them on from map to map, but may have saved nothing before a cancel."""
+    if await asyncio.to_thread(any, batches.only(["limits"])):
+        return batches
+    async with AsyncExitStack() as held:
+        last = await last_map(store, await Catalogue(store).model(state.manifest), held)
+        limits: list[Row] = [*read_limits(last)] if last else []
+    return chain([to_findings({"limits": limits})], batches) if limits else batches
 
 
 async def build_and_copy(
