@@ -31,12 +31,26 @@ new results must be saved at least every 60 s. The tests that inject faults keep
 
 A second reader, a model, did not pass this as being as strict: it is a loosened limit in the fault suite. So the
 600 s stay as a strict expected failure in virtual time, `test_an_overloaded_round_ends_within_the_fault_tests_limit`,
-and as a known issue. A lead for a safe cure: precautions and marked-up chances seem to be charged against an
-identity's allowance too, though the allowance only has to bound real replies.
+and as a known issue.
+
+A second attempt followed the lead that precautions and marked-up chances waste the allowances. They waste little. The busiest hop limit gave 3.6 to 4.9 real replies a second,
+of the 5 that the guard against a hub allows, for 380 s on end. The identities that end the round gave 1.5 of their 1.5. With two or three seeds each, from 633 to 648 s:
+
+| change | seconds |
+|---|--:|
+| identities that alias probes have tied pay nothing at the hop limit | 640 to 747 |
+| nor do those with a link onward | 592 to 693 |
+| an identity needs no replies to be trusted | 603 to 643 |
+| and gets its whole share once a link leads on | 578 to 611 |
+| all of these | 536 to 553 |
+
+Only all together meet the limit, and then three pieces of a hub get one and a half budgets. None was taken. With the later [rules for hubs](hub-with-several-counters.md) and the planner's
+19,000 to 20,000 probes, the round takes 716 to 768 s. Looking five times as far ahead for a slot gained nothing.
 
 The test of Linux routers that allow one error a second met its harness's timeout of 300 s in the same way, after
 261 s some commits before. It injects no fault. That timeout is now 1,800 s. In virtual time a like round went from 188 to 282 s
 at 5ea5549 to 733 to 1,026 s, mostly for the proofs' repeats.
+That cannot go back either. Its core router must give about 600 replies, and three vantages may draw 1.5 a second from it at the default share: 400 s, if they were spread evenly.
 
 ## Test
 
