@@ -49,5 +49,6 @@ def test_routers_of_other_blocks_need_not_wait():
     assert len(ask_all([in_block(n, 1) for n in range(3)], 2_000)) > 5 * 130
 
 
-def test_many_young_pieces_share_one_routers_slots():
-    assert_fits(ask_all([in_block(1, n) for n in range(18)], 40))
+@pytest.mark.parametrize(("count", "replies"), [(18, 40), (8, 150)])
+def test_many_young_pieces_share_what_one_router_can_bear(count, replies):
+    assert_fits(ask_all([in_block(1, n) for n in range(count)], replies))

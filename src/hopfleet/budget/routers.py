@@ -32,8 +32,9 @@ FEW_INTERFACES = 100  # so small a network gives too little evidence, and cautio
 
 # A router that answers from its egress shows many addresses at once, and nothing yet ties them. So
 # the newcomers of one address block get what fits beside a router's own slots, for every so many
-# addresses there. The proofs that tie them ask all at once, so they then share one router's slots
-# while they are young. That tells less, the more of the network is numbered from that block.
+# addresses there. The proofs that tie them ask all at once, so that goes on while they are young,
+# and until PLACING_REPLIES they get one router's slots. It tells less, the more of the network is
+# numbered from that block, and in a small one the hop limits guard instead.
 NEW_REPLIES, YOUNG_REPLIES, BLOCK_BYTES, BLOCK_ADDRESSES = 10, 100, 6, 400
 
 # A wave of probes may all come true, however unlikely each was. So a chance of a quarter pays a
@@ -262,12 +263,11 @@ class Routers(dict[Address, Interface]):
         is_tied = router.face.address in self.signalling
         evidence *= TIED_GAIN if is_tied else 1
         earned = FIRST_PART + PART_PER_REPLY * evidence
-        earned *= self._smallness
         trusted_from = max(TRUSTED_SHARE * self._most_replies, LEAST_TRUSTED)
         trusted = LEAST_TRUST + (1 - LEAST_TRUST) * replies / trusted_from
         if is_tied:
             trusted = 1
-        part = min(earned, trusted)
+        part = min(earned, trusted) * self._smallness
         router.needs_turn = router.is_passed and not router.name and part > LEAST_TRUST
         if router.needs_turn and not router.has_turn:
             part = LEAST_TRUST
@@ -282,8 +282,8 @@ class Routers(dict[Address, Interface]):
         router.caution = min(LEAST_CAUTION * max(spare, 1), MOST_CAUTION)
         if full is not router.pace:
             router.caution = LEARNED_CAUTION
-        if router.name is None and replies < (NEW_REPLIES if is_tied else YOUNG_REPLIES):
-            self._join_block(router, is_new=replies < NEW_REPLIES)
+        if router.name is None and replies < (NEW_REPLIES if is_tied else PLACING_REPLIES):
+            self._join_block(router, replies)
         elif hasattr(router, "block"):
             del router.block
         if router.hosted:
@@ -293,12 +293,14 @@ class Routers(dict[Address, Interface]):
     def _smallness(self) -> float:
         return min(max(GUARDED_INTERFACES / max(len(self), 1), 1), 2)
 
-    def _join_block(self, router: Router, is_new: bool) -> None:
+    def _join_block(self, router: Router, replies: float) -> None:
         router.block = self._blocks[block := router.identity[:BLOCK_BYTES]]
         size = self._block_sizes[block]
         slot_s = self.usual.slot_s * BLOCK_ADDRESSES / max(size, BLOCK_ADDRESSES)
         router.block.slot_s = slot_s / BESIDE_PART
-        router.block_part = 1 if is_new else BESIDE_PART * (1 - size / len(self)) / self._smallness
+        part = (1 - size / len(self)) / self._smallness**2
+        part *= 1 if replies < YOUNG_REPLIES else BESIDE_PART
+        router.block_part = 1 if replies < NEW_REPLIES else part
 
     def learned(self, rate: float) -> Pace:
         return pace(Budget(rate, LEARNED_BURST), self._share, LEARNED_NATS)

@@ -1,7 +1,7 @@
 """What results tell the calendar: who answered, who may be one router, and who lost a reply."""
 
 import heapq
-from collections import Counter
+from collections import defaultdict
 from dataclasses import replace
 
 from hopfleet.budget.routers import BLOCK_BYTES, NEW_REPLIES, YOUNG_REPLIES
@@ -22,7 +22,8 @@ MEMORY_S = 20.0
 NO_CLAIM = -1
 # Most drops would never show as misses, since the planner has no use for a twin. So a silent probe
 # that an unlisted router may have dropped is repeated, for as long as that pays at that router.
-SUSPECT, VAIN_REPEATS, REPEATS_FOR_MISS = 0.1, 4, 4
+# Even after that some are, since a flood may come later, or have drowned the repeats too.
+SUSPECT, VAIN_REPEATS, REPEATS_FOR_MISS, SILENCES_FOR_REPEAT = 0.1, 4, 4, 4
 
 
 def _way(flow: Flow) -> tuple[int, bytes]:
@@ -34,7 +35,7 @@ class Witness:
     def __init__(self, booker: Booker, gauges: Gauges, outlook: Outlook, now: float) -> None:
         self._booker, self._gauges, self._outlook = booker, gauges, outlook
         self.repeats: list[Request] = []  # for the dispatcher to take
-        self._vain: Counter[Address] = Counter()  # repeats, by identity
+        self._vain: defaultdict[Address, float] = defaultdict(float)  # repeats, by identity
         self._forget_at = now
         self._silent: list[tuple[float, int, Request]] = []  # a heap, by when each is judged
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
@@ -46,10 +47,12 @@ class Witness:
 
     def tick(self, now: float) -> None:
         while self._silent and self._silent[0][0] < now:
-            _, probe_id, request = heapq.heappop(self._silent)
-            if probe_id not in self._answered_late and not self._tell_silence(
-                request, probe_id, now
-            ):
+            due_at, probe_id, request = heapq.heappop(self._silent)
+            if probe_id in self._answered_late:
+                continue
+            if due_at == request.slot + LATE_S:  # its first turn, for a flood must be seen soon
+                self._repeat(request, probe_id)
+            if not self._tell_silence(request, now):
                 heapq.heappush(self._silent, (now + 1, probe_id, request))
         if now >= self._forget_at:
             self._forget_at = now + MEMORY_S
@@ -143,14 +146,13 @@ class Witness:
             self._vain[self._gauges.identities.get(router, router)] -= REPEATS_FOR_MISS
             self._booker.miss(router, twin.outcome is Outcome.UNREACHABLE, request.slot)
 
-    def _tell_silence(self, request: Request, probe_id: int, now: float) -> bool:
+    def _tell_silence(self, request: Request, now: float) -> bool:
         """A router that is never heard may have spent a token on it. Whether it could be told."""
         flow, expected = request.flow, [a for a, chance in request.footprint if chance >= SURE]
         unheard = self._outlook.shadow_after_router(request)
         if not (unheard or expected or request.flags & ALIAS) and now < request.slot + LONGEST_S:
             return False
         self._tell(request, unheard or self._outlook.shadow_on_way(request), False)
-        self._repeat(request, probe_id)
         # The silence of a sure probe is a sign of a limit, if probes like it were answered.
         met = self._last_met.get(request.pools[0])
         if met and met in expected and self._gauges.heard_at[flow.vantage] >= request.slot:
@@ -166,10 +168,12 @@ class Witness:
         is_open = (
             silence and silence.id == probe_id and self._outlook.may_have_dropped(request, address)
         )
-        if silence and is_open and self._vain[router] < VAIN_REPEATS:
+        if is_open and self._vain[router] > VAIN_REPEATS - 1:
+            self._vain[router] -= 1 / SILENCES_FOR_REPEAT
+        elif silence and is_open:
             self._vain[router] += 1
             twin = Request()
-            twin.flow = replace(flow, rank=0, results={hop: silence})
+            twin.flow = replace(flow, rank=-1, results={hop: silence})  # ahead of a flood
             twin.hop_limit, twin.wait_s, twin.footprint = hop, request.wait_s, ((address, 1.0),)
             twin.pools, twin.flags = self._outlook.sort(flow, hop, twin.footprint, ("twin",))
             self.repeats.append(twin)
