@@ -16,11 +16,12 @@ show the router before it, which a flow of one probe never does. It then queued 
 
 ## Fix
 
-A silent probe is repeated after 3.3 s, ahead of the plan's probes. After four in vain, every fifth silence still is.
+A silent probe is repeated after 3.3 s, ahead of the plan's probes. After four in vain, every fifth silence that was probably that router's still is.
+Doing so for slight chances too made rounds with limited Unreachables a quarter longer, and spared no replies.
 
 ## Test
 
-`tests/budget/test_lone_probes.py`. Both cases failed before, and the second fails without the last rule.
+`tests/budget/test_lone_probes.py`. Both cases failed before.
 
 ## Cost
 

@@ -267,7 +267,7 @@ class Routers(dict[Address, Interface]):
         trusted = LEAST_TRUST + (1 - LEAST_TRUST) * replies / trusted_from
         if is_tied:
             trusted = 1
-        part = min(earned, trusted) * self._smallness
+        part = min(earned * self._smallness, trusted)
         router.needs_turn = router.is_passed and not router.name and part > LEAST_TRUST
         if router.needs_turn and not router.has_turn:
             part = LEAST_TRUST

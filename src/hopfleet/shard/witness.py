@@ -22,8 +22,9 @@ MEMORY_S = 20.0
 NO_CLAIM = -1
 # Most drops would never show as misses, since the planner has no use for a twin. So a silent probe
 # that an unlisted router may have dropped is repeated, for as long as that pays at that router.
-# Even after that some are, since a flood may come later, or have drowned the repeats too.
-SUSPECT, VAIN_REPEATS, REPEATS_FOR_MISS, SILENCES_FOR_REPEAT = 0.1, 4, 4, 4
+SUSPECT, VAIN_REPEATS, REPEATS_FOR_MISS = 0.1, 4, 4
+# Some of its probable ones are even then: a flood may come later, or have drowned the repeats too.
+PROBABLE, SILENCES_FOR_REPEAT = 0.5, 4
 
 
 def _way(flow: Flow) -> tuple[int, bytes]:
@@ -169,7 +170,7 @@ class Witness:
             silence and silence.id == probe_id and self._outlook.may_have_dropped(request, address)
         )
         if is_open and self._vain[router] > VAIN_REPEATS - 1:
-            self._vain[router] -= 1 / SILENCES_FOR_REPEAT
+            self._vain[router] -= (chance > PROBABLE) / SILENCES_FOR_REPEAT
         elif silence and is_open:
             self._vain[router] += 1
             twin = Request()
