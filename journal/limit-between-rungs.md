@@ -27,5 +27,7 @@ In `tests/budget/test_losses.py`, the tests of the lowest rung and of a takeover
 
 ## Cost
 
-Second rounds at 2, 3 and 4 a second dropped 1.0, 0 and 1.2%, in virtual time. The one at 3 took 113 s in place of 87.
+On six seeds each, in virtual time, second rounds at 3 and 4 a second dropped nothing. One at 3 took 113 s in place of 87.
+At 2 a second they dropped 0 to 5.2%, and over 2% on three seeds: a limit for each of four sources can hide that router's for a round.
+That case was in the test at first, and passed only by its draw.
 A router of 10 a second with a burst of 1 has misses on any rung, and now often ends at 4.

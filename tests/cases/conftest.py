@@ -105,6 +105,8 @@ def judge(request, claim, play, latest):
                 pytest.fail("this is more than the known issue")
             if load.drops > load.tight_drops.part:
                 pytest.fail("a router that is not tight dropped replies")
+            # The audit excuses a limit's first seconds, which on some draws are all that it takes.
+            assert not load.drops
         claim(latest[case], also)
 
     return run
