@@ -173,7 +173,7 @@ def test_tight_routers_that_nobody_listed_are_spared_in_the_next_round(play):
     assert second.score.load.tight_drops.share < 0.02
 
 
-@pytest.mark.parametrize(("rate", "burst"), [(3, 10), (4, 5)])
+@pytest.mark.parametrize(("rate", "burst"), [(2, 2), (3, 10), (4, 5)])
 def test_an_unlisted_router_of_a_few_a_second_is_spared_in_the_next_round(play, rate, burst):
     drawing = Drawing(4).sites("core a# edge#", 3, targets=60).set("edge#", rate=rate, burst=burst)
     second = play(drawing, previous_map=play(drawing, out="first").map_dir)

@@ -46,6 +46,7 @@ REMEMBERED_PART = 0.5  # of the last round's replies
 # say. They get what fits beside that router's own slots.
 BUNCHES = 1 << 15
 
+REFILL_S = 2.0  # after a limit is lowered, probes booked before it and an empty bucket still miss
 REFUSING = 0.5  # of its replies, from which on a router may refuse any probe
 
 
@@ -264,7 +265,8 @@ class Calendar:
         # Each router counts once, or a tight one would make loss seem usual.
         if refused is not None and not (limits and limits.in_question):
             losses.count_usual()
-        if limits and limits.miss(at, refused, losses.usual, now + self._lead_s, is_calm):
+        in_force_at = now + self._lead_s + REFILL_S
+        if limits and limits.miss(at, refused, losses.usual, in_force_at, is_calm):
             self._impose(router)
 
     def _hear(self, router: Router, vantage: int, refused: bool) -> None:
