@@ -22,21 +22,33 @@ Hubs without a signal came near too: in three busy pieces of 20 to 30 a second, 
 ## Fix
 
 Two rules that need no evidence but addresses. Of the unlisted identities in mid-path that have a /48 in common, one at a time
-goes beyond 15 a second. And the young identities of a /48 share one router's slots, up to 100 replies each.
-The first rule alone left a peak of 82.
+goes beyond 15 a second. And the young identities of a /48 share a rate: 30 a second up to 100 replies each, and 50 up to 300.
+The first rule alone left a peak of 82. With 50 a second up to 100 replies and no more, fresh seeds reached 74 and 98.
 
 Pieces whose addresses have no block in common, or that lie in a block of many hundred addresses, are still bounded only by
 their allowances. That is the known issue of [a hub that nothing gives away](unlisted-hub-in-pieces.md).
 
 ## Test
 
-`tests/budget/test_pieces.py`. Four of its five cases failed before.
+`tests/budget/test_pieces.py`. Five of its six cases failed before.
 
 ## Cost
 
-First rounds of `small` with two shards, in virtual time, one run each:
+Twelve first rounds of `small` with two shards, in virtual time: the highest peaks were 75, 75 and 61. The two of 75 were on `crowded`.
+`plain` 88101 had 46, and `operators` 91002 had 54 for 83. Four of the twelve seeds were used in choosing the rates.
 
-| network | seconds before | after | peak before | after |
-|---|--:|--:|--:|--:|
-| `plain` 91004 | 482 | 432 | 93 | 45 |
-| `operators` 91002 | 332 | 310 | 83 | 52 |
+The first five rows compare one version of the planner, with the first rule and a young rate of 50. The others compare that with the final rates. One run each.
+
+| network | seconds before | after |
+|---|--:|--:|
+| `plain` 91002 | 191 | 253 |
+| `plain` 91004 | 482 | 576 |
+| `operators` 91001 | 452 | 578 |
+| `operators` 91002 | 332 | 333 |
+| `narrow` 91003 | 214 | 242 |
+| `plain` 88101 | 325 | 317 |
+| `plain` 93001 | 314 | 326 |
+| `operators` 93001 | 331 | 365 |
+| `crowded` 93001 | 510 | 493 |
+
+No larger round was run. Unlisted core routers of one operator now take turns, so a full-size round may slow more.

@@ -17,7 +17,10 @@ Such a router outruns the rungs of 1 a second. The next was 10, at which it is a
 There are rungs at 4 and at 2, for a router that has outrun 1. Every router's replies are now timed against each rung from its
 first reply on, so it goes only to rungs that it has not outrun.
 
-That timing had a fault of its own. A new keeper took the replies of its predecessor's time as having come at once, so
+At 2 a second, three of six second rounds still dropped 2.6 to 5.2%. Probes that were booked before a limit was lowered, or that found the bucket still empty, counted against the new
+limit, and led one rung too far. Misses now count only from 2 s after. That also took a drawn copy of the Linux routers' test from 1,101 s to 726, with other changes to the planner.
+
+The timing of replies had a fault of its own. A new keeper took the replies of its predecessor's time as having come at once, so
 every busy router seemed to have outrun 10 a second, and could lose its limit.
 
 ## Test
@@ -27,7 +30,5 @@ In `tests/budget/test_losses.py`, the tests of the lowest rung and of a takeover
 
 ## Cost
 
-On six seeds each, in virtual time, second rounds at 3 and 4 a second dropped nothing. One at 3 took 113 s in place of 87.
-At 2 a second they dropped 0 to 5.2%, and over 2% on three seeds: a limit for each of four sources can hide that router's for a round.
-That case was in the test at first, and passed only by its draw.
+On six seeds each, in virtual time, second rounds at 3 and 4 a second dropped nothing, and at 2 a second up to 1.4%. One at 3 took 113 s in place of 87.
 A router of 10 a second with a burst of 1 has misses on any rung, and now often ends at 4.
