@@ -16,11 +16,16 @@ The mark of a clean stop was copied with the files. And nothing on a restored di
 ## Fix
 
 The mark holds the inode and change time of the directory, which no copy shares. A snapshot of a whole file
-system still passes.
+system still passes for a clean stop, though [its job is checked](restore-with-its-control-store.md).
 
 If the control store outlives the disks, its round number is kept. If it is lost too, numbers are still used
 again. Skipping ahead by the time since the backup was considered, but rounds on request have no least length,
 and a data directory that was only moved looks the same as a restored one.
+
+Two more ways were weighed later, and not built. Agents remember the last round that they served, but only until
+they restart, and one that lied could end any round. A jump by the clock would need a round that was running in
+the backup to give up its number too, and so its saved results, on every restore and every move of the disks. Nothing
+else differs between a fleet that published after its backup and one that did not.
 
 ## Test
 

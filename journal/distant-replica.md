@@ -21,7 +21,8 @@ pass for a distant one, and shed its agents onto the others.
 
 ## Test
 
-`tests/coordinator/test_fitness.py`, and `test_a_round_trip_is_the_networks_and_not_a_busy_peers` in
+`tests/coordinator/test_fitness.py`, `test_a_distant_replicas_relay_sends_agents_elsewhere` in
+`tests/fleet/test_mishaps.py`, and `test_a_round_trip_is_the_networks_and_not_a_busy_peers` in
 `tests/net/test_slow_peers.py`.
 
 ## Cost

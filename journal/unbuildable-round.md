@@ -29,7 +29,7 @@ child's line. A kill or a bad disk may pass, so those are tried without end, wit
 
 `tests/fleet/test_ways_out.py`: `test_a_round_that_no_replica_can_build_keeps_its_results_and_ends`.
 `tests/fleet/test_wedged_states.py` starts from a state that 5ea5549 left so.
-`tests/coordinator/test_children.py` has the segfault.
+`tests/coordinator/test_children.py` has the segfault. `tests/fleet/test_mishaps.py` has the builder that hangs, and the cancel.
 
 ## Cost
 

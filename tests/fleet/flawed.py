@@ -4,6 +4,8 @@ import asyncio
 import os
 import sys
 import threading
+import time
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -32,24 +34,35 @@ def leader_dies_once_it_has_saved_a_reload():
 
 
 def loaders_die_at_their_end():
+    _around_loaders(_die_at_the_end)
+
+
+def loaders_dawdle():
+    _around_loaders(_dawdle)
+
+
+def _around_loaders(wrapper):
     run = leader.Leader._chore
 
     async def chore(self, role, work, *rest):
-        return await run(self, role, _Fatal(work) if role == "loader" else work, *rest)
+        return await run(self, role, partial(wrapper, work) if role == "loader" else work, *rest)
 
     leader.Leader._chore = chore
     loading.SETTLE_S = 0
 
 
-class _Fatal:
-    def __init__(self, work):
-        self._work = work
+async def _die_at_the_end(work, *arguments):
+    outcome = await work(*arguments)
+    if TRIGGER.exists():
+        kill(os.getpid())
+    return outcome
 
-    async def __call__(self, *arguments):
-        outcome = await self._work(*arguments)
-        if TRIGGER.exists():
-            kill(os.getpid())
-        return outcome
+
+async def _dawdle(work, *arguments):
+    while TRIGGER.exists():
+        Path("hanging").touch()
+        time.sleep(0.1)
+    return await work(*arguments)
 
 
 def builders_die_or_hang():

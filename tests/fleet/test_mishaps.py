@@ -26,11 +26,6 @@ def flawed(site, names, flaw, **job):
     return fleet
 
 
-def children(site, role):
-    listed = json.loads((site.directory / "data" / "a.processes.json").read_text())
-    return [each["pid"] for each in listed if each["role"] == role]
-
-
 def test_a_block_is_followed_though_its_leader_died_just_after_saving_it(site):
     fleet = flawed(site, "abc", "leader_dies_once_it_has_saved_a_reload", rate=2, shards=3)
     fleet.round("reload")
@@ -61,19 +56,17 @@ def test_a_command_whose_loaders_die_at_their_end_has_changed_nothing(site, comm
 
 
 def test_the_schedule_starts_no_round_after_a_pause(site):
-    fleet, config = Deployment(site, "a", "embedded", every_hours=0), site.directory / "fleet.toml"
+    fleet, config = flawed(site, "a", "loaders_dawdle"), site.directory / "fleet.toml"
     fleet.round("pause")
     config.write_text(config.read_text().replace("every_hours = 0", "every_hours = 1"))
     fleet.round("reload")
-    with (site.directory / "blocklist.txt").open("a") as blocklist:
-        print("2001:db8:ffff::/48", file=blocklist)  # which the loader leaves to settle
-    site.eventually(lambda: not children(site, "loader"))
+    (trigger := site.directory / "trigger").touch()
     fleet.round("resume")
-    site.eventually(lambda: children(site, "loader") or fleet.until(bool).round)
+    site.eventually((site.directory / "hanging").exists)
     fleet.round("pause")
-    had_begun = bool(fleet.until(bool).round)
+    trigger.unlink()
     fleet.round("reload")  # which waits its turn
-    assert bool(fleet.until(bool).round) == had_begun
+    assert fleet.until(bool).round is None
     fleet.round("resume")
     fleet.until(lambda status: status.round)
 
