@@ -11,7 +11,7 @@ from pathlib import Path
 from time import monotonic
 from typing import Any, NoReturn
 
-from hopfleet.control.tenure import Vacancy
+from hopfleet.control.tenure import TERM_S, Vacancy
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.chores import last_map, saved_job
@@ -254,8 +254,18 @@ class _ShardWorker(_Worker):
         if not results.done:
             raise Refused("the trace did not end in time")
         if isinstance(results.value, HopfleetError):
+            if monotonic() + TERM_S < deadline:  # or it is too late for another try
+                await self._await_renewal()
             raise Refused(str(results.value))
         return results.value
+
+    async def _await_renewal(self) -> None:
+        """To a shard that is cut off, its agents seem down. Its successor will know better."""
+        until = monotonic() + TERM_S
+        while self.mandate.tenure.held_until < until:
+            if not self._is_in_office():
+                raise Unavailable("the shard is cut off")
+            await asyncio.sleep(TICK_S)
 
     async def _plan(self) -> NoReturn:
         while True:
