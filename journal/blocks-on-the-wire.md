@@ -15,3 +15,9 @@ replaced replicas, a backup, the manual's restore, and one of the disks with the
 - A round alone seldom probes a given prefix just then. So a thread keeps asking for live traces into blocked space.
 - A step ends after four of those have had a verdict, and not after a fixed time. A busy machine only makes it longer.
 - A fleet that waits for its files is mended, and must probe again at the end. Standing still does not pass.
+
+## What it showed
+
+Both seeds passed on a fraction of one core, in 9 and 12 minutes. On a build that skips the look at the files after a
+restore, seed 0 failed at its first such step, on a probe into blocked space. A first try on that build only ran out of patience while it waited for
+verdicts, so that wait now also ends at a breach.
