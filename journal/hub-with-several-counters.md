@@ -28,6 +28,9 @@ The first rule alone left a peak of 82. With 50 a second up to 100 replies and n
 Pieces whose addresses have no block in common, or that lie in a block of many hundred addresses, are still bounded only by
 their allowances. That is the known issue of [a hub that nothing gives away](unlisted-hub-in-pieces.md).
 
+At first only a router that the planner named got a turn. Borders that refuse probes meant for others never did, and
+`test_only_the_listed_address_is_routed` ran out of time. Any queue counts now.
+
 ## Test
 
 `tests/budget/test_pieces.py`. Five of its six cases failed before.

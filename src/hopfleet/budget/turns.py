@@ -32,7 +32,7 @@ class Turns:
         for router in sorted(eager, key=lambda each: -each.waiting):
             blocks, whole = self._routers.blocks_of(router), router.whole
             is_free = all(owners.get(block, whole) is whole for block in blocks)
-            has_turn = is_free and router.queued > LEAST_QUEUED
+            has_turn = is_free and (router.waiting > 0 or router.queued > LEAST_QUEUED)
             if has_turn:
                 owners |= dict.fromkeys(blocks, whole)
                 self._holders.append(router)
