@@ -16,6 +16,8 @@ A list follows the flow with the fewest silences, which may be a short one. And 
 
 The list follows a known flow that is long enough. If there is none, it goes on with `unknown` to that hop.
 
+That made one false silent hop, on `small` `operators` 77106: the only known flow that was long enough was a false one. So where the pair got an answer, such a flow's silence stands only if the vantage met it too. Asking that of all its silences cost up to 2.6 points of paths.
+
 Putting the reply itself into the list failed: no one flow then runs through it, and the audit counted such paths as false.
 
 ## Test

@@ -122,6 +122,15 @@ def test_a_list_follows_the_longer_branch_that_its_pair_has_taken(sketch, tmp_pa
     assert path_of(sketch.build(tmp_path / "measured"), 0, 1) == "1 2 3|50 * 51 6!"
 
 
+def test_a_longer_branch_that_only_length_speaks_for_has_no_sure_silence(sketch, tmp_path):
+    measure(sketch, 0, [1, 2, 50, 6], [1, 2, 3, None, 51, 6])
+    sketch.add("members", 1, 0)
+    sketch.join(0, 1, [11, 2])
+    sketch.hop(1, 1, 6, 6)
+    sketch.hop(1, 1, 4, 6, flow=1)
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|50 ? 51 6!"
+
+
 def test_a_dispute_leaves_the_silences_before_it_alone(sketch, tmp_path):
     infer(sketch, 1, [11, None, 12, 2, 3, 4, None, 6])
     sketch.probe(2, 1, [21, 2, 8])

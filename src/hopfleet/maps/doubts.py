@@ -21,6 +21,7 @@ class Listing(NamedTuple):
     own: Array  # keys, of the pair's replies
     lent: Array  # and of its vantage's toward the tree's prefix
     disputed: Array  # as in `Graphs`
+    stretched: Array  # as in `Layers`
 
 
 def doubted_silences(index: ix.Index, paths: Listing) -> Array:
@@ -42,7 +43,11 @@ def doubted_silences(index: ix.Index, paths: Listing) -> Array:
         # The prefix may be in the wrong tree, so only its own results outweigh its own replies.
         is_belied = silences.are_belied(paths.own) & ~silences.are_shown(distinct(paths.own))
         is_belied &= ~was_missed(index, vantages, prefixes, hops)
-    doubted &= ~was_met(index, vantages, prefixes, hops)
+    is_unmet = ~was_met(index, vantages, prefixes, hops)
+    doubted &= is_unmet
+    # A pair's reply shows that some longer flow exists, but not that it is this one.
+    is_answered = np.isin(silent, ix.high(paths.own))
+    is_belied = is_belied | (np.isin(rows, paths.stretched) & is_answered & is_unmet)
     is_expected = find(paths.expected, paths.own) != NONE
     doubted |= _are_unexplained(index, paths, silent, paths.own[is_expected])
     is_past_end = hops > _ends(index, paths, paths.own[~is_expected])[rows]

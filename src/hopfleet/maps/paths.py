@@ -54,13 +54,13 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     furthest = np.zeros(len(prefixes), int)
     np.maximum.at(furthest, own[own_hop] // WIDTH, own[own_hop] % WIDTH + 1)
     furthest[index.prefixes.loops(prefixes)] = 0  # its replies may be from past the first turn
-    cells, branches, disputed, known = _widened(index, vantages, prefixes, furthest)
+    cells, branches, disputed, known, stretched = _widened(index, vantages, prefixes, furthest)
     is_traced = follow_traces(index.traces, cells, vantages, prefixes)
     branches, disputed = (
         branches[~is_traced[ix.high(branches) // WIDTH]],
         disputed[~is_traced[ix.high(disputed)]],
     )
-    flat = cells.ravel()
+    flat, stretched = cells.ravel(), stretched[~is_traced[stretched]]
     _reopen(index, cells, known, own[own_hop], own_address[own_hop], prefixes)
     _fill_in(cells, own[own_hop], own_address[own_hop])
     # A longer way to a listed router is no known flow's, so its reply cannot join the list.
@@ -77,7 +77,7 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     lent = ix.pair_key(lent, lent_address)[lent_hop]
     places = np.flatnonzero(flat >= 0)
     expected = np.concatenate([ix.pair_key(places, flat[places]), branches])
-    listing = Listing(vantages, prefixes, cells, np.sort(expected), own, lent, disputed)
+    listing = Listing(vantages, prefixes, cells, np.sort(expected), own, lent, disputed, stretched)
     flat[doubted := doubted_silences(index, listing)] = UNKNOWN
 
     measured = np.zeros(flat.shape, bool)
@@ -100,18 +100,19 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
 
 def _widened(index: ix.Index, vantages: Array, prefixes: Array, least: Array) -> tuple[Array, ...]:
     """One flow of each pair, the keys (flat position, address) of all its flows, those
-    (pair, node) where its spine is disputed, and (pair, address) of all branches, however long."""
+    (pair, node) where its spine is disputed, (pair, address) of all branches, however long, and
+    the pairs whose flow was taken for its length."""
     cells = walk_masked(index, vantages, prefixes)
-    branches = disputed = known = np.zeros(0, np.int64)
+    branches = disputed = known = stretched = np.zeros(0, np.int64)
     if len(index.arcs.key):
         graphs = widen(index, cells, vantages, prefixes)
         layers, disputed = lay_out(graphs, len(cells), least), graphs.disputed
-        cells[layers.paths] = layers.cells
+        cells[layers.paths], stretched = layers.cells, layers.stretched
         addresses = unmask(index, layers.addresses, prefixes[layers.places // WIDTH])
         branches = ix.pair_key(layers.places, addresses)
         known = ix.pair_key(graphs.path[graphs.far[graphs.edge]], graphs.address)
     unmask_cells(index, cells, prefixes)
-    return cells, branches, disputed, known
+    return cells, branches, disputed, known, stretched
 
 
 def _merging(index: ix.Index, flat: Array, trees: Array) -> Array:

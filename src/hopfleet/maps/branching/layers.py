@@ -22,6 +22,7 @@ class Layers(NamedTuple):
     cells: Array  # for each of them, that flow, as from `walk`
     places: Array  # the flat position of every address that some flow meets
     addresses: Array
+    stretched: Array  # paths whose flow was taken for its length, over one with less silence
 
 
 def lay_out(graphs: Graphs, path_count: int, least: Array | None = None) -> Layers:
@@ -34,6 +35,7 @@ def lay_out(graphs: Graphs, path_count: int, least: Array | None = None) -> Laye
     length, end = np.zeros(path_count, int), np.zeros(path_count, int)
     ends = np.flatnonzero(graphs.is_end)
     silences = np.full(path_count, most := _NO_ADDRESS // _SILENCE - 1)
+    fewest = taken = silences.copy()
     for hops, price in enumerate(prices):
         if least is not None:
             silences[length < least] = most
@@ -41,6 +43,8 @@ def lay_out(graphs: Graphs, path_count: int, least: Array | None = None) -> Laye
         whole = whole[price[whole].argsort(kind="stable")[::-1]]  # the cheapest is assigned last
         length[graphs.path[whole]], end[graphs.path[whole]] = hops, whole
         silences[graphs.path[whole]] = price[whole] // _SILENCE
+        fewest = np.minimum(fewest, silences)
+        taken = np.where(length == hops, silences, taken)
     if len(prices) > MAX_HOP_LIMIT + 1:
         length[graphs.path[prices[-1] < _UNREACHED]] = 0
     paths = np.flatnonzero(length)
@@ -59,7 +63,9 @@ def lay_out(graphs: Graphs, path_count: int, least: Array | None = None) -> Laye
     listed = hop <= length[path]
     owners, rows = rows_at(graphs.edge, edge[listed])
     places = (path * WIDTH + hop - 1)[listed]
-    return Layers(paths, cells, places[owners], graphs.address[rows])
+    return Layers(
+        paths, cells, places[owners], graphs.address[rows], np.flatnonzero(taken > fewest)
+    )
 
 
 def _spread(graphs: Graphs, shown: Array) -> tuple[list[Array], list[Array], list[Array]]:
