@@ -10,6 +10,7 @@ from hopfleet.core.job import Budget, Router, Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter, PortReply, Source
 from hopfleet.lab.simulator import Conditions, simulate
+from tests.support.known import known_issue
 
 WIDE_AREA = Conditions(delay_s=0.1, jitter_s=0.02)
 
@@ -176,5 +177,13 @@ def test_tight_routers_that_nobody_listed_are_spared_in_the_next_round(play):
 @pytest.mark.parametrize(("rate", "burst"), [(2, 2), (3, 10), (4, 5)])
 def test_an_unlisted_router_of_a_few_a_second_is_spared_in_the_next_round(play, rate, burst):
     drawing = Drawing(4).sites("core a# edge#", 3, targets=60).set("edge#", rate=rate, burst=burst)
+    second = play(drawing, previous_map=play(drawing, out="first").map_dir)
+    assert second.score.load.tight_drops.share < 0.02
+
+
+@known_issue("unlisted tight routers")
+def test_last_hops_that_limit_only_unreachables_are_spared_in_the_next_round(play):
+    drawing = Drawing(4).sites("core a# edge#", 3, targets=60, fates=[Fate.UNREACHABLE])
+    drawing.set("edge#", unreachable_rate=1)
     second = play(drawing, previous_map=play(drawing, out="first").map_dir)
     assert second.score.load.tight_drops.share < 0.02
