@@ -187,3 +187,17 @@ def test_last_hops_that_limit_only_unreachables_are_spared_in_the_next_round(pla
     drawing.set("edge#", unreachable_rate=1)
     second = play(drawing, previous_map=play(drawing, out="first").map_dir)
     assert second.score.load.tight_drops.share < 0.02
+
+
+@known_issue("a limit of 2 a second is slow to be learned")
+def test_an_unlisted_router_of_two_a_second_is_spared_whatever_flows_are_drawn(play):
+    for seed in 13, 5:  # the worst of 16
+        drawing = Drawing(4, seed=seed).sites("core a# edge#", 3, targets=60)
+        drawing.set("edge#", rate=2, burst=2)
+
+        def seeded(job, _, seed=seed):
+            return replace(job, settings=Settings(seed=seed))
+
+        first = play(drawing, seeded, out=f"first{seed}", seed=seed)
+        second = play(drawing, seeded, out=f"second{seed}", seed=seed, previous_map=first.map_dir)
+        assert second.score.load.tight_drops.share < 0.02
