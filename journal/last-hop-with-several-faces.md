@@ -20,10 +20,13 @@ ran once for a tail, for the faces known by then, and only where the base passed
 A second cause showed on 1 seed of 24 of another shape. The builder compared an address with only four others
 that lead to the same identity, and those could all lie behind other routers.
 
+A last hop beyond which nothing lies had no right path if four vantages each saw another face: the builder wanted more viewers.
+
 ## Fix
 
 That step is deleted. Every router that a tree passes is now passed by 24 vantages, or all that come by, so each
 face gets its link onward whichever tree comes first. The builder compares only addresses behind one router.
+It takes last hops for faces if each viewer has had 12 replies and none from the other. A small fleet sends those flows.
 
 ## Test
 

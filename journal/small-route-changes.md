@@ -18,7 +18,9 @@ Only a sample of the walks toward trees was asked again, a few moved ones were t
 The flow that first met each interface is asked again too, the census's included, so a link that fails is always seen. One steady
 change is enough to begin again. Every pass but the third is checked. Results count as outdated up to the check's last probe.
 
-A change in the third pass can still mix paths. On a network that never rests, no number of passes would avoid that.
+In a round of hours some route always changes, and three passes would not end before the next round is due. So if all passes would
+take over an hour, the old threshold of 0.5% stands, and there is no third if they would take over three. Such rounds can still mix
+paths, which an expected failure shows. Redoing only the blocks that moved was not built.
 
 ## Test
 
@@ -26,5 +28,4 @@ A change in the third pass can still mix paths. On a network that never rests, n
 
 ## Cost
 
-One probe for each interface in each shard. A round with any route change takes two or three times as long. On the internet that
-would be every large round.
+One probe for each interface in each shard. A short round with any route change takes two or three times as long.

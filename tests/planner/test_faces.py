@@ -32,3 +32,9 @@ def test_few_prefixes_lie_beyond_it(tmp_path, seed):
 def test_it_leads_to_several_other_last_hops(tmp_path, seed):
     prefixes = {"c": 5, "d": 5, "e": 9, "f": 3}
     assert accuracy(tmp_path, seed, ["a b c d e", "c f"], prefixes, "c d") == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("vantages", "prefixes"), [(4, 6), (8, 1)])
+def test_nothing_lies_beyond_it_and_the_fleet_is_small(tmp_path, seed, vantages, prefixes):
+    assert accuracy(tmp_path, seed, ["a b c"], {"c": prefixes}, "c", vantages) == 1

@@ -7,7 +7,6 @@ import pytest
 from hopfleet.core.addresses import parse
 from hopfleet.core.job import Budget, Prefix, Settings
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.planner.spots import Spots
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -109,8 +108,7 @@ def test_a_dead_vantage_does_not_hold_the_round_up(tmp_path, dies_at_s):
     assert {row["status"] for row in result.rows("destinations")} == {"traced"}
 
 
-def test_a_census_whose_vantage_dies_does_not_flood_the_next_ones_path(tmp_path, monkeypatch):
-    monkeypatch.setattr(Spots, "_is_due", lambda *_: False)  # they too ask there for each prefix
+def test_a_census_whose_vantage_dies_does_not_flood_the_next_ones_path(tmp_path):
     chain = " ".join(f"r{n}" for n in range(12))
     ways_out = [f"r11 last{n}" for n in range(60)]
     script = Script(
@@ -124,7 +122,9 @@ def test_a_census_whose_vantage_dies_does_not_flood_the_next_ones_path(tmp_path,
         death = Conditions(incidents=(Incident(14, Mishap.CRASH, "agent", victim, 1e6),))
         result = script.run(tmp_path / str(victim), conditions=death).check_promises()
         assert result.score.targets.last_hops.share == 1
-        assert max(result.tally(f"r{n}")["requests"] for n in range(11)) < 1_000
+        requests = [result.tally(f"r{n}")["requests"] for n in range(11)]
+        assert max(requests[:7]) < 1_000
+        assert max(requests[7:]) < 2_000  # they share a spot for each of the 3,600 prefixes
 
 
 def test_without_any_agent_every_target_is_unfinished_with_a_reason(tmp_path):

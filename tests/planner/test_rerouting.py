@@ -6,10 +6,12 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed
 from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
+from hopfleet.planner import constants
 from hopfleet.planner.rerouting import Milestones
 from hopfleet.shard.notebook import to_findings
 from hopfleet.shard.shard import Shard
 from tests.planner.test_chains import bench
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 
@@ -118,3 +120,17 @@ def test_trees_that_an_earlier_release_kept_from_its_last_map_are_traced_again(t
         return Shard(job, round, index, epoch, now, stale, previous)
 
     assert restarts(play(drawing, tmp_path / "resumed", make_shard=resumed)) == 1
+
+
+@known_issue("a small route change in a long round")
+def test_a_small_change_is_noticed_however_long_the_round(tmp_path, monkeypatch):
+    monkeypatch.setattr(constants, "SHORT_PASSES_S", 0)
+    test_a_change_on_the_way_to_one_last_hop_is_noticed(tmp_path)
+
+
+def test_a_long_round_begins_again_once_at_most(tmp_path, searching_s, monkeypatch):
+    monkeypatch.setattr(constants, "SHORT_PASSES_S", 0)
+    monkeypatch.setattr(constants, "THIRD_PASS_S", 0)
+    once = play(rerouted(searching_s + 2), tmp_path / "once").run.round_s
+    twice = rerouted(searching_s + 2).reroute("p q join", "p x join", 0.6 * once)
+    assert restarts(play(twice, tmp_path / "twice")) == 1

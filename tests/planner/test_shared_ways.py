@@ -8,8 +8,10 @@ from itertools import product
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
-from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.emulator.tables import Fate, Source
+from hopfleet.planner import constants
 from tests.planner.test_path_ends import play
+from tests.support.known import known_issue
 
 VANTAGES = range(6)
 seeds = pytest.mark.parametrize("seed", range(3))
@@ -71,6 +73,23 @@ def test_an_origin_has_more_classes_than_sorting_looks_for(tmp_path, seed):
     assert wrong_pairs(drawing, ways, tmp_path, seed) == []
 
 
+@seeds
+def test_a_few_prefixes_bypass_a_silent_router_before_a_loopback(tmp_path, seed):
+    drawing = Drawing(6, "gw# up#", seed)
+    announce(drawing, "wall0", 30, lambda _: "core s m pe border edge")
+    announce(drawing, "wall1", 3, lambda _: "core b m pe border edge")
+    drawing.set("s", silent=True).set("m pe border edge", source=Source.LOOPBACK)
+    assert play(drawing, tmp_path, seed, one_origin=True).score.paths.accuracy.share == 1
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_two_routers_before_a_loopback_each_serve_their_own_last_hop(tmp_path, seed):
+    drawing = Drawing(6, "gw# up#", seed)
+    ways = announce(drawing, "wall0", 20, lambda _: "core pe1 border edge1")
+    ways += announce(drawing, "wall1", 20, lambda _: "core pe2 border edge2")
+    assert wrong_pairs(drawing.set("border", source=Source.LOOPBACK), ways, tmp_path, seed) == []
+
+
 @pytest.mark.parametrize("seed", [0, 1, 7])
 def test_each_prefix_lists_only_its_own_of_overlapping_last_hops(tmp_path, seed):
     drawing = Drawing(4, seed=seed).link("core pe border e0|e1|e2")
@@ -80,3 +99,9 @@ def test_each_prefix_lists_only_its_own_of_overlapping_last_hops(tmp_path, seed)
     result = play(drawing.set("wall#", silent=True), tmp_path, seed, one_origin=True)
     for vantage, (prefix, end) in product(range(4), enumerate(ends)):
         assert {*result.path(vantage, prefix).split()[-1].split("|")} <= {*end.split("|")}
+
+
+@known_issue("a prefix that differs for few vantages")
+def test_a_job_that_affords_few_spots_tells_such_a_prefix_apart(tmp_path, monkeypatch):
+    monkeypatch.setattr(constants, "JOB_SPOTS", 0)  # as in a job of many prefixes
+    test_one_vantage_takes_another_upstream_toward_one_prefix(tmp_path, 0, "east")

@@ -64,10 +64,16 @@ def _is_settled(tree: Tree, near: Interface) -> bool:
 
 async def _check_step(tracer: Tracer, tree: Tree, link: Link) -> None:
     for _ in range(constants.TRIES):  # a balancer may lead a flow past the router
-        if _is_settled(tree, link.near) or not (place := tracer.draw_place(tree, link.near.node)):
+        if _is_settled(tree, link.near):
+            return
+        places = (tracer.draw_place(each, link.near.node) for each in (tree, tree.base) if each)
+        if not (place := next(filter(None, places), None)):
             return
         flow = tracer.flow(tree, place[0])
         with suppress(Unsent):
+            # What passes for parallel links may be two routers, so the answer names no link.
+            if link.far.node.is_tentative and not tracer.is_hot(link.near):
+                await tracer.ask(flow, place[1], [(link.near.address, constants.PASSING)], _STEP)
             await step_from(tracer, tree, flow, link.near.node, place[1], _STEP)
         if link.far.node in _met(tracer, flow):
             return  # a hot router is not asked merely to place the flow

@@ -42,7 +42,7 @@ async def _pass_routers(tracer: Tracer, tree: Tree) -> None:
     works = []
     for near, arcs in tree.next.items():
         for arc in arcs:
-            if arc.between or not near.before or tree.ends_at(arc.far) or arc.far not in tree.next:
+            if arc.between or not near.before or arc.far not in tree.next:
                 continue
             met = _viewers(arc.far)
             lacking = constants.FEWEST_FACES - met.bit_count()
@@ -159,10 +159,22 @@ class _Faces:
                 return
             unmet = (way for way in ways if not met >> way[1][0] & 1 and self._claim(way[1][0]))
             await tracer.tasks.gather(self._meet(*way) for way in islice(unmet, count))
+        await self._insist(ways)
         if met := _met_by(tracer, self._far.node):
             self._tell_vantages_apart(met)
             await self._pair()
         tracer.finish_searches(self._keys)
+
+    async def _insist(self, ways: list[tuple[Link, Place]]) -> None:
+        """No link leads on from a last hop's faces. So in a small fleet only many flows from each
+        vantage tell them from the branches of a balancer."""
+        tracer, tree = self._tracer, self._tree
+        if len(tracer.unlike) > constants.FEWEST_FACES or not tree.ends_at(self._far.node):
+            return
+        for link, place in ways:
+            is_open = _met_by(tracer, self._far.node) and not tracer.is_hot(self._far)
+            if is_open and self._claim(place[0], _TESTED):
+                await self._ask(link, [place], [constants.AIMED_TRIES], lambda: True)
 
     def _claim(self, *parts: int) -> bool:
         if key := self._tracer.claim(self._far.node.key, *parts):

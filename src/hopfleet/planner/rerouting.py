@@ -51,8 +51,8 @@ class Milestones:
                 flow = tracer.flows.steady(vantage, prefix, 0)
                 self._inherited.append((replace(flow, target=target, number=number), {hop: router}))
 
-    async def find_change(self) -> int | None:
-        """If any now goes another way, the id of a probe after all that are outdated."""
+    async def find_change(self, tolerated: float = 0.0) -> int | None:
+        """If a larger share now go another way, the id of a probe after all that are outdated."""
         tracer, present = self._tracer, set(self._tracer.prober.alive)
         firsts = [(flow, {hop: at}) for at, (flow, hop) in tracer.vantages.first_met.items()]
         heat = tracer.prober.heat
@@ -60,15 +60,16 @@ class Milestones:
             (flow, {hop: at for hop, at in met.items() if heat(at) <= constants.SAMPLED_HEAT})
             for flow, met in (*self._walks, *self._inherited)
         ]
-        walks = [walk for walk in (*firsts, *others) if walk[0].vantage in present]
+        asked = others if tolerated else firsts + others  # the first flows are no fair sample
+        walks = [walk for walk in asked if walk[0].vantage in present]
         moved: list[bool] = []
 
         async def ask(walk: tuple[Flow, dict[int, Address]]) -> None:
             asks = (self._has_moved(walk[0].again(), *each) for each in walk[1].items())
-            moved.extend(await tracer.tasks.gather(asks))
+            moved.append(any(await tracer.tasks.gather(asks)))
 
         await tracer.tasks.each(walks, ask, min(len(walks), constants.MOST_WALKS))
-        return self._last_id if any(moved) else None
+        return self._last_id if sum(moved) > tolerated * len(walks) else None
 
     async def _has_moved(self, flow: Flow, hop: int, was: Address) -> bool:
         """A per-packet balancer gives other answers too, but not always the same one."""

@@ -147,6 +147,8 @@ class Route:
             return await self._grow_tail(tail, prefixes, searched)
         await graft(self._tracer, tail, border)
         await Search(self._tracer, tail).enter(self._entrances)
+        if not tail.loops:  # the later grafts have inferred steps too
+            await check_steps(self._tracer, tail, prefixes)
         if await self._is_astray(tail):
             tail.destination.leaders.remove(tail.prefix)
             return False

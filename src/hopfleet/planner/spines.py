@@ -96,19 +96,22 @@ class Spines:
         arc = arcs[0]
         if len(arcs) > 1 and len(at.node.interfaces) > 1:
             own = {link.arc for link in at.after.values()}
-            arc = next((each for each in arcs if each in own), arc)
+            alike = (each for each in arcs if tree.is_measured(each) >= tree.is_measured(arcs[0]))
+            arc = next((each for each in alike if each in own), arc)
         if len(arc.interfaces) == 1:
             return arc, arc.links[0].far
         then = tree.next.get(arc.far, arcs)[0]
-        if (far := self._chosen.get((at, arc, then))) and far in arc.interfaces:
+        # Two routers before a loopback pass for parallel links, though each may serve other trees.
+        met = arc.interfaces & tree.answered or arc.interfaces
+        if (far := self._chosen.get((at, arc, then))) and far in met:
             return arc, far
         leading = {link.near for link in then.links}
         far = max(
             arc.links,
             key=lambda k: (
+                k.far in met,
                 k.near is at,
                 k.far in leading,
-                k.far in tree.answered,
                 k.far is tree.goal,
             ),
         ).far

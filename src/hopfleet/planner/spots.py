@@ -7,7 +7,7 @@ each of a tree's arcs shares all its paths. A large job affords only the spots t
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from itertools import chain, cycle, islice, product, zip_longest
@@ -25,10 +25,11 @@ from hopfleet.planner.tree import Place, Tree
 class Spot:
     place: Place
     at: Interface  # the likeliest to answer
-    usual: set[Interface]
+    usual: set[Interface | None]
     footprint: Footprint
     is_last: bool = False
     is_branch: bool = False  # flows toward the tree meet others too, and those do not count
+    beyond: "Spot | None" = None  # of a silent hop: the router after it
     flows: Task[int] | None = None  # of which one meets the usual; 0 if too few do to tell
     has_told: bool = False
 
@@ -71,21 +72,36 @@ class _Way:
             arcs = base.next.get(node)
         return [arc for arc in arcs or () if arc.far is not self._end and arc.links]
 
-    def spot(self, arc: Arc, hop: int, only: set[Interface] | None = None) -> Spot:
+    def spot(self, arc: Arc, hop: int, only: Iterable[Interface] = ()) -> Spot:
         if not only:  # where the shortest branch meets it, so that no flow has ended yet
             hop = min(self._nearest.get(arc.far, hop), hop)
         layer = self._layers[hop] or [arc]
-        usual = {each for k in layer for each in self.interfaces(k)}
+        usual = only or (each for k in layer for each in self.interfaces(k))
         fars = [*{k.far: k.links[0].far for k in (arc, *layer)}.values()][: constants.FOOTPRINT]
         sure = constants.PASSING / len(fars) if len(fars) > 1 else 0.9
         footprint = [(far.address, sure) for far in fars]
         is_last = self._tree.ends_at(arc.far)
-        return Spot((self.vantage, hop), fars[0], only or usual, footprint, is_last, bool(only))
+        return Spot((self.vantage, hop), fars[0], {*usual}, footprint, is_last, bool(only))
+
+    def gaps(self, arc: Arc) -> list[Spot]:
+        """A router may answer there for another prefix, and the next hop not show it. Where some of
+        the tree's own flows meet one, the map claims no silence anyway."""
+        hop = self.spine[arc]
+        beyond = self.spot(arc, hop, arc.interfaces)
+        return [
+            Spot((self.vantage, at), beyond.at, {None}, [(None, 0.9)], beyond=beyond)
+            for at in range(hop - len(arc.between), hop)
+            if not self._layers[at]
+        ]
 
     def interfaces(self, arc: Arc) -> set[Interface]:
-        """Last hops that are taken for one router may each serve prefixes of their own."""
+        """A few that only have not differed so far may each serve prefixes of their own."""
         tree = self._tree
-        return arc.interfaces & tree.answered if tree.ends_at(arc.far) else set(arc.interfaces)
+        owner = tree if arc.near in tree.next else tree.base or tree
+        is_unsure = arc.far.is_tentative and len(arc.interfaces) <= constants.WIDEST_FORK
+        if is_unsure or tree.ends_at(arc.far):
+            return arc.interfaces & owner.answered
+        return set(arc.interfaces)
 
 
 def _lay_out(tracer: Tracer, tree: Tree, most: int, is_wanted: Callable[[Arc], bool]) -> list[Spot]:
@@ -97,7 +113,8 @@ def _lay_out(tracer: Tracer, tree: Tree, most: int, is_wanted: Callable[[Arc], b
     lasts = [k.spot(arc, k.spine[arc]) for k, (*_, arc) in spines if tree.ends_at(arc.far)]
     lasts = list(islice(cycle(lasts), min(constants.LAST_HOP_FLOWS, most // 2)))
     steps = {arc: way for way, arcs in reversed(spines) for arc in reversed(arcs)}
-    branches = _branches(ways, is_wanted)
+    gaps = (gap for arc, way in [*steps.items()] if arc.between for gap in way.gaps(arc))
+    branches = chain(gaps, _branches(ways, is_wanted))
     if len(lasts) + len(steps) <= most:
         singles = [way.spot(arc, way.spine[arc]) for arc, way in steps.items()]
         return list(islice(chain(lasts[:1], singles, lasts[1:], branches), most))
@@ -246,7 +263,8 @@ class Spots:
     async def _calibrate(self, spot: Spot) -> int:
         """The tree may lack branches, or this vantage's face of a router."""
         with suppress(Unsent):
-            met = Counter(filter(None, await self._ask(self._leader, spot, constants.AIMED_TRIES)))
+            replies = await self._ask(self._leader, spot, constants.AIMED_TRIES)
+            met = Counter(each for each in replies if each or spot.beyond)
             if spot.is_branch:
                 return flows_to_meet(sum(met[each] for each in spot.usual))
             hits = sum(count for each, count in met.items() if count > 1 or each in spot.usual)
@@ -261,7 +279,11 @@ class Spots:
         async def ask() -> None:
             with suppress(Unsent):
                 flow, like = tracer.flows.draw(vantage, prefix, self._rank), (self._leader, hop)
-                replies.append(await tracer.ask(flow, hop, spot.footprint, "spot", like))
+                reply = await tracer.ask(flow, hop, spot.footprint, "spot", like)
+                # The map doubts a silence after which the flow was not heard of.
+                if (beyond := spot.beyond) and not reply:
+                    await tracer.ask(flow, beyond.place[1], beyond.footprint, "spot")
+                replies.append(reply)
 
         await (ask() if flows == 1 else tracer.tasks.gather(ask() for _ in range(flows)))
         if len(replies) < flows:

@@ -43,6 +43,7 @@ class Survey:
     ) -> None:
         self._given = prober, job, index, random, previous
         self._identities: dict[Address, Address] = {}
+        self._began_at = prober.now - len(saved["hops"]) / constants.SHARD_PROBES_PER_S
         self._passes = 1 + len(saved["afresh"])
         self._outdated: int | None = pc.max(saved["afresh"]["id"]).as_py()  # results up to this id
         if self._outdated is None and len(saved["kept"]):
@@ -85,11 +86,21 @@ class Survey:
     async def run(self) -> None:
         await self._run()
         await self._redo_in_company()
-        while self._passes < constants.MOST_PASSES and (
-            change := await self._crew.spanning.milestones.find_change()
+        while (tolerated := self._tolerated_change()) < 1 and (
+            change := await self._crew.spanning.milestones.find_change(tolerated)
         ):
             self._begin_afresh(change)
             await self._run()
+
+    def _tolerated_change(self) -> float:
+        """The share of walks that may have moved. In hours some route always does, and the map
+        must still be fresh."""
+        spent_s = self._tracer.prober.now - self._began_at
+        done_s = spent_s * (self._passes + 1) / self._passes
+        is_too_late = self._passes > 1 and done_s > constants.THIRD_PASS_S
+        if is_too_late or self._passes >= constants.MOST_PASSES:
+            return 1.0
+        return constants.REROUTED if done_s > constants.SHORT_PASSES_S else 0.0
 
     async def _redo_in_company(self) -> None:
         """A lone view may have ended short, and trees were built on that."""

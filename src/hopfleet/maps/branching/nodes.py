@@ -27,6 +27,7 @@ from hopfleet.maps.branching.arcs import rows_under
 MOST_COMPARED = 4  # of the others before the same address; the rest follow from those
 LEAST_OVERLAP = 3  # vantages that would have seen both of two addresses, were they not faces
 LEAST_VIEWERS = 4  # of two addresses together, for them to be faces, or all of a smaller fleet
+LEAST_REPLIES = 12  # to each viewer, of which a balancer would have drawn some from the other
 LEAST_ALIASES = 3  # before one set of links, for it to be all that their router has
 # No balancer gives one link 3 times as many flows as another, with 4 added to those for chance.
 UNEVEN, CHANCE_FLOWS = 3, 4
@@ -159,12 +160,17 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     viewers = np.bincount(ix.high(views), minlength=len(router))
     together = viewers[a] + viewers[b]
     fleet = ix.low(views).max(initial=0) + 1
-    kept = (together >= min(LEAST_VIEWERS, fleet)) & (together <= fleet)
+    # Few vantages will do where each has sent many flows.
+    is_busy = np.bincount(index.replies.address, minlength=len(router)) >= LEAST_REPLIES * viewers
+    kept = (together >= min(LEAST_VIEWERS, fleet)) | is_busy[a] & is_busy[b]
+    kept &= together <= fleet
     kept[kept] = _in_common(way_in, a[kept], b[kept]) > 0
     a, b = a[kept], b[kept]
     # Few vantages may have missed each other by chance, so they need a second sign.
     is_one = identity[a] == identity[b]
     kept = is_one | (viewers[a] * viewers[b] >= LEAST_OVERLAP * viewers.max(initial=1))
+    is_end = np.bincount(near, minlength=len(router)) == 0  # and so has no way out to share
+    kept |= (is_busy & is_end)[a] & (is_busy & is_end)[b]
     kept[~kept] = _in_common(way_out, a[~kept], b[~kept]) > 0
     kept[~kept] = _in_common(way_in, a[~kept], b[~kept]) > 1
     kept[kept] = _in_common(views, a[kept], b[kept]) == 0
