@@ -7,9 +7,16 @@ from itertools import product
 
 import pytest
 
+from hopfleet.core.addresses import parse
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Source
+from hopfleet.lab.simulator import Conditions, simulate
+from hopfleet.lab.simulator.faults import Incident, Mishap
+from hopfleet.maps.build import build
+from hopfleet.maps.paths import routes
+from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
+from hopfleet.shard.shard import Shard
 from tests.planner.test_path_ends import play
 from tests.support.known import known_issue
 
@@ -63,6 +70,34 @@ def test_one_vantage_takes_another_upstream_toward_one_prefix(tmp_path, seed, la
     ways = announce(drawing, "wall0", 60, east)
     ways += announce(drawing, "wall1", 1, lambda v: odd(v).replace("east", last_hop))
     assert wrong_pairs(drawing, ways, tmp_path, seed) == []
+
+
+@pytest.mark.parametrize("last_hop", ["east", "own"])
+@pytest.mark.parametrize("is_taken_over", [False, True])
+def test_a_late_vantage_compares_each_prefix_with_its_tree(tmp_path, last_hop, is_taken_over):
+    def odd(vantage):
+        return east(vantage).replace("t3 c1 e1", "x y z").replace("east", last_hop)
+
+    drawing = Drawing(6, "gw# up#")
+    ways = announce(drawing, "wall0", 30, east) + announce(drawing, "wall1", 3, odd)
+    network = drawing.network()
+    network.routes["asn"] = network.routes["asn"][0]
+    job = network.job()
+    away = Conditions(incidents=(Incident(0, Mishap.CRASH, "agent", 3, 1e6),))
+    without = simulate(network, job, tmp_path / "without", conditions=away)
+    if is_taken_over:
+
+        def make_shard(job, round, index, epoch, now, _, previous):
+            return Shard(job, round, index, epoch + 1, now, without.batches, previous)
+
+        after = simulate(network, job, tmp_path / "after", make_shard=make_shard).batches
+        build(job, without.batches + after, tmp_path / "map", 1, 0, 1, False)
+    else:
+        late = Incident(0, Mishap.CRASH, "agent", 3, 0.8 * without.round_s)
+        simulate(network, job, tmp_path / "map", conditions=Conditions(incidents=(late,)))
+    paths = routes(Map(tmp_path / "map"), [3] * len(ways), range(len(ways)))
+    third = [{network.router_of(parse(k)) for k in path.hops[2].addresses} for path in paths]
+    assert third == [{drawing.names.index(way(3).split()[0])} for way in ways]
 
 
 @seeds

@@ -4,6 +4,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
+from itertools import chain, product
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -16,6 +18,7 @@ from hopfleet.planner.probing import Unsent
 from hopfleet.planner.route import Route
 from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.spines import Spines
+from hopfleet.planner.spots import Spots
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Destination, Tree
 
@@ -34,15 +37,22 @@ class _Lack:
 
     vantages: set[int]
     leads: list[_Lead]  # the base first
+    members: dict[_Lead, int] = field(default_factory=dict)  # the other prefixes, with their trees
     tries: Counter[int] = field(default_factory=Counter)  # by vantage
+
+    @property
+    def prefixes(self) -> list[int]:
+        return [lead.prefix for lead in (*self.leads, *self.members)]
 
 
 class Absentees:
     def __init__(self, tracer: Tracer, spanning: Spanning, spines: Spines, saved: Findings) -> None:
         self._tracer, self._spanning, self._spines = tracer, spanning, spines
         self._lacks: list[_Lack] = []
-        self._classes: dict[int, _Lack] = {}  # by tree
-        for lack in _inherited(saved, len(tracer.graph.vantages)):
+        self._classes: dict[int, _Lack] = {}  # by prefix
+        # In a larger job, few vantages get to compare any prefix with its tree.
+        self._compares = tracer.spots >= len(tracer.graph.vantages)
+        for lack in _inherited(saved, len(tracer.graph.vantages), with_members=self._compares):
             self._add(lack)
         rows = saved["forgone"].to_pylist()
         made_up = {(row["prefix"], row["vantage"]): row["made_up"] for row in rows}
@@ -53,11 +63,13 @@ class Absentees:
         absent = {n for n, start in enumerate(starts) if start not in route.tree.doors}
         absent = {n for n in absent if (route.tree.prefix, n) not in self._spanning.blind}
         leads = [_Lead(t.prefix, t.goal.address if t.goal else None, t.ending) for t in route.trees]
-        self._add(_Lack(absent, leads))
+        joined = route.joined.items() if self._compares else ()
+        members = {_Lead(p, end.last_hop, end.ending): t for p, (t, end) in joined if p != t}
+        self._add(_Lack(absent, leads, members))
 
     def _add(self, lack: _Lack) -> None:
         self._lacks.append(lack)
-        self._classes |= dict.fromkeys((lead.prefix for lead in lack.leads), lack)
+        self._classes |= dict.fromkeys(lack.prefixes, lack)
 
     def _lacking(self) -> list[_Lack]:
         """A vantage that has joined a tree may still have missed its grafts or searches."""
@@ -76,12 +88,17 @@ class Absentees:
 
         async def fill(lack: _Lack) -> None:
             back = lack.vantages & present
-            owed = prober.forgone & {(lead.prefix, n) for lead in lack.leads for n in back}
+            pairs = set(product(lack.prefixes, back))
+            owed = prober.forgone & pairs
             prober.forgone.difference_update(owed)
-            await self._fill(_Lack(back, lack.leads))
+            strangers = await self._fill(lack, back)
+            lack.leads = [lead for lead in lack.leads if lead not in strangers]
+            lack.members = {k: tree for k, tree in lack.members.items() if k not in strangers}
+            width = min(len(strangers), constants.FIRST_WALKS)
+            await self._tracer.tasks.each(strangers, partial(self._set_apart, present), width)
             lack.vantages -= back
             lack.tries.update(back.intersection(prober.alive))
-            failed = {n for lead in lack.leads for n in back if (lead.prefix, n) in prober.forgone}
+            failed = {vantage for _, vantage in prober.forgone & pairs}
             for prefix, vantage in sorted(owed):
                 if vantage in failed:
                     prober.forgone.add((prefix, vantage))
@@ -106,34 +123,57 @@ class Absentees:
                     break
                 await tracer.proving.prove(flow, hop - 1, hop)
 
-    async def _fill(self, lack: _Lack) -> None:
-        """Trace the class again from those vantages alone. Its rows add to the written ones."""
+    async def _fill(self, lack: _Lack, vantages: set[int]) -> list[_Lead]:
+        """Trace the class again from those vantages alone. Its rows add to the written ones.
+        Returns the prefixes toward which they take another way."""
         tracer, destination = self._tracer, Destination(0, constants.DOUBT)
+        tree = self._tree(destination, lack.leads[0])
+        tails = [self._tree(destination, lead, tree) for lead in lack.leads[1:]]
+        await self._spanning.span(tree, sorted(vantages))
+        if not tree.doors:
+            return []
+        destination.learn_networks()
+        route = Route(tracer, self._spines, tree, size := len(lack.members))
+        for site in [route.own, *(route.add_site(tail, size) for tail in tails)]:
+            await site.written
 
-        def tree_of(lead: _Lead, base: Tree | None) -> Tree:
-            goal = None
-            if lead.last_hop and is_identity(lead.last_hop):
-                goal = tracer.graph.interface(lead.last_hop)
-                destination.last_hops[goal] = None
-            return Tree(tracer.graph, destination, lead.prefix, goal, base, ending=lead.ending)
+        async def compare(each: Tree) -> list[int]:
+            found: list[int] = []
+            if each.base:
+                found += await Spots.borrowed_by(tracer, each, tree).strangers([each.prefix])
+            if members := [k.prefix for k, leader in lack.members.items() if leader == each.prefix]:
+                found += await (await Spots.of(tracer, each)).strangers(members)
+            return found
 
-        tree = tree_of(lack.leads[0], None)
-        tails = [tree_of(lead, tree) for lead in lack.leads[1:]]
-        await self._spanning.span(tree, sorted(lack.vantages))
-        if tree.doors:
-            destination.learn_networks()
-            route = Route(tracer, self._spines, tree, 0)
-            for site in [route.own, *(route.add_site(tail, 0) for tail in tails)]:
-                await site.written
+        found = await tracer.tasks.gather(map(compare, [tree, *tails] if self._compares else ()))
+        strangers = set(chain(*found))
+        return [lead for lead in (*lack.leads, *lack.members) if lead.prefix in strangers]
+
+    async def _set_apart(self, vantages: set[int], lead: _Lead) -> None:
+        """Give a prefix a whole tree, which replaces any tail that it has led."""
+        tree = self._tree(Destination(0, constants.DOUBT, is_afresh=True), lead)
+        await self._spanning.span(tree, sorted(vantages))
+        route = Route(self._tracer, self._spines, tree, 1)
+        await route.own.written
+        self.note(route)
+
+    def _tree(self, destination: Destination, lead: _Lead, base: Tree | None = None) -> Tree:
+        graph, goal = self._tracer.graph, None
+        if lead.last_hop and is_identity(lead.last_hop):
+            goal = graph.interface(lead.last_hop)
+            destination.last_hops[goal] = None
+        return Tree(graph, destination, lead.prefix, goal, base, ending=lead.ending)
 
 
-def _inherited(saved: Findings, vantages: int) -> list[_Lack]:
+def _inherited(saved: Findings, vantages: int, *, with_members: bool) -> list[_Lack]:
     bases = dict(zip(*(column.to_pylist() for column in saved["trees"].columns), strict=True))
     tails: defaultdict[int | None, list[int]] = defaultdict(list)
     for tree, base in bases.items():
         tails[base].append(tree)
 
-    ends = saved["ends"].filter(pc.is_in(saved["ends"]["prefix"], saved["trees"]["tree"]))
+    wanted = saved["members"]["prefix"] if with_members else saved["trees"]["tree"]
+    wanted = pa.chunked_array([*wanted.chunks, *saved["trees"]["tree"].chunks], wanted.type)
+    ends = saved["ends"].filter(pc.is_in(saved["ends"]["prefix"], wanted))
     leads = {
         end["prefix"]: _Lead(end["prefix"], end["last_hop"], Ending(end["ending"]))
         for end in ends.to_pylist()
@@ -142,11 +182,18 @@ def _inherited(saved: Findings, vantages: int) -> list[_Lack]:
     grouped = doors.group_by("tree").aggregate([("vantage", "distinct")])
     joined = dict(zip(grouped["tree"].to_pylist(), grouped["vantage_distinct"], strict=True))
 
+    members: defaultdict[int, dict[_Lead, int]] = defaultdict(dict)  # by base
+    rows = saved["members"].to_pylist() if with_members else []
+    for prefix, tree in {row["prefix"]: row["tree"] for row in rows}.items():
+        if prefix != tree and prefix in leads and tree in bases:
+            members[tree if bases[tree] is None else bases[tree]][leads[prefix]] = tree
+
     lacks = []
     for base in tails[None]:
         present = joined[base].values if base in joined else pa.array([])
         if base in leads:
             absent = set(range(vantages if len(present) < vantages else 0))
             absent.difference_update(present.to_pylist() if absent else ())
-            lacks.append(_Lack(absent, [leads[t] for t in (base, *tails[base]) if t in leads]))
+            own = [leads[tree] for tree in (base, *tails[base]) if tree in leads]
+            lacks.append(_Lack(absent, own, members[base]))
     return lacks

@@ -50,6 +50,7 @@ class Route:
         self._respan = respan
         self.tree = tree
         self.members: list[int] = []
+        self.joined: dict[int, tuple[int, End]] = {}  # each prefix that is in a tree, with that
         self._tracer, self._spines = tracer, spines
         self._border = Border(tree)
         self._trees: dict[int, int] = {}  # that each prefix has last joined
@@ -107,6 +108,7 @@ class Route:
                 if prefix not in strangers and self._trees[prefix] == site.tree.prefix:
                     self._trees[prefix] = each.tree.prefix
                     self._note_member(prefix, each.tree)
+                    self.joined[prefix] = each.tree.prefix, ends[prefix]
             ends = {prefix: end for prefix, end in ends.items() if prefix in strangers}
         return {p: spot for p, spot in strangers.items() if self._trees[p] == site.tree.prefix}
 
