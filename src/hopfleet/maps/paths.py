@@ -54,6 +54,8 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     furthest = np.zeros(len(prefixes), int)
     np.maximum.at(furthest, own[own_hop] // WIDTH, own[own_hop] % WIDTH + 1)
     furthest[index.prefixes.loops(prefixes)] = 0  # its replies may be from past the first turn
+    if not len(index.nodes.node):  # the first release's paths are one flow, however long others are
+        furthest[:] = 0
     cells, branches, disputed, known, stretched = _widened(index, vantages, prefixes, furthest)
     is_traced = follow_traces(index.traces, cells, vantages, prefixes)
     branches, disputed = (
