@@ -5,7 +5,6 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 from tests.support.scripted import Round
 
@@ -45,7 +44,6 @@ def test_a_silence_that_only_one_branch_was_seen_to_cross_is_unknown(tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 0).split()[3] == "?"
 
 
-@known_issue("a small map can miss a gate")
 def test_the_faces_of_two_routers_in_a_row_are_told_apart_by_a_fleet_of_four(tmp_path):
     changes = "agents=4 prefixes=80 origins=6 routers=150 transits=6 longest_delay_s=0.01"
     network = Profile.named("plain", SIZES["small"], changes.split()).network(1)
