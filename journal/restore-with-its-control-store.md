@@ -36,3 +36,17 @@ test](blocks-on-the-wire.md).
 After a restart of most replicas, probing waits for a look at the files. It stops, and `status` says why, if one is
 missing, if an edited blocklist or inventory cannot be read, or if a stricter edit is one that a round's start would
 not take.
+
+## Two faults in that fix
+
+A tester of the fixes, a model, found both.
+
+- A replica that started after the others was never looked at, though it alone had the files. The record now names those
+  that were away, and the files are read again when one answers. That alone left 10 of the tester's 272 probes in blocked space, so a majority
+  without any input files also waits. One that has files goes on under the stored job until the last replica comes, and
+  for up to 5 s more: waiting would let any dead machine stop a restarted fleet. That is an expected failure, in
+  `test_disks_that_went_back_unseen_wait_for_the_replica_with_the_block`. The other test is
+  `test_a_replica_that_was_away_at_a_restart_has_its_files_read_when_it_comes` in `tests/fleet/test_restored_inputs.py`.
+- Every upgrade passed for a restore, since earlier releases did not note whose disks they were, and any edit halted the
+  round. If all replicas answer, it is now judged as a restart. The test is `test_an_upgrade_halts_a_round_only_for_a_stricter_edit`
+  in `tests/coordinator/test_copies.py`.

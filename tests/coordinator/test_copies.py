@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import hashlib
+from contextlib import suppress
 
 import msgspec
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from hopfleet.coordinator import copies, loading
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Standing
+from tests.support.known import known_issue
 from tests.support.loaders import FILES, NAMES, TOML, Loaders
 
 P, Q = "3fff:1::/32", "3fff:2::/32"
@@ -327,3 +329,38 @@ def test_inputs_that_an_earlier_release_stored_stay_in_force(behind, is_edited):
     behind.replace("b", BARE)
     behind.start()
     assert behind.blocks(P) and len(behind.job.targets) == 1 + is_edited
+
+
+@pytest.mark.parametrize(
+    ("names", "file", "text", "waits"),
+    [
+        (NAMES, "blocklist.txt", "", False),
+        ("a", "targets.txt", Q, False),
+        ("a", "blocklist.txt", P, True),
+    ],
+)
+def test_an_upgrade_halts_a_round_only_for_a_stricter_edit(fleet, names, file, text, waits):
+    mark = fleet.job.standing.fingerprint
+    standing = Standing(mark, fleet.job.schedule, dict.fromkeys(NAMES, mark))
+    asyncio.run(fleet.jobs.save_job(1, dataclasses.replace(fleet.job, standing=standing), 1))
+    fleet.write(names, {file: text})
+    fleet.state = msgspec.structs.replace(fleet.state, unchecked=True)
+    if waits:
+        assert "only the files on a were edited" in refusal(fleet.resume)
+    else:
+        assert fleet.resume().source is None and fleet.blocks("3fff:f::/32")
+
+
+@pytest.mark.parametrize(
+    "files_on", ["c", pytest.param(NAMES, marks=known_issue("snapshots and a late replica"))]
+)
+def test_disks_that_went_back_unseen_wait_for_the_replica_with_the_block(new_fleet, files_on):
+    (fleet := new_fleet(files_on)).start()
+    jobs, state = fleet.backup()
+    fleet.block("c", P)
+    fleet.reload()
+    fleet.jobs.saved, fleet.state = jobs, msgspec.structs.replace(state, unchecked=True)
+    fleet.down = {"c"}
+    with suppress(InputError):
+        fleet.resume()
+    assert fleet.state.unchecked or fleet.blocks(P)

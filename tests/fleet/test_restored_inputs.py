@@ -83,3 +83,20 @@ def test_a_backups_inputs_hold_though_the_control_store_knows_later_rounds(site,
     fleet.round("start", "--wait")
     assert fleet.client.versions() == [1, 3]
     assert site.emulator.counters().probes == 0
+
+
+def test_a_replica_that_was_away_at_a_restart_has_its_files_read_when_it_comes(site):
+    """After snapshots are put back, its edit may be one that was confirmed."""
+    fleet = Deployment(site, "abc", "embedded", every_hours=0, apart=True, rate=2)
+    fleet.until_up()
+    fleet.round("reload")
+    fleet.round("start")
+    fleet.stop()
+    (site.directory / "c" / "blocklist.txt").write_text("::/0")
+    sent = site.emulator.counters().probes
+    fleet.start("ab")
+    site.eventually(lambda: site.emulator.counters().probes > sent)
+    fleet.start("c")
+    fleet.until(lambda status: "only the files on c were edited" in (status.problem or ""))
+    fleet.round("reload")
+    assert site.eventually(fleet.client.manifest).missing.targets.keys() == {"blocked"}

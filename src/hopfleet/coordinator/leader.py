@@ -5,7 +5,7 @@ import logging
 import secrets
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from typing import NoReturn, TypeVar
 
@@ -15,6 +15,7 @@ from hopfleet.control.tenure import Tenure, TenureLost
 from hopfleet.coordinator import chores, loading
 from hopfleet.coordinator.calls import Command, Obeyed
 from hopfleet.coordinator.catalogue import Catalogue
+from hopfleet.coordinator.detours import reaches
 from hopfleet.coordinator.processes import Crashed, Died, ForkServer
 from hopfleet.coordinator.recovery import fence_loaders, squared
 from hopfleet.coordinator.state import (
@@ -29,7 +30,7 @@ from hopfleet.coordinator.status import ask_replicas, ask_workers
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError, complaint
 from hopfleet.core.job import Schedule
-from hopfleet.net import Refused, Unavailable
+from hopfleet.net import Client, Refused, Unavailable
 from hopfleet.store import Fenced, Lost, NotKept, Pause
 from hopfleet.store.transfer import together
 
@@ -76,7 +77,7 @@ class Leader:
             lambda: (self._state.duty, self._state.unchecked, self._schedule), self._prune
         )
         watches = self._keep_record(), self._keep_tally(), self._heed_workers(), self._vouch()
-        await together([self._lead(), *watches, saving, pruning])
+        await together([self._lead(), self._await_unread(), *watches, saving, pruning])
 
     async def command(self, command: Command, source: str | None = None) -> Obeyed:
         notes: tuple[str, ...] = ()
@@ -180,12 +181,22 @@ class Leader:
     async def _check_files(self) -> None:
         async with self._loading:
             try:
-                change, _ = await self._revise(self._state, loading.resume)
+                revise, loaded = await self._revise(self._state, loading.resume)
             except InputError as error:
                 log.warning(problem := f"no probe is sent until the files are settled: {error}")
                 self._reread_at = time.monotonic() + RECHECK_S
-                change = partial(replace, problem=problem)
-            await self._change(change)
+                await self._change(partial(replace, problem=problem))
+            else:
+                await self._change(lambda state: replace(revise(state), unread=loaded.unread))
+
+    async def _await_unread(self) -> NoReturn:
+        """A majority goes on without them, but the only word of a block may be in their files."""
+        while True:
+            await asyncio.sleep(TALLY_S)
+            for each in (each for each in self._config.replicas if each.name in self._state.unread):
+                with closing(Client(self._view.network, each.address)) as client:
+                    if await reaches(client) and not self._state.unchecked:
+                        await self._change(partial(replace, unchecked=True))
 
     def _round_is_due(self) -> bool:
         state = self._state

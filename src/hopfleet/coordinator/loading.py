@@ -46,6 +46,7 @@ class Loaded(NamedTuple):
     source: str | None  # the replica whose files were read, if any had to be
     notes: tuple[str, ...] = ()  # for the operator
     staged: tuple[tuple[int, str], ...] = ()  # each job's round and name, to adopt in this order
+    unread: tuple[str, ...] = ()  # the replicas that did not answer `resume`
 
 
 class Wanted(NamedTuple):
@@ -84,8 +85,10 @@ async def resume(config: Config, replica: str, epoch: int, state: State) -> Load
     loader = _Loader(config, replica, state)
     saved = await loader.saved() if state.unchecked else None
     if saved is None or not await loader.may_be_outdated(saved):
-        return Loaded(state.round, saved.schedule if saved else state.schedule, None)
-    return await loader.stage(saved, await loader.wanted(saved, asked=False), epoch)
+        loaded = Loaded(state.round, saved.schedule if saved else state.schedule, None)
+    else:
+        loaded = await loader.stage(saved, await loader.wanted(saved, asked=False), epoch)
+    return loaded._replace(unread=loader.absent)
 
 
 def revised(job: Job, wanted: Job) -> Job:
@@ -154,6 +157,7 @@ class _Loader:
         self._config, self._replica, self._state = config, replica, state
         self._round, self._only_looks = state.latest_round, only_looks
         self._store = config.store(replica)
+        self.absent: tuple[str, ...] = ()  # from the last survey
         self._is_carried = False  # the saved job is an earlier round's
 
     async def saved(self) -> Job | None:
@@ -170,8 +174,12 @@ class _Loader:
         """Disks that were put back as a whole look as after a restart. Then an edit that is
         stricter than the job may be one that was confirmed. Any other can wait for its reload."""
         survey = await self._survey(saved.standing, only_needs=None)
-        if survey.is_restored or self._is_carried:
+        # An earlier release did not note whose disks they were. Then it is enough to hear all.
+        is_upgraded = saved.standing and not saved.standing.seen and not survey.absent
+        if (survey.is_restored and not is_upgraded) or self._is_carried:
             return True
+        if survey.absent and not survey.complete:
+            raise survey.unanswered("most replicas have restarted, none with input files")
         for name in survey.with_other_restraints + survey.misread[:1]:
             if name not in survey.complete or lifted(await self._read(name), saved):
                 return True
@@ -245,6 +253,7 @@ class _Loader:
         names = [each.name for each in self._config.replicas]
         await asyncio.gather(*map(ask, names))
         absent = [name for name in names if name not in copies]
+        self.absent = tuple(absent)
         return Survey(standing, dict(sorted(copies.items())), absent)
 
     async def _take(self, source: str, chosen: Copy, asked: bool) -> Job:

@@ -90,6 +90,7 @@ class State(msgspec.Struct, frozen=True):
     pause: Pause = Pause()  # the last order that `paused` has followed
     stuck: str | None = None  # why the round is getting nowhere
     unchecked: bool = False  # the job may be a backup's: no probe until the files have been read
+    unread: tuple[str, ...] = ()  # replicas that were away when that was done
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
 
