@@ -191,7 +191,7 @@ def test_last_hops_that_limit_only_unreachables_are_spared_in_the_next_round(pla
 
 @known_issue("a limit of 2 a second is slow to be learned")
 def test_an_unlisted_router_of_two_a_second_is_spared_whatever_flows_are_drawn(play):
-    for seed in 13, 5:  # the worst of 16
+    for seed in 2, 16, 18:  # the worst of 20
         drawing = Drawing(4, seed=seed).sites("core a# edge#", 3, targets=60)
         drawing.set("edge#", rate=2, burst=2)
 
