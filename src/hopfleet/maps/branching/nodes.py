@@ -162,6 +162,7 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     fleet = ix.low(views).max(initial=0) + 1
     # Few vantages will do where each has sent many flows.
     is_busy = np.bincount(index.replies.address, minlength=len(router)) >= LEAST_REPLIES * viewers
+    is_busy &= viewers > 0
     kept = (together >= min(LEAST_VIEWERS, fleet)) | is_busy[a] & is_busy[b]
     kept &= together <= fleet
     kept[kept] = _in_common(way_in, a[kept], b[kept]) > 0
