@@ -11,6 +11,15 @@ time, one run each. No test of real processes was run, and no fix was taken out 
 | `faults/test_fleet.py`, overload | The round's limit went from 600 to 900 s after the test had failed, and it must now save results every 60 s | Weaker. It injects no fault, but it is the fault suite's test of overload, so its limit is no mere speed pin. The new check is a gain, but a round of 601 to 900 s now passes. The old limit cannot be restored, since the round takes [about 640 s](overload-test-had-a-deadline.md) |
 | `bench/simulated_faults.py` | Seeds 25, 61 and 107 leave a looping target `inconclusive`. They are listed as expected failures, and `--record` can list more such seeds | Weaker in this one point: at 5ea5549 CI allowed no `inconclusive` target on any seed. The answer is withheld and not false, and a listed seed must fail in just that way. The seeds, faults and timing are unchanged, and the other checks are stricter |
 
+Two more second readers, both models, read the changes from 852d592 to 47fc6ee. They found these looser:
+
+| where | change | verdict |
+|---|---|---|
+| `planner/test_hard_rounds.py`, a census whose vantage dies | All requests to one router were under 1,000. Now spots are counted apart, and held under 1,800 | Weaker, in a fault test: a flood of spots that the death caused would pass |
+| `agent/test_linux_routers.py` | The harness's timeout went from 300 to 1,800 s | Weaker |
+| `faults/`, the build that ignores budgets | It also learns no limits | It tests the checker less finely |
+| `planner/test_links.py`, `test_census.py`, `test_arrivals.py` | A successor may send 1.35 times the probes, for 1.15. A large last hop may take 20 probes a prefix, for 18. A hot last hop's replies are counted, not all probes | Speed pins that followed a fix |
+
 ## Weakened, and restored
 
 | where | what was lost | now |

@@ -112,7 +112,7 @@ def test_a_hosts_time_exceeded_is_told_from_a_routers_by_any_protocol(tmp_path, 
     assert ({name for _, name, _ in result.ends()} == {"edge"}) == ("quirks" in odd)
 
 
-@known_issue("a host that ignores UDP can be its own last hop")
+@known_issue("a host can be its own last hop")
 def test_a_hosts_time_exceeded_is_told_from_a_routers_though_it_ignores_udp(tmp_path, monkeypatch):
     drawing = Drawing().sites("core agg edge", fates=[Fate.ANSWERS])
     network, draft = drawing.set("edge", quirks=Quirk.HOSTS_EXPIRE).network(), Routers.draft

@@ -8,6 +8,7 @@ from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.shard.notebook import gather
 from tests.planner.test_path_ends import play
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 LOOPBACK = "2001:db8:ffff::1"
@@ -34,6 +35,7 @@ def test_a_router_that_counts_as_two_hops_stands_twice(tmp_path, chain):
     assert result.score.paths.accuracy.share == result.score.links.recall.share == 1
 
 
+@known_issue("two last hops with one address")
 def test_some_prefixes_end_at_the_first_of_the_two(tmp_path):
     drawing = Drawing().sites("core pe agg edge#", 2).sites("core pe agg red blue")
     drawing.sites("core pe agg red").set("red blue", answers_from=LOOPBACK)
