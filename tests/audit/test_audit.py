@@ -193,6 +193,19 @@ def test_overruns_tell_known_routers_from_new_ones(perfect):
     assert score(perfect, routers).load.overruns_known == 1
 
 
+def test_overruns_tell_listed_routers_from_others(perfect):
+    hop, figures = NETWORK.path(0, NETWORK.target(0))[0], []
+    for is_listed in False, True:
+        network = replace(NETWORK, routers=NETWORK.routers.copy())
+        network.routers["inventory"][hop.router] = is_listed
+        routers = Routers(network)
+        for _ in range(11):
+            routers.probe(0, Method.UDP, NETWORK.target(0), 1, 0, 1, 0.0)
+        load = audit(network, perfect, routers.counters()).load
+        figures.append((load.overruns, load.overruns_listed))
+    assert figures == [(1, 0), (1, 1)]
+
+
 def test_drops_at_a_tight_router_count_apart_only_while_a_first_round_learns(perfect):
     network = replace(NETWORK, routers=NETWORK.routers.copy())
     network.routers["burst"][NETWORK.path(0, NETWORK.target(0))[0].router] = 1

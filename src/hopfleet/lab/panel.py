@@ -73,6 +73,8 @@ _COLUMNS: dict[str, Callable[[Score], object]] = {
     "probes": lambda s: f"{s.load.probes:,}",
     "hot load": lambda s: f"{s.load.hot_load:,}",
     "overruns": lambda s: s.load.overruns,
+    "listed": lambda s: s.load.overruns_listed,
+    "tight drops": lambda s: _percent(s.load.tight_drops) if s.load.tight_drops.whole else "-",
     "last hops": lambda s: _percent(s.targets.last_hops),
     "links": lambda s: _percent(s.links.recall),
     "false": lambda s: s.links.false,

@@ -33,6 +33,7 @@ def audit_load(
         examples.add(
             "overruns",
             f"router {router} ({routers['interfaces'][router]} interfaces"
+            f"{', listed' * bool(listed[router])}"
             f"{', tighter than configured' * bool(tighter[router])}), first asked at "
             f"{first_s - start_s:.2f} s, overrun from {from_s - start_s:.2f} s to "
             f"{to_s - start_s:.2f} s: peak {peak}, {drops} of {requests} requests dropped",
@@ -45,6 +46,7 @@ def audit_load(
     return Load(
         overruns=len(overruns),
         overruns_known=int((known[overruns["router"]] | familiar).sum()),
+        overruns_listed=int(listed[overruns["router"]].sum()),
         drops=int(tallies["drops"].sum()),
         learning_drops=int(excused.sum()),
         tight_drops=Ratio.of(tallies["drops"][tight].sum(), tallies["requests"][tight].sum()),

@@ -25,6 +25,7 @@ class Ratio(msgspec.Struct, frozen=True):
 class Load(msgspec.Struct):
     overruns: int  # routers
     overruns_known: int
+    overruns_listed: int  # in the fleet's inventory
     drops: int
     learning_drops: int  # of those, while a first round found a limit tighter than configured
     tight_drops: Ratio  # of the requests at routers with such a limit
@@ -141,6 +142,7 @@ class Score(msgspec.Struct):
             "hot load": f"{load.hot_load:,} requests",
             "highest peak": f"{load.highest_peak:.0%} of a router's rate",
             "overruns": f"{load.overruns:,} routers, {load.overruns_known:,} of them known",
+            "  in the inventory": f"{load.overruns_listed:,}",
             "  drops at tight routers": load.tight_drops,
             "  while learning, apart": f"{load.learning_drops:,}",
             "  by Echo Requests": f"{load.echo_overruns:,} routers",
