@@ -1,10 +1,11 @@
-"""An address that leaves a listed router loses that router's budget."""
+"""An address that leaves a listed router loses its budget. A new one brings its aliases."""
 
 from dataclasses import replace
 
 import pytest
 
 from hopfleet.core.addresses import text
+from hopfleet.core.findings import LimitKind, Signals
 from hopfleet.core.job import Budget, Router
 from hopfleet.shard.identifier import needs_new_identifier
 from hopfleet.shard.keeper import Keeper
@@ -12,7 +13,7 @@ from hopfleet.shard.notebook import to_findings
 from tests.shard.test_keeper import EPOCH, JOB, addresses, advice, caught_up, links
 from tests.support.maps import Sketch
 
-BIG, EDGE, ALIAS = addresses("a", 3)
+BIG, EDGE, ALIAS, NEW = addresses("a", 4)
 
 
 def listing(*routers, job=JOB, rate=1000):
@@ -25,18 +26,37 @@ def rate_of(keeper, address):
 
 
 @pytest.mark.parametrize(
-    ("after", "has_left"),
+    ("after", "gives_way"),
     [
         ([(BIG,)], True),
         ([(EDGE,)], True),
         ([(BIG,), (EDGE,)], True),
         ([], True),
-        ([(ALIAS, EDGE, BIG)], False),
-        ([(BIG, EDGE), (ALIAS,)], False),
+        ([(ALIAS, EDGE, BIG)], True),
+        ([(EDGE, BIG)], True),
+        ([(BIG, EDGE), (ALIAS,)], True),
+        ([(BIG, EDGE)], False),
     ],
 )
-def test_a_keeper_gives_way_only_when_an_address_leaves_its_router(after, has_left):
-    assert needs_new_identifier(listing((BIG, EDGE)), listing(*after)) == has_left
+def test_a_keeper_gives_way_only_when_the_listed_addresses_change(after, gives_way):
+    assert needs_new_identifier(listing((BIG, EDGE)), listing(*after, rate=20)) == gives_way
+
+
+@pytest.mark.parametrize("listed", [(BIG,), (EDGE,), (NEW, ALIAS)])
+def test_a_router_that_is_listed_in_mid_round_stays_whole(listed):
+    aliases = [(each, Signals.COUNTER, BIG) for each in (EDGE, ALIAS)]
+    saved = to_findings({"identities": [(EDGE, BIG), (ALIAS, BIG)], "aliases": aliases})
+    keeper = Keeper(listing(listed, rate=20), EPOCH, 0.0, [saved])
+    for _ in "before", "after":
+        assert [rate_of(keeper, each) for each in (BIG, EDGE, ALIAS)] == [20] * 3
+        assert len({keeper.calendar.routers[each].router for each in (BIG, EDGE, ALIAS)}) == 1
+        caught_up(keeper)
+
+
+def test_a_successor_takes_a_listed_routers_learned_limit_out_of_the_map():
+    saved = to_findings({"limits": [(EDGE, LimitKind.TOTAL, 10.0, 0)]})
+    keeper = Keeper(listing((BIG, EDGE), rate=20), EPOCH, 0.0, [saved])
+    assert (EDGE, LimitKind.TOTAL, None, 0) in advice(keeper).limits
 
 
 @pytest.mark.parametrize("evidence", [[], links([EDGE], addresses("e", 2))])

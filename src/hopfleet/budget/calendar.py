@@ -114,10 +114,14 @@ class Calendar:
         standing = {row[:2]: row[2:] for row in rows}
         self._missed.update(self._router(address).identity for address, _ in standing)
         for (address, kind), (rate, patience) in standing.items():
-            if rate is not None and (limits := self._limits_of(router := self._router(address))):
+            if rate is None:
+                continue
+            if limits := self._limits_of(router := self._router(address)):
                 least = REMEMBERED_PATIENCE if limits.is_believed else FAILED_PATIENCE
                 limits.learned[Kind(kind)] = Limit(rate, max(patience, least))
                 self._impose(router)
+            else:  # it has been listed since
+                self.limits_changed.append((address, kind, None, 0))
 
     def excuse(self, address: Address) -> None:
         """One flow's packets take several paths here, so a miss says nothing of a limit."""

@@ -144,7 +144,7 @@ class _Worker:
                 if self.vacancy.role != KEEPER and needs_new_plan(before, self.job):
                     return log.info("stopping: other targets are blocked")
                 if self.vacancy.role == KEEPER and needs_new_identifier(before, self.job):
-                    return log.info("stopping: an address has left its router")
+                    return log.info("stopping: other addresses are listed")
                 self.planner.revise(self.job)
                 self.mandate.revision = revision
             await asyncio.sleep(REPORT_S)

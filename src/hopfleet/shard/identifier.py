@@ -51,7 +51,7 @@ class Identifier:
             if last.inventory != job.inventory:
                 identities = _without_gains(identities, job)
             self._identities.remember(identities)
-        self.first = self._identities.settle() | _without_gains(saved, job)
+        self.first = self._identities.settle() | _without_gains(_led_by_listed(saved, job), job)
         self.first_hosts = {self.first.get(piece, piece): host for piece, host in hosts.items()}
 
     def weigh(self, evidence: Evidence) -> Verdict:
@@ -69,10 +69,18 @@ class Identifier:
 
 
 def needs_new_identifier(old: Job, new: Job) -> bool:
-    """Whether an address has left its listed router. Nothing unties what an inventory has tied."""
-    owners = {address: each.addresses[0] for each in new.inventory for address in each.addresses}
-    heirs = ({owners.get(address) for address in each.addresses} for each in old.inventory)
-    return any(None in each or len(each) > 1 for each in heirs)
+    """Whether the listed addresses have changed, on which all its identities are built."""
+    before, after = ({each.addresses for each in job.inventory} for job in (old, new))
+    return before != after
+
+
+def _led_by_listed(ties: dict[Address, Address], job: Job) -> dict[Address, Address]:
+    """An identity with an address that has been listed since is that router, or the tightest."""
+    routers = sorted(job.inventory, key=lambda each: -each.budget.rate)
+    listed = {address: each.addresses[0] for each in routers for address in each.addresses}
+    heirs = {ties.get(address, address): first for address, first in listed.items()} | listed
+    members = {identity: identity for identity in ties.values() if identity in heirs} | ties
+    return {address: heirs.get(identity, identity) for address, identity in members.items()}
 
 
 def _without_gains(ties: dict[Address, Address], job: Job) -> dict[Address, Address]:
