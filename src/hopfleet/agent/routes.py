@@ -5,55 +5,93 @@ import logging
 import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
 from random import sample, uniform
 from time import monotonic
 from typing import NoReturn
 
 from hopfleet.core.directory import Directory
+from hopfleet.core.history import History, Memory
 from hopfleet.core.probes import Ask, Grant
-from hopfleet.net import Client, Network
-from hopfleet.relay.calls import LINE, Delivery, Outbox, Parcel, Reach
+from hopfleet.net import Client, Network, RpcError
+from hopfleet.relay.calls import LINE, REMIND, Delivery, Outbox, Parcel, Reach
 from hopfleet.relay.stream import Stream
 
 # For which a relay may leave a shard out before the next is tried. It is drawn at random, since
 # the handshakes of all agents at once would stall a replica.
 DETOUR_S = 1.0, 5.0
 LINGER_S = 1.0  # for the last Grants on a line that is no longer needed
+REMIND_S = 1.0
 PATIENCE_S = 15.0  # before it is worth saying that nothing answers
 COMPLAIN_EVERY_S = 300.0
 
 log = logging.getLogger(__name__)
 
 
+@dataclass
+class _Mind:
+    """What an agent's lines share."""
+
+    memory: Memory = field(default_factory=Memory)
+
+
 class Line:
-    """To one relay."""
+    """To one relay. If that lacks inputs that the agent has heard of, its fleet may have gone back
+    to before a block. So it is told, and gets no work done until it has them."""
 
     def __init__(
-        self, accept: Callable[[list[Parcel[Grant]]], None], changed: Callable[[], None]
+        self,
+        accept: Callable[[list[Parcel[Grant]]], None],
+        changed: Callable[[], None],
+        mind: _Mind,
     ) -> None:
-        self._accept, self._changed = accept, changed
+        self._accept, self._changed, self._mind = accept, changed, mind
         self._reach = Reach()
+        self._has_word = asyncio.Event()
         self.stream: Stream[list[Parcel[Ask]], Delivery[Grant]] = Stream(
             LINE, [], self._hear, changed
         )
         self.outbox = Outbox(self.stream.send)
 
+    async def run(self, client: Client) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._remind(client))
+            await self.stream.run(client)
+
+    async def _remind(self, client: Client) -> NoReturn:
+        while True:
+            await self._has_word.wait()
+            self._has_word.clear()
+            with suppress(RpcError):
+                await client.call(REMIND, self._mind.memory)
+            await asyncio.sleep(REMIND_S)
+
+    @property
+    def _is_current(self) -> bool:
+        history = self._reach.directory.history
+        return history is None or history.has(self._mind.memory.edition)
+
     @property
     def reach(self) -> Directory:
         """The shards that answer through it."""
-        return self._reach.directory if self.stream.answers else Directory()
+        return self._reach.directory if self.stream.answers and self._is_current else Directory()
 
     @property
     def reaches_all(self) -> bool:
-        return self.stream.answers and self._reach.is_all
+        return self.stream.answers and self._is_current and self._reach.is_all
 
     def ask(self, shard: int, ask: Ask) -> None:
-        self.outbox.add(Parcel(shard, ask), len(ask.results))
+        if self._is_current:
+            self.outbox.add(Parcel(shard, ask), len(ask.results))
 
     def _hear(self, delivery: Delivery[Grant]) -> None:
         if delivery.reach and delivery.reach != self._reach:
             self._reach = delivery.reach
+            if history := self._reach.directory.history:
+                self._mind.memory = history.added_to(self._mind.memory)
             self._changed()
+        if not (self._reach.directory.history or History()).covers(self._mind.memory):
+            self._has_word.set()
         self._accept(delivery.grants)
 
 
@@ -73,7 +111,8 @@ class Routes:
     ) -> None:
         self._changed = changed
         self._clients = [Client(network, each) for each in sample(coordinators, len(coordinators))]
-        self._lines = [Line(accept, self._note_change) for _ in coordinators]
+        mind = _Mind()
+        self._lines = [Line(accept, self._note_change, mind) for _ in coordinators]
         self._stirred = asyncio.Event()
         self._complain_at = monotonic() + PATIENCE_S
 
@@ -108,7 +147,7 @@ class Routes:
                 has_failed = not last.answers and (before or last.error)
                 if not needed and (now >= due_at or has_failed) and len(running) < len(self._lines):
                     line, client = self._lines[len(running)], self._clients[len(running)]
-                    running.append(tasks.create_task(line.stream.run(client)))
+                    running.append(tasks.create_task(line.run(client)))
                     due_at = now + uniform(*DETOUR_S)
                 while now >= due_at and 0 < needed < len(running):
                     running.pop().cancel()

@@ -17,7 +17,7 @@ from hopfleet.coordinator.calls import Command, Obeyed
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.detours import reaches
 from hopfleet.coordinator.processes import Crashed, Died, ForkServer
-from hopfleet.coordinator.recovery import fence_loaders, squared
+from hopfleet.coordinator.recovery import fence_loaders, reminded, squared, without_used_round
 from hopfleet.coordinator.state import (
     STATE_KEY,
     Phase,
@@ -29,8 +29,10 @@ from hopfleet.coordinator.state import (
 from hopfleet.coordinator.status import ask_replicas, ask_workers
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError, complaint
+from hopfleet.core.history import Memory, last_editions, next_edition
 from hopfleet.core.job import Schedule
 from hopfleet.net import Client, Refused, Unavailable
+from hopfleet.relay.calls import MEMORIES
 from hopfleet.store import Fenced, Lost, NotKept, Pause
 from hopfleet.store.transfer import together
 
@@ -43,6 +45,8 @@ REREAD_S = 60.0  # after the operator's files could not be used
 RECHECK_S = 10.0  # the same, while that holds up all probing
 SAVE_S = 10.0  # that an operator waits for a majority of the result store
 PRUNE_S = 2.0  # that a publication waits for the older maps to go
+HEARING_S = 1.0  # for agents to say what they remember, after most replicas have restarted
+SPREAD_S = 0.3  # for them to hear of a reload
 
 T = TypeVar("T")
 
@@ -77,7 +81,8 @@ class Leader:
             lambda: (self._state.duty, self._state.unchecked, self._schedule), self._prune
         )
         watches = self._keep_record(), self._keep_tally(), self._heed_workers(), self._vouch()
-        await together([self._lead(), self._await_unread(), *watches, saving, pruning])
+        doubts = self._await_unread(), self._heed_agents()
+        await together([self._lead(), *doubts, *watches, saving, pruning])
 
     async def command(self, command: Command, source: str | None = None) -> Obeyed:
         notes: tuple[str, ...] = ()
@@ -92,6 +97,7 @@ class Leader:
                 change, loaded = await self._revise(self._state, reload)
                 await self._change(change)
                 source, notes = loaded.source, loaded.notes
+            await asyncio.sleep(SPREAD_S)
         else:
             paused = partial(self._paused, command is Command.PAUSE)
             await self._change(_cancelled if command is Command.CANCEL else paused)
@@ -181,13 +187,13 @@ class Leader:
     async def _check_files(self) -> None:
         async with self._loading:
             try:
-                revise, loaded = await self._revise(self._state, loading.resume)
+                revise, _ = await self._revise(self._state, loading.resume)
             except InputError as error:
                 log.warning(problem := f"no probe is sent until the files are settled: {error}")
                 self._reread_at = time.monotonic() + RECHECK_S
                 await self._change(partial(replace, problem=problem))
             else:
-                await self._change(lambda state: replace(revise(state), unread=loaded.unread))
+                await self._change(revise)
 
     async def _await_unread(self) -> NoReturn:
         """A majority goes on without them, but the only word of a block may be in their files."""
@@ -197,6 +203,29 @@ class Leader:
                 with closing(Client(self._view.network, each.address)) as client:
                     if await reaches(client) and not self._state.unchecked:
                         await self._change(partial(replace, unchecked=True))
+
+    async def _heed_agents(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(TALLY_S)
+            remind = partial(reminded, memories=await self._memories())
+            if remind(self._state) != self._state:
+                await self._change(remind)
+            if (state := self._state).forgotten and not state.unchecked:  # all files were read
+                await self._change(await self._new_edition(state))
+
+    async def _memories(self) -> set[Memory]:
+        told = (self._view.ask(each, MEMORIES, None) for each in self._config.addresses)
+        return {memory for each in await asyncio.gather(*told) for memory in each or ()}
+
+    async def _new_edition(self, before: State) -> Callable[[State], State]:
+        """One that follows the forgotten ones too, so that their agents go on."""
+        if before.editions is None:
+            return lambda state: state
+        added = (*before.forgotten, next_edition(before.editions + before.forgotten))
+        await self._store.add_editions(added)
+        return lambda state: reminded(
+            replace(state, editions=last_editions((*added, *(state.editions or ())))), ()
+        )
 
     def _round_is_due(self) -> bool:
         state = self._state
@@ -208,7 +237,7 @@ class Leader:
         return start is not None and time.time() >= start
 
     async def _open_due_round(self) -> None:
-        number = self._state.latest_round + 1
+        number = self._state.next_round
         try:
             await self._open_round(unless_paused=self._config.only_round is None)
         except InputError as error:
@@ -220,32 +249,36 @@ class Leader:
             raise
 
     async def _open_round(self, *, unless_paused: bool) -> None:
-        loaded = await self._chore("loader", loading.prepare, self._state)
-        round, schedule = loaded.round, loaded.schedule
+        loaded = await self._chore("loader", loading.prepare, before := self._state)
+        round = loaded.round
         assert round
         async with self._starting:
             if unless_paused and self._state.paused:
                 return
-            await self._adopt(loaded)
-            change = partial(replace, round=round, schedule=schedule)
-            await self._change(partial(change, problem=None, stuck=None, unchecked=False))
+            change = await self._adopt(loaded, before)
+            await self._change(lambda state: replace(change(state), round=round, stuck=None))
         log.info("round %d has started, with %d shards", round.number, round.shards)
 
-    async def _adopt(self, loaded: loading.Loaded) -> None:
+    async def _adopt(self, loaded: loading.Loaded, before: State) -> Callable[[State], State]:
+        """Save what a loader made of the state `before`, and say how the record must change."""
         try:
             for number, name in loaded.staged:
                 await self._store.adopt_job(number, name, self._tenure.epoch)
         except OSError as error:
             raise HopfleetError(f"the job cannot be saved: {complaint(error)}") from None
+        edit = await self._new_edition(before)
+        change = partial(replace, schedule=loaded.schedule, problem=None, unchecked=False)
+        if before.unchecked:
+            change = partial(change, unread=loaded.unread)
+        return lambda state: edit(change(state))
 
     async def _revise(
         self, state: State, chore: Callable[..., Awaitable[loading.Loaded]] = loading.revise
     ) -> tuple[Callable[[State], State], loading.Loaded]:
         """How the record must change for workers to follow, and what was read."""
-        await self._adopt(loaded := await self._chore("loader", chore, state))
-        self._reread_at = 0.0
-        change = partial(replace, revision=secrets.randbits(63), schedule=loaded.schedule)
-        return partial(change, problem=None, unchecked=False), loaded
+        change = await self._adopt(loaded := await self._chore("loader", chore, state), state)
+        self._reread_at, revision = 0.0, secrets.randbits(63)
+        return lambda state: replace(change(state), revision=revision), loaded
 
     async def _publish(self) -> None:
         """If every replica's builder crashes, the hop results alone are published. If that crashes
@@ -308,13 +341,16 @@ class Leader:
 
     async def _take_office(self) -> None:
         record, _ = await _insist(partial(read_record, self._view.control))
-        await fence_loaders(self._store, self._tenure.epoch)
-        state, now = decode_state(record) or State(), await self._store.incarnations()
+        state = decode_state(record) or State()
+        await fence_loaders(self._store, self._tenure.epoch, state.used)
+        now = await self._store.incarnations()
         if self._config.source and state.is_from_before(now, len(self._config.replicas)):
             state = replace(state, unchecked=True)
         # The last leader may have saved a job, and not lived to say so.
         state = replace(state, incarnations=now, revision=secrets.randbits(63))
         state = await squared(state, self._store, self._config)
+        if self._config.source:
+            state = await self._squared_with_agents(state)
         if state.paused and not state.pause.on:  # an earlier release kept it only in the record
             state = self._paused(True, state)
         if record is None and self._config.only_round and state.phase is Phase.PROBING:
@@ -324,6 +360,15 @@ class Leader:
             except InputError as error:
                 state = replace(state, paused=True, problem=str(error))
         await self._change(lambda _: state)
+
+    async def _squared_with_agents(self, state: State) -> State:
+        state = replace(state, editions=(await self._store.highest()).editions)
+        if not state.unchecked:
+            return state
+        await asyncio.sleep(HEARING_S)
+        told = reminded(state, await self._memories())
+        # Word that comes later ends no round: by then it has saved results that no map has held.
+        return await without_used_round(told, self._store) if told.used > state.used else told
 
     async def _change(self, change: Callable[[State], State]) -> None:
         async def write(state: State) -> State | None:

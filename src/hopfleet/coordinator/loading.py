@@ -46,7 +46,7 @@ class Loaded(NamedTuple):
     source: str | None  # the replica whose files were read, if any had to be
     notes: tuple[str, ...] = ()  # for the operator
     staged: tuple[tuple[int, str], ...] = ()  # each job's round and name, to adopt in this order
-    unread: tuple[str, ...] = ()  # the replicas that did not answer `resume`
+    unread: tuple[str, ...] = ()  # the replicas that did not answer
 
 
 class Wanted(NamedTuple):
@@ -57,12 +57,12 @@ class Wanted(NamedTuple):
 
 async def prepare(config: Config, replica: str, _epoch: int, state: State) -> Loaded:
     """Stage the inputs as the next round's job."""
-    number = max(state.latest_round + 1, config.only_round or 0)
+    number = max(state.next_round, config.only_round or 0)
     loader = _Loader(config, replica, state)
     job, source, _ = await loader.wanted(await loader.saved(), asked=False)
     name = await config.store(replica).stage_job(number, job := _starting(job))
     round = Round(number, Phase.PROBING, job.settings.started, job.settings.shards)
-    return Loaded(round, job.schedule, source, staged=((number, name),))
+    return Loaded(round, job.schedule, source, (), ((number, name),), loader.unread)
 
 
 def _starting(job: Job) -> Job:
@@ -85,10 +85,9 @@ async def resume(config: Config, replica: str, epoch: int, state: State) -> Load
     loader = _Loader(config, replica, state)
     saved = await loader.saved() if state.unchecked else None
     if saved is None or not await loader.may_be_outdated(saved):
-        loaded = Loaded(state.round, saved.schedule if saved else state.schedule, None)
-    else:
-        loaded = await loader.stage(saved, await loader.wanted(saved, asked=False), epoch)
-    return loaded._replace(unread=loader.absent)
+        schedule = saved.schedule if saved else state.schedule
+        return Loaded(state.round, schedule, None, unread=loader.unread)
+    return await loader.stage(saved, await loader.wanted(saved, asked=False), epoch)
 
 
 def revised(job: Job, wanted: Job) -> Job:
@@ -157,7 +156,7 @@ class _Loader:
         self._config, self._replica, self._state = config, replica, state
         self._round, self._only_looks = state.latest_round, only_looks
         self._store = config.store(replica)
-        self.absent: tuple[str, ...] = ()  # from the last survey
+        self.unread: tuple[str, ...] = ()  # from the last survey
         self._is_carried = False  # the saved job is an earlier round's
 
     async def saved(self) -> Job | None:
@@ -176,7 +175,8 @@ class _Loader:
         survey = await self._survey(saved.standing, only_needs=None)
         # An earlier release did not note whose disks they were. Then it is enough to hear all.
         is_upgraded = saved.standing and not saved.standing.seen and not survey.absent
-        if (survey.is_restored and not is_upgraded) or self._is_carried:
+        is_restored = survey.is_restored and not is_upgraded
+        if is_restored or self._is_carried or (self._state.forgotten and survey.absent):
             return True
         if survey.absent and not survey.complete:
             raise survey.unanswered("most replicas have restarted, none with input files")
@@ -189,16 +189,17 @@ class _Loader:
         """What a round under way can take from the inputs, and with it the whole for the next."""
         job, store, jobs = wanted.job, self._store, {}
         # A start that failed may have left a job, which a later leader would run.
-        if await store.fence_job(self._round + 1, epoch):
-            jobs[self._round + 1] = await store.stage_job(self._round + 1, _starting(job))
+        if await store.fence_job(number := self._state.next_round, epoch):
+            jobs[number] = await store.stage_job(number, _starting(job))
         if self._state.round and saved:
             standing = job.standing and replace(
                 job.standing, whole=await store.stage_job(self._round, job)
             )
             job = dataclasses.replace(revised(saved, job), standing=standing)
         jobs[self._round] = await store.stage_job(self._round, job)
+        staged = (*jobs.items(),)
         return Loaded(
-            self._state.round, job.schedule, wanted.source, wanted.notes, (*jobs.items(),)
+            self._state.round, job.schedule, wanted.source, wanted.notes, staged, self.unread
         )
 
     async def wanted(self, saved: Job | None, *, asked: bool, source: str | None = None) -> Wanted:
@@ -212,7 +213,8 @@ class _Loader:
         survey = await self._survey(standing, only_needs=source)
         if source and source not in survey.complete:
             raise InputError(f"{source} did not answer, or has no input files")
-        if not source and self._state.unchecked and survey.is_restored and survey.absent:
+        is_restored = survey.is_restored or self._state.forgotten
+        if not source and self._state.unchecked and is_restored and survey.absent:
             raise survey.unanswered("after a restore every replica's files must be read")
         edit = Edit([source]) if source else survey.edit(asked=asked)
         is_misread = edit is None and survey.misread and survey.current
@@ -243,17 +245,20 @@ class _Loader:
         return None
 
     async def _survey(self, standing: Standing | None, only_needs: str | None) -> Survey:
-        copies = {}
+        copies, unread = {}, []
 
         async def ask(name: str) -> None:
             excused = (InputError,) if only_needs not in (None, name) else ()
-            with suppress(Unavailable, *excused), self._calling(name) as client:
-                copies[name] = await client.call(calls.COPY, None, SURVEY_TIMEOUT_S)
+            try:
+                with suppress(*excused), self._calling(name) as client:
+                    copies[name] = await client.call(calls.COPY, None, SURVEY_TIMEOUT_S)
+            except Unavailable:
+                unread.append(name)
 
         names = [each.name for each in self._config.replicas]
         await asyncio.gather(*map(ask, names))
         absent = [name for name in names if name not in copies]
-        self.absent = tuple(absent)
+        self.unread = tuple(sorted(unread))
         return Survey(standing, dict(sorted(copies.items())), absent)
 
     async def _take(self, source: str, chosen: Copy, asked: bool) -> Job:

@@ -7,25 +7,28 @@ leader may have died between two writes. So no leader believes it unchecked.
 import asyncio
 import logging
 import secrets
+from collections.abc import Collection
 from contextlib import suppress
 
 from msgspec.structs import replace
 
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.state import Phase, Round, State
+from hopfleet.core.history import Memory, last_editions
 from hopfleet.maps.manifest import Manifest, read_manifest
 from hopfleet.store import Highest, Lost, NotKept, Store
 
 SCHEDULE_S = 5.0  # to read it again; a job may have to wait for the replica with its last copy
 EPOCHS_LOST = 1_000  # a round takes one for each start of a worker
+MAPS_LOST = 10_000  # at most, for each round: no agent can use up all numbers
 
 log = logging.getLogger(__name__)
 
 
-async def fence_loaders(store: Store, epoch: int) -> None:
+async def fence_loaders(store: Store, epoch: int, used: int = 0) -> None:
     """An earlier leader may still be at work, and would begin a round that nobody knows of."""
     last = (await store.highest()).round
-    for round in last, last + 1:
+    for round in sorted({last, last + 1, max(last, used) + 1}):
         await store.fence_job(round, epoch)
 
 
@@ -68,6 +71,30 @@ async def squared(state: State, store: Store, config: Config) -> State:
         if job or state.duty != before:  # then an old record's is no longer known to hold
             state = replace(state, schedule=job.schedule if job else None)
     return state if state.duty == before else replace(state, revision=secrets.randbits(63))
+
+
+def reminded(state: State, memories: Collection[Memory]) -> State:
+    """Take note of the maps and the editions that agents know, and that the record lacks."""
+    if (history := state.history) is None:
+        return state
+    known = max((each.version for each in memories), default=0)
+    if known > history.version:
+        state = replace(state, used=min(known, state.latest_round + MAPS_LOST))
+    editions = {*state.forgotten, *(each.edition for each in memories)}
+    forgotten = last_editions(each for each in editions if not history.has(each))
+    # A block may have been among them, and now be only in the files of a replica that is away.
+    unchecked = state.unchecked or bool(forgotten and state.unread)
+    return replace(state, forgotten=forgotten, unchecked=unchecked)
+
+
+async def without_used_round(state: State, store: Store) -> State:
+    """A round that a backup holds unfinished may have had its map since, which readers may hold."""
+    if not state.round or state.phase is Phase.PUBLISHED or state.round.number > state.used:
+        return state
+    number, is_owed = state.round.number, not state.round.cancelled
+    log.error("round %d had a map, which a restore has lost. It gives up its number.", number)
+    await store.set_aside(number)
+    return state.without(number).with_round(is_owed=is_owed)
 
 
 def _is_ahead(state: State, highest: Highest) -> bool:

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from hopfleet.control.store import ControlStore
 from hopfleet.control.tenure import ERA_KEY, holders
+from hopfleet.core.history import History
 from hopfleet.core.job import Schedule
 from hopfleet.maps.manifest import Manifest, latest_of
 from hopfleet.net import Unavailable
@@ -62,6 +63,7 @@ class Round(msgspec.Struct, frozen=True):
     lost: bool = False  # it has no map, or no replica has a sound copy of that
     crashed: tuple[str, ...] = ()  # the replicas whose builders crashed on it
     unbuilt: str | None = None  # why it gets no whole map
+    is_owed: bool = False  # it gave its number up, so the next begins at once in its place
 
 
 class Duty(NamedTuple):
@@ -91,6 +93,9 @@ class State(msgspec.Struct, frozen=True):
     stuck: str | None = None  # why the round is getting nowhere
     unchecked: bool = False  # the job may be a backup's: no probe until the files have been read
     unread: tuple[str, ...] = ()  # replicas that were away when that was done
+    editions: tuple[int, ...] | None = None  # of the inputs, if the fleet keeps them
+    forgotten: tuple[int, ...] = ()  # those that only agents know: the disks have gone back
+    used: int = 0  # the number of the last map that agents know, which may be gone
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
 
@@ -101,6 +106,16 @@ class State(msgspec.Struct, frozen=True):
     @property
     def latest_round(self) -> int:
         return self.round.number if self.round else 0
+
+    @property
+    def next_round(self) -> int:
+        return max(self.latest_round, self.used) + 1
+
+    @property
+    def history(self) -> History | None:
+        if self.editions is None:
+            return None
+        return History(self.editions, max(self.version, self.empty, self.used))
 
     @property
     def last_published(self) -> int:
@@ -145,6 +160,8 @@ class State(msgspec.Struct, frozen=True):
 
     def next_start(self, every_s: float) -> float | None:
         """A late round defers the next one, and missed rounds are not made up."""
+        if self.round and self.round.is_owed:
+            return 0.0
         if not every_s:
             return None
         return self.round.started + every_s if self.round else 0.0

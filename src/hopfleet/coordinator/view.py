@@ -76,7 +76,7 @@ class View:
         if not self.fresh:
             raise Unavailable(f"{self.replica} cannot read the fleet's state")
         addresses = tuple(seat.address if seat else None for seat in self.shards())
-        return Directory(self.duty.round if self.duty else 0, addresses)
+        return Directory(self.duty.round if self.duty else 0, addresses, self.state.history)
 
     def client(self, address: str) -> Route:
         if address not in self._clients:

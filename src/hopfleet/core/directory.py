@@ -2,12 +2,15 @@
 
 import msgspec
 
+from hopfleet.core.history import History
+
 
 class Directory(msgspec.Struct, frozen=True):
     """A hint that may be stale: it is a shard's own authority that keeps its grants safe."""
 
     round: int = 0  # between rounds, the standby round's; 0 only when no shards are meant to run
     shards: tuple[str | None, ...] = ()  # each one's host:port, or None while it has no owner
+    history: History | None = None  # None if it is not known, or the fleet keeps none
 
     def address(self, round: int, shard: int) -> str | None:
         return self.shards[shard] if round == self.round and shard < len(self.shards) else None

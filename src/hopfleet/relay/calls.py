@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Raw
 
 from hopfleet.core.directory import Directory
+from hopfleet.core.history import Memory
 from hopfleet.core.probes import Ask, Grant
 from hopfleet.net import Method, Role
 
@@ -53,7 +54,11 @@ class Forwarded(msgspec.Struct, array_like=True, gc=False):
 LINE = Method("line", list[Parcel[Ask]], Delivery[Grant], callers={Role.AGENT})
 TRUNK = Method("trunk", Forwarded, list[Post[Grant]], max_bytes=MAX_TRUNK_BYTES)
 
-# The same two for a relay, which opens nothing that it carries.
+# An agent says what it remembers, and the leader asks each relay what it has been told.
+REMIND = Method("remind", Memory, type(None), callers={Role.AGENT})
+MEMORIES = Method("memories", type(None), set[Memory])
+
+# A line and a trunk for a relay, which opens nothing that it carries.
 SEALED_LINE = Method(LINE.name, list[Parcel[Raw]], Delivery[Raw], callers=LINE.callers)
 SEALED_TRUNK = Method(TRUNK.name, Forwarded, list[Post[Raw]], max_bytes=MAX_TRUNK_BYTES)
 

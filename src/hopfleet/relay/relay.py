@@ -8,10 +8,14 @@ from functools import partial
 from typing import NamedTuple, NoReturn
 
 from msgspec import Raw
+from msgspec.structs import replace
 
 from hopfleet.core.directory import Directory
+from hopfleet.core.history import Memory
 from hopfleet.net import Client, Network, Peer, Server, Unavailable
 from hopfleet.relay.calls import (
+    MEMORIES,
+    REMIND,
     ROW_BYTES,
     SEALED_LINE,
     SEALED_TRUNK,
@@ -89,12 +93,15 @@ class Relay:
         self._found, self._announced = Directory(), Reach()
         self._trunks: dict[int, _Trunk] = {}
         self._lines: dict[str, _Line] = {}
+        self._memories: dict[str, Memory] = {}  # by vantage
         self._due: list[tuple[float, str]] = []  # a heap of lines
         self._ticked_at = self._forwarded_at = -math.inf
         self._ticking = self._has_asks = False
 
     def mount(self, server: Server) -> None:
         server.handle_stream(SEALED_LINE, self._hear_asks)
+        server.handle(REMIND, self._hear_memory)
+        server.handle(MEMORIES, lambda *_: set(self._memories.values()))
 
     async def run(self) -> NoReturn:
         """Follow the shards. While the directory cannot be read, they stay where they were."""
@@ -120,11 +127,14 @@ class Relay:
     def _announce(self, is_fresh: bool) -> None:
         answering = {shard for shard, trunk in self._trunks.items() if trunk.stream.answers}
         shards = (each if i in answering else None for i, each in enumerate(self._found.shards))
-        directory = Directory(self._found.round, tuple(shards))
+        directory = replace(self._found, shards=tuple(shards))
         if (reach := Reach(directory, is_fresh and directory == self._found)) != self._announced:
             self._announced = reach
             for line in self._lines.values():
                 line.send(Delivery([], reach))
+
+    def _hear_memory(self, memory: Memory, peer: Peer) -> None:
+        self._memories[peer.name] = memory
 
     def _hear_asks(
         self, asks: list[Parcel[Raw]], peer: Peer, send: Callable[[Delivery[Raw]], None]

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from hopfleet.core.findings import Findings
+from hopfleet.core.history import last_editions
 from hopfleet.core.job import Job
 from hopfleet.net import Client, Network, Refused
 from hopfleet.store import batches, files, transfer
@@ -47,6 +48,7 @@ class Highest(NamedTuple):
     cancelled: int = 0
     unbuilt: int = 0
     pause: Pause = Pause()
+    editions: tuple[int, ...] = ()
 
 
 class ShardLog:
@@ -135,6 +137,9 @@ class Store:
     async def pause(self, pause: Pause) -> None:
         await self._merge(Marks(pause=pause, epoch=pause.epoch))
 
+    async def add_editions(self, editions: Collection[int]) -> None:
+        await self._merge(Marks(editions=last_editions(editions)))
+
     async def skip_to_epoch(self, epoch: int) -> None:
         await self._merge(Marks(epoch=epoch))
 
@@ -215,6 +220,7 @@ class Store:
             cancelled=marks.cancelled,
             unbuilt=marks.unbuilt,
             pause=marks.pause,
+            editions=marks.editions,
         )
 
     async def incarnations(self) -> dict[int, int]:

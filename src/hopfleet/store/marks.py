@@ -4,6 +4,7 @@ from typing import Annotated, NamedTuple, Self, TypeAlias
 
 import msgspec
 
+from hopfleet.core.history import last_editions
 from hopfleet.store.errors import Fenced, Sealed
 
 JOB = "job"
@@ -87,6 +88,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     cancelled: int = 0  # the highest round that the operator sealed
     unbuilt: int = 0  # the highest round that no replica could make a map of; pruning spares it
     pause: Pause = Pause()
+    editions: tuple[int, ...] = ()  # of the inputs
     epoch: int = 0  # the highest of any writer
     first_round: int = 0  # earlier ones are pruned
     first_version: int = 0
@@ -106,6 +108,7 @@ class Marks(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
             cancelled=max(self.cancelled, other.cancelled),
             unbuilt=max(self.unbuilt, other.unbuilt),
             pause=max(self.pause, other.pause),
+            editions=last_editions(self.editions + other.editions),
             epoch=max(self.epoch, other.epoch),
             first_round=max(self.first_round, other.first_round),
             first_version=first_version,

@@ -1,0 +1,47 @@
+"""How far a fleet has come. Its agents remember that, when all its own disks go back in time.
+
+Each saving of the inputs makes an *edition*. Its number rises, and has a random part, so that a
+fleet that has gone back does not come upon a lost one again.
+"""
+
+import secrets
+from collections.abc import Iterable
+from typing import Annotated
+
+import msgspec
+
+KEPT_EDITIONS = 32
+_RANDOM_BITS = 32
+
+
+class Memory(msgspec.Struct, frozen=True):
+    """The latest that an agent has heard of."""
+
+    edition: Annotated[int, msgspec.Meta(ge=0, lt=1 << 62)] = 0
+    version: Annotated[int, msgspec.Meta(ge=0)] = 0
+
+
+class History(msgspec.Struct, frozen=True):
+    editions: tuple[int, ...] = ()  # the last ones, in order
+    version: int = 0  # no later map has this number or a lower one
+
+    def has(self, edition: int) -> bool:
+        is_too_old = len(self.editions) == KEPT_EDITIONS and edition < self.editions[0]
+        return not edition or is_too_old or edition in self.editions
+
+    def covers(self, memory: Memory) -> bool:
+        return self.has(memory.edition) and memory.version <= self.version
+
+    def added_to(self, memory: Memory) -> Memory:
+        """An edition that this history lacks is not forgotten."""
+        editions = self.editions if self.has(memory.edition) else ()
+        return Memory(max((memory.edition, *editions)), max(memory.version, self.version))
+
+
+def last_editions(editions: Iterable[int]) -> tuple[int, ...]:
+    return tuple(sorted(set(editions))[-KEPT_EDITIONS:])
+
+
+def next_edition(editions: Iterable[int]) -> int:
+    count = max(editions, default=0) >> _RANDOM_BITS
+    return (count + 1) << _RANDOM_BITS | secrets.randbits(_RANDOM_BITS)

@@ -1,0 +1,125 @@
+"""Agents outlive the disks that are put back, and know what those have forgotten."""
+
+import shutil
+
+import pytest
+
+from hopfleet.core import addresses
+from hopfleet.core.errors import HopfleetError
+from tests.support.deployment import Deployment
+from tests.support.etcd import needs_etcd
+
+
+def snapshot(site, fleet):
+    """Return how to go back to it. The fleet goes on in a copy, so the original's inodes and their
+    times are kept, as on a block device."""
+    data, kept = site.directory / "data", site.directory / "snapshot"
+    fleet.stop()
+    shutil.copytree(data.rename(kept), data)
+    fleet.start()
+    fleet.until_up()
+
+    def go_back():
+        fleet.stop()
+        shutil.rmtree(data)
+        kept.rename(data)
+
+    return go_back
+
+
+def blocked_on_c_after_a_snapshot(site, control):
+    """The fleet is stopped, and only the files on c have the block."""
+    fleet = Deployment(site, "abc", control, every_hours=0, apart=True, rate=2)
+    fleet.until_up()
+    fleet.round("reload")
+    fleet.round("start")
+    fleet.until(lambda status: status.round.probes)
+    go_back = snapshot(site, fleet)
+    fleet.round("pause")
+    (site.directory / "c" / "blocklist.txt").write_text("::/0")
+    fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
+    assert "Reloaded the files on c" in fleet.round("reload")
+    go_back()
+    return fleet, site.emulator.counters().probes
+
+
+def until_it_waits_for_c(site, fleet, sent):
+    def has_chosen(status):
+        return site.emulator.counters().probes > sent or "c did not" in (status.problem or "")
+
+    held = fleet.until(has_chosen)
+    fleet.until(lambda status: status.time > held.time + 6)
+    assert site.emulator.counters().probes == sent
+
+
+@pytest.mark.parametrize("control", ["embedded", pytest.param("etcd", marks=needs_etcd)])
+def test_snapshots_wait_for_the_late_replica_that_has_the_block(site, control):
+    fleet, sent = blocked_on_c_after_a_snapshot(site, control)
+    fleet.start("ab")
+    until_it_waits_for_c(site, fleet, sent)
+    fleet.start("c")
+    fleet.until(lambda status: "only the files on c were edited" in (status.problem or ""))
+    fleet.round("reload")
+    assert site.eventually(fleet.client.manifest).missing.targets.keys() == {"blocked"}
+    assert site.emulator.counters().probes == sent
+
+
+def test_the_operator_can_go_on_without_it(site):
+    fleet, sent = blocked_on_c_after_a_snapshot(site, "embedded")
+    fleet.start("ab")
+    until_it_waits_for_c(site, fleet, sent)
+    fleet.round("reload", "--from=a")
+    fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
+    site.eventually(lambda: site.emulator.counters().probes > sent)
+    fleet.start("c")
+    fleet.until(lambda status: "only the files on c were edited" in (status.problem or ""))
+
+
+def backed_up(site, fleet):
+    """Return how to restore it, as the manual says."""
+    data, backup = site.directory / "data", site.directory / "backup"
+    fleet.stop()
+    shutil.copytree(data / "a" / "store", backup)
+    fleet.start()
+
+    def restore():
+        fleet.stop()
+        shutil.rmtree(data)
+        shutil.copytree(backup, data / "a" / "store")
+        fleet.start()
+
+    return restore
+
+
+def test_the_numbers_of_maps_that_a_restore_has_lost_are_not_used_again(site):
+    fleet = Deployment(site, "a", "embedded", every_hours=0)
+    (site.directory / "blocklist.txt").write_text("::/0")
+    fleet.round("reload")
+    fleet.round("start", "--wait")
+    restore = backed_up(site, fleet)
+    for _ in range(2):
+        fleet.round("start", "--wait")
+    restore()
+
+    def is_on_standby():
+        with pytest.raises(HopfleetError) as refusal:
+            fleet.client.trace("v000", addresses.text(site.network.target(0)))
+        return "on the blocklist" in str(refusal.value)
+
+    site.eventually(is_on_standby)
+    fleet.round("start", "--wait")
+    assert fleet.client.versions() == [1, 4]
+
+
+def test_a_round_in_the_backup_whose_map_is_lost_begins_again_under_a_new_number(site):
+    fleet = Deployment(site, "a", "embedded", every_hours=0, rate=2)
+    fleet.round("start")
+    restore = backed_up(site, fleet)
+    fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
+    fleet.round("cancel")
+    assert site.eventually(fleet.client.versions) == [1]
+    fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
+    restore()
+    sent = site.emulator.counters().probes
+    site.eventually(lambda: site.emulator.counters().probes > sent)
+    assert fleet.until(lambda status: status.round).round.number == 2
