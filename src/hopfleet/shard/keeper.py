@@ -83,6 +83,7 @@ class Keeper:
 
     def exchange(self, report: Report, now: float) -> Advice:
         if report.keeper != self._epoch:
+            self._traced.discard(report.shard)  # a new owner may have more to trace
             return Advice(keeper=self._epoch)
         self._take(report)
         routers, had = self.calendar.routers, report.cursors
