@@ -351,6 +351,8 @@ class Leader:
         state = await squared(state, self._store, self._config)
         if self._config.source:
             state = await self._squared_with_agents(state)
+        if state.round and state.phase is not Phase.PUBLISHED:
+            state = state.with_round(tallies=self._view.tallies.of(state.round))
         if state.paused and not state.pause.on:  # an earlier release kept it only in the record
             state = self._paused(True, state)
         if record is None and self._config.only_round and state.phase is Phase.PROBING:

@@ -2,7 +2,7 @@
 
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -21,13 +21,19 @@ class Tallies:
         self._tallies: dict[int, Tally] = {}
 
     def note(self, round: int, shards: Iterable[ShardStatus]) -> None:
-        if round > self._round:
-            self._round, self._tallies = round, {}
-        for each in shards if round == self._round else ():
-            tally = Tally(
+        tallies = {
+            each.shard: Tally(
                 each.targets, each.targets_done, each.probes, each.progress, each.counters
             )
-            self._tallies[each.shard] = _higher(tally, self._tallies.get(each.shard, tally))
+            for each in shards
+        }
+        self.keep(round, tallies)
+
+    def keep(self, round: int, tallies: Mapping[int, Tally]) -> None:
+        if round > self._round:
+            self._round, self._tallies = round, {}
+        for shard, tally in tallies.items() if round == self._round else ():
+            self._tallies[shard] = _higher(tally, self._tallies.get(shard, tally))
 
     def of(self, round: Round) -> dict[int, Tally]:
         """By shard, with what the leader has recorded."""

@@ -45,7 +45,9 @@ class View:
 
     async def refresh(self) -> None:
         await self.mirror.refresh()
-        self.state = await read_state(self.mirror)
+        before, self.state = self.state.round, await read_state(self.mirror)
+        if (round := self.state.round) and round != before:
+            self.tallies.keep(round.number, round.tallies)  # the record may be lost
         self.seats = await read_seats(self.mirror)
         self._read_at = time.monotonic()
 

@@ -73,6 +73,8 @@ def _children(pid: int) -> list[int]:
 def exclusive(lock: Path) -> Iterator[None]:
     """`lock` is a directory, or a file that stands for its directory."""
     place, flags = (lock, os.O_RDONLY) if lock.is_dir() else (lock.parent, os.O_WRONLY | os.O_CREAT)
+    if lock.exists() and is_broken(place):  # only a lock on a remote disk needs to write
+        flags = os.O_RDONLY
     with opened(lock, flags) as descriptor:
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -1,0 +1,71 @@
+"""Faults that cost a deployed fleet no result, but that its operators see."""
+
+import json
+import shutil
+import signal
+import subprocess
+from collections import Counter
+from contextlib import suppress
+
+import psutil
+
+from hopfleet.coordinator.processes import MAX_FAILURES
+from hopfleet.core import addresses
+from hopfleet.core.errors import HopfleetError
+from tests.support.deployment import CONFIG, Deployment
+from tests.support.known import known_issue
+
+
+def test_a_replica_starts_on_a_read_only_disk_and_catches_up_once_it_is_mended(site):
+    data = site.small_disk("data", 400).parent
+    fleet = Deployment(site, "a", "embedded", every_hours=0)
+    fleet.until_up()
+    fleet.stop()
+    site.make_read_only(data)
+    fleet.start()
+    replica = psutil.Process(fleet.replicas["a"].pid)
+    seen = set()
+
+    def has_tried_often():
+        assert fleet.replicas["a"].poll() is None
+        seen.update(replica.children())
+        return len(seen) > MAX_FAILURES + 3
+
+    site.eventually(has_tried_often)
+    assert "in use" in site.run("coordinator", CONFIG, "--name=a", status=2)
+    subprocess.run(["umount", "--lazy", data], check=True)
+    fleet.until_up()
+
+
+def test_counters_do_not_fall_when_the_leader_is_lost_with_the_record(site):
+    fleet = Deployment(site, "abc", "embedded", every_hours=0, rate=2)
+    fleet.until_up()
+    fleet.round("start")
+    fleet.until(lambda status: status.round.probes)
+    fleet.round("pause")
+    paused = fleet.client.status()
+    before = fleet.until(lambda status: status.time > paused.time + 6)
+    leader = next(each.name for each in before.replicas if each.leader)
+    listed = {
+        each["name"]: psutil.Process(each["pid"])
+        for file in (site.directory / "data").glob("*.processes.json")
+        for each in json.loads(file.read_text())
+    }
+    listed[leader].send_signal(signal.SIGSTOP)
+    shutil.rmtree(site.directory / "data" / "a.control")
+    listed["a.control"].kill()
+    site.wait_until_gone([listed["a.control"]])
+    after = site.eventually(fleet.client.status)
+    assert after.round.probes >= before.round.probes
+    assert Counter(after.round.counters) >= Counter(before.round.counters)
+
+
+@known_issue("no live trace without a shard")
+def test_a_live_trace_is_made_before_the_first_round(site):
+    fleet = Deployment(site, "a", "embedded", every_hours=0)
+    fleet.until_up()
+    fleet.round("reload")
+    hops = None
+    with suppress(HopfleetError):
+        hops = fleet.client.trace("v000", addresses.text(site.network.target(0)))
+    assert hops
