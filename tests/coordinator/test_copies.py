@@ -364,3 +364,14 @@ def test_disks_that_went_back_unseen_wait_for_the_replica_with_the_block(new_fle
     with suppress(InputError):
         fleet.resume()
     assert fleet.state.unchecked or fleet.blocks(P)
+
+
+def test_a_rounds_start_does_not_pass_the_wait_for_the_only_files(new_fleet):
+    (fleet := new_fleet("c")).start()
+    fleet.state, fleet.down = msgspec.structs.replace(fleet.state, unchecked=True), {"c"}
+    assert "c did not answer" in refusal(fleet.start)
+
+
+def test_a_start_that_goes_on_without_a_replica_leaves_its_files_to_be_read(fleet):
+    fleet.state, fleet.down = msgspec.structs.replace(fleet.state, unchecked=True), {"c"}
+    assert fleet.start().unread == ("c",)

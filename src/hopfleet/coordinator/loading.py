@@ -178,8 +178,7 @@ class _Loader:
         is_restored = survey.is_restored and not is_upgraded
         if is_restored or self._is_carried or (self._state.forgotten and survey.absent):
             return True
-        if survey.absent and not survey.complete:
-            raise survey.unanswered("most replicas have restarted, none with input files")
+        _check_some_files(survey)
         for name in survey.with_other_restraints + survey.misread[:1]:
             if name not in survey.complete or lifted(await self._read(name), saved):
                 return True
@@ -214,8 +213,10 @@ class _Loader:
         if source and source not in survey.complete:
             raise InputError(f"{source} did not answer, or has no input files")
         is_restored = survey.is_restored or self._state.forgotten
-        if not source and self._state.unchecked and is_restored and survey.absent:
-            raise survey.unanswered("after a restore every replica's files must be read")
+        if not source and self._state.unchecked:
+            if is_restored and survey.absent:
+                raise survey.unanswered("after a restore every replica's files must be read")
+            _check_some_files(survey)
         edit = Edit([source]) if source else survey.edit(asked=asked)
         is_misread = edit is None and survey.misread and survey.current
         if edit is None:
@@ -289,6 +290,11 @@ class _Loader:
                 yield to
         except Refused as error:
             raise InputError(f"on {name}: {error}") from None
+
+
+def _check_some_files(survey: Survey) -> None:
+    if survey.absent and not survey.complete:
+        raise survey.unanswered("most replicas have restarted, none with input files")
 
 
 def _check_unedited(survey: Survey) -> None:
