@@ -1,12 +1,14 @@
 """Disks that come from a backup, and clocks that step."""
 
 import asyncio
+import errno
 import os
 import time
 
 import pytest
 
 from hopfleet.store import KeptMaps, Lost, files
+from hopfleet.store.shelf import Shelf
 from tests.support.maps import Sketch
 from tests.support.store import Cluster, batch, flip_bit, map_text, numbers, stalls
 
@@ -75,9 +77,23 @@ async def test_a_replica_that_stops_first_takes_the_map_that_it_lacks(cluster):
     replica = cluster.running[2][0]
     cluster.crash(2)
     cluster.switch.heal()
-    await replica.fill_gaps()
+    assert await replica.fill_gaps()
     replica.close()
     assert KeptMaps([cluster.back_up(2)]).versions() == [1]
+
+
+async def test_a_replica_that_cannot_take_the_map_knows_that_it_is_no_backup(cluster, monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    await (await cluster.start()).settle()
+    cluster.switch.isolate("r2")
+    await cluster.client().publish(1, 1, cluster.built("a"), epoch=1)
+    replica = cluster.running[2][0]
+    cluster.crash(2)
+    cluster.switch.heal()
+    monkeypatch.setattr(Shelf, "write", refuse)
+    assert await replica.fill_gaps() is False
 
 
 async def test_a_disk_of_a_fleet_that_restarted_more_often_holds_up_no_reader(cluster):

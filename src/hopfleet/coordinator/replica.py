@@ -116,10 +116,10 @@ class _Replica:
                 raise
 
     async def _prepare_for_backup(self) -> None:
-        try:
-            await asyncio.wait_for(self._store.fill_gaps(), STOP_S)
-        except TimeoutError:
-            log.error("stopping before it has copied all that the others hold: take no backup now")
+        with suppress(TimeoutError):
+            if await asyncio.wait_for(self._store.fill_gaps(), STOP_S):
+                return
+        log.error("stopping before it has copied all that the others hold: take no backup now")
 
     def _directory(self) -> Directory | None:
         return None if self._fitness.is_too_far else self._view.directory()

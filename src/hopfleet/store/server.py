@@ -88,22 +88,31 @@ class StoreServer:
         with closing(self._replicas):
             await transfer.together([self._stay_current(), sweep, scrub])
 
-    async def fill_gaps(self) -> None:
-        """Take what the others have, for a stop after which the directory may be backed up."""
+    async def fill_gaps(self) -> bool:
+        """Take what the others have, for a stop after which the directory may be backed up.
+
+        Say whether it is fit for that, as far as those that answer can tell.
+        """
         if (disk := self._disk) is None or not self.serving:
-            return
+            return False
 
         async def ask(peer: Client) -> Holdings | None:
             with suppress(*PASSING):
                 return await peer.call(protocol.MERGE, disk.marks, GLANCE_S)
             return None
 
+        wanted: set[Bundle] = set()
         with closing(self._connect()) as replicas:
             peers = [each for n, each in enumerate(replicas.clients) if n != self._index]
             for peer, holdings in zip(peers, await asyncio.gather(*map(ask, peers)), strict=True):
-                with suppress(*PASSING):
-                    if holdings:
+                if holdings:
+                    try:
                         await _take_published(peer, holdings, disk)
+                    except OSError:
+                        return False
+                    except PASSING:  # another may have it
+                        wanted |= {each for each in holdings.bundles if each.kind != DRAFT}
+        return not any(map(disk.marks.keeps, wanted - disk.shelf.bundles()))
 
     def close(self) -> None:
         """Record a clean stop, after which a bare majority can start. Cancel `run` first."""
