@@ -17,8 +17,8 @@ election while the heartbeats come.
 ## Fix
 
 The guards time their calls to each other. The leader's guard hands the leadership to a member that reaches a
-majority at least 150 ms sooner. The least of four timings counts, so a busy moment moves nothing. A round trip of
-over 2 s is beyond the guards' calls; etcd holds an election of its own if it comes on suddenly.
+majority at least 150 ms sooner. The least of four timings counts, so a busy moment moves nothing. Round trips of
+over 2 s [came later](slow-disk-at-etcds-leader.md).
 
 ## Test
 

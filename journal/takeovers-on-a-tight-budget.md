@@ -24,6 +24,17 @@ None. Two were tried as prototypes, with each shard crashing every 42 s:
   sorting and searching draw random flows, which seldom repeat. It would also hand old answers to the checks for outages and route changes.
 - A successor works on one block at a time. That was slower, and had not ended after 1,400 s.
 
+A third prototype gave every owner the same random draws, made each flow depend only on its vantage, prefix and turn, and took saved results in place of probes.
+On the test's network, whose round takes 315 s without faults:
+
+| the shard crashes every | today | prototype |
+|---|--:|--:|
+| 40 s | 837 s | 433 s |
+| 20 s | not within 600 s | 584 s |
+
+It was not kept. Saved results carry no time, so the checks that ask again, for an outage or a route change, would be answered from before it.
+That trades a slow round for a wrong map.
+
 A cure must save unfinished trees and trials, which is a new stored format. Nothing saved is lost meanwhile.
 
 ## Test

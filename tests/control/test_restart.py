@@ -53,3 +53,14 @@ def test_only_a_disk_that_adds_nothing_is_emptied_to_stand_in_for_a_learner():
     assert plan(log(2, 5), log(2, 9), None, crashed="a").blank == {"c"}
     assert not plan(log(2, 9), log(2, 9), log(2, 9), learner="a").blank
     assert not plan(log(2, 8), log(2, 9), log(2, 9), learner="a", crashed="c").blank
+
+
+@pytest.mark.parametrize("witnesses", ["a", "b", "ab"])
+def test_members_that_cannot_reach_each_other_are_not_started_as_the_majority(witnesses):
+    cuts = {n: frozenset("ab") - {n} if n in witnesses else frozenset() for n in "abc"}
+    for logs in itertools.product([log(2, 90), log(3, 5), log(3, 6)], repeat=3):
+        disks = {n: Disk(n, end, cut_from=cuts[n]) for n, end in zip("abc", logs, strict=True)}
+        chosen = plan_restart(disks)
+        assert len(chosen.visits) == 2 and "c" in chosen.visits
+        assert max(disks[name].log for name in chosen.visits - chosen.blank) == max(logs)
+        assert plan_restart(disks | {"c": Disk("c", logs[2])}) == plan(*logs)  # an earlier release

@@ -1,6 +1,8 @@
 """A deployed fleet of real processes finishes its round while a cut lasts."""
 
 import json
+import os
+import signal
 from collections import Counter
 from contextlib import ExitStack
 
@@ -67,6 +69,19 @@ def test_a_broken_link_between_a_shard_and_the_keeper_is_named_and_gone_round(fl
     fleet.cut(shard, keeper)
     fleet.until(lambda status: f"{shard} cannot reach {keeper}" in (status.problem or ""))
     assert_goes_on(fleet)
+
+
+def test_the_member_between_the_ends_of_a_broken_link_can_restart(fleet):
+    def problem_names_the_cut(status):
+        return "a cannot reach b" in (status.problem or "")
+
+    fleet.cut("a", "b")
+    fleet.until(problem_names_the_cut)
+    listing = json.loads((fleet.site.directory / "data" / "c.processes.json").read_text())
+    os.kill(next(each["pid"] for each in listing if each["role"] == "etcd"), signal.SIGKILL)
+    sent = fleet.site.emulator.counters().probes
+    fleet.site.eventually(lambda: fleet.operator().ask(calls.COMMAND, calls.Command.RESUME))
+    fleet.site.eventually(lambda: fleet.site.emulator.counters().probes > sent + 50)
 
 
 def test_a_replica_that_nobody_can_call_gives_up_its_roles(fleet):

@@ -1,8 +1,10 @@
 """The control store for several machines: etcd, through its JSON gateway."""
 
 import asyncio
+import re
 from base64 import b64decode, b64encode
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import Any, TypeAlias
@@ -18,6 +20,8 @@ HEDGE_S = 0.25  # a read that takes longer is also sent to the next member
 WRITE_TIMEOUT_S = 2.0  # a write that was passed to a dead leader is never answered
 
 Json: TypeAlias = dict[str, Any]  # the gateway leaves out zeros, and quotes 64-bit integers
+
+_FSYNCS = re.compile(r"^etcd_disk_wal_fsync_duration_seconds_(count|sum) (\S+)$", re.MULTILINE)
 
 
 class Gateway:
@@ -50,6 +54,17 @@ class Gateway:
             endpoint, "kv/range", everything | {"revision": revision}, TIMEOUT_S
         )
         return int(reply["header"]["revision"]), reply.get("kvs", [])
+
+    async def fsyncs(self, endpoint: str) -> tuple[float, float]:
+        """How often a member has synced its log, and the seconds that this took."""
+        with suppress(aiohttp.ClientError, OSError, KeyError):
+            async with (
+                asyncio.timeout(TIMEOUT_S),
+                self._session.get(f"https://{endpoint}/metrics") as response,
+            ):
+                found = dict(_FSYNCS.findall(await response.text()))
+            return float(found["count"]), float(found["sum"])
+        raise Unavailable(f"etcd at {endpoint} gave no figures on its disk")
 
     async def close(self) -> None:
         await self._session.close()

@@ -43,12 +43,14 @@ __all__ = ["Member", "run_member"]
 WAITING_POLL_S = 0.05
 RUNNING_POLL_S = 0.5
 SURVEY_TIMEOUT_S = 2.0
+TIMING_S = 10.0  # for which an answer that came too late for a survey still shows its distance
 COMPARE_S = 1.0
 CRASH_PAUSE_S = 0.5
 HEAD_START_S = 1.0
 CATCH_UP_S = 60.0  # then a learner starts over
 STRANDED_S = 30.0  # many elections
 QUIET_WAIT_S = 5.0  # a longer wait is explained in the log
+STALL_S = 5.0  # a few elections
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -59,6 +61,7 @@ class _Status(msgspec.Struct):
     voting: bool = False
     plan: Plan | None = None  # that it started under
     remoteness_s: float | None = None
+    is_stalled: bool = False  # it waits and hears every member, but none moves or has a quorum
 
 
 _STATUS = Method("etcd.status", type(None), _Status)
@@ -100,6 +103,8 @@ class _Guard:
         self._placing = Placing(me, members, self._gateway)
         self._status = _Status()
         self._crashed = False
+        self._cut_from = frozenset[str]()  # when its etcd was last stopped
+        self._calls: set[asyncio.Task[None]] = set()
 
     async def run(self) -> None:
         self._server.handle(
@@ -110,6 +115,7 @@ class _Guard:
             end = read_log_end(self._etcd_dir)
             is_learner = self._learner_mark.exists()
             disk = Disk(secrets.token_hex(8), end, is_learner, self._crashed, self._has_moved())
+            disk, self._cut_from = replace(disk, cut_from=self._cut_from), frozenset()
             self._status = _Status(waiting=disk)
             plan = await _first(self._wait_for_plan(disk), self._wait_for_quorum())
             self._status = _Status(voting=plan is not None, plan=plan)
@@ -122,6 +128,7 @@ class _Guard:
 
     async def close(self) -> None:
         self._server.close()
+        await _cancel(list(self._calls))
         for client in self._guards.values():
             client.close()
         await self._cluster.close()
@@ -139,13 +146,18 @@ class _Guard:
         async def ask(name: str, client: Client) -> None:
             with suppress(RpcError):
                 began = time.monotonic()
-                statuses[name] = status = await client.call(_STATUS, None, SURVEY_TIMEOUT_S)
+                statuses[name] = status = await client.call(_STATUS, None, TIMING_S)
                 theirs = status.remoteness_s if status.voting else None
                 return self._placing.note(name, time.monotonic() - began, theirs)
             self._placing.note(name, math.inf, None)
 
-        await asyncio.gather(*(ask(*guard) for guard in self._guards.items()))
-        return statuses
+        calls = [asyncio.create_task(ask(*guard)) for guard in self._guards.items()]
+        for call in calls:
+            self._calls.add(call)
+            call.add_done_callback(self._calls.discard)
+        if calls:
+            await asyncio.wait(calls, timeout=SURVEY_TIMEOUT_S)
+        return dict(statuses)
 
     async def _wait_for_quorum(self) -> None:
         while True:
@@ -157,7 +169,7 @@ class _Guard:
         loop = asyncio.get_running_loop()
         quiet_until = loop.time() + QUIET_WAIT_S
         before: dict[str, Disk] = {}
-        explained = ""
+        explained, moved_at = "", loop.time()
         while True:
             statuses = await self._survey()
             plans = [status.plan for status in statuses.values() if status.plan]
@@ -176,21 +188,30 @@ class _Guard:
             if reason != explained and loop.time() > quiet_until:
                 log.warning("etcd has no quorum, and %s waits: %s", self._me.name, reason)
                 explained = reason
+            if absent or disks != before:
+                moved_at = loop.time()
+            self._status = replace(self._status, is_stalled=loop.time() > moved_at + STALL_S)
             before = disks
             await asyncio.sleep(WAITING_POLL_S)
 
     async def _until_outnumbered(self) -> None:
-        """Return when every member is back but too few vote, so that all must compare."""
+        """Return when every member is back but too few vote, so that all must compare.
+
+        Across a broken link, only a member that waits in between can tell that all are back.
+        """
         plan = self._status.plan
         starting = plan.visits if plan else frozenset()
         while True:
             await asyncio.sleep(RUNNING_POLL_S)
-            statuses = (await self._survey()).values()
+            statuses = (heard := await self._survey()).values()
             voters = sum(
                 status.voting or (status.waiting is not None and status.waiting.visit in starting)
                 for status in statuses
             )
-            if len(statuses) == len(self._members) and voters < majority(len(statuses)):
+            unheard = frozenset(self._guards.keys() - heard.keys())
+            are_all_back = not unheard or any(status.is_stalled for status in statuses)
+            if are_all_back and voters < majority(len(self._members)):
+                self._cut_from = unheard
                 log.warning("%s stops its etcd, to compare logs with the others", self._me.name)
                 return
 

@@ -23,6 +23,7 @@ class Disk(msgspec.Struct, frozen=True):
     learner: bool = False  # it may not record its own promotion
     crashed: bool = False  # etcd gave up on it, or on something else
     moved: bool = False  # its log has it at another address than it has now
+    cut_from: frozenset[str] | None = None  # members that only others hear; None in old releases
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -63,15 +64,21 @@ def plan_restart(disks: Mapping[str, Disk]) -> Plan:
 
     # Where one of them may be unable to vote, a member that was passed over lends its vote. Its
     # own log may be too old to know the present members, and is dropped if it adds nothing.
-    unfit = [name for name in others if disks[name].learner or disks[name].crashed]
-    spares = [
-        name for name in sorted(disks.keys() - {furthest, *others}) if not disks[name].learner
-    ]
+    useless = _cut_from(furthest, disks) | {name for name in disks if disks[name].learner}
+    unfit = [name for name in others if name in useless or disks[name].crashed]
+    spares = sorted(disks.keys() - {furthest, *others} - useless)
     for name, spare in zip(unfit, spares, strict=False):
         others[others.index(name)] = spare
         if spare not in logs or logs[spare] <= logs[name]:
             blank.append(spare)
     return Plan(visits([furthest, *others]), blank=visits(blank))
+
+
+def _cut_from(one: str, disks: Mapping[str, Disk]) -> set[str]:
+    if any(disk.cut_from is None for disk in disks.values()):
+        return set()  # an earlier release must come to the same plan
+    others = {name for name, disk in disks.items() if one in (disk.cut_from or ())}
+    return others.union(disks[one].cut_from or ())
 
 
 def _comparable_logs(disks: Mapping[str, Disk]) -> dict[str, LogEnd]:

@@ -1,0 +1,25 @@
+# No live trace before the first round, or while a map is built (open)
+
+## Who found it
+
+A developer of the questions, a model.
+
+## How it showed
+
+The trace waits 15 s, and is refused with 503.
+
+## Cause
+
+Its probes are leased by a shard, which needs a stored job, and the limits that the last round has learned. Those are in the map that is being built.
+
+## Fix
+
+None. Without those limits a trace could overrun a tight router. Storing the files before the first round would make every later edit that lifts anything need a reload.
+
+## Test
+
+`test_a_live_trace_is_made_before_the_first_round` in `tests/fleet/test_lesser_faults.py`, an expected failure.
+
+## Cost
+
+None.
