@@ -18,10 +18,12 @@ Nothing on a disk knows what came after it.
 Agents are on other machines, and no restore restarts them. Each saving of the inputs now makes an *edition*, a rising number with a
 random part. The result store keeps the last 32. Relays announce them, with the latest map's number, and each agent remembers the highest.
 
-- An agent asks for no work through a relay that lacks its edition, and tells that relay. If some replica's files have not been read
+- An agent uses no lease from a relay that lacks its edition, and tells that relay. If some replica's files have not been read
   since the restart, the leader stops all probing until they are, or until a `reload --from`.
 - The next round takes a number above any that an agent knows. A round that is unfinished in the backup, but had a map since, is set aside
   and begins again at once. That is done only when a leader takes office. Later the round has new saved results, so it keeps its number.
+
+At first such an agent did not speak to the shards at all. `status` then showed it as down, which an existing test caught.
 
 Epochs would not do: a reload need not change any, and a restarted fleet skips far ahead of them. A plain count would not either, since a
 fleet that has gone back reaches the same count with other inputs.

@@ -37,7 +37,7 @@ class _Mind:
 
 class Line:
     """To one relay. If that lacks inputs that the agent has heard of, its fleet may have gone back
-    to before a block. So it is told, and gets no work done until it has them."""
+    to before a block. So it is told, and its leases go unused until it has them."""
 
     def __init__(
         self,
@@ -67,22 +67,21 @@ class Line:
             await asyncio.sleep(REMIND_S)
 
     @property
-    def _is_current(self) -> bool:
+    def is_current(self) -> bool:
         history = self._reach.directory.history
         return history is None or history.has(self._mind.memory.edition)
 
     @property
     def reach(self) -> Directory:
         """The shards that answer through it."""
-        return self._reach.directory if self.stream.answers and self._is_current else Directory()
+        return self._reach.directory if self.stream.answers else Directory()
 
     @property
     def reaches_all(self) -> bool:
-        return self.stream.answers and self._is_current and self._reach.is_all
+        return self.stream.answers and self._reach.is_all
 
     def ask(self, shard: int, ask: Ask) -> None:
-        if self._is_current:
-            self.outbox.add(Parcel(shard, ask), len(ask.results))
+        self.outbox.add(Parcel(shard, ask), len(ask.results))
 
     def _hear(self, delivery: Delivery[Grant]) -> None:
         if delivery.reach and delivery.reach != self._reach:
@@ -92,6 +91,8 @@ class Line:
             self._changed()
         if not (self._reach.directory.history or History()).covers(self._mind.memory):
             self._has_word.set()
+        for parcel in () if self.is_current else delivery.grants:
+            parcel.body.probes = []
         self._accept(delivery.grants)
 
 
@@ -123,7 +124,8 @@ class Routes:
 
     def to(self, round: int, shard: int) -> tuple[Line, str] | None:
         """The line, and the owner at its end."""
-        found = ((line, line.reach.address(round, shard)) for line in self._lines)
+        lines = sorted(self._lines, key=lambda line: not line.is_current)
+        found = ((line, line.reach.address(round, shard)) for line in lines)
         return next(((line, owner) for line, owner in found if owner), None)
 
     def flush(self) -> None:
@@ -162,6 +164,8 @@ class Routes:
         found = self.offered(0) or Directory()
         missing = set(range(len(found.shards)))
         for count, line in enumerate(self._lines, 1):
+            if not line.is_current:
+                continue
             missing = {shard for shard in missing if not line.reach.address(found.round, shard)}
             if line.reaches_all or (found.shards and not missing):
                 return count
