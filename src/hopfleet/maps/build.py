@@ -115,7 +115,7 @@ def build(
         estimate=quality,
         missing=missing,
         checksum=checksum,
-    )
+    ).judged()
     write_manifest(out_dir, manifest)
     return manifest
 

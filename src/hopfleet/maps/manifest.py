@@ -65,18 +65,26 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     estimate: Estimate | None = None
     checksum: int | None = None  # of the list of the other files' checksums, if there is one
     missing: Missing = Missing()
+    cancelled_in_outage: bool | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_empty(self) -> bool:
-        """Whether an outage left it without a traced target. It then replaces no other map.
+        """Whether an outage left it without a traced target. It then replaces no other map."""
+        if self.cancelled:
+            return self.cancelled_in_outage is True
+        return not self.traced and self.missing.by_outage
 
-        A round that was cancelled needs a sign of one, or it may only have been short.
+    def judged(self) -> "Manifest":
+        """A round that was cancelled needs a sign of an outage, or it may only have been short.
+
+        The verdict is stored, so that a map which readers got as the latest stays so.
         """
-        if self.traced or not self.cancelled:
-            return not self.traced and self.missing.by_outage
         deaf = sum(why in ("no_probes", "no_reply") for why in self.missing.vantages.values())
         is_unheard = deaf == self.vantages and self.probes >= OUTAGE_PROBES
-        return is_unheard or bool(self.missing.targets.keys() & {"no_reply", "no_vantage"})
+        has_sign = is_unheard or self.missing.targets.keys() & {"no_reply", "no_vantage"}
+        if self.cancelled and not self.traced and has_sign:
+            return msgspec.structs.replace(self, cancelled_in_outage=True)
+        return self
 
 
 def latest_of(manifests: Iterable[Manifest]) -> Manifest | None:
