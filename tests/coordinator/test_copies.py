@@ -375,3 +375,20 @@ def test_a_rounds_start_does_not_pass_the_wait_for_the_only_files(new_fleet):
 def test_a_start_that_goes_on_without_a_replica_leaves_its_files_to_be_read(fleet):
     fleet.state, fleet.down = msgspec.structs.replace(fleet.state, unchecked=True), {"c"}
     assert fleet.start().unread == ("c",)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_after_an_upgrade_a_restart_is_told_from_a_restore_and_edits_stay(fleet, is_restored):
+    mark = fleet.job.standing.fingerprint
+    standing = Standing(mark, fleet.job.schedule, dict.fromkeys(NAMES, mark))
+    asyncio.run(fleet.jobs.save_job(1, dataclasses.replace(fleet.job, standing=standing), 1))
+    fleet.write("a", {"targets.txt": Q})
+    fleet.state = msgspec.structs.replace(fleet.state, unchecked=True)
+    fleet.resume()
+    fleet.state, fleet.down = msgspec.structs.replace(fleet.state, unchecked=True), {"c"}
+    if is_restored:
+        fleet.restore(fleet.backup())
+        assert "c did not answer" in refusal(fleet.resume)
+    else:
+        assert fleet.resume().source is None
+        assert fleet.reload().source == "a"

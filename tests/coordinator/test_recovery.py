@@ -252,3 +252,22 @@ def test_a_pause_that_an_earlier_releases_leader_took_is_not_lifted(cluster):
         return await squared(replace(probing(2), paused=True), store, CONFIG)
 
     assert simulate(scenario()).paused
+
+
+@pytest.mark.parametrize("cancelled", [False, True])
+def test_a_round_that_only_a_restored_record_has_sealed_goes_on(cluster, cancelled):
+    async def scenario():
+        record = replace(probing(2).sealed(cancelled=cancelled), unchecked=True)
+        return await squared(record, await rounds(cluster, 1, running=True), CONFIG)
+
+    assert simulate(scenario()).phase is (Phase.SEALED if cancelled else Phase.PROBING)
+
+
+def test_a_cancelled_map_that_an_earlier_release_made_the_latest_stays_so(cluster):
+    async def scenario():
+        store = await rounds(cluster, 1)
+        write_manifest(built := cluster.built("map"), replace(manifest(2, 0), cancelled=True))
+        await store.publish(2, 2, built, epoch=1)
+        return await Catalogue(store).latest(), (await squared(State(), store, CONFIG)).version
+
+    assert simulate(scenario()) == (2, 2)

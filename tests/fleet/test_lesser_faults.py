@@ -1,13 +1,16 @@
 """Faults that cost a deployed fleet no result, but that its operators see."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
+import time
 from collections import Counter
 from contextlib import suppress
 
 import psutil
+import pytest
 
 from hopfleet.coordinator.processes import MAX_FAILURES
 from hopfleet.core import addresses
@@ -58,6 +61,32 @@ def test_counters_do_not_fall_when_the_leader_is_lost_with_the_record(site):
     after = site.eventually(fleet.client.status)
     assert after.round.probes >= before.round.probes
     assert Counter(after.round.counters) >= Counter(before.round.counters)
+
+
+def test_a_replica_whose_files_hang_does_not_keep_stopping_a_restarted_fleet(site):
+    fleet = Deployment(site, "abc", "embedded", every_hours=0, apart=True)
+    fleet.until_up()
+    (site.directory / "a" / "blocklist.txt").write_text("::/0")
+    fleet.round("reload", "--from=a")
+    fleet.round("start", "--wait")
+    fleet.stop()
+    (hung := site.directory / "c" / "blocklist.txt").unlink()
+    os.mkfifo(hung)
+    fleet.start()
+
+    def is_checked():
+        with pytest.raises(HopfleetError) as refusal:
+            fleet.client.trace("v000", addresses.text(site.network.target(0)))
+        return "on the blocklist" in str(refusal.value)
+
+    try:
+        site.eventually(is_checked)
+        until = time.monotonic() + 15
+        while time.monotonic() < until:
+            assert is_checked()
+            time.sleep(0.2)
+    finally:
+        os.close(os.open(hung, os.O_RDWR))
 
 
 @known_issue("no live trace without a shard")

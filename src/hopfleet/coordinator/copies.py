@@ -165,6 +165,16 @@ class Survey:
             )
         return Edit(holders, doubt)
 
+    def with_tenancies(self) -> Standing:
+        """An earlier release's standing, with whose disks these are. Every edit stays one."""
+        if not self._in_force:  # no copy tells what they were edited from
+            return self._standing
+        seen = {
+            name: replace(copy, tenancy=self.copies[name].tenancy)
+            for name, copy in self._seen.items()
+        }
+        return replace(self._standing, seen=seen)
+
     def renewed(self, taken: Standing | None, *, lifts: bool) -> Standing:
         """What to store once the files that `taken` describes, if any, are in force."""
         standing = replace(self._standing, seen=self._seen | dict(self.copies), whole=None)

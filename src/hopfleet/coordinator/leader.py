@@ -15,7 +15,6 @@ from hopfleet.control.tenure import Tenure, TenureLost
 from hopfleet.coordinator import chores, loading
 from hopfleet.coordinator.calls import Command, Obeyed
 from hopfleet.coordinator.catalogue import Catalogue
-from hopfleet.coordinator.detours import reaches
 from hopfleet.coordinator.processes import Crashed, Died, ForkServer
 from hopfleet.coordinator.recovery import fence_loaders, reminded, squared, without_used_round
 from hopfleet.coordinator.state import (
@@ -201,7 +200,7 @@ class Leader:
             await asyncio.sleep(TALLY_S)
             for each in (each for each in self._config.replicas if each.name in self._state.unread):
                 with closing(Client(self._view.network, each.address)) as client:
-                    if await reaches(client) and not self._state.unchecked:
+                    if await loading.shows_files(client) and not self._state.unchecked:
                         await self._change(partial(replace, unchecked=True))
 
     async def _heed_agents(self) -> NoReturn:

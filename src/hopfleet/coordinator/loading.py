@@ -84,10 +84,27 @@ async def resume(config: Config, replica: str, epoch: int, state: State) -> Load
     """The stored job may come from a backup, so take up the edits that a round's start would."""
     loader = _Loader(config, replica, state)
     saved = await loader.saved() if state.unchecked else None
-    if saved is None or not await loader.may_be_outdated(saved):
-        schedule = saved.schedule if saved else state.schedule
-        return Loaded(state.round, schedule, None, unread=loader.unread)
-    return await loader.stage(saved, await loader.wanted(saved, asked=False), epoch)
+    if saved is None:
+        return Loaded(state.round, state.schedule, None)
+    survey = await loader.survey(saved.standing, only_needs=None)
+    if await loader.may_be_outdated(saved, survey):
+        return await loader.stage(saved, await loader.wanted(saved, asked=False), epoch)
+    staged = []
+    if saved.standing and not saved.standing.seen:  # or each restart would pass for a restore
+        job = dataclasses.replace(saved, standing=survey.with_tenancies())
+        number = state.latest_round
+        staged.append((number, await config.store(replica).stage_job(number, job)))
+    return Loaded(state.round, saved.schedule, None, (), tuple(staged), loader.unread)
+
+
+async def shows_files(client: Client) -> bool:
+    """Whether a survey would hear from that replica. One whose files hang answers other calls."""
+    try:
+        with suppress(Refused):
+            await client.call(calls.COPY, None, SURVEY_TIMEOUT_S)
+    except Unavailable:
+        return False
+    return True
 
 
 def revised(job: Job, wanted: Job) -> Job:
@@ -169,10 +186,9 @@ class _Loader:
                     return job
         return None
 
-    async def may_be_outdated(self, saved: Job) -> bool:
+    async def may_be_outdated(self, saved: Job, survey: Survey) -> bool:
         """Disks that were put back as a whole look as after a restart. Then an edit that is
         stricter than the job may be one that was confirmed. Any other can wait for its reload."""
-        survey = await self._survey(saved.standing, only_needs=None)
         # An earlier release did not note whose disks they were. Then it is enough to hear all.
         is_upgraded = saved.standing and not saved.standing.seen and not survey.absent
         is_restored = survey.is_restored and not is_upgraded
@@ -209,7 +225,7 @@ class _Loader:
             job = self._config.job.load()
             return Wanted(job, self._replica, _lifting(lifted(saved, job)) if saved else ())
         standing = saved.standing if saved else None
-        survey = await self._survey(standing, only_needs=source)
+        survey = await self.survey(standing, only_needs=source)
         if source and source not in survey.complete:
             raise InputError(f"{source} did not answer, or has no input files")
         is_restored = survey.is_restored or self._state.forgotten
@@ -245,7 +261,7 @@ class _Loader:
             return await self._store.staged_job(saved.standing.whole)
         return None
 
-    async def _survey(self, standing: Standing | None, only_needs: str | None) -> Survey:
+    async def survey(self, standing: Standing | None, only_needs: str | None) -> Survey:
         copies, unread = {}, []
 
         async def ask(name: str) -> None:

@@ -60,6 +60,9 @@ async def squared(state: State, store: Store, config: Config) -> State:
             state = state.with_round(phase=Phase.SEALED, cancelled=True)
         elif highest.sealed:
             state = state.with_round(phase=Phase.SEALED)
+        elif state.unchecked and state.round and not state.round.cancelled:
+            # The record may be a later backup than the store, and know of work that this lacks.
+            state = state.with_round(phase=Phase.PROBING, crashed=(), unbuilt=None)
     if (pause := highest.pause) > state.pause:
         is_unstamped = state.paused and not state.pause.turn  # by an earlier release's leader
         paused = is_unstamped or (pause.on and pause.run == config.run)

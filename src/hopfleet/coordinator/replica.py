@@ -76,6 +76,7 @@ class _Replica:
         self._fitness = Fitness(self._view)
         self._leader: Leader | None = None
         self._map_dir: str | None = None
+        self._looking: asyncio.Task[Copy] | None = None
 
     async def run(self, tell: Callable[[Note], None]) -> None:
         view, store = self._view, self._store
@@ -85,7 +86,7 @@ class _Replica:
         relay.mount(server)
         Junction(view.network, self._config.addresses).mount(server)
         server.handle(calls.HEALTH, lambda *_: self._health())
-        server.handle(calls.COPY, lambda *_: asyncio.to_thread(self._copy))
+        server.handle(calls.COPY, lambda *_: self._copy())
         server.handle(calls.CONTROL, lambda *_: self._config.control)
         server.handle(calls.STAGE, lambda round, _: self._aside("stager", loading.stage, round))
         server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
@@ -142,9 +143,14 @@ class _Replica:
             health.disk_bytes, _, health.disk_free_bytes = shutil.disk_usage(directory)
         return health
 
-    def _copy(self) -> Copy:
+    async def _copy(self) -> Copy:
+        """One look at a time, or files that hang would take up every thread."""
+        while self._looking and not self._looking.done():
+            if not (await asyncio.wait([self._looking], timeout=loading.SURVEY_TIMEOUT_S))[0]:
+                raise Unavailable(f"the files on {self._name} do not answer")
+        self._looking = asyncio.create_task(asyncio.to_thread(look, self._config, self._name))
         try:
-            return look(self._config, self._name)
+            return await asyncio.shield(self._looking)
         except InputError as error:
             raise Refused(str(error)) from None
 
