@@ -271,3 +271,12 @@ def test_a_cancelled_map_that_an_earlier_release_made_the_latest_stays_so(cluste
         return await Catalogue(store).latest(), (await squared(State(), store, CONFIG)).version
 
     assert simulate(scenario()) == (2, 2)
+
+
+def test_a_number_that_only_the_record_has_given_up_outlasts_it(cluster):
+    async def scenario():
+        store = await rounds(cluster, 1)
+        await squared(State().published(manifest(1)).without(7), store, CONFIG)
+        return await squared(State(), store, CONFIG)
+
+    assert simulate(scenario()).next_round == 8
