@@ -22,7 +22,7 @@ __all__ = [
     "read_vantages",
 ]
 
-RULES = 1  # raise it when any file is read otherwise than before, so that fleets read theirs again
+RULES = 2  # raise it when any file is read otherwise than before, so that fleets read theirs again
 
 
 def load_job(
