@@ -2,6 +2,7 @@ import pytest
 
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
+from hopfleet.maps import traffic
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.changes.links import ENOUGH_FLOWS
 from hopfleet.maps.changes.scope import Only
@@ -165,6 +166,7 @@ def test_a_branch_is_gone_once_the_balancer_was_enumerated_without_it(compare):
 def test_a_detour_that_both_rounds_saw_must_leave_the_network(compare, other, rerouted):
     old, new = traced([1, 3, 8, 9]), traced([1, *other, 8, 9])
     old.route(1, 1, [1, *other, 8])
+    old.probe(1, 1, [1, 3, 8], flow=1)  # one pair meets both, so they are a balancer's
     new.route(1, 1, [1, 3, 8])
     new.add("ends", 1, Ending.BLOCKED, 0, 0, 0, None)
     assert compare(old, new).pairs_rerouted == rerouted
@@ -205,8 +207,61 @@ def test_an_alias_from_either_round_hides_another_ingress(compare):
 def test_a_prefix_moves_unless_its_last_hops_are_branches(compare):
     old, new = traced([1, 2], [1, 4]), traced([1, 3], [1, 5])
     new.add("siblings", 4, 5, True)
+    new.probe(0, 1, [1, 4], flow=1)
     (move,) = compare(old, new).moved
     assert (move.prefix, move.before.address, move.after.address) == (prefix(0), ip(2), ip(3))
+
+
+def test_the_sites_of_an_anycast_prefix_are_no_branches(compare):
+    old, new = traced([1, 2, 4], [1, 2, 4]), traced([1, 3, 5], [1, 2, 4])
+    for sketch in old, new:
+        sketch.probe(1, 1, [6, 5])
+        sketch.add("siblings", 4, 5, True)
+    answer = compare(old, new)
+    assert ([move.prefix for move in answer.moved], answer.pairs_rerouted) == ([prefix(0)], 1)
+
+
+def test_a_change_of_provider_counts_though_other_prefixes_use_both(compare):
+    others = [1, 2, 3, 6], [1, 4, 5, 7]
+    answer = compare(traced([1, 2, 3, 8, 9], *others), traced([1, 4, 5, 8, 9], *others))
+    assert [(change.prefix, change.pairs) for change in answer.reroutes] == [(prefix(0), 1)]
+
+
+def test_no_prefix_moves_because_its_vantage_has_left(compare):
+    old, new = Sketch(vantages=2), Sketch(vantages=1)
+    old.route(1, 0, [6, 7, 5])
+    old.probe(0, 0, [1, 2, 4])
+    old.join(0, 0, [1, 2])
+    old.onward(0, [2, 4])
+    new.route(0, 0, [1, 2, 4])
+    assert compare(old, new).moved_count == 0
+
+
+def failed_in_mid_round():
+    """The link 2 > 3 fails, and the round traces again by the same flow."""
+    sketch = Sketch()
+    sketch.probe(0, 0, [1, 2, 3, 9])
+    sketch.link([2, 3, 9], per_packet=True)
+    sketch.probe(0, 0, [1, 2, 4, 9])
+    sketch.add("outdated", 0, next(sketch.ids))
+    sketch.route(0, 0, [1, 2, 4, 9])
+    return sketch
+
+
+def test_a_link_that_fails_in_mid_round_is_gone(compare):
+    answer = compare(traced([1, 2, 3, 9]), failed_in_mid_round())
+    assert (links(answer.gone), answer.pairs_rerouted) == ([(2, 3)], 1)
+
+
+def test_a_per_packet_balancer_proves_no_reroute_after_a_route_change(compare):
+    new = failed_in_mid_round()
+    new.probe(0, 0, [1, 2, 5, 9])
+    assert compare(traced([1, 2, 3, 9]), new).pairs_rerouted == 0
+
+
+def test_no_path_crosses_a_router_that_a_route_change_has_left(tmp_path):
+    map_ = failed_in_mid_round().build(tmp_path)
+    assert [traffic.through_router(map_, ip(n)).pairs for n in (3, 4)] == [0, 1]
 
 
 def test_empty_maps_do_not_differ(compare):

@@ -88,3 +88,47 @@ def test_nor_does_a_longer_way_to_its_other_interface(tmp_path):
     sketch.hop(0, 1, 4, 9, flow=1)
     answer = watched(sketch.build(tmp_path))
     assert (answer.in_doubt, answer.paths[0].ending, answer.paths[0].hops) == (0, "dark", 3)
+
+
+def anycast(ending, then):
+    """The prefix ends so at router 3. The second vantage comes to router 8, and gets `then`."""
+    sketch = Sketch(1, vantages=2)
+    sketch.job = dataclasses.replace(sketch.job, watched=((1, 0),))
+    sketch.route(0, 0, [1, 2, 3], ending)
+    sketch.probe(1, 0, [6, 7, 8])
+    sketch.join(0, 1, [6, 7])
+    sketch.onward(0, [7, 8])
+    sender = {Outcome.UNREACHABLE: 8, Outcome.REACHED: "2001:db8:1::1"}.get(then)
+    sketch.hop(1, 0, 4, sender, outcome=then)
+    return sketch
+
+
+@pytest.mark.parametrize(
+    ("ending", "then", "own"),
+    [
+        (Ending.REACHED, Outcome.UNREACHABLE, "unreachable"),
+        (Ending.UNREACHABLE, Outcome.REACHED, "reached"),
+        (Ending.REACHED, Outcome.REACHED, "reached"),
+        (Ending.REACHED, Outcome.UNANSWERED, "inconclusive"),
+        (Ending.UNREACHABLE, Outcome.UNANSWERED, "inconclusive"),
+        (Ending.DARK, Outcome.UNANSWERED, "dark"),
+    ],
+)
+def test_each_site_of_an_anycast_prefix_has_its_own_ending(tmp_path, ending, then, own):
+    map_ = anycast(ending, then).build(tmp_path)
+    answer = watched(map_)
+    assert (answer.paths[0].ending, answer.in_doubt) == (own, own == "inconclusive")
+    heading = next(render.detailed_route(detailed_route(map_, "v1", prefix(0)), False))
+    assert ("from another vantage" in heading) == (then == Outcome.UNANSWERED)
+
+
+def test_a_vantage_whose_probes_are_dropped_was_not_refused(tmp_path):
+    sketch = Sketch(1, vantages=2)
+    sketch.job = dataclasses.replace(sketch.job, watched=((1, 0),))
+    sketch.route(0, 0, [1, 2, 3], Ending.UNREACHABLE)
+    for _ in range(3):
+        sketch.probe(1, 0, [7, None, None, None])
+    map_ = sketch.build(tmp_path)
+    assert watched(map_).paths[0].ending == "inconclusive"
+    heading = next(render.detailed_route(detailed_route(map_, "v1", prefix(0)), False))
+    assert "from another vantage" in heading

@@ -71,10 +71,7 @@ class DetailedRoute(msgspec.Struct):
     code: int | None  # of the Destination Unreachable, when that is the ending
     like: str | None  # the prefix whose traces stand for this one
     hops: list[DetailedHop]
-
-    @property
-    def stops_short(self) -> bool:
-        return bool(self.hops) and self.hops[-1].evidence == "unknown"
+    borrowed: bool = False  # the ending is another vantage's, at a last hop that this path lacks
 
 
 class Link(msgspec.Struct):

@@ -172,6 +172,7 @@ def _index(
         replies=tally.replies,
         misses=tally.misses,
         dead_ends=tally.dead_ends,
+        arrivals=tally.arrivals,
         links=links,
         passages=passages,
         siblings=siblings.result(),

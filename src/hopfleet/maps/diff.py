@@ -80,12 +80,20 @@ def _moved(both: Alignment, old_ids: Array, new_ids: Array) -> Array:
     rows = np.flatnonzero(was != now)
     # Two vantages may meet one router on different interfaces, so compare from the same vantage.
     vantages = both.old.vantages_in(both.new, old.vantage[old_ids[rows]])
-    vantages = np.where(vantages == NONE, new.vantage[new_ids[rows]], vantages)
-    paths = both.new.paths(vantages, new_ids[rows])
-    moved = [
-        not (both.alike(before, after) or (path and both.alike(before, path.routers[-1])))
-        for before, after, path in zip(was[rows].tolist(), now[rows].tolist(), paths, strict=True)
-    ]
+    has_left = vantages == NONE
+    vantages = np.where(has_left, new.vantage[new_ids[rows]], vantages)
+    successors = both.new.vantages_in(both.old, new.vantage[new_ids[rows]])
+    successors = np.where(successors == NONE, old.vantage[old_ids[rows]], successors)
+    paths = both.new.paths(vantages, new_ids[rows]), both.old.paths(successors, old_ids[rows])
+    moved = []
+    for before, after, gone, later, earlier in zip(
+        was[rows].tolist(), now[rows].tolist(), has_left.tolist(), *paths, strict=True
+    ):
+        if later and not gone:
+            is_same = both.alike(before, later.routers[-1])
+        else:
+            is_same = bool(earlier and both.alike(earlier.routers[-1], after))
+        moved.append(not (is_same or both.alike(before, after)))
     # Before a silent last router, another vantage's flow may end at another branch.
     is_other = (vantages != new.vantage[new_ids[rows]]).tolist()
     branches = zip(

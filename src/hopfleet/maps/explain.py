@@ -4,11 +4,11 @@ from itertools import pairwise
 
 import numpy as np
 
-from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement, Miss
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
+from hopfleet.maps.endings import ending_of
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.paths import Paths, hop_lists, infer, replies_of
 from hopfleet.maps.reader import Map
@@ -51,22 +51,17 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
             )
         )
     prefixes = index.prefixes
-    tree, ending = prefixes.tree[prefix], int(prefixes.ending[prefix])
-    code = int(prefixes.code[prefix]) if ending == Ending.UNREACHABLE else None
-    if is_traced(prefixes.ending[prefix]) and hops and hops[-1].evidence == "unknown":
-        # The prefix's ending is another vantage's, and this one may have been turned away.
-        refusals = replies.outcome(replies_of(replies, np.array([source]), np.array([prefix]))[1])
-        if Outcome.UNREACHABLE in refusals:
-            ending, code = Ending.UNREACHABLE, None
+    tree, own_end = prefixes.tree[prefix], ending_of(map_, source, prefix, hops)
     return DetailedRoute(
         vantage,
         prefix=map_.prefix_texts(np.array([prefix]))[0],
         asn=int(prefixes.asn[prefix]) or None,
         status="traced" if is_traced(prefixes.ending[prefix]) else "unfinished",
-        ending=ending_word(ending, map_.manifest.cancelled),
-        code=code,
+        ending=ending_word(own_end.ending, map_.manifest.cancelled),
+        code=own_end.code,
         like=None if tree in (prefix, NONE) else map_.prefix_texts(np.array([tree]))[0],
         hops=details,
+        borrowed=own_end.borrowed,
     )
 
 

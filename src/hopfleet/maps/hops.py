@@ -53,6 +53,7 @@ class Tally:
     replies: ix.Replies
     misses: ix.Misses
     dead_ends: ix.DeadEnds
+    arrivals: ix.Arrivals
     sightings: Sightings
     habits: Habits
     sample: pa.Table  # the results of purpose SAMPLE
@@ -68,6 +69,7 @@ class _Part:
     expired: Array  # for each reply
     misses: Array
     dead_ends: Array
+    arrivals: Array
     sightings: Sightings
     habits: Habits
 
@@ -121,6 +123,7 @@ def add_up(
     seen, asked, hosts = np.zeros((3, len(book)), bool)
     errors = np.bincount(book.ids(selection.late), minlength=len(book))
     replies, expired, misses, dead_ends, sightings, habits = [], [], [], [], [], []
+    arrivals = []
     while written:
         part = written.pop(0).result()
         seen[part.routers] = asked[part.asked] = hosts[part.hosts] = True
@@ -131,6 +134,7 @@ def add_up(
         expired.append(part.expired)
         misses.append(part.misses)
         dead_ends.append(part.dead_ends)
+        arrivals.append(part.arrivals)
     all_habits = Habits(*(arrays.joined(each, pool) for each in zip(*habits, strict=True)))
     joined = ix.Replies(*(arrays.joined(each, pool) for each in zip(*replies, strict=True)))
     missed = np.concatenate(misses)
@@ -150,6 +154,7 @@ def add_up(
         replies=joined,
         misses=ix.Misses(missed),
         dead_ends=ix.DeadEnds(np.concatenate(dead_ends)),
+        arrivals=ix.Arrivals(distinct(np.concatenate(arrivals))),
         sightings=merge(sightings),
         habits=all_habits,
         sample=selection.sample,
@@ -303,6 +308,7 @@ def _write_part(
     heard = answers_of(table, responder, flows)
     sightings, habits = sight(Answers(*(column[purpose != Purpose.SAMPLE] for column in heard)))
     is_alias = purpose == Purpose.ALIAS
+    arrived = mapping & (shown == Outcome.REACHED)
     return _Part(
         routers=responder[routed & elsewhere & (is_alias | ~refused)],
         asked=responder[routed & is_alias],
@@ -314,6 +320,7 @@ def _write_part(
         expired=heard.expired[mapped],
         misses=_misses(key[mapping], heard.flow[mapping], answered[mapping]),
         dead_ends=_dead_ends(key[current], heard.flow[current]),
+        arrivals=distinct(ix.pair_key(prefix[arrived], vantage[arrived])),
         sightings=sightings,
         habits=habits,
     )

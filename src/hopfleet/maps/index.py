@@ -226,6 +226,13 @@ class DeadEnds:
 
 
 @dataclass(frozen=True)
+class Arrivals:
+    """The pairs whose target itself answered a probe of purpose MAP. In order."""
+
+    key: Array = field(default_factory=_no_rows)  # prefix, vantage
+
+
+@dataclass(frozen=True)
 class Links:
     """In order of near, far and gap."""
 
@@ -412,6 +419,7 @@ class Index:
     stand_ins: StandIns = field(default_factory=StandIns)
     identities: Identities = field(default_factory=Identities)
     dead_ends: DeadEnds = field(default_factory=DeadEnds)
+    arrivals: Arrivals = field(default_factory=Arrivals)
     entrances: Entrances = field(default_factory=Entrances)
     nodes: Nodes = field(default_factory=Nodes)
     arcs: Arcs = field(default_factory=Arcs)

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
 from hopfleet.maps.branching.arcs import arc_key, rows_at
@@ -133,6 +134,7 @@ def _seen_crossing(index: ix.Index, subject: Subject) -> Array:
     """The sorted (prefix, vantage) keys of the pairs whose own replies show the subject."""
     replies, passages = index.replies, index.passages
     rows = np.flatnonzero(subject.far[replies.address])
+    rows = rows[replies.outcome(rows) != Outcome.LATE]  # from before a route change
     if subject.near is not None:
         gaps = index.links.gap[subject(index.links.near, index.links.far)]
         rows = _following(replies, rows if len(replies.flow) else rows[:0], subject.near, gaps)

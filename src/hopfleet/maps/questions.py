@@ -19,7 +19,7 @@ from hopfleet.maps.answers import (
     WatchedPath,
 )
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows
-from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.endings import ending_of
 from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.paths import replies_of, routes
@@ -101,10 +101,11 @@ def watched(map_: Map, limit: int = 100, offset: int = 0, match: str = "") -> Wa
     found = list(routes(map_, vantages, prefixes))
     pairs = zip(vantages.tolist(), prefixes.tolist(), found, strict=True)
     own = [_own_trace(map_, *pair) for pair in pairs]
-    sure = is_traced(map_.index.prefixes.ending[prefixes])
+    traced = is_traced(map_.index.prefixes.ending[prefixes])
+    sure = is_traced(np.array([each.ending for each in own], np.int64))
     sure &= np.array([not each.unmeasured for each in own], bool)
     shown = np.argsort(sure, kind="stable")[offset : offset + limit]
-    paths = [_watched(map_, found[n], own[n]) for n in shown]
+    paths = [_watched(map_, found[n], own[n], traced[n]) for n in shown]
     return Watched(len(found), int((~sure).sum()), paths)
 
 
@@ -112,6 +113,7 @@ class _OwnTrace(NamedTuple):
     hops: int
     unmeasured: list[int]  # at which its probes met neither a router nor a silence
     last: Array  # the rows of the last router's replies
+    ending: int
 
 
 def _own_trace(map_: Map, vantage: int, prefix: int, route: Route) -> _OwnTrace:
@@ -136,7 +138,8 @@ def _own_trace(map_: Map, vantage: int, prefix: int, route: Route) -> _OwnTrace:
     # A silence after the pair's last reply may be an outage's, or a filter's.
     is_met = (find(index.misses.key, silences) != NONE) & (hops < heard.max(initial=0))
     unmeasured = sorted({*np.setdiff1d(hops[~is_met], heard).tolist(), *unknown})
-    return _OwnTrace(max([len(hops), *unknown]), unmeasured, last)
+    ending = _own_ending(map_, vantage, prefix, route, unmeasured)
+    return _OwnTrace(max([len(hops), *unknown]), unmeasured, last, ending)
 
 
 def _last_replies(
@@ -168,15 +171,23 @@ def _last_replies(
     return rows[senders == sender], bool(is_last.any()) or is_listed
 
 
-def _watched(map_: Map, route: Route, own: _OwnTrace) -> WatchedPath:
-    detailed, replies = detailed_route(map_, route.vantage, route.prefix), map_.index.replies
-    is_anothers = detailed.stops_short and len(route.hops) in own.unmeasured
-    is_anothers &= detailed.status == "traced" and detailed.ending != "unreachable"
+def _own_ending(map_: Map, vantage: int, prefix: int, route: Route, unmeasured: list[int]) -> int:
+    ending, _, is_borrowed = ending_of(map_, vantage, prefix, route.hops)
+    if not is_borrowed:
+        return ending
+    if route.hops[-1].evidence == "unknown":
+        return Ending.INCONCLUSIVE if len(route.hops) in unmeasured else ending
+    # At another site, its own trace met nothing after the last hop.
+    return ending if ending == Ending.DARK else Ending.INCONCLUSIVE
+
+
+def _watched(map_: Map, route: Route, own: _OwnTrace, is_finished: bool) -> WatchedPath:
+    replies = map_.index.replies
     return WatchedPath(
         route.vantage,
         route.prefix,
-        detailed.status,
-        "inconclusive" if is_anothers else detailed.ending,
+        "traced" if is_finished else "unfinished",
+        ending_word(own.ending, map_.manifest.cancelled),
         own.hops,
         own.unmeasured,
         last_hop=next(iter(map_.interfaces(replies.address[own.last[:1]])), None),

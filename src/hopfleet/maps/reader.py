@@ -23,6 +23,7 @@ from hopfleet.maps.inventory import with_listed_locals
 from hopfleet.maps.labels import prefix_texts
 from hopfleet.maps.manifest import holds, read_manifest
 from hopfleet.maps.restore import restore
+from hopfleet.maps.sightings import link_key
 
 
 def _parsed(text: str) -> Prefix:
@@ -164,12 +165,15 @@ class Map:
     def physical_links(self, chosen: Array) -> Array:
         """Of the chosen rows, the surest for each upstream router and downstream interface.
 
-        The interface by which a path entered the upstream router makes no other link.
+        The interface by which a path entered the upstream router makes no other link. But a way
+        across silent hops does, if it is proved.
         """
         links, rows = self.index.links, np.flatnonzero(chosen)
         rows = rows[np.lexsort((links.gap[rows], links.doubt[rows]))]
         near = self.index.addresses.router[links.near[rows]]
-        return rows[first_rows(pair_key(near, links.far[rows]))]
+        far, gap = links.far[rows], np.where(links.doubt[rows] == 0, links.gap[rows], 0)
+        surest, proved = first_rows(pair_key(near, far)), first_rows(link_key(near, far, gap))
+        return rows[proved[(gap[proved] > 0) | np.isin(proved, surest)]]
 
     def links(self, rows: Array) -> list[Link]:
         table = self.index.links

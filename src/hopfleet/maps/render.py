@@ -83,7 +83,7 @@ def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str
     ending = _ENDINGS[answer.ending]
     if answer.code is not None:
         ending += f" (code {answer.code}, {_UNREACHABLE.get(answer.code, 'of no known meaning')})"
-    if answer.status == "traced" and answer.ending != "unreachable" and answer.stops_short:
+    if answer.borrowed:
         ending += ", as seen from another vantage"
     yield f"{answer.vantage} to {answer.prefix}{origin}: {answer.status}, {ending}"
     if explain and answer.like:

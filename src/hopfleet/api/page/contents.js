@@ -66,8 +66,8 @@ export function drawContents({ manifest }, [watched, unfinished, unseen]) {
 }
 
 function watchedRow({ vantage, prefix, status, ending, unmeasured, last_hop: last, rtt_ms: rtt }) {
-  const doubt =
-    status === "traced" ? unmeasured.length > 0 && `${plural(unmeasured.length, "hop")} unmeasured` : ending;
+  const gaps = unmeasured.length > 0 && `${plural(unmeasured.length, "hop")} unmeasured`;
+  const doubt = status === "traced" ? gaps || (ending === "inconclusive" && ending) : ending;
   return [
     vantage,
     pathLink(prefix, { vantage }),

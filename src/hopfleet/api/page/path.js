@@ -27,7 +27,7 @@ const MEANINGS = {
   inferred: "from other results of this round",
   silent: "never answered this vantage toward this prefix",
   "silent, inferred": "never answered other probes of this round",
-  unknown: "not probed",
+  unknown: "not probed, or no answer that settles it",
 };
 
 const classOf = (word) => word.replace(",", "");
@@ -45,8 +45,9 @@ export const drawPath = ({ manifest, vantage, target }, route) => [
 
 function drawRoute(route) {
   const slowest = Math.max(...route.hops.map((hop) => hop.rtt_ms ?? 0));
-  const mood = route.status === "traced" ? "" : "warn";
+  const mood = route.status === "traced" && !route.borrowed ? "" : "warn";
   const why = route.code !== null && ` (${UNREACHABLE[route.code] ?? `code ${route.code}`})`;
+  const whose = route.borrowed && ", as seen from another vantage";
   return [
     html(
       "ol",
@@ -57,7 +58,7 @@ function drawRoute(route) {
         "finish",
         html("b", { class: "address" }, route.prefix),
         route.asn && html("small", {}, `AS${route.asn}`),
-        html("span", { class: `chip ${mood}` }, `${route.status}: ${route.ending}`, why),
+        html("span", { class: `chip ${mood}` }, `${route.status}: ${route.ending}`, why, whose),
       ),
     ),
     html("div", { class: "legend" }, Object.keys(MEANINGS).map(key), key("likely")),

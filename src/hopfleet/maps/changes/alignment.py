@@ -1,12 +1,13 @@
 """Two maps side by side: which of their differences an alias or a balancer explains."""
 
 from collections.abc import Iterator, Set
-from functools import cache
+from functools import cache, cached_property
 from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, components, distinct, find, packed
 from hopfleet.maps.deputies import Deputies
@@ -31,10 +32,18 @@ class Side:
     def __init__(self, map_: Map, shared: Array, router: Array) -> None:
         self.map, self.index = map_, map_.index
         self.shared, self.router = shared, router
-        self._seen = shared[self.index.addresses.seen]
-        links = self.index.links
+        replies, links = self.index.replies, self.index.links
+        self._current = replies.key[:] & 0xFF != Outcome.LATE
+        # By address: it answered before a route change in mid-round, and then never again.
+        self.answered_before = np.zeros(len(router), bool)
+        self.answered_before[replies.address[~self._current]] = True
+        self._has_left = self.answered_before.copy()
+        if self._has_left.any():
+            self._has_left[replies.address[self._current]] = False
+        self._seen = shared[self.index.addresses.seen & ~self._has_left]
+        self.lasted = ~(self._has_left[links.near] | self._has_left[links.far])  # by row
         self.links = ix.pair_key(router[links.near], shared[links.far])  # by row
-        self.forward = distinct(self.links)
+        self.forward = distinct(self.links[self.lasted])
         self.backward = distinct(ix.pair_key(ix.low(self.forward), ix.high(self.forward)))
 
     def paths(self, vantages: Array, prefixes: Array) -> Iterator[Path | None]:
@@ -83,6 +92,22 @@ class Side:
         seen: Array = find(self._seen, shared) != NONE
         return seen
 
+    def met_both(self, a: int, b: int) -> bool:
+        """Whether both routers answered one vantage toward one prefix, as branches do."""
+        few, many = sorted(map(self._rows_of, (a, b)), key=len)
+        key = self.index.replies.key
+        return bool((find(key[many] >> 16, key[few] >> 16) != NONE).any())
+
+    def _rows_of(self, router: int) -> Array:
+        start, stop = self._by_router.searchsorted([router << 32, router + 1 << 32])
+        return ix.low(self._by_router[start:stop])
+
+    @cached_property
+    def _by_router(self) -> Array:
+        """Keys of (router, row) for all replies, but for those from before a route change."""
+        replies, rows = self.index.replies, np.flatnonzero(self._current)
+        return np.sort(ix.pair_key(self.router[replies.address[rows]], rows))
+
     def networks(self, addresses: list[int]) -> set[bytes]:
         return {
             address[:NETWORK_BYTES] for address in packed(self.index.addresses.address[addresses])
@@ -103,9 +128,19 @@ class Alignment:
         router = components(len(union), np.concatenate(shared), np.concatenate(lowest))
         self.old = Side(old, shared[0], router[shared[0]])
         self.new = Side(new, shared[1], router[shared[1]])
+        self._siblings, self._ends = self._tied(terminal=False), self._tied(terminal=True)
+        self._met_both = cache(lambda a, b: self.old.met_both(a, b) or self.new.met_both(a, b))
+        self.branches = cache(self._branches)
+
+    def _tied(self, terminal: bool) -> Array:
         pairs = [(side.router, side.index.siblings) for side in (self.old, self.new)]
-        siblings = distinct(np.concatenate([ix.pair_key(r[s.a], r[s.b]) for r, s in pairs]))
-        self.branches = cache(lambda router: frozenset([router, *ix.partners(siblings, router)]))
+        keys = [ix.pair_key(r[s.a], r[s.b])[s.terminal == terminal] for r, s in pairs]
+        return distinct(np.concatenate(keys))
+
+    def _branches(self, router: int) -> frozenset[int]:
+        # Two ends of one prefix that no vantage met together may be the sites of an anycast one.
+        ends = [end for end in ix.partners(self._ends, router) if self._met_both(router, end)]
+        return frozenset([router, *ix.partners(self._siblings, router), *ends])
 
     def alike(self, a: int, b: int) -> bool:
         """Whether two routers are one, or branches of one balancer in either map."""
@@ -134,7 +169,8 @@ class Alignment:
                     return i, j
                 detours = was.addresses[i:k], now.addresses[j:m]
                 is_listed = {*old[i:k], *new[j:m]} <= shared
-                if not (is_listed or self.alike(old[i], new[j]) or self._is_diamond(*detours)):
+                is_fork = is_listed or self.alike(old[i], new[j])
+                if not (is_fork or (self._is_diamond(*detours) and self._met_both(old[i], new[j]))):
                     return i, j
                 i, j = k, m
             i, j = i + 1, j + 1
@@ -144,7 +180,8 @@ class Alignment:
         """Whether two ways between the same routers look like a balancer's branches.
 
         Busy balancers get no `siblings`, since traces enumerate them in passing. But both rounds
-        then saw both ways, and these are equally long or run through the same networks.
+        then saw both ways, and these are equally long or run through the same networks. Two
+        providers can look so too, but no one pair meets both.
         """
         old, new = self.old, self.new
         if not (new.saw(old.shared[left]).all() and old.saw(new.shared[taken]).all()):

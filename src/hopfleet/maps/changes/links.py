@@ -16,7 +16,8 @@ ENOUGH_FLOWS = 16
 def missing_links(both: Alignment, here: Side, there: Side) -> tuple[Array, Array]:
     """The rows of links that only `here` has: those that `there` looked for, and the rest."""
     links = here.index.links
-    rows = np.flatnonzero((links.doubt == 0) & (find(there.forward, here.links) == NONE))
+    rows = np.flatnonzero((links.doubt == 0) & here.lasted)
+    rows = rows[find(there.forward, here.links[rows]) == NONE]
     rows = rows[first_rows(here.links[rows])]
     near, far = ix.high(here.links[rows]), ix.low(here.links[rows])
     absent = ~np.array(list(map(there.joins, near.tolist(), far.tolist())), bool)

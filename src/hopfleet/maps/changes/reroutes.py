@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Contradiction
 from hopfleet.maps.arrays import NONE, Array, search, spans
@@ -137,12 +138,28 @@ def _kin(both: Alignment, prefixes: Array) -> Array:
 
 def _steady(here: Side, there: Side) -> Array:
     """By address: in neither map did one flow take two ways on a link of its router."""
-    doubted = [
-        side.router[ends[side.index.links.doubt == ix.PER_PACKET]]
-        for side in (here, there)
-        for ends in (side.index.links.near, side.index.links.far)
-    ]
-    return ~np.isin(here.router, np.concatenate(doubted))
+    return ~np.isin(here.router, np.concatenate([_wavering(here), _wavering(there)]))
+
+
+def _wavering(side: Side) -> Array:
+    """A route change in mid-round also sends one flow two ways, but not once it is over."""
+    links, replies = side.index.links, side.index.replies
+    doubted = np.zeros(len(side.router), bool)
+    for ends in links.near, links.far:
+        doubted[ends[links.doubt == ix.PER_PACKET]] = True
+    if len(replies.flow) and (unclear := doubted & side.answered_before).any():
+        rows = np.flatnonzero(unclear[replies.address])
+        rows = rows[replies.outcome(rows) != Outcome.LATE]
+        _, first = np.unique(replies.key[rows], return_index=True)
+        owners, others = spans(*(search(replies.key, replies.key[rows[first]] + n) for n in (0, 1)))
+        tries = ix.pair_key(owners, replies.flow[others])
+        order = np.lexsort((replies.address[others], tries))
+        tries, senders = tries[order], replies.address[others[order]]
+        differ = (tries[1:] == tries[:-1]) & (senders[1:] != senders[:-1])
+        doubted &= ~unclear
+        doubted[senders[1:][differ]] = doubted[senders[:-1][differ]] = True
+    routers: Array = side.router[doubted]
+    return routers
 
 
 def _answered_otherwise(both: Alignment, rows: Array) -> Iterator[tuple[Array, Array]]:
