@@ -24,4 +24,4 @@ Two older tests had drawn exactly these changes, and expected none. Their drawin
 
 ## Cost
 
-On two networks of 600 prefixes, unchanged and evolved, every count of `diff` stayed the same. A comparison that meets such a pair sorts each map's replies once, at 8 bytes each; that was not timed at full size.
+On four networks of 600 prefixes, unchanged and evolved, every count of `diff` stayed the same. A comparison that meets such a pair sorts each map's replies once, at 8 bytes each; that was not timed at full size.
