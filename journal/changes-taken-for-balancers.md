@@ -15,6 +15,7 @@ Any two equally long ways that both rounds saw passed for a diamond. Two ends of
 ## Fix
 
 Either counts as a balancer's only if one vantage met both toward one prefix. If a prefix's vantage has left, its last hops are compared from the new one.
+A last hop that answers as the target names no router, so it shows no move; a fourth test, which failed before, has that.
 
 ## Test
 

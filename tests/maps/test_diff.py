@@ -237,6 +237,10 @@ def test_no_prefix_moves_because_its_vantage_has_left(compare):
     assert compare(old, new).moved_count == 0
 
 
+def test_a_last_hop_that_answers_as_the_target_names_no_other_router(compare):
+    assert compare(traced([1, 2, 3]), traced([1, 2, "2001:db8:1::1"])).moved_count == 0
+
+
 def failed_in_mid_round():
     """The link 2 > 3 fails, and the round traces again by the same flow."""
     sketch = Sketch()

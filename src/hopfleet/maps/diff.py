@@ -74,7 +74,7 @@ def diff(old: Map, new: Map, limit: int = 100, offset: int = 0, only: Only = EVE
 def _moved(both: Alignment, old_ids: Array, new_ids: Array) -> Array:
     """The old ids of the prefixes whose last router is another one."""
     old, new = both.old.index.prefixes, both.new.index.prefixes
-    named = (old.last_hop[old_ids] != NONE) & (new.last_hop[new_ids] != NONE)
+    named = _names_router(both.old, old_ids) & _names_router(both.new, new_ids)
     old_ids, new_ids = old_ids[named], new_ids[named]
     was, now = both.old.router[old.last_hop[old_ids]], both.new.router[new.last_hop[new_ids]]
     rows = np.flatnonzero(was != now)
@@ -102,6 +102,15 @@ def _moved(both: Alignment, old_ids: Array, new_ids: Array) -> Array:
     is_branch = [other and before in listed for before, other, listed in branches]
     ids: Array = old_ids[rows[np.array(moved, bool) & ~np.array(is_branch, bool)]]
     return ids
+
+
+def _names_router(side: Side, prefixes: Array) -> Array:
+    """Some routers answer from the probe's target, and refuse from an address of their own."""
+    table = side.index.prefixes
+    last_hops = table.last_hop[prefixes]
+    named: Array = last_hops != NONE
+    named[named] = side.index.addresses.address[last_hops[named]] != table.address[prefixes[named]]
+    return named
 
 
 def _by_place(parted: Iterable[Parting]) -> list[list[Parting]]:
