@@ -50,7 +50,7 @@ Three assertions that pin only the number of probes followed the fix:
 |---|---|---|
 | `test_links.py`, a successor repeats little | 1.15 times the probes | 1.35: a prefix joins later, so more is unfinished |
 | `test_arrivals.py`, a hot last hop | fewer probes than prefixes | fewer replies from it than prefixes, and under 1.5 each where all arrive |
-| `test_hard_rounds.py`, a census that floods | 1,000 requests | 1,000 besides the spots, which are counted apart and held under 1,800 |
+| `test_hard_rounds.py`, a census that floods | 1,000 requests | 1,000 besides the spots, which are counted apart and held under 1,800. That was a fault test, and has been [restored](spots-piled-on-one-router.md) |
 
 ## Cost
 

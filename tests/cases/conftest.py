@@ -6,7 +6,6 @@ from contextlib import contextmanager
 import pytest
 
 from tests.cases.expected import KNOWN_ISSUE, OVERDRAWN
-from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 LIMIT_S = 600  # of virtual time
@@ -57,8 +56,6 @@ def pytest_collection_modifyitems(items):
             item.add_marker(
                 pytest.mark.xfail(strict=True, raises=AssertionError, reason=KNOWN_ISSUE)
             )
-        elif item.name == "test_all_packets_are_lost_for_a_while[balanced-5-right_answer]":
-            item.add_marker(known_issue("a path can lack a branch"))
 
 
 @contextmanager

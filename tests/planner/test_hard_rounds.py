@@ -1,6 +1,5 @@
 """Rounds that press on budgets or lose processes, run by the real planner in virtual time."""
 
-from collections import Counter
 from dataclasses import replace
 
 import pytest
@@ -8,7 +7,6 @@ import pytest
 from hopfleet.core.addresses import parse
 from hopfleet.core.job import Budget, Prefix, Settings
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from hopfleet.planner.tracer import Tracer
 from tests.support.lab import tiny
 from tests.support.scripted import Round, Script
 
@@ -110,16 +108,7 @@ def test_a_dead_vantage_does_not_hold_the_round_up(tmp_path, dies_at_s):
     assert {row["status"] for row in result.rows("destinations")} == {"traced"}
 
 
-def test_a_census_whose_vantage_dies_does_not_flood_the_next_ones_path(tmp_path, monkeypatch):
-    """Spots ask those routers for each prefix by design, so their replies are counted apart."""
-    ask, spotted = Tracer.ask, Counter()
-
-    async def count_spots(self, flow, hop, footprint, step, *kin):
-        reply = await ask(self, flow, hop, footprint, step, *kin)
-        spotted.update([reply.address] if reply and step == "spot" else [])
-        return reply
-
-    monkeypatch.setattr(Tracer, "ask", count_spots)
+def test_a_census_whose_vantage_dies_does_not_flood_the_next_ones_path(tmp_path):
     chain = " ".join(f"r{n}" for n in range(12))
     ways_out = [f"r11 last{n}" for n in range(60)]
     script = Script(
@@ -133,11 +122,7 @@ def test_a_census_whose_vantage_dies_does_not_flood_the_next_ones_path(tmp_path,
         death = Conditions(incidents=(Incident(14, Mishap.CRASH, "agent", victim, 1e6),))
         result = script.run(tmp_path / str(victim), conditions=death).check_promises()
         assert result.score.targets.last_hops.share == 1
-        for name in [f"r{n}" for n in range(11)]:
-            spots = sum(spotted[address] for address in script.addresses(name))
-            assert result.tally(name)["requests"] - spots < 1_000
-            assert spots < 1_800  # half the prefixes
-        spotted.clear()
+        assert max(result.tally(f"r{n}")["requests"] for n in range(11)) < 1_000
 
 
 def test_without_any_agent_every_target_is_unfinished_with_a_reason(tmp_path):

@@ -105,6 +105,7 @@ SHARED_BY = 4  # vantages, from which on a step is written for the tree and not 
 CHECKED_FROM = 1.5
 COMMON_SILENCE = 0.05  # of a tree's vantages, from which on a silence is always measured
 SILENCE_TRIES = 8  # flows, of which one meets a silence that lies on one branch of three
+UNSTEADY_FLOWS = 10  # at a hop behind a per-packet balancer; they miss one in 60 of three branches
 STRAGGLERS = 0.1  # of a tree's walks, which sorting and grafting do not wait for
 
 # Searches
@@ -163,6 +164,7 @@ LAST_HOP_FLOWS = 8  # of those; they miss one in 256 of the prefixes that have a
 WIDEST_FORK = 4  # whose branches are each looked for; that takes the square of this in flows
 # Of one tree, so that heat is known before a router has too many; or more, for these turns.
 SPOTS_AT_ONCE, SPOT_TURNS = 32, 32
+SPOTS_IN_A_TURN = 100  # at one router of a corridor: a second's replies at the usual rate
 SLOWEST_SPOTTED = 5  # replies a second
 TREE_PROBES = 8  # for each vantage, with the searches
 MOST_ROUTES = 8  # in a block; few origins have more providers

@@ -30,6 +30,7 @@ class Spot:
     is_last: bool = False
     is_branch: bool = False  # flows toward the tree meet others too, and those do not count
     beyond: "Spot | None" = None  # of a silent hop: the router after it
+    others: Sequence["Spot"] = ()  # earlier on its corridor, which can take prefixes off it
     flows: Task[int] | None = None  # of which one meets the usual; 0 if too few do to tell
     has_told: bool = False
 
@@ -38,6 +39,8 @@ def flows_to_meet(hits: int) -> int:
     """Flows of which one nearly surely does what so many of AIMED_TRIES did. 0 if that is rare."""
     if hits < 2:
         return 0
+    if hits < constants.AIMED_TRIES:  # a balancer's branch gets half at most, and more by luck
+        hits = min(hits, constants.AIMED_TRIES // 2 + 1)
     return math.ceil(math.log(constants.MISSED_ARRIVAL, 1 - (hits - 1) / constants.AIMED_TRIES))
 
 
@@ -83,6 +86,15 @@ class _Way:
         is_last = self._tree.ends_at(arc.far)
         return Spot((self.vantage, hop), fars[0], {*usual}, footprint, is_last, bool(only))
 
+    def corridor(self, arc: Arc) -> Iterator[Spot]:
+        """Before an arc, as far back as no other way is known to enter or leave."""
+        arcs = list(self.spine)
+        for earlier in reversed(arcs[: arcs.index(arc)]):
+            is_lone = len(arc.near.arcs) == len(arc.far.before) == 1
+            if not is_lone or self.spine[earlier] <= constants.OWN_HOPS:
+                return
+            yield self.spot(arc := earlier, self.spine[earlier])
+
     def gaps(self, arc: Arc) -> list[Spot]:
         """A router may answer there for another prefix, and the next hop not show it. Where some of
         the tree's own flows meet one, the map claims no silence anyway."""
@@ -124,7 +136,7 @@ def _lay_out(tracer: Tracer, tree: Tree, most: int, is_wanted: Callable[[Arc], b
         if outer := [arc for arc in arcs if arc.near not in base.inside][-constants.TRIES :]:
             arc = min(reversed(outer), key=lambda k: round(k.far.price) + used[k.far])
             used[arc.far] += 1
-            entries.append(way.spot(arc, way.spine[arc]))
+            entries.append(replace(way.spot(arc, way.spine[arc]), others=[*way.corridor(arc)]))
             steps.pop(arc, None)
     rest = (way.spot(arc, way.spine[arc]) for arc, way in steps.items())
     turns = chain(*zip_longest(lasts, entries), branches, rest)
@@ -199,25 +211,41 @@ class Spots:
     async def strangers(self, prefixes: Sequence[int]) -> dict[int, Spot]:
         """Each with the first spot at which it differs."""
         found: dict[int, int] = {}
+        asked: dict[tuple[int, int], Spot] = {}  # by the number of a spot, and prefix
         count, gate = len(self._spots) * len(prefixes), self._gate
         gate.width = max(gate.width, count // constants.SPOT_TURNS)
 
         async def test(pair: tuple[int, int]) -> None:
             number, prefix = pair
             await gate.enter(number)
-            with suppress(Unsent):
-                is_due = prefix not in found and self._is_due(prefix, number)
-                if is_due and await self._strays(prefix, self._spots[number]):
-                    found[prefix] = min(number, found.get(prefix, number))
+            spot = self._place(self._spots[number])
+            if prefix not in found and self._is_due(prefix, number, spot):
+                asked[pair] = spot
+                self._tracer.spotted[spot.at] += 1
+                with suppress(Unsent):
+                    if await self._strays(prefix, spot):
+                        found[prefix] = min(number, found.get(prefix, number))
             gate.leave()
 
         pairs = product(range(len(self._spots)), prefixes)
         await self._tracer.tasks.each(pairs, test, min(int(gate.width), count))
+        # One place in a corridor may show what the others do not.
+        told = [self._place(spot) for spot in self._spots]
+        again = [k for k, spot in asked.items() if told[k[0]].has_told and told[k[0]] is not spot]
+        await self._tracer.tasks.each(again, test, min(int(gate.width), len(again)))
         return {prefix: self._spots[number] for prefix, number in found.items()}
 
-    def _is_due(self, prefix: int, number: int) -> bool:
+    def _place(self, spot: Spot) -> Spot:
+        """The routers of a corridor take turns, unless one has shown a stranger."""
+
+        def cost(each: Spot) -> tuple[int, ...]:
+            turns = self._tracer.spotted[each.at] // constants.SPOTS_IN_A_TURN
+            return not each.has_told, self._tracer.is_hot(each.at), turns
+
+        return min(spot, *spot.others, key=cost) if spot.others else spot
+
+    def _is_due(self, prefix: int, number: int, spot: Spot) -> bool:
         """A hot router is spared, but for one spot at the last hop for each prefix."""
-        spot = self._spots[number]
         if (spot.flows and spot.flows.done and not spot.flows.value) or self._crawls(spot):
             return False
         if not self._tracer.is_hot(spot.at):

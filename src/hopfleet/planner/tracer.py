@@ -1,5 +1,6 @@
 """What all of a shard's traces share: the graph, the price on heat, and the work already done."""
 
+from collections import Counter
 from collections.abc import Hashable, Iterable
 from enum import IntEnum
 from random import Random
@@ -51,7 +52,7 @@ class Tracer:
         self.flows = Flows(job, random)
         self.vantages = Vantages(prober, len(job.vantages), random)
         self.proving = Proving(prober)
-        self.pairings = Group(prober.tasks)  # proofs that no walk waits for
+        self.pairings = Group(prober.tasks)  # proofs and samples that no walk waits for
         self.twofold = Twofold(prober, self.proving, self.pairings)
         self.tying: dict[Interface, Future[None]] = {}  # new ones, whose link some walk is finding
         self.leads: dict[Interface, Lead] = {}  # the oldest first
@@ -71,6 +72,7 @@ class Tracer:
         # For each prefix. On a tight budget a round's time follows its probes, wherever they land.
         spots = max(constants.JOB_SPOTS // max(len(job.targets), 1), constants.FEWEST_SPOTS)
         self.spots = min(spots, max(int(constants.SPOTS_BY_RATE * job.settings.budget.rate**2), 2))
+        self.spotted = Counter[Interface]()  # prefixes that were compared at each
         self._dear: set[Node] = set()
         self._priced_at = prober.now
 

@@ -32,16 +32,29 @@ def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
     key, bundles = index.replies.key, index.bundles.key
     inward = np.sort(ix.pair_key(ix.low(bundles), np.arange(len(bundles))))
     cuts = [*distinct(key.searchsorted(key[::REPLIES_PER_TASK] >> 16 << 16)), len(key)]
-    parts = pool.map(partial(_taken, index, inward), map(slice, [0, *cuts], cuts))
+    slices = list(map(slice, [0, *cuts], cuts))
+    parts = [
+        part
+        for trees in _servings(index.prefixes.tree)
+        for part in pool.map(partial(_taken, index, inward, trees), slices)
+    ]
     taken, flows = map(np.concatenate, zip(*parts, strict=True))
     return ix.Taken(*counted(taken, flows))
 
 
-def _taken(index: ix.Index, inward: Array, part: slice) -> tuple[Array, ...]:
+def _servings(tree: Array) -> list[Array]:
+    """By prefix, the trees that its replies serve. One that has left its own tree to others still
+    serves that."""
+    own = np.arange(len(tree))
+    has_left = np.isin(own, tree) & (tree != own) & (tree != NONE)
+    return [tree, np.where(has_left, own, NONE)] if has_left.any() else [tree]
+
+
+def _taken(index: ix.Index, inward: Array, trees: Array, part: slice) -> tuple[Array, ...]:
     """An address with one link into it names that link. Otherwise the flow's hop before does."""
     replies, prefixes = index.replies, index.prefixes
     key, address, flow = replies.key[part], replies.address[part], replies.flow[part]
-    tree = prefixes.tree[ix.high(key)]
+    tree = trees[ix.high(key)]
     # A loop's replies may be from past its first turn.
     usable = (key & 0xFF == Outcome.TIME_EXCEEDED) & (tree != NONE) & ~prefixes.loops(ix.high(key))
     # A member may be in the wrong tree, and would then lend its way to all the others.

@@ -1,0 +1,43 @@
+"""Where prefixes are compared with their tree, and with how many flows."""
+
+import pytest
+
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.planner import constants
+from hopfleet.planner.spots import flows_to_meet
+from tests.planner.test_path_ends import play
+from tests.support.maps import Sketch, path_of
+
+
+@pytest.mark.parametrize("hits", range(2, constants.AIMED_TRIES))
+def test_a_lucky_count_makes_no_stranger_of_a_prefix_with_two_branches(hits):
+    assert 0.5 ** flows_to_meet(hits) <= constants.MISSED_ARRIVAL
+
+
+def test_a_tree_keeps_its_branches_when_its_own_prefix_joins_another(tmp_path):
+    sketch = Sketch(3, vantages=2)
+    sketch.route(0, 0, [1, 2, 8, 9])
+    sketch.route(0, 1, [1, 2, 3, 5, 6])
+    sketch.probe(0, 1, [1, 2, 4, 7, 6], flow=1)
+    sketch.link([2, 4, 7, 6])
+    sketch.join(1, 1, [11, 2])
+    sketch.add("members", 2, 1)
+    sketch.add("members", 1, 0)
+    assert path_of(sketch.build(tmp_path), 1, 2) == "11 2 3|4 5|7 6"
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("bypassed", ["r1 r2", "r4 r5", "r7 pe"])
+def test_a_class_that_shows_at_one_place_of_a_corridor_is_told_apart(
+    tmp_path, monkeypatch, seed, bypassed
+):
+    """The detour is as long as the usual way, and sorting does not happen on it."""
+    monkeypatch.setattr(constants, "JOB_SPOTS", 0)  # as in a job of many prefixes
+    monkeypatch.setattr(constants, "SORTING_TESTS", 1)
+    monkeypatch.setattr(constants, "SPOTS_IN_A_TURN", 5)
+    usual = "core r1 r2 r3 r4 r5 r6 r7 pe border agg edge"
+    odd = usual.replace(bypassed, "x y")
+    drawing = Drawing(2, seed=seed).sites(f"{usual} wall0", targets=150)
+    drawing.sites(f"{odd} wall1", targets=25).set("wall#", silent=True)
+    result = play(drawing, tmp_path, seed, one_origin=True)
+    assert {result.path(0, prefix) for prefix in range(150, 175)} == {f"gw0 up0 {odd}"}
