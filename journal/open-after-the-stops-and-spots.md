@@ -20,7 +20,7 @@ The last two passed on earlier draws of flows. Their seeds and assertions are un
 
 From reading. `Stops._gets_further` wants an arrival, or a stop that blinds the first vantage altogether. Only four more
 vantages are asked. `Stops` lives in memory, and a successor feeds it only the dark ends of routers with few. `Meanings._is_host` wants the
-refusal from the target's own address. The causes of the last two were not looked for.
+refusal from the target's own address. The last two have since been fixed: [one](two-last-hops-with-one-address.md), and [the other](path-lacked-a-branch.md).
 
 ## Fix
 

@@ -8,7 +8,6 @@ from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.shard.notebook import gather
 from tests.planner.test_path_ends import play
-from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 LOOPBACK = "2001:db8:ffff::1"
@@ -35,11 +34,20 @@ def test_a_router_that_counts_as_two_hops_stands_twice(tmp_path, chain):
     assert result.score.paths.accuracy.share == result.score.links.recall.share == 1
 
 
-@known_issue("two last hops with one address")
 def test_some_prefixes_end_at_the_first_of_the_two(tmp_path):
     drawing = Drawing().sites("core pe agg edge#", 2).sites("core pe agg red blue")
     drawing.sites("core pe agg red").set("red blue", answers_from=LOOPBACK)
     assert play(drawing, tmp_path, one_origin=True).score.paths.accuracy.share == 1
+
+
+@pytest.mark.parametrize("seed", range(1, 4))
+@pytest.mark.parametrize("further", ["blue", "firewall blue", "blue edge"])
+@pytest.mark.parametrize("is_one_origin", [False, True])
+def test_each_tree_looks_past_its_last_hop(tmp_path, seed, further, is_one_origin):
+    drawing = Drawing(seed=seed).sites("core pe agg red").sites(f"core pe agg red {further}")
+    drawing.set("red blue", answers_from=LOOPBACK)
+    result = play(drawing, tmp_path, seed, one_origin=is_one_origin)
+    assert result.score.paths.accuracy.share == 1
 
 
 def test_a_successor_knows_of_it(tmp_path):

@@ -20,7 +20,7 @@ class Twofold:
         self.addresses: set[Address] = set()
         self._prober, self._proving, self._proofs = prober, proving, proofs
         self._trials: dict[tuple[Address, int], Task[None]] = {}  # by vantage too
-        self._ends: dict[Address, Task[None]] = {}
+        self._ends: dict[tuple[Address, int], Task[None]] = {}  # by prefix too
 
     def follow(self, stand_ins: Sequence[Row]) -> None:
         self.addresses.update(shown for _, shown in stand_ins if shown and is_identity(shown))
@@ -41,10 +41,11 @@ class Twofold:
         return None
 
     def look_past(self, flow: Flow, hop: int, last_hop: Address) -> Task[None]:
-        """Walks stop at the census's last hop, so one asks whether it answers further on too."""
-        if last_hop not in self._ends:
-            self._ends[last_hop] = self._prober.tasks.spawn(self._look(flow.again(), hop, last_hop))
-        return self._ends[last_hop]
+        """Walks stop at the census's last hop, so one in each tree asks whether it answers further
+        on too. Another tree's prefix may end at the first of the two."""
+        if (key := (last_hop, flow.prefix)) not in self._ends:
+            self._ends[key] = self._prober.tasks.spawn(self._look(flow.again(), hop, last_hop))
+        return self._ends[key]
 
     async def _look(self, flow: Flow, hop: int, address: Address) -> None:
         for at in range(hop + 1, hop + 1 + constants.TRIES):
