@@ -118,11 +118,9 @@ def test_a_late_vantage_gets_the_paths_of_a_blocked_leaders_members(tmp_path, la
     assert manifest.partial or not lost
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: a late vantage after a block"
-)
-def test_a_late_vantage_gets_every_path_of_a_blocked_leaders_class(tmp_path):
-    assert late_paths(tmp_path, last_hops=3)[1] == []
+@pytest.mark.parametrize("last_hops", [2, 3, 8])
+def test_a_late_vantage_gets_every_path_of_a_blocked_leaders_class(tmp_path, last_hops):
+    assert late_paths(tmp_path, last_hops)[1] == []
 
 
 def test_a_target_that_is_unblocked_in_mid_round_is_traced(tmp_path):

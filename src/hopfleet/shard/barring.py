@@ -41,8 +41,8 @@ def without_barred(saved: Iterable[Findings], job: Job) -> list[Findings]:
     """What a successor may build on.
 
     A blocked target that no finished tree holds loses its end, lest it lead the next tree. A tree
-    that one has led can take in no late vantage, so its other members are placed anew.
-    One that is no longer blocked starts afresh.
+    that one has led can take in no late vantage, so the other members of that and of its tails are
+    placed anew. One that is no longer blocked starts afresh.
     """
     batches = list(saved)
     barred = np.flatnonzero(Blocklist(job.blocklist).covers(job.targets.address))
@@ -53,7 +53,8 @@ def without_barred(saved: Iterable[Findings], job: Job) -> list[Findings]:
     loose = np.zeros(len(job.targets), bool)
     loose[barred] = True
     moves = ~loose
-    loose[placed.to_numpy()] = loose[leaders] = moves[leaders] = False
+    loose[placed.to_numpy()] = loose[leaders] = False
+    trees = trees.take(last_rows(leaders))  # a prefix may have led one tree after another
     closed = trees["tree"].filter(pc.or_(is_barred(trees["tree"]), is_barred(trees["base"])))
     ends = tables["ends"]
     latest = last_rows(owners := ends["prefix"].to_numpy())
