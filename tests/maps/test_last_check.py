@@ -2,10 +2,12 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from hopfleet.core.findings import Ending
-from tests.support.maps import Sketch, path_of
+from hopfleet.maps.paths import hop_lists, infer
+from tests.support.maps import Sketch, ip, path_of
 
 
 def watching(sketch, *pairs):
@@ -39,14 +41,17 @@ def test_a_watched_flow_replaces_the_way_of_its_tree(tmp_path, measured, shown):
     assert path_of(map_, 0, 2) == "1 2 3 4!"
 
 
-def test_a_watched_flow_that_is_one_of_its_trees_keeps_the_others(tmp_path):
+def test_a_watched_flow_that_is_one_of_its_trees_is_measured_and_keeps_its_way_round(tmp_path):
     sketch = watching(Sketch(2, vantages=1), (0, 1))
     sketch.route(0, 0, [1, 2, 3, 4])
     sketch.probe(0, 0, [1, 2, 5, 4], flow=1)
     sketch.link([2, 5, 4])
     member(sketch, 1, 0, 4, 4)
     sketch.probe(0, 1, [1, 2, 5, 4])
-    assert path_of(sketch.build(tmp_path), 0, 1) == "1! 2! 3|5 4!"
+    map_ = sketch.build(tmp_path)
+    assert path_of(map_, 0, 1) == "1! 2! 5! 4!"
+    inferred = infer(map_.index, np.array([0]), np.array([1]))
+    assert set(hop_lists(map_, inferred)[0][2].addresses) == {ip(3), ip(5)}  # as `crossing` has it
 
 
 def test_a_path_goes_on_where_its_pair_met_a_further_router(tmp_path):

@@ -386,7 +386,7 @@ class Taken:
 
 @dataclass(frozen=True)
 class Traces:
-    """The measured paths of the watched pairs that do not follow their tree."""
+    """The measured paths of watched pairs. `Index.traces` has those that leave their tree."""
 
     key: Array = field(default_factory=_no_rows)  # reply_key, without an outcome
     cell: Array = field(default_factory=_no_rows)  # as from `walk`
@@ -432,6 +432,7 @@ class Index:
     unused: Unused = field(default_factory=Unused)
     wavering: Wavering = field(default_factory=Wavering)
     traces: Traces = field(default_factory=Traces)
+    watched: Traces = field(default_factory=Traces)  # those, and the flows that their trees have
 
 
 _OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is not MISSING)

@@ -75,6 +75,7 @@ def judge(
         True
     )
     limited |= named & (gap == 1) & before[identity[near]] & after[identity[far]]
+    limited |= ~named & _hide_routers(identity[near], far, gap, identity, ~expired, ~expired)
     silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
     silent |= noted & ~shortcut
 

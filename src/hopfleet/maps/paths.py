@@ -1,7 +1,7 @@
 """Paths as users get them: each hop with its evidence and its certain branches."""
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 
 import numpy as np
@@ -29,6 +29,7 @@ from hopfleet.maps.walk import (
     walk_masked,
 )
 
+LEAST_TURNS = 4  # at which one address stands in a path, for that to be a loop
 _EVIDENCE = np.array(["inferred", "measured", "silent", "unknown"], object)
 
 
@@ -68,6 +69,7 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     # A longer way to a listed router is no known flow's, so its reply cannot join the list.
     owners, columns = spans(np.minimum(lengths(cells), furthest), furthest)
     cells[owners, columns] = UNKNOWN
+    _keep_one_turn(index, cells, distinct(own // WIDTH))
     got = distinct(ix.pair_key(own, own_address))
     own = ix.pair_key(own, own_address)[own_hop]
 
@@ -98,6 +100,13 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     is_dead = is_dead_end(index, vantages[paths], prefixes[paths], columns + 1)
     measured[paths * WIDTH + columns] = index.misses.went_unanswered(probed) & ~is_dead
     return Paths(cells, measured.reshape(cells.shape), ix.high(extra), ix.low(extra), doubted)
+
+
+def published(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
+    """A watched pair shows only what it measured. Questions still reckon with its tree's other
+    branches."""
+    shown = replace(index, traces=index.watched) if len(index.watched.key) else index
+    return infer(shown, vantages, prefixes)
 
 
 def _widened(index: ix.Index, vantages: Array, prefixes: Array, least: Array) -> tuple[Array, ...]:
@@ -153,7 +162,21 @@ def _scattered(index: ix.Index, vantages: Array, trees: Array) -> Array:
     # Longer branches put a router at later hops too.
     met = ix.pair_key(path, address)
     is_shared = np.isin(met, met[(column <= graft[path]) & (graft[path] < WIDTH)])
+    # And shorter ones put those that follow the graft at earlier hops.
+    past = _past_graft(index, vantages[pairs], trees[pairs])
+    is_shared &= ~np.isin(ix.pair_key(path, node[address]), past)
     return ix.pair_key(places, address)[is_shared]
+
+
+def _past_graft(index: ix.Index, vantages: Array, tails: Array) -> Array:
+    """The keys (pair, node) on the base's spine after the tail has left it."""
+    owners, columns, spine = answering(walk_masked(index, vantages, index.prefixes.base[tails]))
+    is_tail = find(index.onward.key, ix.pair_key(tails[owners], spine)) != NONE
+    graft = np.full(len(tails), WIDTH)
+    np.minimum.at(graft, owners[is_tail], columns[is_tail])
+    keys = ix.pair_key(owners, index.nodes.node[spine])[columns > graft[owners]]
+    owners, _, spine = answering(walk_masked(index, vantages, tails))
+    return np.setdiff1d(keys, ix.pair_key(owners, index.nodes.node[spine]))
 
 
 def _sightings(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, Array, Array]:
@@ -204,6 +227,24 @@ def _fill_in(cells: Array, places: Array, addresses: Array) -> None:
     cells[paths[unknown], columns[unknown]] = addresses[unknown]
 
 
+def _keep_one_turn(index: ix.Index, cells: Array, heard: Array) -> None:
+    """One vantage's way may loop where the prefix's does not, as the pairs that were `heard` show.
+    Which router is then its last has not been settled, so the rest is unknown."""
+    paths, columns, addresses = answering(cells[heard])
+    paths = heard[paths]
+    keys = ix.pair_key(paths, addresses)
+    order = keys.argsort(kind="stable")
+    starts = run_starts(keys[order])
+    starts = starts[np.diff(starts, append=len(keys)) >= LEAST_TURNS]
+    again = order[starts + 1]
+    again = again[~np.isin(addresses[again], index.stand_ins.shown)]
+    cut = np.full(len(cells), WIDTH)
+    np.minimum.at(cut, paths[again], columns[again])
+    looping = np.flatnonzero(cut < WIDTH)
+    cells[looping] = np.where(np.arange(WIDTH) < cut[looping, None], cells[looping], END)
+    cells[looping, cut[looping]] = UNKNOWN
+
+
 def hop_lists(map_: Map, paths: Paths) -> list[list[Hop]]:
     places = np.flatnonzero(paths.cells != END)
     cells = paths.cells.ravel()[places]
@@ -230,6 +271,6 @@ def routes(
     """The path of each (vantage id, prefix id), in order."""
     vantage_ids, prefix_ids = np.asarray(vantages, np.int64), np.asarray(prefixes, np.int64)
     for chunk in chunks(len(prefix_ids)):
-        paths = infer(map_.index, vantage_ids[chunk], prefix_ids[chunk])
+        paths = published(map_.index, vantage_ids[chunk], prefix_ids[chunk])
         names = [map_.vantages[vantage].name for vantage in vantage_ids[chunk].tolist()]
         yield from map(Route, names, map_.prefix_texts(prefix_ids[chunk]), hop_lists(map_, paths))

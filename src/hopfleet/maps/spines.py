@@ -32,12 +32,18 @@ class Silences:
     def __init__(self, links: ix.Links, stand_ins: ix.StandIns) -> None:
         sure = links.were_travelled()
         self._gaps = distinct(ix.pair_key(links.gap[sure], links.far[sure]))
+        # Many routers answer from one such address, so a gap elsewhere says nothing of these.
+        refuted = links.doubt == ix.DOUBTS.index("rate_limited")
+        refuted &= np.isin(links.far, stand_ins.shown)
+        self._refuted = distinct(ix.pair_key(links.near[refuted], links.far[refuted]))
         self._stand_ins = stand_ins
 
     def proven(self, near: Array, far: Array, gap: Array) -> Array:
         keep: Array = (gap == 0) | (near == NONE)
         shown = self._stand_ins.show(far[~keep])
-        keep[~keep] = find(self._gaps, ix.pair_key(gap[~keep], shown)) != NONE
+        ends = ix.pair_key(self._stand_ins.show(near[~keep]), shown)
+        is_known = find(self._gaps, ix.pair_key(gap[~keep], shown)) != NONE
+        keep[~keep] = is_known & (find(self._refuted, ends) == NONE)
         return keep
 
     def steps(self, found: Columns) -> Columns:

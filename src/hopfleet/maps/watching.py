@@ -1,7 +1,8 @@
-"""A watched pair was traced in full. Where its tree does not have that flow, the flow stands."""
+"""A watched pair was traced in full, and that flow is its path."""
 
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
+from itertools import pairwise, repeat
 
 import numpy as np
 
@@ -16,11 +17,13 @@ from hopfleet.maps.walk import END, SILENT, UNKNOWN, WIDTH, chunks
 def with_traces(index: ix.Index, watched: Sequence[tuple[int, int]]) -> ix.Index:
     pairs = distinct(ix.pair_key(*np.array(watched, np.int64).reshape(-1, 2).T[::-1]))
     found = [row for chunk in chunks(len(pairs)) for row in _rows(index, pairs[chunk])]
-    key, cell = np.array(found, np.int64).reshape(-1, 2).T
-    return replace(index, traces=ix.Traces(key.copy(), cell.astype(np.int32)))
+    key, cell, leaves = np.array(found, np.int64).reshape(-1, 3).T
+    key, cell, is_own = key.copy(), cell.astype(np.int32), leaves > 0
+    return replace(index, traces=ix.Traces(key[is_own], cell[is_own]), watched=ix.Traces(key, cell))
 
 
-def _rows(index: ix.Index, pairs: Array) -> Iterator[tuple[int, int]]:
+def _rows(index: ix.Index, pairs: Array) -> Iterator[tuple[int, int, bool]]:
+    """Each cell after its key, and whether its flow leaves the tree."""
     vantages, prefixes, replies = ix.low(pairs), ix.high(pairs), index.replies
     unheard = ix.Replies(*(column[:0] for column in vars(replies).values()))
     paths = infer(replace(index, replies=unheard), vantages, prefixes)
@@ -30,6 +33,9 @@ def _rows(index: ix.Index, pairs: Array) -> Iterator[tuple[int, int]]:
     owners, rows = owners[expired], rows[expired]
     sure = index.links.take(index.links.were_travelled())
     gaps = {*zip(*(each[sure.gap > 0].tolist() for each in (sure.far, sure.gap)), strict=True)}
+    doubted = index.links.take(index.links.doubt == ix.PER_PACKET)
+    mixed = {*zip(doubted.near.tolist(), doubted.far.tolist(), strict=True)}
+    goes_on = np.bincount(index.links.near, minlength=len(index.addresses.router)) > 0
     bounds = owners.searchsorted(np.arange(len(pairs) + 1))
     for n in np.flatnonzero(np.diff(bounds)).tolist():
         listed = paths.cells[n]
@@ -39,8 +45,10 @@ def _rows(index: ix.Index, pairs: Array) -> Iterator[tuple[int, int]]:
         last_hops = [index.prefixes.last_hop[prefixes[n]], *listed[listed >= 0][-1:]]
         has_ended = _is_among(index, addresses[-1], last_hops)
         is_whole = not has_ended or (listed[hops[-1]] == END and UNKNOWN not in listed)
-        if is_listed.all() and is_whole:
-            continue
+        is_own = not (is_listed.all() and is_whole)
+        # It may have ended at another of the last hop's interfaces.
+        is_as_far = listed[hops[-1]] == END and listed[hops[-1] - 1] >= 0
+        has_ended |= is_as_far and not (is_own and goes_on[addresses[-1]])
         cells = np.full(hops[-1] + (not has_ended), UNKNOWN)
         for before, hop, address in zip([0, *hops], hops, addresses.tolist(), strict=False):
             between = np.arange(before + 1, hop)
@@ -50,8 +58,10 @@ def _rows(index: ix.Index, pairs: Array) -> Iterator[tuple[int, int]]:
             if is_met and (is_usual or (address, len(between)) in gaps):
                 cells[between - 1] = SILENT
             cells[hop - 1] = address
-        keys = ix.reply_key(prefixes[[n]], vantages[n], np.arange(len(cells)) + 1, 0)
-        yield from zip(keys.tolist(), cells.tolist(), strict=True)
+        # The tree's path is better than a flow that has holes, or may mix per-packet branches.
+        if is_own or (UNKNOWN not in cells and mixed.isdisjoint(pairwise(addresses.tolist()))):
+            keys = ix.reply_key(prefixes[[n]], vantages[n], np.arange(len(cells)) + 1, 0)
+            yield from zip(keys.tolist(), cells.tolist(), repeat(is_own))
 
 
 def _flow(index: ix.Index, rows: Array, prefix: int) -> tuple[Array, Array]:

@@ -52,6 +52,7 @@ class Origin:
         affordable = len(prefixes) * crew.tracer.spots // constants.TREE_PROBES
         affordable //= len(crew.tracer.graph.vantages)
         destination.spare_trees = constants.MOST_ROUTES + math.isqrt(len(prefixes)) + affordable
+        destination.spare_probes = max(len(prefixes), constants.LARGE_BLOCK) * crew.tracer.spots
         self._rerouted: Task[bool] | None = None
         self._census = self._tracer.tasks.spawn(self._count())
 

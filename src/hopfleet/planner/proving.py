@@ -116,6 +116,29 @@ class Proving:
         self._running[pair] = running
         return await running
 
+    async def bear_out(self, flow: Flow, hops: range) -> bool:
+        """Whether the silent ones of these hops stay so, where others have no identity and so
+        end no link. Any answer is added to the flow's, and the builder judges the rest."""
+        prober, again = self._prober, flow.again()
+        silent = [hop for hop in hops if not flow.results[hop].responder]
+        for _ in range(rules.silences_needed(suspect=True)):
+            pause = prober.sleep(constants.REFILL_S / 2)
+            asked = [
+                prober.probe(again, hop, [(None, 0.9)], ("prove", "silence"), constants.REFILL_S)
+                for hop in silent
+            ]
+            if heard := {k.hop_limit: k for each in asked if (k := await each) and k.responder}:
+                flow.results.update(heard)
+                return False
+            await pause
+        ends = {end for hop in silent for end in (hop - 1, hop + 1) if end and end not in silent}
+        for hop in sorted(ends):
+            for _ in range(constants.FEW_TRIES):
+                result = await prober.probe(again, hop, [], ("prove", "ends"))
+                if not result or result.responder:
+                    break
+        return True
+
     def follow(self, rows: Sequence[Row]) -> None:
         """Take `links` rows that another shard or a predecessor has saved."""
         for near, far, gap, per_packet in rows:

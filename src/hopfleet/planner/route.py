@@ -19,6 +19,7 @@ from hopfleet.planner.spines import Spines
 from hopfleet.planner.spots import Spot, Spots
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree
+from hopfleet.planner.unsteady import list_branches
 
 
 @dataclass(eq=False)
@@ -134,6 +135,8 @@ class Route:
         if prefixes and self._respan and await self._respan(self.tree):
             self._border = Border(self.tree)
             await self._explore(self.tree, prefixes, self.own.searched)
+        if not self.tree.loops:
+            self._tracer.pairings.start(list_branches(self._tracer, self.tree))
         self._entrances = self.tree.entrances()
         self._shown |= self._spines.write(self.tree)
         self._note_member(self.tree.prefix, self.tree)

@@ -34,6 +34,7 @@ class Destination:
     leaders: set[int] = field(default_factory=set)  # the prefixes that name its trees
     networks: set[bytes] = field(default_factory=set)  # that its own routers are numbered from
     spare_trees: int = 0  # that strangers may still get
+    spare_probes: int = 0  # that the branches of per-packet balancers may still get
 
     def take_tree(self) -> bool:
         if has_one := self.spare_trees > 0:

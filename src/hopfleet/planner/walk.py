@@ -187,7 +187,18 @@ class Walk:
             if not mends and (known := _paired(near, far, between)):
                 tracer.pairings.start(self._pair(near, far, between, proof))
                 near, proof = known.near, None
-        return _Leg(near, far, between, Evidence.MEASURED, hop, proof)
+        return _Leg(
+            near, far, between, Evidence.MEASURED, hop, proof or self._gap(near, far, between, hop)
+        )
+
+    def _gap(
+        self, near: Interface, far: Interface, between: Between, hop: int
+    ) -> Task[bool] | None:
+        """The test of a new silence beside a router without an identity."""
+        if None not in between or not any(between) or _equivalent(near, far, between):
+            return None
+        hops = range(hop + 1, hop + 1 + len(between))
+        return self._tracer.tasks.spawn(self._tracer.proving.bear_out(self._flow, hops))
 
     async def _pair(
         self, near: Interface, far: Interface, between: Between, proof: Task[bool]
@@ -242,7 +253,8 @@ class Walk:
         between = [self._reading.nameless[h] for h in range(hop + 1, free)]
         while between and between[-1] is None:
             between.pop()
-        return _Leg(at, self._graph.end, tuple(between), Evidence.MEASURED, hop)
+        end, hops = self._graph.end, tuple(between)
+        return _Leg(at, end, hops, Evidence.MEASURED, hop, self._gap(at, end, hops, hop))
 
     def _share_budget(self, end: Interface, goal: Interface) -> None:
         """Two ends of the paths to one prefix may be one router. But a filter, at which the paths

@@ -5,13 +5,13 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, last_rows
-from hopfleet.maps.branching.arcs import far_of, gap_of, rows_at, rows_under
+from hopfleet.maps.branching.arcs import arcs_between, far_of, gap_of, rows_at, rows_under
 from hopfleet.maps.spines import with_onward
 
 
 def mend(index: ix.Index, flows: Array) -> ix.Index:
     """Lead each on by its tree's steps. `flows` counts those that took each."""
-    crossings, ends = index.crossings, _early_ends(index)
+    crossings, ends = index.crossings, np.append(_early_ends(index), _mixed(index))
     onward = index.onward
     key, far, gap = (np.delete(column, ends) for column in (onward.key, onward.far, onward.gap))
     joined = ix.pair_key(ix.high(crossings.key), crossings.address)
@@ -39,7 +39,8 @@ def mend(index: ix.Index, flows: Array) -> ix.Index:
 
 
 def _early_ends(index: ix.Index) -> Array:
-    """The rows of `Onward` that end at a router from which flows went on to the tree's last hop."""
+    """The rows of `Onward` that end at a router from which the tree's flows went on: to its last
+    hop, or anywhere if the router lies behind a per-packet balancer."""
     onward, steps, node = index.onward, index.steps, index.nodes.node
     ends = np.flatnonzero(onward.far == NONE)
     tree = ix.high(onward.key[ends])
@@ -47,14 +48,35 @@ def _early_ends(index: ix.Index) -> Array:
     owners, arcs = owners[steps.measured[rows]], steps.arc[rows[steps.measured[rows]]]
     last_hop = index.prefixes.last_hop[tree[owners]]
     goes_on = (last_hop != NONE) & (far_of(index.arcs.key[arcs]) == node[last_hop])
+    wavering = node[index.links.far[index.links.doubt == ix.PER_PACKET]]
+    near = node[ix.low(onward.key[ends[owners]])]
+    goes_on |= np.isin(near, wavering) & (last_hop != NONE) & (near != node[last_hop])
     return distinct(ends[owners[goes_on]])
+
+
+def _mixed(index: ix.Index) -> Array:
+    """The rows of `Onward` between the ends of doubted links, where the tree's flows took only
+    another way, and a proved one."""
+    onward, steps = index.onward, index.steps
+    doubted = index.links.take(index.links.doubt == ix.PER_PACKET)
+    near = ix.low(onward.key)
+    rows = np.flatnonzero(np.isin(near, doubted.near) & np.isin(onward.far, doubted.far))
+    rows = rows[~index.prefixes.loops(ix.high(onward.key[rows]))]
+    arcs = arcs_between(index, near[rows], onward.far[rows], onward.gap[rows])
+    nodes = ix.pair_key(ix.high(onward.key[rows]), index.nodes.node[near[rows]])
+    owners, taken = rows_at(steps.key, nodes)
+    owners, taken = owners[steps.measured[taken]], taken[steps.measured[taken]]
+    mixed: Array = rows[np.setdiff1d(owners, owners[steps.arc[taken] == arcs[owners]])]
+    return mixed
 
 
 def _likeliest(index: ix.Index, flows: Array, places: Array) -> tuple[Array, Array]:
     """Those of the keys (tree, address) that have a step, and its arc."""
     nodes = ix.pair_key(ix.high(places), index.nodes.node[ix.low(places)])
     owners, rows = rows_at(index.steps.key, nodes)
-    best = np.lexsort((flows[rows], owners))[last_rows(owners)]
+    last_hop = index.prefixes.last_hop[ix.high(places[owners])]
+    has_ended = (index.steps.arc[rows] == NONE) & (ix.low(places[owners]) == last_hop)
+    best = np.lexsort((flows[rows], has_ended, owners))[last_rows(owners)]
     return places[owners[best]], index.steps.arc[rows[best]]
 
 

@@ -4,12 +4,13 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, find, search
-from hopfleet.maps.branching.arcs import near_of, rows_at, rows_under
+from hopfleet.maps.branching.arcs import gap_of, near_of, rows_at, rows_under
 from hopfleet.maps.branching.nodes import heard_for
 from hopfleet.maps.branching.steps import counted
 
 # In nats. A true branch that is left out costs little, and a false one the whole path.
 VETO = 2.0
+NARROW = 4  # links; a crowded balancer's other bundles would need three times as many
 
 
 def surprise(flows: Array, taken: Array, missed: Array | int) -> Array:
@@ -24,7 +25,11 @@ def find_unused(index: ix.Index, taken: ix.Taken) -> ix.Unused:
     width = np.bincount(arc)
     crossed, flows = counted(ix.pair_key(ix.high(taken.key), arc[ix.low(taken.key)]), taken.flows)
     others = width[ix.low(crossed)] - 1
-    crossed = crossed[(others > 0) & (surprise(flows, others, 1) >= VETO)]
+    is_cut = (others > 0) & (surprise(flows, others, 1) >= VETO)
+    # A silent next hop hides how many links lead to it, so its balancer may be crowded.
+    near = ix.pair_key(ix.high(crossed), near_of(index.arcs.key[ix.low(crossed)]))
+    is_silent = gap_of(index.arcs.key[ix.low(crossed)]) > 0
+    crossed = crossed[is_cut | np.isin(near, near[is_silent]) & ~is_silent & (others >= NARROW)]
     owners, links = rows_under(index.bundles.key, ix.low(crossed))
     tree, address = ix.high(crossed[owners]), ix.low(index.bundles.key[links])
     heard = heard_for(index, np.bincount(address, minlength=len(index.nodes.node)) > 0)
