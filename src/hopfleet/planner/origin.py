@@ -76,6 +76,7 @@ class Origin:
         for route in self.routes:
             await route.own.written
         note_ends(self._tracer, self._ends, self._destination.rank)
+        self._asides.clear()  # they lead back to this, and a cycle would keep the block for good
 
     async def _count(self) -> None:
         rank = self._tracer.rank(self._destination, Stage.SPAN)
