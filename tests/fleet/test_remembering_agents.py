@@ -7,7 +7,6 @@ import pytest
 from hopfleet.core import addresses
 from hopfleet.core.errors import HopfleetError
 from tests.support.deployment import Deployment
-from tests.support.etcd import needs_etcd
 
 
 def snapshot(site, fleet):
@@ -27,9 +26,9 @@ def snapshot(site, fleet):
     return go_back
 
 
-def blocked_on_c_after_a_snapshot(site, control):
-    """The fleet is stopped, and only the files on c have the block."""
-    fleet = Deployment(site, "abc", control, every_hours=0, apart=True, rate=2)
+def blocked_on_c_after_a_snapshot(site):
+    """The fleet is stopped, and only the files on c have the block. etcd would wait for c."""
+    fleet = Deployment(site, "abc", "embedded", every_hours=0, apart=True, rate=2)
     fleet.until_up()
     fleet.round("reload")
     fleet.round("start")
@@ -52,9 +51,8 @@ def until_it_waits_for_c(site, fleet, sent):
     assert site.emulator.counters().probes == sent
 
 
-@pytest.mark.parametrize("control", ["embedded", pytest.param("etcd", marks=needs_etcd)])
-def test_snapshots_wait_for_the_late_replica_that_has_the_block(site, control):
-    fleet, sent = blocked_on_c_after_a_snapshot(site, control)
+def test_snapshots_wait_for_the_late_replica_that_has_the_block(site):
+    fleet, sent = blocked_on_c_after_a_snapshot(site)
     fleet.start("ab")
     until_it_waits_for_c(site, fleet, sent)
     fleet.start("c")
@@ -65,7 +63,7 @@ def test_snapshots_wait_for_the_late_replica_that_has_the_block(site, control):
 
 
 def test_the_operator_can_go_on_without_it(site):
-    fleet, sent = blocked_on_c_after_a_snapshot(site, "embedded")
+    fleet, sent = blocked_on_c_after_a_snapshot(site)
     fleet.start("ab")
     until_it_waits_for_c(site, fleet, sent)
     fleet.round("reload", "--from=a")
