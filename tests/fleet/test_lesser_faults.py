@@ -19,20 +19,19 @@ from tests.support.deployment import CONFIG, Deployment
 from tests.support.known import known_issue
 
 
-def test_a_replica_starts_on_a_read_only_disk_and_catches_up_once_it_is_mended(site):
+def test_a_replica_starts_on_a_read_only_disk_and_catches_up_once_it_is_mended(site, capfd):
     data = site.small_disk("data", 400).parent
     fleet = Deployment(site, "a", "embedded", every_hours=0)
     fleet.until_up()
     fleet.stop()
     site.make_read_only(data)
     fleet.start()
-    replica = psutil.Process(fleet.replicas["a"].pid)
-    seen = set()
+    logged = []
 
     def has_tried_often():
         assert fleet.replicas["a"].poll() is None
-        seen.update(replica.children())
-        return len(seen) > MAX_FAILURES + 3
+        logged.append(capfd.readouterr().err)
+        return "".join(logged).count("a.control ended with status 1") > MAX_FAILURES
 
     site.eventually(has_tried_often)
     assert "in use" in site.run("coordinator", CONFIG, "--name=a", status=2)
