@@ -185,8 +185,9 @@ class Block:
         self._open.pop(prefix, None)
         if trace.turn or trace.is_open():
             self._open[prefix] = view, trace
-        if not trace.turn:  # the prober compares a retry with the result before it
-            flow.results = {hop: r for hop, r in flow.results.items() if hop == trace.top + 1}
+        # The prober books a retry by the router before it, and compares it with the last result.
+        if not trace.turn:
+            flow.results = {hop: r for hop, r in flow.results.items() if 0 <= hop - trace.top <= 1}
         is_strained = view.record(trace, end.last_hop, end.hop).is_strained
         if (is_strained and trace.is_open() and not trace.is_at_host()) or not is_plain(trace):
             return  # until the review, or a successor would take it for settled
