@@ -27,6 +27,9 @@ refuses more than 50,000 probes toward one prefix, plus 1,000 for each vantage.
 `tests/planner/test_bounds.py`: `test_a_router_whose_address_follows_the_destination`. The tester's
 network now takes 105 to 186 s of virtual time, on four seeds.
 
+At f1495a2 it takes 352 s and 34,000 probes, and on a busy machine's real processes about 7 minutes. The cap holds for each of the three unmerged
+addresses of the router before, and a link takes 23 probes to prove. Counting next hops before their proofs gained a tenth, and was dropped.
+
 ## Cost
 
 A real router with more than 128 next hops toward one prefix shows only about that many.
