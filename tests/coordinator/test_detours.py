@@ -3,11 +3,12 @@
 import asyncio
 from contextlib import suppress
 
+import msgspec
 import pytest
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.detours import RETURN_S, Junction, Route
-from hopfleet.net import Client, Method, Refused, Server, Unavailable
+from hopfleet.net import Client, Denied, Method, Refused, Role, Server, Unavailable
 from tests.support.network import Switch
 from tests.support.simulated_loop import simulate
 
@@ -70,4 +71,18 @@ def test_a_replica_passes_nothing_on_to_other_hosts():
         with pytest.raises(Refused, match="no replica's host"):
             await Client(switch.network("b"), "c:1").call(calls.REACHES, "elsewhere:1")
 
+    simulate(scenario())
+
+
+def test_a_replica_lends_an_operator_no_rights():
+    async def scenario():
+        switch, _ = await fleet()
+        client = Client(switch.network("desk", Role.OPERATOR), "c:1")
+        assert await client.call(calls.REACHES, "a:1")
+        nothing = msgspec.Raw(msgspec.msgpack.encode(None))
+        for address, method in ("a:1", calls.COPY), ("a:1", calls.PASS_ON), ("a:5", calls.LEADS):
+            with pytest.raises(Denied):
+                await client.call(calls.PASS_ON, calls.Passed(address, method.name, nothing, 1.0))
+
+    assert all(Role.OPERATOR in each.callers for each in calls.FOR_OPERATORS)
     simulate(scenario())

@@ -65,7 +65,7 @@ class Loaders:
         self.root, self.jobs, self.state, self.down = root, Jobs(root / "jobs"), State(), set()
         monkeypatch.setattr(Config, "store", lambda *_: self.jobs)
         monkeypatch.setattr(Config, "network", lambda _: None)
-        monkeypatch.setattr(loading, "Client", lambda _, address: _Line(self, address[0]))
+        monkeypatch.setattr(loading, "Route", lambda _, address, __: _Line(self, address[0]))
         monkeypatch.setattr(loading, "SETTLE_S", 0)
         for name in NAMES:
             self.replace(name, {"fleet.toml": TOML} | (FILES if name in files_on else {}))
@@ -149,6 +149,9 @@ class _Line:
             return copies.look(config, self._name)
         except InputError as error:
             raise Refused(str(error)) from None
+
+    async def find_way(self):
+        pass
 
     def close(self):
         pass

@@ -83,10 +83,13 @@ IDENTITIES = Method(
 LEADS = Method("replica.leads", type(None), bool, callers=_STAFF)
 HEALTH = Method("replica.health", type(None), Health)
 CONTROL = Method("replica.control", type(None), str)  # which kind of control store it follows
-REACHES = Method("replica.reaches", str, bool)  # an address
-PASS_ON = Method("replica.pass_on", Passed, msgspec.Raw, max_bytes=MAX_NEWS_BYTES)
+REACHES = Method("replica.reaches", str, bool, callers=_STAFF)  # an address
+PASS_ON = Method("replica.pass_on", Passed, msgspec.Raw, callers=_STAFF, max_bytes=MAX_NEWS_BYTES)
 COPY = Method("replica.copy", type(None), Copy)
 STAGE = Method("replica.stage", int, str)
+
+# All that a replica passes on for an operator, since it does so with its own certificate.
+FOR_OPERATORS = COMMAND, RELOAD_FROM, FLEET_STATUS, FORECAST, IDENTITIES, LEADS
 
 # Workers. The number is the round that the caller means.
 BOOK = Method("keeper.book", RoundBooking, Slots, max_bytes=MAX_NEWS_BYTES)

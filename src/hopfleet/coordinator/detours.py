@@ -1,7 +1,8 @@
 """Calls that go by way of a third replica while the link between two is broken.
 
 Whoever holds a role reaches a majority of the replicas and is reached by one (see `fitness`). Two
-majorities share a replica, so one detour always joins two holders.
+majorities share a replica, so one detour always joins two holders. It also joins the leader to any
+replica, or operator, that reaches a majority.
 """
 
 import asyncio
@@ -14,9 +15,12 @@ import msgspec
 from hopfleet.coordinator import calls
 from hopfleet.net import (
     Client,
+    Denied,
     Method,
     Network,
+    Peer,
     Refused,
+    Role,
     RpcError,
     Server,
     Unavailable,
@@ -44,6 +48,7 @@ class Route:
     """Like a `Client`, but it looks for another way after a call has failed."""
 
     def __init__(self, network: Network, address: str, replicas: Sequence[str]) -> None:
+        self.address = address
         self._direct = Client(network, address)
         self._others = [Client(network, each) for each in replicas if each != address]
         self._detour: Client | None = None
@@ -58,7 +63,7 @@ class Route:
                 return await self._direct.call(method, request, timeout_s)
             self._look(RETURN_S)
             body = msgspec.Raw(msgspec.msgpack.encode(request))
-            passed = calls.Passed(self._direct.address, method.name, body, timeout_s)
+            passed = calls.Passed(self.address, method.name, body, timeout_s)
             reply: Reply = method.decode_reply(await detour.call(calls.PASS_ON, passed, timeout_s))
             return reply
         except Unavailable:
@@ -74,13 +79,15 @@ class Route:
     def _look(self, every_s: float) -> None:
         now = asyncio.get_running_loop().time()
         if now >= self._searched_at + every_s and (self._search is None or self._search.done()):
-            self._search, self._searched_at = asyncio.create_task(self._find_way()), now
+            self._search, self._searched_at = asyncio.create_task(self.find_way()), now
 
-    async def _find_way(self) -> None:
+    async def find_way(self) -> None:
+        """For a caller whose first call must not fail for a broken link."""
+
         async def offer(other: Client) -> Client | None:
             await asyncio.sleep(HEAD_START_S)
             with suppress(RpcError):
-                if await other.call(calls.REACHES, self._direct.address, 2 * REACH_S):
+                if await other.call(calls.REACHES, self.address, 2 * REACH_S):
                     return other
             return None
 
@@ -104,18 +111,25 @@ class Junction:
 
     def __init__(self, network: Network, replicas: Sequence[str]) -> None:
         self._network = network
+        self._replicas = replicas
         self._hosts = {split_address(each)[0] for each in replicas}
         self._clients: dict[str, Client] = {}
 
     def mount(self, server: Server) -> None:
-        server.handle(calls.REACHES, lambda address, _: reaches(self._client(address)))
-        server.handle(calls.PASS_ON, lambda passed, _: self._pass_on(passed))
+        server.handle(calls.REACHES, lambda address, peer: reaches(self._client(address, peer)))
+        server.handle(calls.PASS_ON, self._pass_on)
 
-    async def _pass_on(self, passed: calls.Passed) -> msgspec.Raw:
+    async def _pass_on(self, passed: calls.Passed, peer: Peer) -> msgspec.Raw:
+        is_open = any(each.name == passed.method for each in calls.FOR_OPERATORS)
+        if peer.role is not Role.COORDINATOR and not is_open:
+            raise Denied(f"the {peer.role} role may not call {passed.method}")
         method = Method(passed.method, msgspec.Raw, msgspec.Raw, max_bytes=calls.MAX_NEWS_BYTES)
-        return await self._client(passed.address).call(method, passed.request, passed.timeout_s)
+        client = self._client(passed.address, peer)
+        return await client.call(method, passed.request, passed.timeout_s)
 
-    def _client(self, address: str) -> Client:
+    def _client(self, address: str, peer: Peer) -> Client:
+        if peer.role is not Role.COORDINATOR and address not in self._replicas:
+            raise Denied(f"{address} is no replica's address")
         if split_address(address)[0] not in self._hosts:
             raise Refused(f"{address} is on no replica's host")
         if address not in self._clients:

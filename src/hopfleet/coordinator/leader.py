@@ -5,7 +5,7 @@ import logging
 import secrets
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import closing, suppress
+from contextlib import suppress
 from functools import partial
 from typing import NoReturn, TypeVar
 
@@ -30,7 +30,7 @@ from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError, complaint
 from hopfleet.core.history import Memory, last_editions, next_edition
 from hopfleet.core.job import Schedule
-from hopfleet.net import Client, Refused, Unavailable
+from hopfleet.net import Refused, Unavailable
 from hopfleet.relay.calls import MEMORIES
 from hopfleet.store import Fenced, Lost, NotKept, Pause
 from hopfleet.store.transfer import together
@@ -199,9 +199,10 @@ class Leader:
         while True:
             await asyncio.sleep(TALLY_S)
             for each in (each for each in self._config.replicas if each.name in self._state.unread):
-                with closing(Client(self._view.network, each.address)) as client:
-                    if await loading.shows_files(client) and not self._state.unchecked:
-                        await self._change(partial(replace, unchecked=True))
+                route = self._view.client(each.address)
+                await route.find_way()
+                if await loading.shows_files(route) and not self._state.unchecked:
+                    await self._change(partial(replace, unchecked=True))
 
     async def _heed_agents(self) -> NoReturn:
         while True:

@@ -8,8 +8,8 @@ import dataclasses
 import logging
 import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,6 +19,7 @@ from hopfleet.coordinator import calls
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import Edit, Survey, fingerprint, look
+from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.forecast import forecast
 from hopfleet.coordinator.state import Phase, Round, State
 from hopfleet.core.blocklist import Blocklist
@@ -28,7 +29,7 @@ from hopfleet.core.restraints import lifted
 from hopfleet.core.status import Forecast
 from hopfleet.inputs import RULES
 from hopfleet.maps.reader import Map
-from hopfleet.net import Client, Refused, Unavailable
+from hopfleet.net import Refused, Unavailable
 from hopfleet.shard.barring import confined
 from hopfleet.store import NotKept, Store
 
@@ -97,7 +98,7 @@ async def resume(config: Config, replica: str, epoch: int, state: State) -> Load
     return Loaded(state.round, saved.schedule, None, (), tuple(staged), loader.unread)
 
 
-async def shows_files(client: Client) -> bool:
+async def shows_files(client: Route) -> bool:
     """Whether a survey would hear from that replica. One whose files hang answers other calls."""
     try:
         with suppress(Refused):
@@ -267,9 +268,10 @@ class _Loader:
         async def ask(name: str) -> None:
             excused = (InputError,) if only_needs not in (None, name) else ()
             try:
-                with suppress(*excused), self._calling(name) as client:
-                    copies[name] = await client.call(calls.COPY, None, SURVEY_TIMEOUT_S)
-            except Unavailable:
+                with suppress(*excused):
+                    async with asyncio.timeout(SURVEY_TIMEOUT_S), self._calling(name) as client:
+                        copies[name] = await client.call(calls.COPY, None, SURVEY_TIMEOUT_S)
+            except (Unavailable, TimeoutError):
                 unread.append(name)
 
         names = [each.name for each in self._config.replicas]
@@ -293,17 +295,20 @@ class _Loader:
     async def _read(self, source: str) -> Job:
         if source == self._replica:
             return _read_files(self._config, source)
-        with self._calling(source) as client:
+        async with self._calling(source) as client:
             staging = asyncio.create_task(client.call(calls.STAGE, self._round, STAGE_TIMEOUT_S))
             while not (await asyncio.wait([staging], timeout=1))[0]:
                 await client.call(calls.LEADS, None, SURVEY_TIMEOUT_S)  # or it is frozen
             return await self._store.staged_job(staging.result())
 
-    @contextmanager
-    def _calling(self, name: str) -> Iterator[Client]:
+    @asynccontextmanager
+    async def _calling(self, name: str) -> AsyncIterator[Route]:
+        config = self._config
+        route = Route(config.network(), config.replica(name).address, config.addresses)
         try:
-            with closing(Client(self._config.network(), self._config.replica(name).address)) as to:
-                yield to
+            with closing(route):
+                await route.find_way()
+                yield route
         except Refused as error:
             raise InputError(f"on {name}: {error}") from None
 

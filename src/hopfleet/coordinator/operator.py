@@ -7,8 +7,9 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from hopfleet.coordinator import calls
+from hopfleet.coordinator.detours import Route
 from hopfleet.core.errors import HopfleetError
-from hopfleet.net import Client, Method, TlsNetwork, Unavailable, operator_file
+from hopfleet.net import Method, TlsNetwork, Unavailable, operator_file
 from hopfleet.net.wire import Reply, Request
 
 PATIENCE_S = 15.0  # outlasts a change of leader
@@ -53,7 +54,7 @@ class Operator:
 
     async def _ask(self, method: Method[Request, Reply], request: Request) -> Reply:
         with ExitStack() as stack:
-            clients = [Client(self._network, address) for address in self._coordinators]
+            clients = [Route(self._network, to, self._coordinators) for to in self._coordinators]
             for client in clients:
                 stack.enter_context(closing(client))
             deadline = time.monotonic() + 2 * PATIENCE_S
@@ -77,7 +78,7 @@ class Operator:
 
 
 async def _unless_deposed(
-    call: "asyncio.Task[Reply]", leader: Client, others: Sequence[Client]
+    call: "asyncio.Task[Reply]", leader: Route, others: Sequence[Route]
 ) -> Reply:
     """A leader that is frozen or cut off never answers."""
 
@@ -98,10 +99,11 @@ async def _unless_deposed(
         watch.cancel()
 
 
-async def _find_leader(clients: Sequence[Client]) -> Client:
+async def _find_leader(clients: Sequence[Route]) -> Route:
     answers = {client.address: f"{client.address} does not answer" for client in clients}
 
-    async def until_it_leads(client: Client) -> Client:
+    async def until_it_leads(client: Route) -> Route:
+        await client.find_way()
         while True:
             try:
                 if await client.call(calls.LEADS, None, REACH_TIMEOUT_S):
