@@ -28,6 +28,7 @@ from hopfleet.net.network import is_loopback, tls_context
 T = TypeVar("T")
 
 _CHUNK_BYTES = 1 << 20
+_IN_PATHS = "/%:@!$&'()*+,;="  # RFC 3986, besides what is never quoted
 _TRY_LATER = 408, 429  # from a proxy
 
 
@@ -165,10 +166,11 @@ class Client:
         method, data = ("POST", msgspec.json.encode(body)) if body else ("GET", None)
         failures: dict[str, HopfleetError] = {}
         for url in list(self._urls):
-            with closing(self._connect(url)) as connection:
+            connection, root = self._connect(url)
+            with closing(connection):
                 try:
                     with _on_the_wire():
-                        connection.request(method, route, data, self._headers)
+                        connection.request(method, root + route, data, self._headers)
                         response = connection.getresponse()
                     with response:
                         self._accept(response, latest=route.startswith("/v1/maps/latest"))
@@ -182,24 +184,30 @@ class Client:
         said = "; ".join(f"{url}: {error}" for url, error in failures.items())
         raise (NotFound if is_gone else Unavailable)(said)
 
-    def _connect(self, url: str) -> HTTPConnection:
-        """The token goes only to loopback, or to a server with the fleet's certificate."""
+    def _connect(self, url: str) -> tuple[HTTPConnection, str]:
+        """Also the path under which a proxy serves the API.
+
+        The token goes only to loopback, or to a server with the fleet's certificate.
+        """
         try:
             parts = urlsplit(url if "://" in url else f"//{url}")
             if parts.scheme not in ("", "http", "https") or not parts.hostname:
                 raise ValueError("it needs http or https, and a host")
+            if parts.query:
+                raise ValueError("it has a query")
+            root = quote(parts.path.rstrip("/"), safe=_IN_PATHS)
             needs_tls = self._credentials and not is_loopback(parts.hostname)
             if parts.scheme == "http" and needs_tls:
                 raise InputError(f"{url} would get the token in clear; write https://")
             if parts.scheme != "https" and not needs_tls:
-                return HTTPConnection(parts.hostname, parts.port or 80, self._timeout_s)
+                return HTTPConnection(parts.hostname, parts.port or 80, self._timeout_s), root
             context = None
             if self._credentials:
                 # The fleet's authority lets only coordinators serve, whatever their host names.
                 context = tls_context(operator_file(self._credentials))
                 context.check_hostname = False
-            port = parts.port or 443
-            return HTTPSConnection(parts.hostname, port, timeout=self._timeout_s, context=context)
+            host, port = parts.hostname, parts.port or 443
+            return HTTPSConnection(host, port, timeout=self._timeout_s, context=context), root
         except (ValueError, HTTPException) as error:
             raise InputError(f"{url!r} is not an API's address: {error}") from None
 
