@@ -11,11 +11,11 @@ that is another fleet's map, and the token goes to another service.
 
 ## Cause
 
-The client took only the scheme, the host and the port from an address.
+The client took only the scheme, the host and the port from an address. The web page did the same with its own.
 
 ## Fix
 
-Requests go under the address's path. One with a query is refused, since that would be dropped too.
+The requests of both go under the address's path. One with a query is refused, since that would be dropped too.
 
 ## Test
 

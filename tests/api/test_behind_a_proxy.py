@@ -4,9 +4,11 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from threading import Thread
 
 import pytest
+from playwright.sync_api import expect
 
 from hopfleet.client import Client, NotFound
 from hopfleet.core.errors import InputError
+from tests.support.maps import ip
 
 
 @pytest.fixture
@@ -47,3 +49,20 @@ def test_an_address_with_a_query_is_refused(proxy):
     with pytest.raises(InputError, match="query"):
         Client(f"http://{address}/?fleet=west").versions()
     assert not asked
+
+
+def test_the_page_asks_under_its_own_path(page, url):
+    def pass_on(route):
+        path = route.request.url.removeprefix(url)
+        if path.startswith("/west/"):
+            route.fulfill(response=route.fetch(url=url + path.removeprefix("/west")))
+        else:
+            strays.append(path)
+            route.abort()
+
+    strays = []
+    page.route("**/*", pass_on)
+    page.goto(f"{url}/west/")
+    expect(page.locator("#path")).to_contain_text(ip(1))
+    page.unroute_all(behavior="ignoreErrors")
+    assert not strays

@@ -1,9 +1,12 @@
 import { html, note, put } from "./dom.js";
 import { place, remember } from "./place.js";
 
+/** The API's address. A proxy may serve it, and the page, under a path. */
+export const ROOT = location.origin + location.pathname.replace(/\/[^/]*$/, "");
+
 /** The JSON answer, or null for a 404. */
 export async function get(route, query = {}, signal = undefined) {
-  const url = `${location.origin}/v1/${route}?${new URLSearchParams(query)}`;
+  const url = `${ROOT}/v1/${route}?${new URLSearchParams(query)}`;
   const response = await fetch(url, { signal });
   if (response.status === 404) return null;
   if (response.ok) return response.json();

@@ -1,6 +1,6 @@
 // What a map holds and what it lacks: targets, watched paths, unseen routers, and its files.
 
-import { about, fold } from "./api.js";
+import { about, fold, ROOT } from "./api.js";
 import { html, note } from "./dom.js";
 import { count, exact, milliseconds, plural } from "./format.js";
 import { among, paged, tabs } from "./lists.js";
@@ -83,7 +83,7 @@ function drawFiles({ version, files }) {
     exact(bytes),
   ];
   return [
-    note("All of it: ", html("code", {}, `hopfleet fetch ${version} --api ${location.origin} --out DIR`)),
+    note("All of it: ", html("code", {}, `hopfleet fetch ${version} --api ${ROOT} --out DIR`)),
     paged("contents.files", { headings: ["File", ">bytes"], load: among(files, ({ name }) => [name], row) }),
   ];
 }
