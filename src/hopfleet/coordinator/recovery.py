@@ -51,7 +51,8 @@ async def squared(state: State, store: Store, config: Config) -> State:
             state = replace(state, unchecked=config.source is not None)
     if used > min(state.latest_round, highest.round):
         await store.set_aside(used)  # so that its number outlasts the record too
-        state = state.without(used)
+        is_owed = highest.round > max(highest.version, highest.cancelled, highest.unbuilt)
+        state = state.without(used).with_round(is_owed=is_owed)
 
     if state.phase is not Phase.PUBLISHED and state.latest_round == highest.round:
         if highest.unbuilt == highest.round:
