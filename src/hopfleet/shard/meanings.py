@@ -70,14 +70,18 @@ class Meanings:
         target, hop = reply.target, reply.hop_limit
         after = await self._ask(flow, hop + 1, [], 0.0, tries=2)
         if flow.method is Method.UDP:
-            return _said(after) == (target, Outcome.UNREACHABLE, 2)
-        if after is None or after.outcome is not Outcome.REACHED:
+            if after is not None:
+                return is_from_host(after) and _said(after)[1:] == (Outcome.UNREACHABLE, 2)
+            flow.method, flow.results = Method.ICMP, {}
+            after = await self._ask(flow, hop + 1, [], 0.0, tries=2)
+            return _is_reached(after) and _are_alike(await self._ask(flow, hop, [], 0.0), after)
+        if not _is_reached(after):
             return False
         # Such an answer quotes nothing. UDP may take a branch of another length.
         flow.method, flow.results = Method.UDP, {}
         far = await self._ask(flow, min(hop + constants.LONG_LOOK, MAX_HOP_LIMIT), [], 0.0)
-        if far is None or far.responder != target or far.outcome is not Outcome.UNREACHABLE:
-            return False
+        if far is None or not is_from_host(far) or far.outcome is not Outcome.UNREACHABLE:
+            return _are_alike(reply, after)
         return _said(await self._ask(flow, distance(far), [], 0.0)) == (target, reply.outcome, 1)
 
     async def _lowers(self, flow: Flow, refusal: Result) -> bool:
@@ -100,11 +104,12 @@ class Meanings:
         return is_alike and address is not None and await self._lies_at(flow, address, hop - 1)
 
     async def _lies_at(self, flow: Flow, address: Address, hop: int) -> bool:
-        """Whether an Echo reaches an address at that hop, from the router that the flow does."""
+        """Whether the way to an address ends at that hop, after the router that the flow passes.
+        Were it further, even an Echo that it ignores would draw a Time Exceeded there."""
         way = Flow(flow.vantage, Method.ICMP, address, flow.number, purpose=Purpose.ALIAS)
-        echo = await self._ask(way, hop, [], 0.0, tries=2)
-        if echo is None or echo.outcome is not Outcome.REACHED or hop == 1:
-            return echo is not None and echo.outcome is Outcome.REACHED
+        echo = await self._ask(way, hop, [], constants.REFILL_S, tries=constants.FEW_TRIES)
+        if hop == 1 or (echo and not _is_reached(echo)):
+            return _is_reached(echo)
         own = await self._ask(flow, hop - 1, [], 0.0, tries=2)
         return own is not None and _said(own) == _said(await self._ask(way, hop - 1, [], 0.0))
 
@@ -124,6 +129,18 @@ class Meanings:
             if result.responder:
                 return result
         return None
+
+
+def _is_reached(answer: Result | None) -> bool:
+    return answer is not None and answer.outcome is Outcome.REACHED
+
+
+def _are_alike(expired: Result | None, answer: Result | None) -> bool:
+    """Whether one node has sent both. A host's answer crosses one router more than its last hop's
+    Time Exceeded does."""
+    if not (expired and answer) or _said(expired) != (answer.target, Outcome.TIME_EXCEEDED, 1):
+        return False
+    return expired.reply_hop_limit == answer.reply_hop_limit
 
 
 def _said(answer: Result | None) -> tuple[Address | None, Outcome, int]:

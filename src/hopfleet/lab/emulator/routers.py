@@ -162,6 +162,7 @@ class Routers:
             chance() < shape.loss / 2,
         )
         if by_host:
+            answer.reply_hop_limit = max(1, answer.reply_hop_limit % 64 - 1)
             if hops_left == 2 and traits.quirks & Quirk.HOSTS_EXPIRE and method != _TOO_BIG:
                 answer.responder, answer.router, answer.need = target, HOST, NOTHING
                 answer.quoted_hop_limit = 1
@@ -293,7 +294,6 @@ class Routers:
 
 def _from_host(answer: Answer, method: int, target: Address, fate: int) -> Answer | None:
     answer.responder, answer.router, answer.need = target, HOST, NOTHING
-    answer.reply_hop_limit = max(1, answer.reply_hop_limit % 64 - 1)
     if method == Method.UDP:
         answer.outcome, answer.code = Outcome.UNREACHABLE, PORT_UNREACHABLE
         answer.quoted_hop_limit = max(0, answer.quoted_hop_limit - 1)
