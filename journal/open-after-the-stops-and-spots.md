@@ -8,7 +8,7 @@ An independent tester of the census's fixes, a model, and the full test suite.
 
 | what | test, an expected failure |
 |---|---|
-| Two of five vantages are stopped toward dark targets, or nine of twelve toward ones that answer. The stop is the last hop | `tests/planner/test_open_stops.py` |
+| Two of five vantages are stopped toward dark targets, or nine of twelve toward ones that answer. The stop is the last hop | `tests/planner/test_witnesses.py` |
 | After a takeover, so it is with half of them | the same |
 | A host says Time Exceeded, and refuses UDP from another address. It is its own last hop | the same |
 | Some prefixes end at a router's first hop and others at its second. 73% of paths are right | `test_twofold.py`, `test_some_prefixes_end_at_the_first_of_the_two` |
@@ -24,4 +24,4 @@ refusal from the target's own address. The last two have since been fixed: [one]
 
 ## Fix
 
-None has been tried.
+For the first three, see [the stops](stops-that-few-get-past.md) and [the hosts](host-that-answers-oddly.md).

@@ -4,11 +4,12 @@ import pytest
 
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Settings
-from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome
+from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
 from hopfleet.lab.emulator import SIZES, Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
-from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk
+from hopfleet.lab.emulator.routers import HOST
+from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Quirk
 from tests.support.census import Count
 from tests.support.known import known_issue
 from tests.support.scripted import Round
@@ -78,9 +79,7 @@ def test_a_last_hop_after_a_router_that_forwards_expired_packets_has_its_true_di
     [
         (Fate.UNREACHABLE, 1, True),
         (Fate.LATE_UNREACHABLE, 3, True),
-        pytest.param(
-            Fate.UNREACHABLE, 1, False, marks=known_issue("a lowered refusal from another address")
-        ),
+        (Fate.UNREACHABLE, 1, False),
     ],
 )
 def test_a_lowered_refusal_from_a_loopback_is_no_further_hop(
@@ -112,17 +111,33 @@ def test_a_hosts_time_exceeded_is_told_from_a_routers_by_any_protocol(tmp_path, 
     assert ({name for _, name, _ in result.ends()} == {"edge"}) == ("quirks" in odd)
 
 
-@known_issue("a host can be its own last hop")
-def test_a_hosts_time_exceeded_is_told_from_a_routers_though_it_ignores_udp(tmp_path, monkeypatch):
+@pytest.mark.parametrize("protocol", ["udp", "icmp"])
+@pytest.mark.parametrize("fate", [Fate.ANSWERS_AS_SIBLING, Fate.ANSWERS_AS_STRANGER])
+def test_a_host_that_says_time_exceeded_and_refuses_from_another_address(tmp_path, fate, protocol):
+    drawing = Drawing().sites("core agg edge", fates=[fate])
+    network = drawing.set("edge", quirks=Quirk.HOSTS_EXPIRE).network()
+    job = network.job(settings=Settings(protocol=protocol))
+    assert Round(network, job, tmp_path, drawing.names).ends() == {("reached", "edge", 5)}
+
+
+@pytest.mark.parametrize("protocol", ["udp", "icmp", "tcp"])
+@pytest.mark.parametrize("odd", [{"quirks": Quirk.HOSTS_EXPIRE}, {"answers_from": "destination"}])
+def test_a_hosts_time_exceeded_is_told_from_a_routers_though_it_ignores_udp(
+    tmp_path, monkeypatch, protocol, odd
+):
     drawing = Drawing().sites("core agg edge", fates=[Fate.ANSWERS])
-    network, draft = drawing.set("edge", quirks=Quirk.HOSTS_EXPIRE).network(), Routers.draft
+    network, draft = drawing.set("edge", **odd).network(), Routers.draft
 
     def without_udp(self, vantage, method, *probe):
-        return None if method == Method.UDP else draft(self, vantage, method, *probe)
+        answer = draft(self, vantage, method, *probe)
+        is_refusal = answer and answer.router == HOST and answer.outcome == Outcome.UNREACHABLE
+        return None if is_refusal else answer
 
     monkeypatch.setattr(Routers, "draft", without_udp)
-    job = network.job(settings=Settings(protocol="icmp"))
-    assert Round(network, job, tmp_path, drawing.names).ends() == {("reached", "edge", 5)}
+    job = network.job(settings=Settings(protocol=protocol))
+    ends = Round(network, job, tmp_path, drawing.names).ends()
+    assert {hop for *_, hop in ends} == {5}
+    assert (ends == {("reached", "edge", 5)}) == ("quirks" in odd)
 
 
 def test_limited_refusals_are_heard_whichever_vantage_holds_each_end():
@@ -153,9 +168,25 @@ def test_per_packet_branches_of_two_lengths_at_the_core_move_no_last_hop(tmp_pat
     assert targets.false_last_hops == targets.wrong_ends == 0
 
 
-@known_issue("a rare per-packet branch can move a last hop")
-def test_a_lone_target_behind_a_rare_long_branch_has_its_true_last_hop():
-    drawing = Drawing().sites("core fork# long# agg# edge#", 200, 1, [Fate.ANSWERS])
+@pytest.mark.parametrize("fate", [Fate.ANSWERS, Fate.DARK])
+def test_a_lone_target_behind_a_rare_long_branch_has_its_true_last_hop(fate):
+    drawing = Drawing().sites("core fork# long# agg# edge#", 200, 1, [fate])
     for site in range(200):
         drawing.link(f"fork{site} agg{site}").widen(f"fork{site} agg{site}", 7)
+    assert not Count(drawing.set("fork#", hashed=Hashed.PACKET).network()).wrong()
+
+
+def test_one_lost_reply_does_not_clear_a_router_on_every_way():
+    for seed in range(8):
+        drawing = Drawing(access="gw# up# tr# wall# core", seed=seed, loss=0.03)
+        drawing.sites("core agg# edge#", 10, 1, [Fate.DARK])
+        network = drawing.set("wall#", filters=Filter.DROPS_PROBES).network()
+        assert not Count(network, seed=seed).wrong()
+
+
+@known_issue("a rare per-packet branch can move a last hop")
+def test_dark_targets_behind_a_very_rare_branch_that_is_two_hops_longer():
+    drawing = Drawing().sites("core fork# long# agg# edge#", 120, 2, [Fate.DARK])
+    for site in range(120):
+        drawing.link(f"fork{site} edge{site}").widen(f"fork{site} edge{site}", 15)
     assert not Count(drawing.set("fork#", hashed=Hashed.PACKET).network()).wrong()

@@ -29,7 +29,6 @@ def test_two_vantages_that_are_stopped_at_one_router_are_not_believed(seed, filt
     count_right(two_of_three_stopped(seed, sites, fates, filters), seed)
 
 
-@known_issue("vantages that are stopped at one router")
 def test_a_shared_stop_is_seen_though_nothing_else_is_traced_and_no_target_answers():
     for seed in SEEDS:
         count_right(two_of_three_stopped(seed, 1, [Fate.DARK], Filter.DROPS_PROBES), seed)

@@ -36,12 +36,15 @@ DISCOVERY_S = 3.6  # Address Unreachable waits 3 s for neighbour discovery (RFC 
 LATE_SHARE = 0.1  # of probes into a prefix that seem unanswered draw one
 REFILL_S = 1.0  # the tightest common limit gains a token in this time
 OPINIONS = 3  # vantages, the fewest that have a majority
-# Further vantages: for an end that no answering target bears out, and for a block without any end.
-WITNESSES_OF_AN_END, MOST_OPINIONS = 4, 32
+MOST_OPINIONS = 32  # vantages, for a last hop or a block without any; a tenth may differ
+JOB_WITNESSES = 24_000  # over the prefixes: further vantages that each may bring to its last hop
+WITNESSES_AT_ONCE = 4  # at one router, which no bucket minds
+STOPS_IN_A_ROW = 8  # that are set aside for one prefix; few origins have more providers
 HOST_TRIES = 8  # of which one would take the longer of two per-packet branches
 USUAL_ENDS = 16  # at a router, which make it likelier to be a loop's last than one that has none
 WAY_BACK_FLOWS = 4  # toward two addresses of one router, of which some enter it alike
 WAYS_INTO_LOOP = 8  # further flows into one that reads in two ways, of which most would tell
+TURN_FLOWS = 96  # of which one takes the same of 16 parallel links in two turns
 OWN_HOPS = 2  # as a rule, lie on a vantage's way to everything
 FRESH_S = 0.5  # a reply this recent came in while a probe that has just timed out was under way
 FAR_CHECKS = 4  # prefixes, toward which routes seldom change together

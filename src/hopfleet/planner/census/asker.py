@@ -40,6 +40,8 @@ class Context:
     # By a loop's last two addresses: the routers before the first, on ways to the second.
     before_loops: dict[tuple[object, ...], set[Address | None]] = field(default_factory=dict)
     firewalls: set[Address] = field(default_factory=set)  # that refuse from another address
+    passers: set[int] = field(default_factory=set)  # vantages that have got past others' stops
+    reviewed: set[int] = field(default_factory=set)  # keys of blocks and of last hops that are done
     routed: dict[int, int] = field(default_factory=dict)  # a traced prefix, by block
 
     def __post_init__(self) -> None:

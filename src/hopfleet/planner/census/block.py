@@ -36,7 +36,7 @@ class Block:
         self._context, self._prober, self._prefixes = context, context.prober, prefixes
         self._rank, self._hint, self._on_end = rank, hint, on_end
         self._views = Views(context, prefixes, rank)
-        self._precedents = Precedents(context)
+        self._precedents = Precedents(context, self._views)
         self._stops = Stops(context, self._views)
         self._twins = Group(self._prober.tasks)
         self._announced: dict[int, End] = {}
@@ -44,18 +44,23 @@ class Block:
         self._noted: dict[int, End] = {}
         self._open: dict[int, tuple[View, Trace]] = {}  # ends that later replies may revise
         self._suspects: dict[int, End] = {}
+        self._further: dict[int, End | None] = {}  # what a witness found past a prefix's stop
         self._behind: Counter[Address] = Counter()
 
-    async def run(self, saved: dict[int, End], suspects: dict[int, End], dark: list[int]) -> None:
+    async def run(
+        self, saved: dict[int, End], suspects: dict[int, End], unsure: list[int], dark: set[int]
+    ) -> None:
         """A predecessor has found the `saved` ends, and the `suspects`, which need another trace.
-        It had not yet reviewed the `dark` ones."""
+        It had not yet reviewed the `unsure` ones, of which the `dark` may be refused."""
         self._suspects = suspects
         self._noted |= saved
         self._context.ended.update(saved)
         for prefix, end in saved.items():
             self._announce(prefix, end)
-        for prefix in dark:
-            self._adopt(prefix, saved[prefix])
+        for prefix in unsure:
+            self._stops.take(prefix, saved[prefix])
+            if prefix in dark:
+                self._adopt(prefix, saved[prefix])
         prefixes = [prefix for prefix in self._prefixes if prefix not in saved]
         self._context.random.shuffle(prefixes)  # so that each last hop has work from the start
         await self._survey_all(prefixes)
@@ -63,16 +68,24 @@ class Block:
         if again := [p for p, end in self._noted.items() if end.ending is Ending.INCONCLUSIVE]:
             await self._prober.sleep(constants.OUTAGE_S)
             self._views.forget()
-            self._precedents = Precedents(self._context)
+            self._precedents = Precedents(self._context, self._views)
             few = again[: constants.FEW_TRIES]
             await self._prober.tasks.gather(self._survey(p, is_canvass=p == few[0]) for p in few)
             if any(self._noted[prefix].last_hop for prefix in few):
                 await self._survey_all([p for p in again if not self._noted[p].last_hop])
-        if stopped := await self._stops.find():
-            self._precedents = Precedents(self._context)
-            await self._survey_all(stopped)
         await self._review()
+        await self._pass_stops()
         await self._twins.finish()
+
+    async def _pass_stops(self) -> None:
+        """Trace again from a vantage that gets further. Most may be stopped there once more."""
+        for _ in range(constants.STOPS_IN_A_ROW):
+            if not (stopped := await self._stops.find()):
+                return
+            self._precedents = Precedents(self._context, self._views)
+            self._further |= stopped
+            await self._survey_all(sorted(stopped))
+            await self._review()
 
     def _adopt(self, prefix: int, end: End) -> None:
         if (view := self._views.best([], end.vantage)) and view.vantage == end.vantage:
@@ -80,7 +93,6 @@ class Block:
             trace.looked_past = trace.awaited = end.hop
             view.adopt(trace, end)
             self._open[prefix] = view, trace
-            self._stops.take(Opinion(view, trace, end, False))
 
     async def has_rerouted(self) -> bool:
         """Whether the block's earliest answers no longer hold. Then all so far are outdated."""
@@ -155,7 +167,7 @@ class Block:
         self, prefix: int, first: Opinion | None = None, *, is_canvass: bool = False
     ) -> None:
         self._open.pop(prefix, None)
-        guesses = self._hint(prefix), self._between_neighbours
+        guesses = self._further.get(prefix) or self._hint(prefix), self._between_neighbours
         inquiry = Inquiry(self._context, self._views, self._precedents, prefix, *guesses)
         glimpse = self._context.glimpses.pop(prefix, None)
         if saved := self._suspects.pop(prefix, glimpse):
@@ -164,7 +176,7 @@ class Block:
             verdict = await (inquiry.canvass() if is_canvass else inquiry.run(first))
         if isinstance(verdict, Opinion):
             self._context.routed[self._prefixes[0]] = prefix
-            self._stops.take(verdict)
+            self._stops.take(prefix, verdict.end, is_certain=verdict.is_certain)
             self._conclude(verdict.view, verdict.trace)
         else:
             self._save(prefix, verdict, 0)
@@ -189,7 +201,8 @@ class Block:
         if not trace.turn:
             flow.results = {hop: r for hop, r in flow.results.items() if 0 <= hop - trace.top <= 1}
         is_strained = view.record(trace, end.last_hop, end.hop).is_strained
-        if (is_strained and trace.is_open() and not trace.is_at_host()) or not is_plain(trace):
+        is_unsure = not is_plain(trace) or (trace.turn and view.silent_hops(trace))
+        if is_unsure or (is_strained and trace.is_open() and not trace.is_at_host()):
             return  # until the review, or a successor would take it for settled
         self._note(view, trace)
         if not trace.turn and trace.names_router(end.last_hop):

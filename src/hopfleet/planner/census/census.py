@@ -46,10 +46,11 @@ class Census:
         glimpses = _ends_in(saved, "glimpses").items()
         self._context.glimpses = {p: end for p, end in glimpses if p not in self._saved}
         self._suspects = _suspects(self._saved, saved)
+        self._unsure = set(self._saved)
         self._dark = _may_be_refused(self._saved)
         is_resumed = self._saved and "searched" in saved
         rows = saved["searched"].column(0).to_pylist() if is_resumed else ()
-        self._reviewed = {key for keys in rows for key in keys}
+        self._context.reviewed = {key for keys in rows for key in keys}
 
     @property
     def ended(self) -> int:
@@ -68,11 +69,12 @@ class Census:
         key, suspects = hash((prefixes[0], len(prefixes))), self._suspects.intersection(saved)
         self._suspects -= suspects
         # Ends are saved at once, and revised when the block is done.
-        open_ends = {} if key in self._reviewed else {p: saved.pop(p) for p in sorted(suspects)}
-        dark = [] if key in self._reviewed else sorted(self._dark.intersection(saved))
-        self._dark.difference_update(prefixes)
+        is_reviewed = key in self._context.reviewed
+        open_ends = {} if is_reviewed else {p: saved.pop(p) for p in sorted(suspects)}
+        unsure = [] if is_reviewed else sorted(self._unsure.intersection(saved))
+        self._unsure.difference_update(prefixes)
         block = self._blocks[prefixes[0]] = Block(self._context, prefixes, rank, self._hint, on_end)
-        await block.run(saved, open_ends, dark)
+        await block.run(saved, open_ends, unsure, self._dark)
         self._context.prober.note("searched", [key])
 
     async def regroup(

@@ -24,8 +24,8 @@ Guess: TypeAlias = Callable[[int, int], End | None]  # by prefix and vantage
 class Precedents:
     """What a block's inquiries have found. All is keyed by the last hop of a first opinion."""
 
-    def __init__(self, context: Context) -> None:
-        self.jury = Jury(context.router)
+    def __init__(self, context: Context, views: Views) -> None:
+        self.jury = Jury(context.router, views.stops)
         self.counterparts: dict[tuple[Address, int], End] = {}  # as another vantage saw it
         self.rivals: dict[Address, int] = {}  # the vantage that had the best other opinion
         # With a second opinion's last hop: that of the winner, once a third was heard.
@@ -33,7 +33,7 @@ class Precedents:
 
 
 class Inquiry:
-    """`last` is the prefix's end in the last map, which says only where to begin."""
+    """`last` is the prefix's end in the last map or for a witness. It says only where to begin."""
 
     def __init__(
         self,
@@ -59,6 +59,7 @@ class Inquiry:
             if verdict := first if first.is_certain else await self._confirm(first):
                 self._views.vouch(verdict.view)
                 verdict.trace.is_refused_elsewhere = self._is_refused
+                verdict = await self._enter_sooner(verdict)
                 return verdict if is_plain(verdict.trace) else await self._enter_again(verdict)
         return End(self._failure, None, 0, self._tried[0] if self._tried else 0)
 
@@ -90,6 +91,15 @@ class Inquiry:
                     return opinion
         return await self.run()
 
+    async def _enter_sooner(self, loop: Opinion) -> Opinion:
+        with suppress(Unsent):
+            while (number := loop.trace.earlier_flow) is not None:
+                other = await self._trace(loop.view, None, number)
+                if not (other and other.trace.turn and other.end.hop < loop.end.hop):
+                    break
+                loop = other
+        return loop
+
     async def _enter_again(self, loop: Opinion) -> Opinion:
         """A loop that reads in two ways may read in one to a flow that comes another way."""
         tried = [loop.view.vantage]
@@ -100,7 +110,8 @@ class Inquiry:
                 break
             tried.append(view.vantage)
             with suppress(Unsent):
-                other = await self._trace(view, None, is_steady=False)
+                other = await self._trace(view, None, self._context.random.randint(0, MAX_FLOW))
+                other = other and await self._enter_sooner(other)
                 is_better = other and other.trace.turn and is_plain(other.trace)
                 if other and is_better and not await self._views.is_blind(other):
                     return other
@@ -192,10 +203,8 @@ class Inquiry:
     async def _look_back(self, opinion: Opinion) -> None:
         """Its path may pass the router at which another's ends."""
         view, trace, end, _ = opinion
-        hops = range(max(end.hop - constants.SHORT_LOOK, 1), end.hop)
-        if unasked := [h for h in hops if h not in trace.routers and h not in trace.misses]:
-            with suppress(Unsent, Unheard):
-                await view.asker.ask(trace, unasked, "back")
+        with suppress(Unsent, Unheard):
+            await view.look_back(trace, end.hop, constants.SHORT_LOOK)
 
     async def _hear(self, first: Opinion | None) -> Opinion | None:
         """That of the next vantage that meets a router."""
@@ -223,14 +232,15 @@ class Inquiry:
         return None
 
     async def _trace(
-        self, view: View, first: Opinion | None, *, is_steady: bool = True
+        self, view: View, first: Opinion | None, number: int | None = None
     ) -> Opinion | None:
-        """None if no router answers, or the vantage stays cut off."""
+        """By the steady flow, or that of the `number`. None if no router answers, or the vantage
+        stays cut off."""
         counterparts, is_late = self._precedents.counterparts, bool(first and first.trace.is_late())
         for _ in range(constants.FEW_TRIES):
-            trace = view.asker.new_trace(self._prefix, is_begun=first is not None or not is_steady)
-            if not is_steady:
-                trace.flow.number = self._context.random.randint(0, MAX_FLOW)
+            trace = view.asker.new_trace(self._prefix, is_begun=bool(first) or number is not None)
+            if number is not None:
+                trace.flow.number = number
             trace.twin = first.address if first and trace.names_router(first.address) else None
             try:
                 await view.window.enter(0)

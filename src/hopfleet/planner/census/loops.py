@@ -9,6 +9,7 @@ from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.probes import Outcome
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker
+from hopfleet.planner.census.first_turn import earlier_flow
 from hopfleet.planner.census.trace import Trace, WayBack
 from hopfleet.planner.census.way_back import is_second_turn, way_back
 
@@ -52,9 +53,11 @@ class Loops:
             turn, fickle = await self._first_turn(trace, entry)
             read = self._read_fickle(trace, turn, fickle) if fickle else self._read(trace, turn)
             turn, trace.way_back = await read
+            if not trace.is_fickle:
+                trace.earlier_flow = await earlier_flow(self._asker, trace, turn)
             trace.turn = turn
             # Where addresses take turns, another prefix may not have heard those of this turn.
-            if not trace.is_fickle:
+            if not trace.is_fickle and trace.earlier_flow is None:
                 self._walked[members] = turn, trace
 
     async def _read(self, trace: Trace, turn: range) -> tuple[range, WayBack]:
@@ -64,14 +67,15 @@ class Loops:
         await self._look_before(trace, hop)
         verdict = await way_back(context, trace, turn)
         before, a = routers.get(hop - 1), routers.get(hop)
-        if verdict is not WayBack.YES and a and len(await self._sample(trace, hop, {a}) | {a}) > 1:
+        tries = constants.FEW_TRIES if verdict is WayBack.YES else constants.MOST_TRIES
+        if a and len(await self._sample(trace, hop, {a}, tries) | {a}) > 1:
             # Behind a per-packet balancer, `a` may have come from another branch than the turn.
             members = {router for at, router in routers.items() if at > turn[-1]}
             start = await self._entry(trace, turn[0], len(turn), members)
             return await self._read_fickle(trace, range(start, start + len(turn)), members)
         if verdict is WayBack.NO or len(turn) > 2 or not (before and a and share_a_link(before, a)):
             return turn, verdict
-        if turn[0] not in routers or _come_back_alike(trace, hop - 1, turn[0]) is False:
+        if turn[0] not in routers or trace.come_back_alike(hop - 1, turn[0]) is False:
             return turn, verdict
         await self._look_before(trace, hop - 1)
         if is_second := await is_second_turn(context, trace, turn):
@@ -114,11 +118,16 @@ class Loops:
         trace.routers[first - 1], verdict = doubtful[0]
         return turn, verdict
 
-    async def _sample(self, trace: Trace, hop: int, members: set[Address]) -> set[Address]:
+    async def _sample(
+        self, trace: Trace, hop: int, members: set[Address], tries: int = constants.MOST_TRIES
+    ) -> set[Address]:
         """Who answers at a hop now."""
         footprint = [(each, 1 / len(members)) for each in sorted(members)]
-        asks = [(hop, footprint)] * constants.MOST_TRIES * (hop > 0)
+        asks = [(hop, footprint)] * tries * (hop > 0)
         results = await self._asker.ask_of(trace, asks, "among")
+        if asks and not any(each.responder for each in results):  # its bucket may be empty
+            await self._asker.pause()
+            results = await self._asker.ask_of(trace, asks[: constants.FEW_TRIES], "among")
         return {r.responder for r in results if r.responder and r.outcome is Outcome.TIME_EXCEEDED}
 
     async def _enters_alike(self, trace: Trace, walked: Trace, turn: range) -> bool:
@@ -158,6 +167,8 @@ class Loops:
         members, period = {address for address, _ in seen}, math.gcd(*gaps)
         # Behind a per-packet balancer each hop may show any of them, or a router before them.
         is_fickle = len(members) > period or (period == 1 and max(trace.misses, default=0) > start)
+        if period > 2 and not is_fickle:  # by chance they may have come in order
+            is_fickle = len(await self._sample(trace, trace.top, members)) > 1
         if period == 1:
             period = max(min([len(members), *(gap for gap in gaps if gap > 1)]), 2)
         for hop in list(range(trace.top - period + 1, trace.top + 1)) * is_fickle:
@@ -233,22 +244,35 @@ def is_plain(trace: Trace) -> bool:
     """Whether no other flow could show more of where its loop turns, if it has one."""
     if not trace.turn:
         return True
-    if trace.is_fickle or _is_way_back(trace) is not None:
-        return not trace.is_fickle
+    if trace.is_fickle or _is_unreadable(trace):
+        return False
+    if _is_way_back(trace) is not None:
+        return True
     return trace.way_back is not WayBack.OPEN and _fits(trace)
 
 
 def is_a_guess(trace: Trace, ends_of: Callable[[Address], Counter[int]]) -> bool:
     """Whether a loop still reads in two ways. Other prefixes decide by ending at just one of the
     two routers, and as far away."""
-    if not (turn := trace.turn) or _is_way_back(trace) is not None:
+    if not (turn := trace.turn):
         return False
+    if _is_unreadable(trace) or _is_way_back(trace) is not None:
+        return _is_unreadable(trace)
     *_, before, last = (hop for hop in (turn[0] - 1, *turn) if hop in trace.routers)
     chosen = last_of_loop(trace, ends_of)
-    if _fits(trace) and chosen == before:
-        return False
+    if chosen == before and (_fits(trace) or not trace.names_router(trace.routers[last])):
+        return not _fits(trace)  # other prefixes say little of an address that many may share
     other = before + last - chosen
     return chosen not in ends_of(trace.routers[chosen]) or other in ends_of(trace.routers[other])
+
+
+def _is_unreadable(trace: Trace) -> bool:
+    """Whether its routers cannot be counted. They may all hide behind one address. Or some answer
+    a hop early, and per-packet branches leave open which."""
+    assert trace.turn
+    first, *others = (trace.routers.get(hop) for hop in trace.turn)
+    is_hidden = first is not None and {*others} == {first} and not trace.names_router(first)
+    return is_hidden or (trace.is_fickle and bool(trace.zeroes))
 
 
 def _is_way_back(trace: Trace) -> bool | None:
@@ -257,7 +281,7 @@ def _is_way_back(trace: Trace) -> bool | None:
     first, last = trace.turn[0] - 1, trace.turn[-1]
     if first not in trace.routers or last not in trace.routers:
         return False
-    is_unlike = _come_back_alike(trace, first, last) is False
+    is_unlike = trace.come_back_alike(first, last) is False
     if trace.way_back is WayBack.YES:
         return None if is_unlike else True
     return False if is_unlike or trace.way_back is WayBack.NO else None
@@ -272,14 +296,3 @@ def _fits(trace: Trace) -> bool:
     if not (b and c) or trace.way_back not in (WayBack.UNTOLD, WayBack.OPEN):
         return False
     return len(trace.turn) > 2 or share_a_link(b, c)
-
-
-def _come_back_alike(trace: Trace, first: int, second: int) -> bool | None:
-    """Whether two replies a turn apart can be of one router, by the hop limits that they arrive
-    with. Later turns show how much these change from turn to turn for one router."""
-    results, period = trace.flow.results, second - first
-    left = {hop: result.reply_hop_limit for hop, result in results.items() if result.responder}
-    steps = {left[hop + period] - left[hop] for hop in left if hop > first and hop + period in left}
-    if len(steps) != 1 or not {first, second} <= left.keys():
-        return None
-    return left[second] - left[first] in steps

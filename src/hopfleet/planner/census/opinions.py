@@ -4,7 +4,7 @@ They may end at other addresses of one router, or at other routers before a sile
 will do. But one of them may also have been stopped on its own way, and that one must not win.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
@@ -59,8 +59,8 @@ class Opinion(NamedTuple):
 
 
 class Jury:
-    def __init__(self, router: Callable[[Address], Address]) -> None:
-        self._router = router
+    def __init__(self, router: Callable[[Address], Address], stops: Container[Address]) -> None:
+        self._router, self._stops = router, stops
         self.networks: set[bytes] = set()  # that the block's undisputed last hops are numbered from
 
     def agree(self, one: Opinion, other: Opinion) -> bool:
@@ -106,6 +106,7 @@ class Jury:
                 one.is_certain,
                 not is_passed,
                 one.trace.arrival is not None,
+                one.address not in self._stops,  # though it may have targets of its own
                 votes,
                 one.network in self.networks or one.address.startswith(holder),
                 sum(other.network == one.network for other in opinions),

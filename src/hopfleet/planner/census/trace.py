@@ -77,6 +77,7 @@ class Trace:
         "arrival",
         "asked_at",
         "awaited",
+        "earlier_flow",
         "flow",
         "is_fickle",
         "is_hosts_refusal",
@@ -102,6 +103,7 @@ class Trace:
         self.arrival: Result | None = None  # the nearest reply from the destination
         self.turn: range | None = None  # the hops of a loop's first turn
         self.way_back = WayBack.UNTOLD
+        self.earlier_flow: int | None = None  # the number of one that is in its loop sooner
         self.is_fickle = False  # its replies have come by several ways
         self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
         self.looked_past = 0  # a hop, after which a predecessor has taken the long look
@@ -186,6 +188,17 @@ class Trace:
         routers, top = self.routers, self.top
         again = [top - hop for hop in routers if hop < top - 1 and routers[hop] == routers[top]]
         return min(again, default=0)
+
+    def come_back_alike(self, first: int, second: int) -> bool | None:
+        """Whether two replies a turn apart can be of one router, by the hop limits that they arrive
+        with. Later turns show how much these change from turn to turn for one router."""
+        results, period = self.flow.results, second - first
+        left = {hop: result.reply_hop_limit for hop, result in results.items() if result.responder}
+        later = (hop for hop in left if hop > first and hop + period in left)
+        steps = {left[hop + period] - left[hop] for hop in later}
+        if len(steps) != 1 or not {first, second} <= left.keys():
+            return None
+        return left[second] - left[first] in steps
 
     def has_lost_refusal(self) -> bool:
         """Whether a probe that went as far as the refusal, and waited for it, drew nothing."""

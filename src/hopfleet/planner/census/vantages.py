@@ -145,11 +145,15 @@ class Vantages:
                     return True
         again = [(flow, reply.hop_limit, reply.responder) for flow, reply in known]
         nearer = [(flow, least, None) for flow, hop, _ in again if hop > least]
+        is_slow = any(reply.rtt_ms > 1000 * constants.FRESH_S for _, reply in known)
         for asks in again[:1], again + nearer:
             asked = []
             for flow, hop, router in asks:
                 footprint, like = [(router, 1.0)] * bool(router), ("check", "far", bool(router))
-                asked.append(prober.probe(replace(flow, results={}, rank=0), hop, footprint, like))
+                own = replace(flow, results={}, rank=0)
+                asked.append(
+                    prober.probe(own, hop, footprint, like, constants.LATE_REPLY_S * is_slow)
+                )
             for future in asked:
                 if (result := await future) and result.responder:
                     record.hear_far(prober.now)

@@ -13,6 +13,7 @@ from itertools import pairwise
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Outcome
 from hopfleet.core.tasks import Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker, Unheard
@@ -142,6 +143,11 @@ class View:
         answers = await self.asker.ask_of(trace, asks, "repeat")
         return {each.responder for each in answers} <= {router, None}
 
+    async def look_back(self, trace: Trace, hop: int, count: int) -> None:
+        hops = range(max(hop - count, 1), hop)
+        if unasked := [h for h in hops if h not in trace.routers and h not in trace.misses]:
+            await self.asker.ask(trace, unasked, "back")
+
     def adopt(self, trace: Trace, end: End) -> None:
         """Take a predecessor's finished trace, of which only the end is left."""
         assert end.last_hop
@@ -181,6 +187,8 @@ class View:
             await self._ask_for_refusal(trace, top)
             if record.is_trusted or not await self._look_first(trace, top, record):
                 await self._look_far(trace, top)
+                if self._is_fickle and trace.ends_at(top) and record.ends < constants.USUAL_ENDS:
+                    await self._take_usual(trace)
             await self._insist(trace, top, 1, constants.SHORT_LOOK)
             if trace.top == top:
                 break
@@ -204,6 +212,7 @@ class View:
         )
         self._is_fickle |= trace.has_two_lengths
         if trace.top == top and any(each.responder for each in answers):
+            await self._take_usual(trace)
             record.is_next_to_hosts = not self._is_fickle
             record.is_trusted |= not record.passes
 
@@ -264,9 +273,29 @@ class View:
                 self._record_at_top(trace).is_patchy |= tries > 0
                 self._is_patchy |= tries > 1
                 self._is_fickle |= responder != address
-                return
+                return await self._take_usual(trace)
             await self.asker.pause()
         raise Unheard
+
+    async def _take_usual(self, trace: Trace) -> None:
+        """The top router may have answered by a rare long branch, past which few probes would
+        find the next. So the one that answers there most often takes its place."""
+        top, address = trace.top, trace.routers[trace.top]
+        asks = [(top, [(address, 1.0)])] * constants.FEW_TRIES
+        answers = await self.asker.ask_of(trace, asks, "repeat")
+        heard = [each.responder for each in answers if each.outcome is Outcome.TIME_EXCEEDED]
+        if sum(each.responder is not None for each in answers) > 2 * len(heard):
+            self._record_at_top(trace).is_patchy = self._is_patchy = True  # most get past the end
+        elif set(heard) - {address}:
+            self._is_fickle = True
+            answers += await self.asker.ask_of(trace, asks * constants.FEW_TRIES, "repeat")
+            expired = [each for each in answers if each.outcome is Outcome.TIME_EXCEEDED]
+            # One router's replies come back alike, from whichever address.
+            backs = Counter(each.reply_hop_limit for each in expired)
+            sources = Counter(each.responder for each in expired)
+            usual = max(expired, key=lambda r: (backs[r.reply_hop_limit], sources[r.responder]))
+            trace.take(usual)
+            trace.flow.results[top] = usual
 
     async def _insist(self, trace: Trace, top: int, least: int, look: int) -> None:
         while trace.ends_at(top) and (hops := self._wanted(trace, least, look)):
@@ -315,13 +344,13 @@ class View:
     def is_in_doubt(self, trace: Trace, *, widely: bool) -> bool:
         """Whether what has been learned since calls for another probe past this end. A tight
         router may lie behind any other at its hop, so `widely` doubts them all."""
-        if self.is_shunned or not self._silent_hops(trace):
+        if self.is_shunned or not self.silent_hops(trace):
             return self.is_shunned
         since = self._rested_at.get(self.end_of(trace).hop, -math.inf)
         if widely and trace.asked_at < max(since, self._doubted_at):
             return True
-        if trace.turn:
-            return False
+        if trace.turn:  # the loop's own probes may have kept a tight router from answering
+            return trace.sweeps < constants.FEW_TRIES
         record = self._record_at_top(trace)
         if trace.asked_at < record.rested_at:
             trace.sweeps = 0
@@ -345,7 +374,7 @@ class View:
         """Until a router there has a token again."""
         self._rested_at |= dict.fromkeys(hops, self._prober.now + constants.REFILL_S)
 
-    def _silent_hops(self, trace: Trace) -> list[int]:
+    def silent_hops(self, trace: Trace) -> list[int]:
         """Where an answer would change the end."""
         if turn := trace.turn:
             heard = {0, *trace.routers, *trace.zeroes}
@@ -361,7 +390,7 @@ class View:
         """Whether the end still holds. If not, the trace goes on, or is void if it loops."""
         if self.is_shunned:
             raise Shunned
-        top, record, hops = trace.top, self._record_at_top(trace), self._silent_hops(trace)
+        top, record, hops = trace.top, self._record_at_top(trace), self.silent_hops(trace)
         trace.asked_at = began = self._prober.now
         trace.sweeps += 1
         if not hops:
@@ -371,6 +400,7 @@ class View:
             if trace.routers.keys().isdisjoint(hops):
                 return True
             self._loops.forget()
+            self.doubt_ends_at(range(trace.turn[0] - 1, trace.turn.stop))
             raise Unheard
         wait_s = 0 if trace.arrival else constants.DISCOVERY_S + constants.LATE_REPLY_S
         await self._ask_past(trace, hops, wait_s)

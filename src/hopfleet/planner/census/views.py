@@ -1,6 +1,6 @@
 """A block's views: which vantage to ask next, and whether one is stopped on its own way."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address
@@ -51,22 +51,18 @@ class Views:
             return None
         return self._view_of(vantage)
 
-    def others(self, view: View, count: int) -> list[View]:
-        views = [view]
-        while len(views) <= count and (other := self.best([v.vantage for v in views], None)):
-            views.append(other)
-        return views[1:]
-
-    def set_aside(self, address: Address, better: View) -> None:
-        self.stops.add(address)
-        self._views = {better.vantage: better} | self._views
-        self.vouch(better)
+    def apart(self, vantage: int) -> View:
+        """One that the block neither keeps nor gives any prefix."""
+        return self._new_view(vantage, lambda: False)
 
     def _view_of(self, vantage: int) -> View:
         if vantage not in self._views:
-            asker = Asker(self._context, vantage, self._prefixes[0], self._rank)
-            self._views[vantage] = View(asker, len(self._prefixes), self._may_yield)
+            self._views[vantage] = self._new_view(vantage, self._may_yield)
         return self._views[vantage]
+
+    def _new_view(self, vantage: int, may_yield: Callable[[], bool]) -> View:
+        asker = Asker(self._context, vantage, self._prefixes[0], self._rank)
+        return View(asker, len(self._prefixes), may_yield)
 
     def _may_yield(self) -> bool:
         """Once for each block, since the balancer may lie on every vantage's way."""
@@ -108,8 +104,6 @@ class Views:
         record = view.record(trace, opinion.address, end.hop)
         if trace.is_rewritten() or opinion.is_certain or record.has_host:
             return trace.is_rewritten()
-        if opinion.address in self.stops:
-            return True
         if record.is_on_every_way is None:
             record.is_on_every_way = self._prober.tasks.spawn(self._is_on_every_way(view, end))
         return await record.is_on_every_way
@@ -164,7 +158,11 @@ class Views:
         for prefix in elsewhere:
             control = view.asker.new_trace(prefix)
             with suppress(Unsent, Unheard):
-                await view.asker.ask(control, [end.hop], "control")
+                for _ in range(constants.FEW_TRIES):  # or one lost reply would clear a stop
+                    await view.asker.ask(control, [end.hop], "control")
+                    if control.top or control.refusal or control.arrival:
+                        break
+                    await view.asker.pause()
             if control.end().last_hop != end.last_hop:
                 return False
         return True

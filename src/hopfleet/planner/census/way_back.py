@@ -91,11 +91,12 @@ class _Ways:
                 return WayBack.NO
             # They may be spokes of a hub, or one router that is reached through it too.
             return WayBack.OPEN if self._passes(a, b) else WayBack.TORN
+        is_named = b is not None and self._loop.names_router(b)
         for end in sorted(_ends([self._way_in, *to_a]) & _ends(to_c)):
-            if await self._leads_to_one_router(end):
-                return WayBack.YES
+            if await self._leads_to_one_router(end):  # only `b` shows that it is no hub
+                return WayBack.YES if is_named else WayBack.LIKELY
         is_as_traced = (self._hop - 1, self._loop.routers.get(self._hop - 1)) in _ends(to_c)
-        is_untested = not (b and self._loop.names_router(b)) and not _distances(to_a + to_c)
+        is_untested = not is_named and not _distances(to_a + to_c)
         return WayBack.LIKELY if is_as_traced and is_untested else WayBack.OPEN
 
     async def _follow(self, address: Address, number: int) -> Trace:

@@ -1,0 +1,35 @@
+# A rare per-packet branch moved a last hop
+
+## Who found it
+
+The developer of the census, a model. The developer of the paths met it on `plain` 91004.
+
+## How it showed
+
+A router before the last hop was published in its place. On that network, the census of one origin
+was wrong twice in 300 runs.
+
+## Cause
+
+One probe took the long branch and met that router. All probes past it took the usual, short one, and
+found the target or silence. More of those probes help little where the branch is rare.
+
+## Fix
+
+The router's own hop is asked three times more, which shows the usual branch. If several answer there, nine
+more probes choose the most frequent. That origin is now right in 300 of 300 runs.
+
+A bundle splits the usual router's answers over many addresses, so they are counted by the hop limit that they come back with.
+If most probes get past the end, the next hop is asked as behind any rare branch.
+
+On 20 drawings of 120 targets, with one packet in 2 to 16 on the long branch, 41 ends were wrong before and 6 after. Those
+are behind a branch that is two hops longer and takes one packet in 8 or 16, and an expected failure shows it. Before a dark
+target, that looks like a tight router, and asking more would overrun those.
+
+## Test
+
+`tests/planner/test_odd_ends.py`: `test_a_lone_target_behind_a_rare_long_branch_has_its_true_last_hop`.
+
+## Cost
+
+Three replies for each last hop and view, and for its first 16 prefixes behind a per-packet balancer.

@@ -1,0 +1,66 @@
+"""Loops in which two oddities meet."""
+
+import pytest
+
+from hopfleet.core.findings import Ending
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Source
+from tests.planner.test_loop_ends import ends, lone_loops
+from tests.support.census import Count
+
+
+def traced(count):
+    assert not count.wrong()
+    return {end.hop for end in count.ends.values() if end.ending is Ending.LOOP}
+
+
+def in_bundles(drawing, width):
+    for site in range(40):
+        drawing.widen(f"agg{site} edge{site}", width)
+    return drawing
+
+
+@pytest.mark.parametrize("width", [2, 8])
+@pytest.mark.parametrize(
+    ("edge", "hop"), [({}, 6), ({"answers_from": "fe80::1"}, 6), ({"silent": True}, 5)]
+)
+def test_a_rewritten_label_hides_no_first_turn(edge, hop, width):
+    drawing = lone_loops().set("agg#", echoes=True).set("edge#", quirks=Quirk.ZEROES_LABEL, **edge)
+    assert ends(in_bundles(drawing, width), 0) == {(Ending.LOOP, hop)}
+
+
+def test_a_first_turn_through_another_router():
+    drawing = lone_loops("core mid# agg# edge#").set("mid# agg#", echoes=True)
+    for site in range(40):
+        drawing.link(f"mid{site} edge{site}")
+    drawing.set("edge#", quirks=Quirk.ZEROES_LABEL).set("mid#", source=Source.LOOPBACK)
+    count = Count(drawing.network())
+    assert traced(count) == {5, 6}
+    assert len(count.unfinished()) <= 2
+
+
+@pytest.mark.parametrize("source", ["destination", "fe80::1"])
+def test_routers_that_all_hide_behind_one_address_are_not_counted(source):
+    count = Count(lone_loops().set("mid# agg# edge#", answers_from=source).network())
+    assert traced(count) <= {6}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_tight_router_that_the_loop_has_drained_is_not_silent(seed):
+    drawing = Drawing(seed=seed).sites("core mid# agg# edge#", 8, 20, [Fate.LOOP])
+    drawing.set("agg#", echoes=True).set("edge#", rate=5, burst=2)
+    assert ends(drawing, seed) == {(Ending.LOOP, 6)}
+
+
+def test_a_per_packet_balancer_in_a_loop_that_forwards_expired_packets():
+    drawing = lone_loops().set("agg#", hashed=Hashed.PACKET, quirks=Quirk.FORWARDS_EXPIRED)
+    assert traced(Count(in_bundles(drawing, 4).network())) <= {6}
+
+
+def test_a_last_router_that_hides_its_address_after_a_silent_one():
+    drawing = lone_loops().sites("core mid0", 1, 4, [Fate.DARK])
+    for site in range(1, 40):
+        drawing.sites(f"core mid{site}", 1, 4, [Fate.DARK])
+    network = drawing.set("agg#", silent=True).set("edge#", answers_from="fd00::1").network()
+    network.routes["asn"] = network.routes["asn"][0]
+    assert traced(Count(network)) <= {6}
