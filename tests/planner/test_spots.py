@@ -41,3 +41,16 @@ def test_a_class_that_shows_at_one_place_of_a_corridor_is_told_apart(
     drawing.sites(f"{odd} wall1", targets=25).set("wall#", silent=True)
     result = play(drawing, tmp_path, seed, one_origin=True)
     assert {result.path(0, prefix) for prefix in range(150, 175)} == {f"gw0 up0 {odd}"}
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("width", [6, 12])
+def test_a_prefix_lists_only_its_own_branches_of_a_wide_fork(tmp_path, seed, width):
+    mids = [f"m{n}" for n in range(width)]
+    own = [mids] * 12 + [mids[:1], mids[1:]]
+    drawing = Drawing(3, seed=seed)
+    for n, some in enumerate([mids, mids[:1], mids[1:]]):
+        drawing.sites(f"core {'|'.join(some)} pe border edge wall{n}", targets=own.count(some))
+    result = play(drawing.set("wall#", silent=True), tmp_path, seed, one_origin=True)
+    for prefix, some in enumerate(own):
+        assert {*result.path(0, prefix).split()[3].split("|")} <= {*some}

@@ -165,6 +165,7 @@ SPOTS_BY_RATE = 0.01  # at most, times its square: 100 at the usual rate, and 4 
 TAIL_SPOTS = 3  # times as many for a tail's own prefix, on which all behind its last hop rely
 LAST_HOP_FLOWS = 8  # of those; they miss one in 256 of the prefixes that have a second last hop
 WIDEST_FORK = 4  # whose branches are each looked for; that takes the square of this in flows
+WIDEST_FAN, FAN_FLOWS = 16, 12  # branches that one set of flows looks for; flows to weigh each
 # Of one tree, so that heat is known before a router has too many; or more, for these turns.
 SPOTS_AT_ONCE, SPOT_TURNS = 32, 32
 SPOTS_IN_A_TURN = 100  # at one router of a corridor: a second's replies at the usual rate

@@ -29,6 +29,7 @@ class Spot:
     footprint: Footprint
     is_last: bool = False
     is_branch: bool = False  # flows toward the tree meet others too, and those do not count
+    fan: Sequence[set[Interface]] = ()  # a wide fork's branches, all of which a prefix must meet
     beyond: "Spot | None" = None  # of a silent hop: the router after it
     others: Sequence["Spot"] = ()  # earlier on its corridor, which can take prefixes off it
     flows: Task[int] | None = None  # of which one meets the usual; 0 if too few do to tell
@@ -51,6 +52,7 @@ class _Way:
         self.vantage, self._tree, self._end = vantage, tree, tracer.graph.end.node
         self.spine: dict[Arc, int] = {}  # with the hop that each leads to
         self.forks: dict[Arc, int] = {}
+        self.fans: dict[Node, tuple[list[Arc], int]] = {}  # the wider ones
         self._layers: defaultdict[int, list[Arc]] = defaultdict(list)
         self._nearest: dict[Node, int] = {}
         start = node = tracer.graph.vantages[vantage].node
@@ -65,6 +67,8 @@ class _Way:
                 self._nearest[arc.far] = min(at, self._nearest.get(arc.far, at))
                 if 1 < len(arcs) <= constants.WIDEST_FORK:
                     self.forks.setdefault(arc, at)
+                elif 1 < len(arcs) <= constants.WIDEST_FAN and not arc.between:
+                    self.fans.setdefault(node, (arcs, at))
                 if (arc.far, at) not in seen and at < constants.LONGEST_PATH:
                     seen.add((arc.far, at))
                     queue.append((arc.far, at))
@@ -149,6 +153,13 @@ def _branches(ways: list[_Way], is_wanted: Callable[[Arc], bool]) -> Iterator[Sp
     for arc, (way, hop) in sorted(arcs.items(), key=lambda each: -each[1][1]):
         if fars := way.interfaces(arc):
             yield way.spot(arc, hop, fars)
+    fans = {node: (way, *fan) for way in ways for node, fan in way.fans.items()}
+    for way, fork, hop in fans.values():
+        fan = [
+            k for arc in fork if is_wanted(arc) and not arc.between and (k := way.interfaces(arc))
+        ]
+        if len(fan) > 1:
+            yield replace(way.spot(fork[0], hop, set().union(*fan)), fan=fan)
 
 
 def _diverse(tracer: Tracer, tree: Tree) -> Iterator[int]:
@@ -260,6 +271,8 @@ class Spots:
         return rate is not None and rate < constants.SLOWEST_SPOTTED
 
     async def _strays(self, prefix: int, spot: Spot) -> bool:
+        if spot.fan:
+            return await self._lacks_a_branch(prefix, spot)
         met: list[Interface | None] = []
 
         async def meets(most: int) -> bool:
@@ -287,6 +300,31 @@ class Spots:
                 spot.has_told = True
                 return True
         return False
+
+    async def _lacks_a_branch(self, prefix: int, spot: Spot) -> bool:
+        """One set of flows serves all the branches of a wide fork."""
+        spot.flows = spot.flows or self._tracer.tasks.spawn(self._weigh(spot))
+        flows = await spot.flows
+        lacking = list(spot.fan)
+        for _ in range(0, flows, len(spot.fan)):
+            met = await self._ask(prefix, spot, len(spot.fan))
+            if not (lacking := [each for each in lacking if each.isdisjoint(met)]):
+                return False
+        # The route may have changed, or those routers run out of replies.
+        own = await self._ask(self._leader, spot, flows)
+        return any(sum(k in each for k in own) >= constants.TRIES for each in lacking)
+
+    async def _weigh(self, spot: Spot) -> int:
+        """Leaves out the branches that the tree's own flows seldom take."""
+        tries = constants.FAN_FLOWS * len(spot.fan)
+        with suppress(Unsent):
+            own = await self._ask(self._leader, spot, tries)
+            hits = [sum(k in each for k in own) for each in spot.fan]
+            if usual := [n for n in hits if n >= constants.TRIES]:
+                spot.fan = [k for k, n in zip(spot.fan, hits, strict=True) if n in usual]
+                missed = constants.MISSED_ARRIVAL / len(usual)
+                return math.ceil(math.log(missed, 1 - (min(usual) - 1) / tries))
+        return 0
 
     async def _calibrate(self, spot: Spot) -> int:
         """The tree may lack branches, or this vantage's face of a router."""
