@@ -3,9 +3,12 @@
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.maps.reader import Map
+from hopfleet.maps.traffic import through_router
 from hopfleet.planner import constants
 from hopfleet.planner.spots import flows_to_meet
 from tests.planner.test_path_ends import play
+from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 
 
@@ -54,3 +57,17 @@ def test_a_prefix_lists_only_its_own_branches_of_a_wide_fork(tmp_path, seed, wid
     result = play(drawing.set("wall#", silent=True), tmp_path, seed, one_origin=True)
     for prefix, some in enumerate(own):
         assert {*result.path(0, prefix).split()[3].split("|")} <= {*some}
+
+
+@pytest.mark.parametrize(
+    "job_spots", [constants.JOB_SPOTS, pytest.param(0, marks=known_issue("a false way round"))]
+)
+def test_a_prefix_with_one_side_of_a_balancer_has_no_way_round_it(tmp_path, monkeypatch, job_spots):
+    monkeypatch.setattr(constants, "JOB_SPOTS", job_spots)  # 0 as in a job of many prefixes
+    drawing = Drawing().sites("core a|b join pe border agg edge wall0", targets=30)
+    drawing.sites("core a join pe border agg edge wall1", targets=1).set("wall#", silent=True)
+    result = play(drawing, tmp_path, one_origin=True)
+    [address] = {
+        k["address"] for k in result.rows("interfaces") if result.name(k["address"]) == "a"
+    }
+    assert through_router(Map(tmp_path), address, exact=True).sole.pairs == 3
