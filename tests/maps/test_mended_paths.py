@@ -4,6 +4,7 @@ from dataclasses import replace
 
 import pytest
 
+from hopfleet.core.findings import Ending
 from tests.maps.test_branches import measure, one_router
 from tests.maps.test_false_branches import graft, take_turns
 from tests.support.maps import Sketch, path_of
@@ -58,3 +59,12 @@ def test_a_wide_bundle_beside_a_silent_router_lists_only_the_links_in_use(sketch
     measure(sketch, 1, [1, 2, 100, 7], [1, 2, None, 8, 7])
     sketch.join(1, 1, [11, 2])
     assert path_of(sketch.build(tmp_path), 1, 1).split()[2] == "100"
+
+
+def test_an_end_stands_though_the_census_came_by_a_longer_branch(sketch, tmp_path):
+    sketch.route(0, 0, [1, 2, 30, 40])
+    sketch.join(0, 1, [11, 2])
+    sketch.add("ends", 0, Ending.DARK, 0, 0, 5, 41)
+    for hop in 4, 5:
+        sketch.hop(0, 0, hop, 41, flow=hop)
+    assert path_of(sketch.build(tmp_path), 1, 0) == "11 2 30 40"

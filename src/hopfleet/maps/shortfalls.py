@@ -8,6 +8,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, octets
 from hopfleet.maps.branching.arcs import rows_under
 from hopfleet.maps.labels import is_traced
+from hopfleet.maps.paths import replies_of
 from hopfleet.maps.spines import with_onward
 from hopfleet.maps.walk import chunks, is_complete, lengths, walk
 
@@ -85,9 +86,15 @@ def _unreached(index: ix.Index, trees: Array) -> Array:
     # An answer from before a route change says nothing of the distance.
     met = ix.reply_key(trees, prefixes.vantage[trees], prefixes.hop[trees], Outcome.TIME_EXCEEDED)
     trees = trees[~is_near & (find(index.replies.key, met) != NONE)]
+    # The census may have come by a longer branch, to another interface than the spine.
+    replies, nearest = index.replies, prefixes.hop[trees].astype(int)
+    owners, rows = replies_of(replies, prefixes.vantage[trees], trees)
+    is_last = replies.address[rows] == prefixes.last_hop[trees[owners]]
+    is_last &= replies.outcome(rows) == Outcome.TIME_EXCEEDED
+    np.minimum.at(nearest, owners[is_last], replies.hop(rows[is_last]))
     is_short = np.zeros(len(trees), bool)
     for chunk in chunks(len(trees)):
         cells = walk(index, prefixes.vantage[trees[chunk]], trees[chunk])
-        is_short[chunk] = is_complete(cells) & (lengths(cells) < prefixes.hop[trees[chunk]])
+        is_short[chunk] = is_complete(cells) & (lengths(cells) < nearest[chunk])
     unreached: Array = trees[is_short]
     return unreached
