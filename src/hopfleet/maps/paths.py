@@ -86,9 +86,10 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
 
     measured = np.zeros(flat.shape, bool)
     measured[places] = find(got, expected[: len(places)]) != NONE
-    lent = lent[~measured[ix.high(lent)]]  # it would make a measured hop inferred
+    # It would make a measured hop inferred. But a pair's own replies may mix per-packet branches.
+    lent_to = ix.pair_key(trees[ix.high(lent) // WIDTH], ix.low(lent))
+    lent = lent[~measured[ix.high(lent)] | (find(index.wavering.key, lent_to) != NONE)]
     scattered = _scattered(index, vantages, np.where(is_traced, NONE, trees))
-    scattered = scattered[~measured[ix.high(scattered)]]
     sighted = np.concatenate([own, _merging(index, flat, trees), lent, scattered])
     sighted = sighted[~index.prefixes.loops(prefixes)[ix.high(sighted) // WIDTH]]
     extra = distinct(np.concatenate([branches, sighted]))
