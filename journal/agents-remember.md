@@ -20,8 +20,10 @@ random part. The result store keeps the last 32. Relays announce them, with the 
 
 - An agent uses no lease from a relay that lacks its edition, and tells that relay. If some replica's files have not been read
   since the restart, the leader stops all probing until they are, or until a `reload --from`.
-- The next round takes a number above any that an agent knows. A round that is unfinished in the backup, but had a map since, is set aside
-  and begins again at once. That is done only when a leader takes office. Later the round has new saved results, so it keeps its number.
+- The next round takes a number above any that an agent knows.
+
+A round that is unfinished in the backup keeps its number, even if it had a map since. Setting it aside and beginning again was built (d6b49aa) and taken out:
+its saved results then reach no map that still exists, which is worse. Publishing them under a new number was not tried. Jobs and batches are stored by round, so they would have to be moved in one step.
 
 At first such an agent did not speak to the shards at all. `status` then showed it as down, which an existing test caught.
 
@@ -46,6 +48,6 @@ would still cost that round on each move of the disks. Both cases stay expected 
 
 ## Cost
 
-A reload takes 0.3 s longer, for the agents to hear of it, and a restart of most replicas 1 s. The backup's results of a round that begins again
-reach no second map. A fleet that starts on empty disks under running agents numbers on from their last map. An agent that is taken over can
+A reload takes 0.3 s longer, for the agents to hear of it, and a restart of most replicas 1 s.
+A fleet that starts on empty disks under running agents numbers on from their last map. An agent that is taken over can
 [do more harm](../docs/security.md).

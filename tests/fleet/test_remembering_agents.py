@@ -109,15 +109,23 @@ def test_the_numbers_of_maps_that_a_restore_has_lost_are_not_used_again(site):
     assert fleet.client.versions() == [1, 4]
 
 
-def test_a_round_in_the_backup_whose_map_is_lost_begins_again_under_a_new_number(site):
+def test_a_round_in_the_backup_keeps_its_saved_results_and_the_next_skips_the_lost_maps(site):
+    def until_agents_are_back():
+        fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
+
     fleet = Deployment(site, "a", "embedded", every_hours=0, rate=2)
     fleet.round("start")
+    site.eventually(lambda: site.emulator.counters().probes > 5)
     restore = backed_up(site, fleet)
-    fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
-    fleet.round("cancel")
-    assert site.eventually(fleet.client.versions) == [1]
-    fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
+    until_agents_are_back()
+    fleet.round("cancel", "--wait")
+    fleet.round("start")
+    fleet.round("cancel", "--wait")
+    until_agents_are_back()
     restore()
-    sent = site.emulator.counters().probes
-    site.eventually(lambda: site.emulator.counters().probes > sent)
-    assert fleet.until(lambda status: status.round).round.number == 2
+    until_agents_are_back()
+    fleet.round("pause")
+    assert fleet.client.status().round.number == 1
+    fleet.round("cancel", "--wait")
+    assert fleet.client.manifest(1).probes
+    assert "Round 3 has started" in fleet.round("start")

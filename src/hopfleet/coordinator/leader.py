@@ -16,7 +16,7 @@ from hopfleet.coordinator import chores, loading
 from hopfleet.coordinator.calls import Command, Obeyed
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.processes import Crashed, Died, ForkServer
-from hopfleet.coordinator.recovery import fence_loaders, reminded, squared, without_used_round
+from hopfleet.coordinator.recovery import fence_loaders, reminded, squared
 from hopfleet.coordinator.state import (
     STATE_KEY,
     Phase,
@@ -368,9 +368,7 @@ class Leader:
         if not state.unchecked:
             return state
         await asyncio.sleep(HEARING_S)
-        told = reminded(state, await self._memories())
-        # Word that comes later ends no round: by then it has saved results that no map has held.
-        return await without_used_round(told, self._store) if told.used > state.used else told
+        return reminded(state, await self._memories())
 
     async def _change(self, change: Callable[[State], State]) -> None:
         async def write(state: State) -> State | None:

@@ -91,16 +91,6 @@ def reminded(state: State, memories: Collection[Memory]) -> State:
     return replace(state, forgotten=forgotten, unchecked=unchecked)
 
 
-async def without_used_round(state: State, store: Store) -> State:
-    """A round that a backup holds unfinished may have had its map since, which readers may hold."""
-    if not state.round or state.phase is Phase.PUBLISHED or state.round.number > state.used:
-        return state
-    number, is_owed = state.round.number, not state.round.cancelled
-    log.error("round %d had a map, which a restore has lost. It gives up its number.", number)
-    await store.set_aside(number)
-    return state.without(number).with_round(is_owed=is_owed)
-
-
 def _is_ahead(state: State, highest: Highest) -> bool:
     """As after every replica was restored from a backup."""
     if state.round is None or state.round.lost:
