@@ -8,11 +8,12 @@ import msgspec
 
 from hopfleet.core.addresses import Address
 
-# A claim's flags. All but BEYOND are also the booking loop's.
+# A claim's flags. All but BEYOND and SEEKING are also the booking loop's.
 LIVE = 1  # it goes ahead of the round's work
 ALIAS = 2  # it is sent to the first router of its footprint
 BEYOND = 4  # it may pass the last router, which may refuse it
 ECHO = 8  # it is an Echo Request to the first router of its footprint; with ALIAS, no error there
+SEEKING = 16  # it looks for its prefix's last hop
 
 TRACE_TIMEOUT_S = 60.0  # after which a live trace asks no further hop
 LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it took this

@@ -17,6 +17,7 @@ from hopfleet.shard.booker import MOST_CLAIMS, Booker
 from hopfleet.shard.bounds import Bounds
 from hopfleet.shard.desk import Desk
 from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.meanings import Meanings
 from hopfleet.shard.notebook import Notebook
 from hopfleet.shard.outlook import Outlook
@@ -33,7 +34,15 @@ _NO_HOP = {  # and their counters
 class Dispatcher:
     """A `planner.probing.Prober`."""
 
-    def __init__(self, job: Job, index: int, desk: Desk, notebook: Notebook, now: float) -> None:
+    def __init__(
+        self,
+        job: Job,
+        index: int,
+        desk: Desk,
+        notebook: Notebook,
+        now: float,
+        tight: TightLastHops | None = None,
+    ) -> None:
         self.now, self.desk, self.tasks = now, desk, Tasks()
         self.booker, self.gauges = Booker(index, desk.epoch), Gauges(len(job.vantages))
         self.heat, self.load_s, self.note = self.gauges.heat, self.gauges.load_s, notebook.note
@@ -41,7 +50,7 @@ class Dispatcher:
         self.sent = 0
         self.forgone: set[tuple[int, int]] = set()
         self.counters: defaultdict[str, int] = defaultdict(int)  # of probes, by step
-        self._notebook, self._outlook = notebook, Outlook(job, self.gauges)
+        self._notebook, self._outlook = notebook, Outlook(job, self.gauges, tight)
         self.revise(job)
         self._ids = itertools.count((desk.epoch % (1 << 20) << 8 | index) << 34)
         self._order = itertools.count()

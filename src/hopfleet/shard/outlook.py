@@ -6,13 +6,24 @@ from collections.abc import Hashable
 import msgspec
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import ALIAS, BEYOND, ECHO, LIVE, SHADOW, Chances, Pools, shadow
+from hopfleet.core.bookings import (
+    ALIAS,
+    BEYOND,
+    ECHO,
+    LIVE,
+    SEEKING,
+    SHADOW,
+    Chances,
+    Pools,
+    shadow,
+)
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.planner.census.trace import distance, is_from_host
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.gauges import NEAR_HOPS, Gauges
+from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.requests import Request, spender
 
 LIKELY = 0.25
@@ -24,7 +35,8 @@ _encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
 
 
 class Outlook:
-    def __init__(self, job: Job, gauges: Gauges) -> None:
+    def __init__(self, job: Job, gauges: Gauges, tight: TightLastHops | None = None) -> None:
+        self._tight = tight
         self._gauges, self._origins = gauges, job.targets.asn.data
         # By router: the probes that went past it, and those of them that it answered.
         self._passed: defaultdict[Address, int] = defaultdict(int)
@@ -48,6 +60,7 @@ class Outlook:
     ) -> tuple[Pools, int]:
         """A probe's pools and flags."""
         flags = LIVE if flow.purpose is None else ALIAS if flow.purpose is Purpose.ALIAS else 0
+        flags |= SEEKING if like[0] == "census" else 0
         beyond, named, guess, surest = 0.0, 0.0, None, 0.0
         for address, chance in footprint:
             if address is None:
@@ -93,7 +106,16 @@ class Outlook:
             precautions += (
                 ((refuser, surest - 1),) if surest < SURE and refuser in self._listed else ()
             )
+        tight, hop, is_seeking = self._tight, request.hop_limit, bool(flags & SEEKING)
+        if tight and (end := tight.may_answer(flow, hop, _before(request), is_seeking)):
+            flags |= BEYOND * tight.was_refused(flow.prefix)
+            others = sum([c for a, c in footprint if a and not self._gauges.are_one(a, end)])
+            precautions += ((end, others - 1),) if others < SURE else ()
         return precautions + footprint, flags
+
+    def take_hop(self, flow: Flow, result: Result) -> None:
+        if self._tight:
+            self._tight.take(flow, result)
 
     def take_refusal(self, flow: Flow, result: Result) -> None:
         """All probes that get as far will end there, whatever their planner expects beyond."""
@@ -129,10 +151,16 @@ class Outlook:
 
     def _last_before(self, request: Request) -> tuple[Address, int] | None:
         """The identity of the flow's last router before the probe's hop, and the hops between."""
-        results = request.flow.results
-        for hop in range(request.hop_limit - 1, 0, -1):
-            result = results.get(hop)
-            if result and result.responder and result.outcome is Outcome.TIME_EXCEEDED:
-                router = self.spender(request.flow, result) or result.responder
-                return self._gauges.identities.get(router, router), request.hop_limit - hop
-        return None
+        if not ((result := _before(request)) and result.responder):
+            return None
+        router = self.spender(request.flow, result) or result.responder
+        return self._gauges.identities.get(router, router), request.hop_limit - result.hop_limit
+
+
+def _before(request: Request) -> Result | None:
+    results = request.flow.results
+    for hop in range(request.hop_limit - 1, 0, -1):
+        result = results.get(hop)
+        if result and result.responder and result.outcome is Outcome.TIME_EXCEEDED:
+            return result
+    return None

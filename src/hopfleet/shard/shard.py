@@ -23,6 +23,7 @@ from hopfleet.planner.survey import SHARED, Survey
 from hopfleet.shard.aliasing import Aliasing
 from hopfleet.shard.desk import Desk
 from hopfleet.shard.dispatcher import Dispatcher
+from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.liaison import Liaison
 from hopfleet.shard.live import trace_live
 from hopfleet.shard.news import TABLES
@@ -67,7 +68,8 @@ class Shard:
         self._job, self._index = job, index
         self._desk = Desk(job, round, epoch, now)
         self._notebook = Notebook()
-        self.prober = prober = Dispatcher(job, index, self._desk, self._notebook, now)
+        tight = TightLastHops.of(job, previous)
+        self.prober = prober = Dispatcher(job, index, self._desk, self._notebook, now, tight)
         self._saving: dict[str, list[Row]] | None = None
         self._taken_at = self._noted_at = now  # the last batch, and the one before it
         self._counted: deque[tuple[float, int]] = deque()  # times, and the probes until then

@@ -80,6 +80,7 @@ class Witness:
         if router and not request.flags & ALIAS:
             self._relate(request, result, router)
             if result.outcome is Outcome.TIME_EXCEEDED:
+                self._outlook.take_hop(flow, result)
                 self._take_neighbours(request, result, router)
         if twin and (earlier := self._forget(twin)):
             self._miss(earlier, result)
