@@ -10,7 +10,6 @@ from hopfleet.core.job import Budget, Router, Settings
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter, PortReply, Source
 from hopfleet.lab.simulator import Conditions, simulate
-from tests.support.known import known_issue
 
 WIDE_AREA = Conditions(delay_s=0.1, jitter_s=0.02)
 
@@ -181,7 +180,6 @@ def test_an_unlisted_router_of_a_few_a_second_is_spared_in_the_next_round(play, 
     assert second.score.load.tight_drops.share < 0.02
 
 
-@known_issue("unlisted tight routers")
 def test_last_hops_that_limit_only_unreachables_are_spared_in_the_next_round(play):
     drawing = Drawing(4).sites("core a# edge#", 3, targets=60, fates=[Fate.UNREACHABLE])
     drawing.set("edge#", unreachable_rate=1)
@@ -189,7 +187,6 @@ def test_last_hops_that_limit_only_unreachables_are_spared_in_the_next_round(pla
     assert second.score.load.tight_drops.share < 0.02
 
 
-@known_issue("a limit of 2 a second is slow to be learned")
 def test_an_unlisted_router_of_two_a_second_is_spared_whatever_flows_are_drawn(play):
     for seed in 2, 16, 18:  # the worst of 20
         drawing = Drawing(4, seed=seed).sites("core a# edge#", 3, targets=60)

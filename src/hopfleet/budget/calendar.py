@@ -4,13 +4,7 @@ from collections.abc import Iterable, Mapping
 
 from hopfleet.budget import pools
 from hopfleet.budget._calendar import Account, Clerk, Client
-from hopfleet.budget.limits import (
-    COMMON_MISSES,
-    FAILED_PATIENCE,
-    REMEMBERED_PATIENCE,
-    Limit,
-    Limits,
-)
+from hopfleet.budget.limits import COMMON_MISSES, Limit, Limits
 from hopfleet.budget.losses import Losses, is_lossy, was_calm
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEARNED_CAUTION, LEAST_ROOM, Router, Routers
@@ -117,8 +111,7 @@ class Calendar:
             if rate is None:
                 continue
             if limits := self._limits_of(router := self._router(address)):
-                least = REMEMBERED_PATIENCE if limits.is_believed else FAILED_PATIENCE
-                limits.learned[Kind(kind)] = Limit(rate, max(patience, least))
+                limits.remember(Kind(kind), Limit(rate, patience), self._are_limits_rare)
                 self._impose(router)
             else:  # it has been listed since
                 self.limits_changed.append((address, kind, None, 0))
@@ -249,9 +242,13 @@ class Calendar:
             self._judge(router, router.limits)
         return router.limits
 
+    @property
+    def _are_limits_rare(self) -> bool:
+        return len(self._missed) < COMMON_MISSES * len(self.routers.by_identity)
+
     def _judge(self, router: Router, limits: Limits) -> None:
-        are_rare = len(self._missed) < COMMON_MISSES * len(self.routers.by_identity)
-        limits.is_fast, limits.is_believed = router.is_fast, router.is_fast or are_rare
+        limits.is_fast = router.is_fast and not limits.is_pinned
+        limits.is_believed = limits.is_fast or (self._are_limits_rare and not limits.is_pinned)
         limits.has_outrun(router.outrun)
         limits.is_among_lossy = self._losses.is_among_lossy(router)
         limits.is_lossy = limits.is_among_lossy or is_lossy(router)

@@ -8,11 +8,15 @@ proves *lossy*: see `losses`.
 
 Where few routers have misses, a per-packet balancer is the likelier cause, and all are *believed*
 as if they had outrun their rungs.
+
+But a router that has outrun 10 a second may have had another's replies counted for it. If its
+misses show that limit (see `strain`), it is *pinned* there, whatever its excuse.
 """
 
 import math
 from typing import NamedTuple
 
+from hopfleet.budget.strain import Strain
 from hopfleet.core.findings import LimitKind as Kind
 
 # Many routers allow 10 errors a second or 1, and Linux 1 for each source.
@@ -46,6 +50,10 @@ FUTILE_VERDICTS = 4
 CALM_MISSES, CALM_GROWTH = 2, 4  # that lift a lossy router's limits, and the next time
 FEW_MISSES = 0.05  # for each reply
 LARGEST_BURST = 10  # of a bucket that gains 1 token a second
+LATE_S = 0.5  # of replies, that a late Booking brings at once
+OUTRUN_MEMORY_S = 60.0  # for one source; another router's replies may have been counted for it
+PACED_S = 15.0
+UNCONFIRMED_STRAIN = 0.5  # of a miss
 
 
 class Limit(NamedTuple):
@@ -81,13 +89,20 @@ class Limits:
         self._futile = 0  # verdicts that found no lower rung, soon after a change
         self._drawn: dict[Kind | tuple[Kind, int], float] = {}  # until when such a bucket refills
         self._outrun: set[tuple[Kind, float]] = set()  # rungs that it has answered faster than
+        self._source_outrun_at = math.inf
+        self._rested_at: dict[int, float] = {}  # when each source's bucket was last full
+        self._paced_at, self._is_paced = -math.inf, False
         self._excess = 0.0  # of misses over replies, while it is excused or lossy
-        self._has_wavered = False
+        self._has_wavered = self._is_remembered = False
+        self._strain = Strain(FAST_RATE, LARGEST_BURST + LATE_S * FAST_RATE)
+        self.is_pinned = False  # until it outruns FAST_RATE anew, or has misses well below it
+        self._may_be_pinned = True
         self._excused = 0  # replies for which misses are put down to another cause
 
     @property
     def in_question(self) -> bool:
-        return bool(self.standing or self._nats or self._excused or self._excess)
+        doubts = self._nats, self._excused, self._excess, self._strain.balance
+        return bool(self.standing) or any(doubts)
 
     @property
     def is_excused(self) -> bool:
@@ -103,7 +118,7 @@ class Limits:
         self._replies += 1
         self._excused = max(self._excused - 1, 0)
         excused = FAST_MISSES if self.is_fast else LOSSY_MISSES if self.is_lossy else OTHER_MISSES
-        self._excess = max(self._excess - excused, 0)
+        self._excess = max(self._excess - (OTHER_MISSES if self._is_paced else excused), 0)
         self.refusing += (refused - self.refusing) / REFUSING_MEMORY
         is_aside = self._refusals_only and not (refused or self.is_believed)
         weight = 1 / REFUSING_MEMORY if is_aside else 1
@@ -111,15 +126,38 @@ class Limits:
 
     def time(self, now: float, vantage: int, refused: bool = False) -> None:
         """Of a reply. Probes that nobody foresaw cause misses too, which no lower rung cures."""
+        if self._strain.hear(now):
+            self.is_pinned = False
+        self._time_source(now, vantage)
         for kind in (Kind.TOTAL, Kind.SOURCE, Kind.UNREACHABLES)[: 2 + refused]:
             bucket = (kind, vantage) if kind is Kind.SOURCE else kind
             full_at = self._drawn[bucket] = max(self._drawn.get(bucket, now), now) + 1
             if full_at > now + LARGEST_BURST:
                 self._outrun.add((kind, 1.0))
+                self._source_outrun_at = now if kind is Kind.SOURCE else self._source_outrun_at
+
+    def _time_source(self, now: float, vantage: int) -> None:
+        """A source that gets just one reply a second for long is paced by a limit, not by loss."""
+        if now > self._source_outrun_at + OUTRUN_MEMORY_S and not self.is_fast:
+            self._source_outrun_at = math.inf
+            self._outrun.discard((Kind.SOURCE, 1.0))
+        if self._drawn.get((Kind.SOURCE, vantage), now) <= now:
+            self._rested_at[vantage] = now
+        elif now > self._rested_at[vantage] + PACED_S and (Kind.SOURCE, 1.0) not in self._outrun:
+            self._paced_at = now
+        self._is_paced = now < self._paced_at + 1
 
     def has_outrun(self, rate: float) -> None:
         self._shown = rate
-        self._outrun.update((Kind.TOTAL, each) for each in RATES if each <= rate)
+        rates = RATES[:-1] if self.is_pinned else RATES
+        self._outrun.update((Kind.TOTAL, each) for each in rates if each <= rate)
+
+    def remember(self, kind: Kind, limit: Limit, is_doubtful: bool) -> None:
+        """One that was learned before this calendar's time."""
+        least = REMEMBERED_PATIENCE if is_doubtful else FAILED_PATIENCE
+        self.learned[kind] = Limit(limit.rate, max(limit.patience, least))
+        self.is_pinned |= kind is Kind.TOTAL and limit.rate <= FAST_RATE
+        self._is_remembered, self._calm_needed = True, CALM_GROWTH * CALM_MISSES
 
     def absorb(self, other: "Limits") -> None:
         """Of another piece of the router. What that has outrun is no limit."""
@@ -129,6 +167,8 @@ class Limits:
                 del self.learned[kind]
                 if kind is not Kind.UNREACHABLES:
                     self.learned.setdefault(Kind.TOTAL, Limit(FAST_RATE))
+        if other.is_pinned and (limit := other.standing.get(Kind.TOTAL)):
+            self._pin(limit.patience)
 
     def miss(
         self,
@@ -142,6 +182,15 @@ class Limits:
         self._misses += refused is not None
         if at <= self._lowered_at:
             return False
+        if not refused:
+            self._strain.miss(at, UNCONFIRMED_STRAIN if refused is None else 1)
+        if self.is_pinned and self._strain.shows_loss:
+            self._unpin()
+            return True
+        if self._strain.shows_limit and self._may_be_pinned and self._rate(Kind.TOTAL) > FAST_RATE:
+            self._pin(FAILED_PATIENCE if self._raised else 0)
+            self._lowered_at = booked_until
+            return True
         if is_calm:
             return self._take_loss()
         if self._trial_ends and self._raised and self._raised[1].rate < FAST_RATE:
@@ -227,6 +276,22 @@ class Limits:
     def _has_outrun(self, kind: Kind, limit: Limit) -> bool:
         return (kind, limit.rate) in self._outrun if limit.rate < FAST_RATE else self.is_believed
 
+    def _pin(self, patience: int) -> None:
+        self.is_pinned, self.is_fast, self._strain.balance = True, False, 0
+        self._outrun.discard((Kind.TOTAL, FAST_RATE))
+        if self._raised and self._raised[0] is Kind.TOTAL:
+            self._lower_again(patience)
+        if self._rate(Kind.TOTAL) > FAST_RATE:
+            self.learned[Kind.TOTAL] = Limit(FAST_RATE, patience)
+        self._clean, self._nats, self._excess = 0, 0.0, 0
+
+    def _unpin(self) -> None:
+        """For good, or a router beside a balancer would never get past that rate."""
+        self.is_pinned = self._may_be_pinned = False
+        self.is_fast = self._shown >= FAST_RATE
+        if self._excused:
+            self.excuse()
+
     def _lower_again(self, least_patience: int) -> None:
         assert self._raised
         kind, limit = self._raised
@@ -278,8 +343,10 @@ class Limits:
         # A believed router was more likely overrun, or has other callers.
         ladder = ((Kind.TOTAL, self._configured / 2), *LADDER) if self.is_believed else LADDER
         unreachables = UNREACHABLES_LADDER[not self.is_believed :] if self._refusals_only else ()
-        middle = MIDDLE_RUNGS if self._shown else ()
-        for kind, rate in (*unreachables, *ladder, *middle):
+        # One that has borne a higher rung for a round hardly needs the lowest.
+        early = MIDDLE_RUNGS if self._is_remembered else ()
+        late = MIDDLE_RUNGS if self._shown else ()
+        for kind, rate in (*unreachables, *ladder[:-1], *early, ladder[-1], *late):
             if rate < self._rate(kind) and (kind, rate) not in self._outrun:
                 self.learned[kind] = Limit(rate)
                 if (kind, rate) == LADDER[-1]:  # which would keep it from outrunning this one

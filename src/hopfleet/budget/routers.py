@@ -5,7 +5,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Mapping
 
 from hopfleet.budget._calendar import Account, Interface
-from hopfleet.budget.limits import FAST_RATE, LARGEST_BURST, RATES, Limits
+from hopfleet.budget.limits import FAST_RATE, LARGEST_BURST, LATE_S, RATES, Limits
 from hopfleet.budget.pace import BESIDE_PART, Pace, pace, usual_pace
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import SHADOW
@@ -50,7 +50,6 @@ REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate 
 # A learned limit has no known burst, and an overrun there costs only a repeat.
 LEARNED_BURST, LEARNED_NATS, LEARNED_CAUTION = 2, 4.0, 1.0
 CRAWLING_RATE = 4.0
-LATE_S = 0.5  # of replies, that a late Booking brings at once
 
 
 class Router(Account):
