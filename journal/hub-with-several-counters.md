@@ -31,6 +31,9 @@ their allowances. That is the known issue of [a hub that nothing gives away](unl
 At first only a router that the planner named got a turn. Borders that refuse probes meant for others never did, and
 `test_only_the_listed_address_is_routed` ran out of time. Any queue counts now.
 
+The resolver still parts two counters that gave one id. [That rule](false-aliases-from-counters.md) removed the last 21 false aliases of counters that run side by side, and a true counter repeats no id however its requests are reordered.
+A split costs only aliases, as the budget no longer relies on them. Of 13 later first rounds of those four profiles, none overran a router, and the highest peaks were 64 and 59.
+
 ## Test
 
 `tests/budget/test_pieces.py`. Five of its six cases failed before.

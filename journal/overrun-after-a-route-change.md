@@ -26,6 +26,9 @@ whole fleet would have to stay within one router's budget, as any probe may be t
 diverted: 45 million probes would take ten days. On real processes the case that showed the bug now
 dropped 0 and 2 replies in two runs, within 0.1 s, in place of over 200. That remains a known issue.
 
+Measured again later: on real processes 17 drops within 0.2 s, and none if the change came between rounds. Of eight simulated changes, six overran a router, with up to 33 drops within at most 0.7 s.
+That is the time for the first surprise to come back, and for the slots that were already leased to pass.
+
 ## Test
 
 `tests/budget/test_overruns.py`: `test_an_overrun_after_a_route_change_ends_with_the_first_replies`,

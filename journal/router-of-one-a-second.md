@@ -29,10 +29,14 @@ six times as long.
 
 Booking a refusing router from one hop short of its distance made another five times as long.
 
+The last map helps where the planner expects the router from it: as a last hop, it dropped nothing in the first 90 s of a warm round. In mid-path, the census's probes that come down from a last hop still meet it unnamed.
+Booking it after each router that led to it in the last map was tried, and left that one drop: those probes have met no router yet. A map names it toward only a few prefixes, so the rest would again have to be every doubtful probe.
+
 ## Test
 
 `tests/budget/test_overruns.py`: `test_a_router_of_one_a_second_is_spared_once_it_has_been_met`, and
-the expected failure `test_a_router_of_one_a_second_is_spared_when_it_is_first_met`.
+the expected failure `test_a_router_of_one_a_second_is_spared_when_it_is_first_met`. For a warm round, the expected failure in
+`tests/budget/test_second_rounds.py`.
 
 ## Cost
 

@@ -21,6 +21,9 @@ A shadow has the default budget. No packet says which listed router it is, and g
 the budget of the tightest that has not answered would let one router on no path set the pace of
 every round. So a tighter one can still be overrun, which remains a known issue.
 
+That was later tried, in virtual time, for a listed router of 10 a second. Hidden behind a firewall, it dropped 3 replies for 498, so it was still overrun when first met.
+And 1,600 dark targets with no such router on any path took 1,809 s for 292. Packets do not tell those two networks' shadows apart.
+
 ## Test
 
 `tests/budget/test_overruns.py`: `test_a_routers_replies_are_filtered_on_their_way_back`, and the
