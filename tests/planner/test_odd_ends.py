@@ -190,3 +190,30 @@ def test_dark_targets_behind_a_very_rare_branch_that_is_two_hops_longer():
     for site in range(120):
         drawing.link(f"fork{site} edge{site}").widen(f"fork{site} edge{site}", 15)
     assert not Count(drawing.set("fork#", hashed=Hashed.PACKET).network()).wrong()
+
+
+@known_issue("a host can be its own last hop")
+def test_a_host_that_says_time_exceeded_and_nothing_else(tmp_path, monkeypatch):
+    drawing = Drawing().sites("core agg edge", fates=[Fate.ANSWERS])
+    network, draft = drawing.set("edge", quirks=Quirk.HOSTS_EXPIRE).network(), Routers.draft
+
+    def only_expiring(self, *probe):
+        answer = draft(self, *probe)
+        is_other = answer and answer.router == HOST and answer.outcome != Outcome.TIME_EXCEEDED
+        return None if is_other else answer
+
+    monkeypatch.setattr(Routers, "draft", only_expiring)
+    assert {
+        name for _, name, _ in Round(network, network.job(), tmp_path, drawing.names).ends()
+    } == {"edge"}
+
+
+@known_issue("a lowered refusal from another address")
+def test_a_lowered_refusal_from_a_loopback_that_cannot_be_probed(tmp_path, monkeypatch):
+    drawing = Drawing().sites("core agg edge", fates=[Fate.UNREACHABLE])
+    network = (
+        drawing.set("edge", quirks=Quirk.LOWERS_FIRST).set("up#", filters=Filter.GUARDS).network()
+    )
+    refuse_from_loopback(monkeypatch, network, *drawing.routers("edge"))
+    result = Round(network, network.job(), tmp_path, drawing.names)
+    assert result.ends() == {("unreachable", "edge", 5)}

@@ -13,6 +13,7 @@ from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from tests.planner.test_census import count_right, findings
 from tests.support.census import Count
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 
@@ -79,6 +80,13 @@ def test_the_way_to_two_stops_leads_through_the_true_last_hop_and_is_shorter(see
     drawing.link("in1|in2|in3|in4 t0 t1 pe0 border").link("in5|in6|in7|in8 t2 t3 pe1 border")
     drawing.sites("border edge", 1, 3, [Fate.DARK])
     count_right(drawing.set("pe#", filters=Filter.DROPS_PROBES), seed)
+
+
+@known_issue("vantages that are stopped at one router")
+def test_most_are_stopped_toward_dark_targets_where_routers_cannot_be_probed():
+    count_right(
+        stopped(4, combinations(range(4), 3), 3, Fate.DARK).set("up#", filters=Filter.GUARDS)
+    )
 
 
 def ends_at_a_stop(drawing):
