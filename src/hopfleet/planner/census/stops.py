@@ -183,8 +183,8 @@ class Stops:
             try:
                 hop = (view.start or max(round(self._context.usual_start), end.hop + 1)) - 1
                 await view.approach(trace, end._replace(hop=hop))
-                if self._share > 1:  # or many pairs' silences would be `unknown`, as none was met
-                    await view.look_back(trace, trace.top, constants.USUAL_TAIL)
+                if self._share > 1:
+                    await _meet_silences(view, trace)
                 return None if trace.is_rewritten() else Opinion.of(view, trace, is_brief=True)
             except (Unsent, Unheard) as error:
                 view.widen()
@@ -195,3 +195,12 @@ class Stops:
             if not await self._context.vantages.recovers(trace.flow):
                 break
         return None
+
+
+async def _meet_silences(view: View, trace: Trace) -> None:
+    """A path shows a silence as `unknown` if its pair has met only the router after it. In a small
+    job many pairs are witnesses. Going back further could mix per-packet branches."""
+    for hop in range(trace.top, max(trace.top - constants.USUAL_TAIL, 1), -1):
+        await view.look_back(trace, hop, 1)
+        if hop in trace.routers and hop - 1 in trace.routers:
+            return
