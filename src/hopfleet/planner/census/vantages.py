@@ -146,7 +146,8 @@ class Vantages:
         again = [(flow, reply.hop_limit, reply.responder) for flow, reply in known]
         nearer = [(flow, least, None) for flow, hop, _ in again if hop > least]
         is_slow = any(reply.rtt_ms > 1000 * constants.FRESH_S for _, reply in known)
-        for asks in again[:1], again + nearer:
+        # Behind a per-packet balancer, many of them take a shorter branch and meet nobody.
+        for asks in again[:1], again + nearer, again * constants.FEW_TRIES:
             asked = []
             for flow, hop, router in asks:
                 footprint, like = [(router, 1.0)] * bool(router), ("check", "far", bool(router))

@@ -117,7 +117,9 @@ class View:
         source = trace.refusal and trace.refusal.responder
         if source and source != trace.routers.get(trace.top) and not trace.is_fickle:
             for hop in [hop for hop, router in trace.routers.items() if router == source][:1]:
-                trace.is_fickle = not await self._is_steady(trace, hop)
+                last = trace.routers[trace.top]
+                is_met_before = any(a == last for h, a in trace.routers.items() if h < hop)
+                trace.is_fickle = is_met_before or not await self._is_steady(trace, hop)
         for _ in range(constants.FEW_TRIES):
             if (refusal := trace.refusal) and not refusal.quoted_hop_limit:
                 asks = [(refusal.hop_limit + constants.SHORT_LOOK, [(refusal.responder, 1.0)])]
@@ -409,6 +411,7 @@ class View:
             trace.asked_at = began  # only the first probes have waited for a late refusal
             return True
         record.ends = max(record.ends - 1, 0)
+        record.end_hops -= Counter([top])
         await self._climb(trace)
         return False
 
