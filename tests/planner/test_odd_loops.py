@@ -64,3 +64,12 @@ def test_a_last_router_that_hides_its_address_after_a_silent_one():
     network = drawing.set("agg#", silent=True).set("edge#", answers_from="fd00::1").network()
     network.routes["asn"] = network.routes["asn"][0]
     assert traced(Count(network)) <= {6}
+
+
+@pytest.mark.parametrize("source", ["destination", "fe80::1"])
+def test_two_routers_that_hide_behind_one_address_are_told_apart_by_hop_limits(source):
+    drawing = lone_loops().set("mid# edge#", answers_from=source)
+    network = drawing.set("agg#", source=Source.LOOPBACK).network()
+    network.routers["salt"][drawing.routers("mid#")] = 1 << 10  # its replies take a hop more
+    network.routers["salt"][drawing.routers("edge#")] = 0
+    assert traced(Count(network)) == {6}

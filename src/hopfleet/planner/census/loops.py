@@ -177,6 +177,8 @@ class Loops:
         before = await self._router(trace, entry - 2, None) if entry > 2 else None
         if before and before in members and trace.names_router(before):  # one took its turn late
             return await self._first_turn(trace, entry - 2)
+        if (first := routers.get(entry)) and not (is_fickle or trace.names_router(first)):
+            entry += trace.come_back_alike(entry, entry + period) is False  # another hides so too
         return range(entry, entry + period), members if is_fickle else set()
 
     async def _entry(self, trace: Trace, entry: int, period: int, fickle: set[Address]) -> int:
