@@ -17,12 +17,20 @@ With 7.5 times the odd routers it was 4 of 18,000.
 | The loop's own probes drain a tight router, which passes for silent | A silent hop of a turn is asked again when the block is quiet, and the end is saved only then |
 | A per-packet balancer before the loop, or one in it whose links come in order by chance | The hop before the turn is always sampled, and so is a loop of more than two hops |
 | Behind a silent router, two neighbours of a hub passed for one router | That is now only likely, so other prefixes' ends can overrule it |
+| Two routers hide behind one address, with one between them | The hop limits of their replies tell them apart |
+| Probes toward the routers told nothing for the first vantage, and a shared subnet decided, though another vantage's spoke against it | That doubt now counts |
+| An end that the review had withdrawn still spoke for its router | It is taken off the count |
 | All routers of the loop answer from one address that names none. A per-packet balancer meets a router that forwards expired packets. The last router hides its address after a silent one | `inconclusive` |
 
 ## Tried and failed
 
 A flow without a label is not changed by clearing it. But agents never send one, since it invites a router to
 choose a label, and a router may as well rewrite it to another value.
+
+Calling every loop inconclusive whose probes were answered and did not tell lost all loops of guarded networks.
+
+Two routers that answer from the destination's address, with a loopback between them, still read as one if their replies'
+hop limits happen to fit. An expected failure shows it.
 
 A loop behind a hidden ingress, where routers are guarded, stays open. With an egress address it gives the
 same packets as a plain loop, unless the replies' hop limits differ, and those are used already. Calling it

@@ -26,9 +26,16 @@ On 20 drawings of 120 targets, with one packet in 2 to 16 on the long branch, 41
 are behind a branch that is two hops longer and takes one packet in 8 or 16, and an expected failure shows it. Before a dark
 target, that looks like a tight router, and asking more would overrun those.
 
+A refusal from a router that the trace had passed had a like fault: only that router's hop was sampled for other answers.
+Now the top hop is too.
+
+The new draws showed one more. A vantage passed for cut off when all five probes of its check took a short branch and met nobody, so
+the check now has a third wave.
+
 ## Test
 
 `tests/planner/test_odd_ends.py`: `test_a_lone_target_behind_a_rare_long_branch_has_its_true_last_hop`.
+The others failed `plain` 1102 in `test_odd_loops.py`, and `test_per_packet_branches_of_unequal_length_end_no_path_early`.
 
 ## Cost
 

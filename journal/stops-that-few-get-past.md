@@ -56,4 +56,5 @@ The census alone, with the other fixes of last hops, in virtual time:
 
 A pair with a reply of its own shows a silence before it as `unknown` unless it has met that too. On one small drawing
 with silent routers behind branches of three lengths, witnesses took paths from 97.0 to 93.5% (10 seeds). So in small jobs
-they also ask the four hops before their end, which gives 95.3% against 96.4% without witnesses (24 seeds).
+they also ask back across the silences before their end, which gives 97.2% against 96.4% without witnesses (24 seeds).
+Always asking four hops back gave 95.3%, and mixed per-packet branches.

@@ -3,10 +3,13 @@
 import pytest
 
 from hopfleet.core.findings import Ending
+from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Source
 from tests.planner.test_loop_ends import ends, lone_loops
 from tests.support.census import Count
+from tests.support.known import known_issue
 
 
 def traced(count):
@@ -73,3 +76,18 @@ def test_two_routers_that_hide_behind_one_address_are_told_apart_by_hop_limits(s
     network.routers["salt"][drawing.routers("mid#")] = 1 << 10  # its replies take a hop more
     network.routers["salt"][drawing.routers("edge#")] = 0
     assert traced(Count(network)) == {6}
+
+
+@pytest.mark.parametrize(
+    ("profile", "seed"),
+    [
+        ("plain", 1102),
+        ("plain", 1107),
+        pytest.param("field", 1029, marks=known_issue("a loop behind a hidden ingress")),
+    ],
+)
+def test_networks_in_which_most_prefixes_loop(profile, seed):
+    shape = ["looping=0.6", "prefixes=1500", "link_failures=0"]
+    count = Count(Profile.named(profile, SIZES["small"], shape).network(seed), seed=seed)
+    assert not count.wrong()
+    assert len(count.unfinished()) < 15

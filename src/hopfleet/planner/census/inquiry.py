@@ -13,12 +13,14 @@ from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.loops import is_plain
 from hopfleet.planner.census.opinions import Jury, Opinion
-from hopfleet.planner.census.trace import End
+from hopfleet.planner.census.trace import End, WayBack
 from hopfleet.planner.census.view import Shunned, View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Unsent
 
 Guess: TypeAlias = Callable[[int, int], End | None]  # by prefix and vantage
+
+_OPEN_THEN_TORN = WayBack.OPEN, WayBack.TORN
 
 
 class Precedents:
@@ -115,6 +117,8 @@ class Inquiry:
                 is_better = other and other.trace.turn and is_plain(other.trace)
                 if other and is_better and not await self._views.is_blind(other):
                     return other
+                if other and (loop.trace.way_back, other.trace.way_back) == _OPEN_THEN_TORN:
+                    loop.trace.way_back = WayBack.TORN  # so a shared subnet settles nothing
         return loop
 
     async def _confirm(self, first: Opinion) -> Opinion | None:

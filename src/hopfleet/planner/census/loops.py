@@ -263,10 +263,7 @@ def is_a_guess(trace: Trace, ends_of: Callable[[Address], Counter[int]]) -> bool
     *_, before, last = (hop for hop in (turn[0] - 1, *turn) if hop in trace.routers)
     chosen = last_of_loop(trace, ends_of)
     if chosen == before and (_fits(trace) or not trace.names_router(trace.routers[last])):
-        # Other prefixes say little of an address that many may share. And where probes to the
-        # routers were answered and did not tell, one of the two may answer from its egress.
-        is_open = trace.way_back is WayBack.OPEN and not ends_of(trace.routers[before])
-        return is_open or not _fits(trace)
+        return not _fits(trace)  # other prefixes say little of an address that many may share
     other = before + last - chosen
     return chosen not in ends_of(trace.routers[chosen]) or other in ends_of(trace.routers[other])
 

@@ -117,9 +117,8 @@ class View:
         source = trace.refusal and trace.refusal.responder
         if source and source != trace.routers.get(trace.top) and not trace.is_fickle:
             for hop in [hop for hop, router in trace.routers.items() if router == source][:1]:
-                last = trace.routers[trace.top]
-                is_met_before = any(a == last for h, a in trace.routers.items() if h < hop)
-                trace.is_fickle = is_met_before or not await self._is_steady(trace, hop)
+                is_steady = await self._is_steady(trace, hop)
+                trace.is_fickle = not (is_steady and await self._is_steady(trace, trace.top))
         for _ in range(constants.FEW_TRIES):
             if (refusal := trace.refusal) and not refusal.quoted_hop_limit:
                 asks = [(refusal.hop_limit + constants.SHORT_LOOK, [(refusal.responder, 1.0)])]
