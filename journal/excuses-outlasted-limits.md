@@ -31,12 +31,12 @@ But loss does not hold a source to one reply a second for 15 s on end. While tha
 
 ## Cost
 
-Second rounds of `small` with two shards, in virtual time, one run each. The later ones include [the last hops' precautions](limited-unreachables-in-a-second-round.md) in an earlier form, and other changes to the planner.
+Second rounds of `small` with two shards, in virtual time, one run each. The later ones include [the last hops' precautions](limited-unreachables-in-a-second-round.md) and other changes to the planner. Only the first row had the final rules.
 No listed router was overrun in any.
 
 | network | dropped before, % | after | seconds before | after |
 |---|--:|--:|--:|--:|
-| `field` 99401, which this was tuned on | 4.1 | 1.2 | 1,854 | 3,102 |
+| `field` 99401, which this was tuned on | 4.1 | 1.4 | 1,854 | 1,943 |
 | `field` 99402 | 0.95 | 0.87 | 2,562 | 2,580 |
 | `field` 99403 | | 1.6 | | 1,729 |
 | `rough` 77101 | 2.5, at an earlier commit | 0.47 | | 2,900 |

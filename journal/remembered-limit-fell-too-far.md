@@ -22,4 +22,4 @@ A router with an earlier round's limit goes down by every rung.
 
 ## Cost
 
-Second rounds of 16 seeds dropped 1.3% or less, and 13 of them nothing. They took 135 to 394 s of virtual time, and the two that were also run before the change took less.
+Second rounds of 16 seeds dropped 1.3% or less, and 13 of them nothing. They took 135 to 394 s of virtual time. One that took 409 s before took 355.
