@@ -14,11 +14,11 @@ Under a first column that is read, `#` began a comment unless a digit followed i
 
 ## Fix
 
-A first cell that has the form of a spreadsheet's error, in a row that holds an address, is refused with file and line. Fleets read their files again.
+A first cell that has the form of a spreadsheet's error, in a row that holds an address, is refused with file and line. A second tester found other languages' errors, such as `#YOK`; those are refused too, except as a name. Fleets read their files again.
 
 ## Test
 
-`tests/inputs/test_strictness.py`: four cases, which failed before.
+`tests/inputs/test_strictness.py`: six cases, which failed before.
 
 ## Cost
 

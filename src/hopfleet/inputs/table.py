@@ -20,7 +20,7 @@ Columns: TypeAlias = Mapping[str, Sequence[str]]  # each name, with the others t
 
 _NAMES = ("name", "router", "vantage")  # columns in which a # may be part of the value
 _COMMENT = re.compile(r'\s*("?#(?![,;|"])|; )')  # a header may begin with a column named #
-_FAILED_FORMULA = re.compile(r"#([^\sa-z:]*[/!?][^\sa-z:]*|NV|##+)")  # as #N/A or #REF!
+_FAILED_FORMULA = re.compile(r"#([^\sa-z:]*[/!?][^\sa-z:]*|NV|N/A.*|##+)")  # as #REF!
 _IPV4 = re.compile(r"\d{1,3}(\.\d{1,3}){3}")
 _REMARK = re.compile(r"(?<=\s)#(?=\s)")
 
@@ -115,7 +115,10 @@ class Table:
         if line[0] == '"':
             return False
         first = self._read.get(0)
-        if _FAILED_FORMULA.fullmatch(cells[0].strip()):
+        cell = cells[0].strip()
+        # Other languages' errors are plain words in capitals, which only a name could be too.
+        is_word = first not in _NAMES and cell.isupper() and cell[1:].replace("_", "").isalpha()
+        if _FAILED_FORMULA.fullmatch(cell) or (line[0] == "#" and is_word):
             raise ValueError(f"{quote(cells[0])} is a spreadsheet's error; mend or empty the cell")
         if line[0] == "#" and (first is None or (first in _NAMES and line[1].isdigit())):
             raise ValueError(f"{quote(cells[0])} may begin a comment or a row; quote or delete it")
