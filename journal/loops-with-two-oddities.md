@@ -22,6 +22,10 @@ With 7.5 times the odd routers it was 4 of 18,000.
 | An end that the review had withdrawn still spoke for its router | It is taken off the count |
 | All routers of the loop answer from one address that names none. A per-packet balancer meets a router that forwards expired packets. The last router hides its address after a silent one | `inconclusive` |
 
+On fresh seeds of `plain` and `field`, 1 of 36,000 loops is still wrong, beside a silent router, and 6 targets are inconclusive.
+A batch of 54,000 before the last few of these fixes had 10 wrong ends, at 4 routers, and 2 wrong distances. So the errors come in
+lumps, and these batches do not show that they have become rarer with the usual share of odd routers.
+
 ## Tried and failed
 
 A flow without a label is not changed by clearing it. But agents never send one, since it invites a router to
@@ -30,7 +34,7 @@ choose a label, and a router may as well rewrite it to another value.
 Calling every loop inconclusive whose probes were answered and did not tell lost all loops of guarded networks.
 
 Two routers that answer from the destination's address, with a loopback between them, still read as one if their replies'
-hop limits happen to fit. An expected failure shows it.
+hop limits happen to fit. Expected failures show it, and the loop beside a silent router.
 
 A loop behind a hidden ingress, where routers are guarded, stays open. With an egress address it gives the
 same packets as a plain loop, unless the replies' hop limits differ, and those are used already. Calling it
