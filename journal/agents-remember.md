@@ -30,6 +30,8 @@ At first such an agent did not speak to the shards at all. `status` then showed 
 Epochs would not do: a reload need not change any, and a restarted fleet skips far ahead of them. A plain count would not either, since a
 fleet that has gone back reaches the same count with other inputs.
 
+A round that starts while all agents are cut off can take a used number too, and keeps it for the same reason. Waiting for an agent would keep a fleet without any from starting a round.
+
 ### What is left has no cure
 
 Take two histories. In the first, all processes stop, replica c is dead for good, and a, b and the agents start again. In the second,
