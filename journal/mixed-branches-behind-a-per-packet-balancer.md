@@ -24,7 +24,7 @@ No link can be proved there, so a spine joins replies of different packets.
 Doubted steps and ends give way to proved steps that the tree's flows took (`maps/branching/mending.py`). The base's routers after the graft are left out.
 Each vantage sends 10 flows to each doubted hop, where its block affords that (`planner/unsteady.py`). A measured hop there lists the tree's replies too.
 
-On new draws of flows the two rounds had 96.6 and 94.8% before the last of these changes, which adds 0.1 points to the second. So such a map can still miss the gate.
+On new draws of flows the two rounds had 96.6 and 94.8% before the last of these changes, which adds 0.1 points to the second. A later draw, with all of them, had 96.2 and 93.0%. So such a map can still miss the gate.
 
 Tried and dropped:
 
@@ -38,4 +38,4 @@ Tried and dropped:
 
 ## Cost
 
-That network's first round takes 664 s of virtual time for 532, and the second 558 for 585. Fewer hops behind such a balancer are `measured`.
+That network's first round takes 664 s of virtual time for 532, and the second 558 for 585. The later draw took 717 and 904 s. Fewer hops behind such a balancer are `measured`.
