@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from hopfleet.core.job import Job
 from hopfleet.core.probes import MAX_DOUBT_S, SLOT_WIDTH_S, Ask, Grant, Probe, Result
 from hopfleet.shard.notebook import shared
+from hopfleet.shard.probation import Probation
 
 MAX_LEAD_S = 1.5
 DEAD_AFTER_S = 2.5  # beyond the time by which an agent should have spoken
@@ -55,6 +56,7 @@ class _Seat:
     session: _Session | None = None
     sessions: dict[int, _Session] = field(default_factory=dict)
     alive: bool = False
+    probation: Probation = field(default_factory=Probation)
     heard_at: float = 0.0
     sent_at: float = 0.0  # the last Grant
     delay_s: float = 0.0
@@ -129,8 +131,9 @@ class Desk:
             send(self._grant(_Session(ask, send, now), now))
             return seat.vantage, []
         # The newest process holds the seat for as long as it speaks, or twins would trade it.
-        if session is None or not (seat.alive or session is seat.session):
-            session = self._switch(seat, session or _Session(ask, send))
+        is_held = seat.alive or seat.probation.is_running
+        if session is None or not (is_held or session is seat.session):
+            session = self._switch(seat, session or _Session(ask, send), now)
         session.ask, session.send, session.heard_at = ask, send, now
         if session is not seat.session:
             self.counters["asks_from_twins"] += 1
@@ -141,15 +144,23 @@ class Desk:
             self._note_stall(now)
         seat.heard_at = now - self._stalled_s
         seat.delay_s, seat.doubt_s = ask.delay_s, ask.doubt_s
-        if not seat.alive and ask.doubt_s <= MAX_DOUBT_S:
+        if not seat.alive and ask.doubt_s <= MAX_DOUBT_S and self._may_work(seat):
             seat.alive = True
+            seat.probation.admit(seat.heard_at)
             self.alive = sorted([*self.alive, seat.vantage])
             seat.transit_s = _least_transit_s(seat) + LEAD_MARGIN_S
         fresh = self._take(seat, session, now)
-        if ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
+        if not seat.alive or ask.doubt_s > MAX_DOUBT_S or ask.first > session.received:
             self._send(seat, now)
             self.counters["grants"] += 1
         return seat.vantage, fresh
+
+    def _may_work(self, seat: _Seat) -> bool:
+        """While most are away the round waits anyway, so any agent's work is welcome."""
+        if seat.probation.is_served(seat.heard_at):
+            return True
+        self.counters["asks_on_probation"] += 1
+        return 2 * len(self.alive) < sum(each.session is not None for each in self._seats)
 
     def _take(self, seat: _Seat, session: _Session, now: float) -> list[Result]:
         ask = session.ask
@@ -203,9 +214,15 @@ class Desk:
         sessions = (seat.session for seat in self._seats if seat.alive and seat.session)
         return any(each.told < each.saved or each.ask.heard < each.told_in for each in sessions)
 
-    def _switch(self, seat: _Seat, session: _Session) -> _Session:
+    def _switch(self, seat: _Seat, session: _Session, now: float) -> _Session:
         """The agent has restarted, so nothing that it was handed will be sent or answered."""
         self._drop(seat, seat.open.keys() - {p.id for p in seat.queued}, "leases_restarted")
+        seat.probation.lapse(seat.heard_at)
+        seat.heard_at = now - self._stalled_s
+        if seat.alive and self._may_work(seat):
+            seat.probation.admit(seat.heard_at)
+        elif seat.alive:
+            self._bury(seat)
         seat.sessions.pop(session.ask.session, None)
         seat.session = seat.sessions[session.ask.session] = session
         if len(seat.sessions) > MAX_SESSIONS:
@@ -259,6 +276,12 @@ class Desk:
         self._expired += dropped
         self.counters[reason] += len(dropped)
 
+    def _bury(self, seat: _Seat) -> None:
+        seat.alive, seat.queued, seat.first_slot = False, [], math.inf
+        self.alive = [vantage for vantage in self.alive if vantage != seat.vantage]
+        self.counters["agents_lost"] += 1
+        self._drop(seat, seat.open, "leases_orphaned")
+
     def _note_stall(self, now: float) -> None:
         self._stalled_s += now - self._ticked_at
         self._ticked_at = now
@@ -271,9 +294,10 @@ class Desk:
         living = []
         for seat in self._seats:
             if seat.alive and (seat.heard_at < silent_since or seat.doubt_s > MAX_DOUBT_S):
-                seat.alive, seat.queued, seat.first_slot = False, [], math.inf
-                self.counters["agents_lost"] += 1
-                self._drop(seat, seat.open, "leases_orphaned")
+                seat.probation.lapse(seat.heard_at)
+                self._bury(seat)
+            elif seat.probation.is_running and seat.heard_at < silent_since:
+                seat.probation.lapse(seat.heard_at)
             elif seat.alive:
                 living.append(seat)
                 if seat.overdue_at < judged_at:
@@ -281,8 +305,6 @@ class Desk:
                     if overdue:
                         self._drop(seat, overdue, "leases_overdue")
                     seat.overdue_at = min(seat.open.values(), default=math.inf)
-        if len(living) < len(self.alive):
-            self.alive = [seat.vantage for seat in living]
         self._keep_in_touch(living, now)
 
         weight = RATE_MEMORY_S + elapsed_s
