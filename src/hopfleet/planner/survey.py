@@ -62,6 +62,7 @@ class Survey:
         prober, job, index, random, previous = self._given
         self._tracer = tracer = Tracer(prober, job, random, index)
         tracer.vantages.was_alone = len(saved["alone"]) > 0
+        tracer.vantages.restore(saved["hops"])
         if self._outdated is not None:
             saved = _since(saved, self._outdated)
         self.census = Census(

@@ -5,7 +5,13 @@ from collections.abc import Container, Sequence
 from dataclasses import dataclass, field, replace
 from random import Random
 
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
@@ -36,6 +42,14 @@ class _Record:
             self.deaf_at, self.cut_since = now, math.inf
         self.heard_at = self.far_at = now
 
+    def keep(self, flow: Flow, reply: Result) -> bool:
+        """Take a router's reply to ask for again. Whether it came from far."""
+        if is_far := reply.hop_limit >= self.hops // self.replies:
+            self.far[flow.prefix] = flow, reply
+            if len(self.far) > constants.FAR_CHECKS:
+                del self.far[next(iter(self.far))]
+        return is_far
+
 
 class Vantages:
     def __init__(self, prober: Prober, count: int, random: Random) -> None:
@@ -45,6 +59,29 @@ class Vantages:
         self._started = prober.now
         self.bad: set[int] = set()
         self.was_alone = False
+
+    def restore(self, hops: pa.Table) -> None:
+        """The routers that answered a predecessor tell an outage that is on from an end."""
+        if not len(hops):
+            return
+        is_hop = pc.field("outcome") == int(Outcome.TIME_EXCEEDED)
+        is_far = (pc.field("hop_limit") > constants.OWN_HOPS) & (pc.field("prefix") != NO_PREFIX)
+        names = ["vantage", "prefix", "id", "method", "target", "flow", "hop_limit", "outcome"]
+        hops = hops.select([*names, "responder"]).filter(is_hop & is_far)
+        sums = hops.group_by("vantage").aggregate([("hop_limit", "sum"), ("hop_limit", "count")])
+        for row in sums.to_pylist():
+            record = self._records[row["vantage"]]
+            record.hops, record.replies = row["hop_limit_sum"], row["hop_limit_count"]
+        keys = hops.select(["vantage", "hop_limit"])
+        keys = keys.append_column("slot", [hops["prefix"].to_numpy() % constants.FAR_CHECKS])
+        rows = keys.append_column("row", [np.arange(len(hops))]).group_by(keys.column_names)
+        latest = np.sort(rows.aggregate([("row", "max")])["row_max"].to_numpy())
+        for row in hops.take(latest).to_pylist():
+            vantage, prefix, *fields = row.values()
+            reply = msgspec.convert(fields, Result)
+            if reply.target not in self._prober.blocklist:
+                flow = Flow(vantage, reply.method, reply.target, reply.flow, prefix)
+                self._records[vantage].keep(flow, reply)
 
     def note_alone(self, vantage: int) -> None:
         """Its view of an end was taken without a second opinion, since none came."""
@@ -87,11 +124,8 @@ class Vantages:
                 record.hear_far(now)
         elif (hop := reply.hop_limit) > constants.OWN_HOPS:
             record.hops, record.replies = record.hops + hop, record.replies + 1
-            if hop >= record.hops // record.replies:
+            if record.keep(flow, reply):
                 record.hear_far(now)
-                record.far[flow.prefix] = flow, reply
-                if len(record.far) > constants.FAR_CHECKS:
-                    del record.far[next(iter(record.far))]
 
     async def was_hearing(self, flow: Flow, since: float, waited_s: float = 0.0) -> bool:
         """Whether the silence that a probe has just met means anything. A vantage without other
