@@ -18,17 +18,16 @@ gateway, which answered.
 
 It takes each vantage's mean distance, and the latest far replies, from the saved results.
 
-Three things are still open:
+Two things are still open:
 
 - An outage beyond that mean distance. An attempt kept a few answered probes for every hop, and repeated them unless a
   reply had just come from as far as the silence. Failed rounds fell from 26 of 48 to none, in virtual time on one drawn
   network. It changes the probes of calm rounds, and was not tested widely enough to keep.
-- An outage that is on when the round starts. Dark targets were then called `reached`. The cause is not known.
 - A successor reuses the sample's saved silences, of which the last may be an outage's. This is from reading alone.
 
 ## Test
 
-`tests/shard/test_deep_outages.py`, where the first two are expected failures.
+`tests/shard/test_deep_outages.py`, where the first is an expected failure.
 
 ## Cost
 
