@@ -66,6 +66,16 @@ class Gateway:
             return float(found["count"]), float(found["sum"])
         raise Unavailable(f"etcd at {endpoint} gave no figures on its disk")
 
+    async def lists_members(self, peer_url: str) -> bool:
+        """As a member without a log asks of the others when it starts. This needs no leader."""
+        with suppress(aiohttp.ClientError, OSError):
+            async with (
+                asyncio.timeout(TIMEOUT_S),
+                self._session.get(f"{peer_url}/members") as response,
+            ):
+                return response.ok
+        return False
+
     async def close(self) -> None:
         await self._session.close()
 

@@ -46,7 +46,8 @@ SURVEY_TIMEOUT_S = 2.0
 TIMING_S = 10.0  # for which an answer that came too late for a survey still shows its distance
 COMPARE_S = 1.0
 CRASH_PAUSE_S = 0.5
-HEAD_START_S = 1.0
+HEAD_START_S = 1.0  # for a member that has started to read its log
+SEAT_S = 15.0  # for it to hear of the plan and start
 CATCH_UP_S = 60.0  # then a learner starts over
 STRANDED_S = 30.0  # many elections
 QUIET_WAIT_S = 5.0  # a longer wait is explained in the log
@@ -237,10 +238,17 @@ class _Guard:
                     return
 
     async def _start(self, plan: Plan, disk: Disk) -> None:
+        try:
+            await self._follow(plan, disk)
+        except OSError as error:
+            self._crashed = True  # so that the next plan does without it, if one can
+            log.warning("%s cannot start its etcd: %s", self._me.name, error)
+
+    async def _follow(self, plan: Plan, disk: Disk) -> None:
         if disk.visit in plan.blank:
             self._empty_directory()
-            if not plan.new_cluster:  # etcd gives up at once if nobody can tell it its seat
-                await asyncio.sleep(HEAD_START_S)
+            if not plan.new_cluster:
+                await self._wait_for_seat()
         if plan.after_move:  # the new cluster knows of no holder whose term may still run
             await asyncio.sleep(TERM_S * (1 + MAX_DRIFT))
         running = self._run_etcd(min(plan.visits) if plan.new_cluster else None)
@@ -248,6 +256,17 @@ class _Guard:
             log.warning("%s is a learner with no leader, and gives up its log", self._me.name)
             self._empty_directory()
             self._learner_mark.touch()
+
+    async def _wait_for_seat(self) -> None:
+        """An etcd without a log gives up at once if nobody can tell it its seat."""
+
+        async def until_up(other: Member) -> None:
+            while not await self._gateway.lists_members(other.peer_url):
+                await asyncio.sleep(WAITING_POLL_S)
+
+        others = (each for each in self._members if each != self._me)
+        await _first(*map(until_up, others), asyncio.sleep(SEAT_S))
+        await asyncio.sleep(HEAD_START_S)
 
     async def _until_stranded(self) -> bool:
         """It was started for its log, in case it had been promoted. If it had not, it can neither
