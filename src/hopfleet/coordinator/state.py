@@ -51,6 +51,7 @@ class Tally(msgspec.Struct, frozen=True, array_like=True):
     probes: int = 0
     progress: float = 0.0
     counters: dict[str, int] = {}
+    passes: int = 1
 
 
 class Round(msgspec.Struct, frozen=True):

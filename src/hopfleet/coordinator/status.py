@@ -137,7 +137,8 @@ def round_status(
     else:
         phase = "paused" if state.paused else "probing"
         progress = sum(tally.progress for tally in done) / round.shards
-    end = round.started + (now - round.started) / progress if progress >= MIN_PROGRESS else None
+    has_pace = progress >= MIN_PROGRESS and all(tally.passes == 1 for tally in done)
+    end = round.started + (now - round.started) / progress if has_pace else None
     is_foreseen = (
         end and phase == "probing" and progress <= MAX_PROGRESS and end - now >= MIN_LEFT_S
     )

@@ -1,4 +1,7 @@
-"""A round's totals, which never fall, though shards are slow to answer or start again."""
+"""A round's totals, which never fall, though shards are slow to answer or are replaced.
+
+Only its progress does, when a shard traces its targets again.
+"""
 
 import time
 from collections import Counter
@@ -23,7 +26,12 @@ class Tallies:
     def note(self, round: int, shards: Iterable[ShardStatus]) -> None:
         tallies = {
             each.shard: Tally(
-                each.targets, each.targets_done, each.probes, each.progress, each.counters
+                each.targets,
+                each.targets_done,
+                each.probes,
+                each.progress,
+                each.counters,
+                each.passes,
             )
             for each in shards
         }
@@ -54,10 +62,13 @@ class Tallies:
 
 
 def _higher(one: Tally, other: Tally) -> Tally:
+    passes = max(one.passes, other.passes)
+    last = [each for each in (one, other) if each.passes == passes]
     return Tally(
         max(one.targets, other.targets),
-        max(one.targets_done, other.targets_done),
+        max(each.targets_done for each in last),
         max(one.probes, other.probes),
-        max(one.progress, other.progress),
+        max(each.progress for each in last),
         dict(Counter(one.counters) | Counter(other.counters)),
+        passes,
     )

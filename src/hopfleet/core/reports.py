@@ -38,3 +38,4 @@ class ShardStatus(msgspec.Struct):
     hottest: list[RouterLoad]
     deaf: list[str] = []  # vantages that send probes, and hear no replies
     blind: list[str] = []  # and those whose probes are stopped on their own way
+    passes: int = 1  # `progress` and `targets_done` are those of the last

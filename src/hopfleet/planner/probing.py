@@ -104,6 +104,7 @@ class Progress(NamedTuple):
     targets_done: int
     done: float  # of the whole work, from 0 to 1
     blind: Sequence[int] = ()  # vantages that are stopped on their own way
+    passes: int = 1  # over its targets, this one included
 
 
 class Plan(Protocol):

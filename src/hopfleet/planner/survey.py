@@ -202,7 +202,8 @@ class Survey:
         """The census, the spanning and the search each take about a third of the probes."""
         ended, blocks = self.census.ended, max(self._count, 1)
         done = ended / max(self._targets, 1) + (self._sorted + self._done) / blocks
-        return Progress(self._targets, ended, done / 3, sorted(self.census.vantages.bad))
+        blind = sorted(self.census.vantages.bad)
+        return Progress(self._targets, ended, done / 3, blind, self._passes)
 
 
 def _since(saved: Findings, outdated: int) -> Findings:

@@ -199,6 +199,7 @@ class Shard:
             counters=dict(self._desk.counters + self._liaison.counters)
             | {f"probes_{step}": count for step, count in prober.counters.items()},
             hottest=self._liaison.loads,
+            passes=progress.passes,
             blind=[names[vantage] for vantage in progress.blind],
             deaf=[names[vantage] for vantage in prober.gauges.deaf(now)],
         )
