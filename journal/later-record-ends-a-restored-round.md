@@ -16,7 +16,7 @@ Only a schedule made the next round due.
 
 ## Fix
 
-The round is owed, as when [agents remember its map](agents-remember.md): it begins again at once under a new number.
+The round is noted as owed, and begins again at once under a new number.
 
 ## Test
 

@@ -64,6 +64,7 @@ class Round(msgspec.Struct, frozen=True):
     lost: bool = False  # it has no map, or no replica has a sound copy of that
     crashed: tuple[str, ...] = ()  # the replicas whose builders crashed on it
     unbuilt: str | None = None  # why it gets no whole map
+    is_owed: bool = False  # a restore ended one unfinished, so the next begins at once in its place
 
 
 class Duty(NamedTuple):
@@ -160,6 +161,8 @@ class State(msgspec.Struct, frozen=True):
 
     def next_start(self, every_s: float) -> float | None:
         """A late round defers the next one, and missed rounds are not made up."""
+        if self.round and self.round.is_owed:
+            return 0.0
         if not every_s:
             return None
         return self.round.started + every_s if self.round else 0.0
