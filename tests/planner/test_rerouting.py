@@ -95,7 +95,7 @@ def test_a_change_in_the_second_pass_is_noticed_too(tmp_path, searching_s, share
     def drawn(at_s):
         return rerouted(searching_s + 2).reroute("p q join", "p x join", at_s)
 
-    once = play(rerouted(searching_s + 2), tmp_path / "once").run.round_s
+    once = play(drawn(1e6), tmp_path / "once").run.round_s
     result = play(drawn(share * once), tmp_path / "map")
     assert ways(result) == {"p x"}
 

@@ -62,3 +62,15 @@ def test_one_that_dies_only_of_work_gets_it_ever_more_seldom():
             lives.append(bench.now)
             bench.join("v0")
     assert [round(at, -1) for at in lives[5:]] == [30, 70, 150]
+
+
+def test_agents_that_fall_silent_together_are_not_blamed(tmp_path):
+    """It is the coordinator's link that comes and goes."""
+    barred = []
+
+    def watch(now, statuses):
+        barred.append(statuses[0].counters.get("asks_on_probation", 0))
+
+    result = play(tmp_path, range(VANTAGES), Mishap.MUTE, 3, 6, loop_s=72, progress=watch)
+    assert barred and not any(barred)
+    assert not result.run.manifest.partial

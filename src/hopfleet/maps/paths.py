@@ -52,8 +52,7 @@ def replies_of(replies: ix.Replies, vantages: Array, prefixes: Array) -> tuple[A
 
 def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     own, own_address, own_hop = _sightings(index, vantages, prefixes)
-    furthest = np.zeros(len(prefixes), int)
-    np.maximum.at(furthest, own[own_hop] // WIDTH, own[own_hop] % WIDTH + 1)
+    furthest = _furthest(own[own_hop], len(prefixes))
     furthest[index.prefixes.loops(prefixes)] = 0  # its replies may be from past the first turn
     if not len(index.nodes.node):  # the first release's paths are one flow, however long others are
         furthest[:] = 0
@@ -64,6 +63,9 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
         disputed[~is_traced[ix.high(disputed)]],
     )
     flat, stretched = cells.ravel(), stretched[~is_traced[stretched]]
+    if (is_aside := _on_other_branches(cells, is_traced, known, own, own_address)).any():
+        own, own_address, own_hop = own[~is_aside], own_address[~is_aside], own_hop[~is_aside]
+        furthest = np.minimum(furthest, _furthest(own[own_hop], len(prefixes)))
     _reopen(index, cells, known, own[own_hop], own_address[own_hop], prefixes)
     _fill_in(cells, own[own_hop], own_address[own_hop])
     # A longer way to a listed router is no known flow's, so its reply cannot join the list.
@@ -101,6 +103,23 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     is_dead = is_dead_end(index, vantages[paths], prefixes[paths], columns + 1)
     measured[paths * WIDTH + columns] = index.misses.went_unanswered(probed) & ~is_dead
     return Paths(cells, measured.reshape(cells.shape), ix.high(extra), ix.low(extra), doubted)
+
+
+def _furthest(places: Array, pairs: int) -> Array:
+    furthest = np.zeros(pairs, int)
+    np.maximum.at(furthest, places // WIDTH, places % WIDTH + 1)
+    return furthest
+
+
+def _on_other_branches(
+    cells: Array, is_traced: Array, known: Array, places: Array, senders: Array
+) -> Array:
+    """Which replies to pairs that show one flow came by a known branch that it did not take.
+    Such a branch may be longer, but that is no sign that the flow goes on."""
+    pairs, flat = places // WIDTH, cells.ravel()
+    is_aside: Array = is_traced[pairs] & (flat[places] != senders) & (flat[places] != UNKNOWN)
+    is_aside[is_aside] = np.isin(ix.pair_key(pairs[is_aside], senders[is_aside]), known)
+    return is_aside
 
 
 def published(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:

@@ -160,6 +160,9 @@ class Desk:
         if seat.probation.is_served(seat.heard_at):
             return True
         self.counters["asks_on_probation"] += 1
+        return self._are_most_away()
+
+    def _are_most_away(self) -> bool:
         return 2 * len(self.alive) < sum(each.session is not None for each in self._seats)
 
     def _take(self, seat: _Seat, session: _Session, now: float) -> list[Result]:
@@ -306,6 +309,9 @@ class Desk:
                         self._drop(seat, overdue, "leases_overdue")
                     seat.overdue_at = min(seat.open.values(), default=math.inf)
         self._keep_in_touch(living, now)
+        if self._are_most_away():
+            for seat in self._seats:
+                seat.probation.excuse()
 
         weight = RATE_MEMORY_S + elapsed_s
         self._leases_per_s = (self._leases_per_s * RATE_MEMORY_S + self._leases) / weight

@@ -29,6 +29,10 @@ class Probation:
     def admit(self, now: float) -> None:
         self._working_since = now
 
+    def excuse(self) -> None:
+        """Most agents have fallen silent together, so the fault is not theirs."""
+        self._short_lives, self._trial_s = 0, 0.0
+
     def lapse(self, heard_at: float) -> None:
         """Its agent has restarted or fallen silent."""
         life_s = heard_at - self._working_since
