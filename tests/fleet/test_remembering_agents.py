@@ -122,10 +122,11 @@ def test_a_round_in_the_backup_keeps_its_saved_results_and_the_next_skips_the_lo
     fleet.round("start")
     fleet.round("cancel", "--wait")
     until_agents_are_back()
+    sent = site.emulator.counters().probes
     restore()
     until_agents_are_back()
     fleet.round("pause")
     assert fleet.client.status().round.number == 1
     fleet.round("cancel", "--wait")
-    assert fleet.client.manifest(1).probes
+    assert fleet.client.manifest(1).probes > site.emulator.counters().probes - sent
     assert "Round 3 has started" in fleet.round("start")
