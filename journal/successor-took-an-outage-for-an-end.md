@@ -20,9 +20,7 @@ It takes each vantage's mean distance, and the latest far replies, from the save
 
 Two things are still open:
 
-- An outage beyond that mean distance. An attempt kept a few answered probes for every hop, and repeated them unless a
-  reply had just come from as far as the silence. Failed rounds fell from 26 of 48 to none, in virtual time on one drawn
-  network. It changes the probes of calm rounds, and was not tested widely enough to keep.
+- An outage beyond that mean distance: see [far-outage-is-not-waited-out.md](far-outage-is-not-waited-out.md).
 - A successor reuses the sample's saved silences, of which the last may be an outage's. This is from reading alone.
 
 ## Test

@@ -56,6 +56,20 @@ def test_an_outage_beyond_the_mean_distance_is_waited_out(play, edge, at_s, is_t
     check_whole(play(ALL, edge, at_s, *[takeover(at_s)] * is_taken_over))
 
 
+@pytest.mark.parametrize(("edge", "at_s", "is_taken_over"), [(6, 32, 0), (6, 40, 1)])
+def test_paths_that_an_outage_cut_end_unknown_and_the_map_says_so(play, edge, at_s, is_taken_over):
+    result = play(ALL, edge, at_s, *[takeover(at_s)] * is_taken_over).check_promises()
+    paths = [result.path(vantage, prefix) for vantage in ALL for prefix in range(16)]
+    assert all(path.split()[-1].startswith(("edge", "?")) for path in paths)
+    assert result.run.manifest.partial
+    assert set(result.run.manifest.missing.vantages.values()) == {"lost_paths"}
+
+
+@pytest.mark.parametrize(("edge", "at_s"), [(4, 40), (5, 32)])
+def test_a_false_end_gives_way_to_what_other_flows_met(play, edge, at_s):
+    check_whole(play(ALL, edge, at_s))
+
+
 @pytest.mark.parametrize(("edge", "is_taken_over"), [(5, 0), (3, 1)])
 def test_an_outage_that_is_on_when_the_round_starts_is_waited_out(play, edge, is_taken_over):
     check_whole(play(ALL, edge, 0, *[takeover(0)] * is_taken_over))

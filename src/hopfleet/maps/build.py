@@ -74,7 +74,7 @@ def build(
         del selection
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
-        bare, cut_off = withdraw_short_ends(spines.with_turn_offs(bare))
+        bare, shortfalls = withdraw_short_ends(spines.with_turn_offs(bare))
 
         def write_draft() -> dict[str, pa.Table]:
             ix.write_fleet(out_dir, job)
@@ -93,6 +93,7 @@ def build(
         index = with_branches(bare, identity, pool)
         index = with_traces(index, job.watched)
         writing = aside.submit(write_rest)
+        cut_off = shortfalls.cut_off(index, len(job.vantages))
         missing = find_missing(
             index, job.vantages, tally.probes, tally.answers, cut_off, found["forgone"], cancelled
         )

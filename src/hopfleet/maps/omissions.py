@@ -44,7 +44,7 @@ def find_missing(
     forgone: pa.Table,
     cancelled: bool,
 ) -> Missing:
-    """`probes` and `answers` count each vantage's. `cut_off` is from `withdraw_short_ends`."""
+    """`probes` and `answers` count each vantage's. `cut_off` is from `Shortfalls`."""
     endings = index.prefixes.ending
     reasons, counts = np.unique(endings[~is_traced(endings)], return_counts=True)
     words = (ending_word(ending, cancelled) for ending in reasons.tolist())

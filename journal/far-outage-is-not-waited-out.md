@@ -1,0 +1,47 @@
+# An outage far from the vantages is not waited out (open)
+
+## Who found it
+
+An independent tester of the core, a model.
+
+## How it showed
+
+Paths have 7 hops, and for 25 s no probe got past hop 5. The map's estimate of path accuracy was 0 though every path was right.
+At other moments paths had `unknown` hops, or stopped short.
+
+## Cause
+
+`Vantages.was_hearing` takes any reply from the vantage's mean distance as proof that there is no outage. Silences further on then count,
+in the walks and in the sample.
+
+## Fix
+
+None for the cause. The builder now [withdraws the false ends that other replies refute](outage-left-a-false-end.md). Two attempts were not kept.
+
+**Witnesses for each hop.** This one worked, and is the one to resume.
+
+- For each vantage, keep when a reply last came from each hop. A target's prompt reply counts at its quoted distance.
+  For each hop keep up to `FAR_CHECKS` answered probes, in slots by prefix: the prefix and the `Result`, not the `Flow`, which would hold all its results.
+  Fill them in `_Record.keep`, so that a successor restores them too.
+- In `was_hearing`, before the present check and unless that has found a cut, take the flow's first silent hop past its last answer, at most the
+  furthest hop with a usable witness. If that is beyond the mean, and no reply has come from as far within `FRESH_S` (or the probe's own wait), run one check for that hop, which all callers share.
+- A witness is usable if its router has no learned rate, and either its load is within `AFFORDED_S` or its heat within `SAMPLED_HEAT`.
+- The check repeats the coolest of the nearest `FAR_CHECKS` witnesses from at least that hop, then all of them, and then all every `REFILL_S`, until any reply comes from as far.
+  It stops if nothing can be sent. After `OUTAGE_S` it forgets the witnesses from that hop on, and dates `cut_since` back, so that the present check does not wait again.
+- If it took more than two turns, silences from before its end are void, as after `deaf_at`. No such check follows for `OUTAGE_S`, or a moody router would use up every trace's tries.
+
+In virtual time, on one drawn network, bad rounds fell from 26 of 48 to none, and were none of 100 on another seed. That run did not check endings.
+But calm rounds send the checks too, which redraws their flows. A run of 774 tests had 22 failures and then ran out of memory, and their causes were not found.
+One is known: the attempt also left a predecessor's silences out of the sample, which `test_a_successor_sends_only_what_an_unfinished_pair_lacks` forbids.
+
+**Checks only once an outage is suspected,** so that calm rounds stay as they are. This was dropped after a look at the silences of three bad rounds, and was not built.
+A probe's footprint is a weak sign: most of those silences expected a router at odds of 0.5 or 0.6, or none, as at silent branches and other anycast sites.
+In the worst round the walks met only 31 of them, spread over three vantages. And the first silences have made their ends before any count could rise, so that work would have to be redone.
+
+## Test
+
+`test_an_outage_beyond_the_mean_distance_is_waited_out` in `tests/shard/test_deep_outages.py`, an expected failure.
+
+## Cost
+
+None so far.
