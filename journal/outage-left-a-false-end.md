@@ -16,7 +16,8 @@ router, or if no part of the tree came near its last hop. Only the first kind co
 ## Fix
 
 The builder also withdraws an end at a router that is nobody's last hop, if one flow toward that tree was answered there and by another router a hop on (`maps/shortfalls.py`).
-Per-packet branches do not count. Other flows' replies then often complete the path. Those of the tree that stay `unknown` count toward `lost_paths`, under its usual thresholds.
+Per-packet branches do not count, nor flows toward members that loop or have another last hop: with those, 4 of 24 calm rounds lost a true end at an unconfirmed alias of the last hop.
+Other flows' replies then often complete the path. Those of the tree that stay `unknown` count toward `lost_paths`, under its usual thresholds.
 
 A false end stays if no flow was seen to pass it, or if it is at some target's last hop. To withdraw every end away from the last hop would also take those at
 other anycast sites and before silent last hops.

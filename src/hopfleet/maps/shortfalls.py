@@ -65,6 +65,10 @@ def _are_passed(index: ix.Index, ends: Array) -> Array:
     met = np.flatnonzero(np.isin(replies.address, ix.low(odd)))
     met = met[replies.outcome(met) == Outcome.TIME_EXCEEDED]
     met = met[np.isin(ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met]), odd)]
+    # A member that loops, or lies further on, passes the last hop by any of its addresses.
+    member, last_hop = ix.high(replies.key[met]), index.prefixes.last_hop
+    is_alike = (last_hop[member] != NONE) & (last_hop[member] == last_hop[tree[member]])
+    met = met[is_alike & ~index.prefixes.loops(member)]
     owners, after = rows_at(replies.key, replies.key[met] + (1 << 8))  # the pair's next hop
     is_one_flow = replies.flow[met[owners]] == replies.flow[after]
     met, after = met[owners[is_one_flow]], after[is_one_flow]
