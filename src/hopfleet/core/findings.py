@@ -101,7 +101,9 @@ SCHEMAS: dict[str, pa.Schema] = {
     "outdated": _schema(prefix=_U32, id=pa.int64()),
     # An end rests on this vantage alone, as no second opinion came.
     "alone": _schema(vantage=_U16),
-    # The shard began again, for that reason or as many routes changed after the probe with `id`.
+    # The last hop of these prefixes was cleared while these vantages, its witnesses, were away.
+    "unasked": _schema(prefixes=pa.list_(_U32), vantages=pa.list_(_U16)),
+    # The shard began again, for those reasons or as many routes changed after the probe with `id`.
     "afresh": _schema(id=pa.int64()),
     # Trees that the second release took over from the last map. Any earlier release's batches are
     # read with a row here, as their ends may be false too. Its successors begin again.

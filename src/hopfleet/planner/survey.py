@@ -99,16 +99,24 @@ class Survey:
         spent_s = self._tracer.prober.now - self._began_at
         done_s = spent_s * (self._passes + 1) / self._passes
         is_too_late = self._passes > 1 and done_s > constants.THIRD_PASS_S
-        if is_too_late or self._passes >= constants.MOST_PASSES:
+        if is_too_late or not self._may_begin_again:
             return 1.0
         return constants.REROUTED if done_s > constants.SHORT_PASSES_S else 0.0
 
     async def _redo_in_company(self) -> None:
-        """A lone view may have ended short, and trees were built on that."""
+        """The views of a few may have ended short, and trees were built on that."""
         vantages = self._tracer.vantages
         if vantages.was_alone and self._outdated is None and len(vantages.hearing()) > 1:
             self._begin_afresh(0)
             await self._run()
+        while self._may_begin_again and await self.census.latecomers.find_stop():
+            # A successor tells the passes apart by this number.
+            self._begin_afresh(0 if self._outdated is None else self._outdated + 1)
+            await self._run()
+
+    @property
+    def _may_begin_again(self) -> bool:
+        return self._passes < constants.MOST_PASSES
 
     async def _run(self) -> None:
         tracer = self._tracer
@@ -144,6 +152,8 @@ class Survey:
         if self._sample.vantages.intersection(tracer.prober.alive):
             await self._sample.run()
             await tracer.proving.finish()
+        if self._may_begin_again and self.census.latecomers.awaited:
+            return True
         return bool(self._sample.vantages or absentees.vantages - self.census.vantages.bad)
 
     async def _check(self) -> None:

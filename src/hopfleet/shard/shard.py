@@ -226,7 +226,7 @@ def _since_afresh(batches: list[Findings]) -> Findings:
     """What a predecessor that began again had given up stays given up."""
     start = max((n for n, batch in enumerate(batches) if batch.get("afresh")), default=0)
     tables = gather(batches[start:])
-    return {name: tables[name] for name in ("ends", "glimpses", "searched")}
+    return {name: tables[name] for name in ("ends", "glimpses", "searched", "unasked")}
 
 
 def _part(job: Job, index: int) -> tuple[Job, int]:

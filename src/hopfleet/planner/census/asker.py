@@ -42,6 +42,8 @@ class Context:
     firewalls: set[Address] = field(default_factory=set)  # that refuse from another address
     passers: set[int] = field(default_factory=set)  # vantages that have got past others' stops
     reviewed: set[int] = field(default_factory=set)  # keys of blocks and of last hops that are done
+    # Some ends at each last hop that was cleared while these vantages were away.
+    unasked: list[tuple[dict[int, End], set[int]]] = field(default_factory=list)
     routed: dict[int, int] = field(default_factory=dict)  # a traced prefix, by block
 
     def __post_init__(self) -> None:

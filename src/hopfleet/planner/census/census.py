@@ -16,6 +16,7 @@ from hopfleet.planner import constants
 from hopfleet.planner.blocks import by_last_hop
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
+from hopfleet.planner.census.latecomers import Latecomers
 from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.census.views import Views
@@ -46,6 +47,7 @@ class Census:
         glimpses = _ends_in(saved, "glimpses").items()
         self._context.glimpses = {p: end for p, end in glimpses if p not in self._saved}
         self._suspects = _suspects(self._saved, saved)
+        self.latecomers = Latecomers(self._context, saved, self._saved)
         self._unsure = set(self._saved)
         self._dark = _may_be_refused(self._saved)
         is_resumed = self._saved and "searched" in saved

@@ -4,6 +4,7 @@ Whoever ends elsewhere may have met another address of the router, or another ro
 silent one. So the number of vantages says nothing, and only what shows an order counts.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Container, Mapping
 from contextlib import suppress
@@ -65,8 +66,10 @@ class Stops:
             # A successor goes on where this shard stopped.
             key = hash((prefixes[0], prefixes[-1], len(prefixes), ends[prefixes[0]].hop))
             if key not in context.reviewed:
+                present = set(context.prober.alive)
                 found.update(stopped := await self._test(prefixes, ends))
                 if not stopped:
+                    self._note_unasked(prefixes, ends, present.intersection(context.prober.alive))
                     context.reviewed.add(key)
                     context.prober.note("searched", [key])
 
@@ -75,7 +78,27 @@ class Stops:
         self._witnesses = {}
         return found
 
-    async def _test(self, prefixes: list[int], ends: Mapping[int, End]) -> Mapping[int, End | None]:
+    async def is_passed(self, ends: Mapping[int, End], witnesses: set[int]) -> bool:
+        """Whether one of these gets past the last hop that the ends share."""
+        views = [self._witness(vantage) for vantage in sorted(witnesses)]
+        return any((await self._test(sorted(ends), ends, views)).values())
+
+    def _note_unasked(
+        self, prefixes: list[int], ends: Mapping[int, End], present: set[int]
+    ) -> None:
+        """Those who were away are asked later, if the others were too few to do without them."""
+        context = self._context
+        away = set(range(len(context.job.vantages))) - present
+        # A large fleet does without a few, so that no restart can repeat its round.
+        enough = min(self._earned(prefixes, ends), max(constants.MOST_OPINIONS, len(away)))
+        if away and len(present - context.vantages.bad) <= enough:
+            few = prefixes[:: math.ceil(len(prefixes) / constants.MOST_OPINIONS)]
+            context.unasked.append(({prefix: ends[prefix] for prefix in few}, away))
+            context.prober.note("unasked", few, sorted(away))
+
+    async def _test(
+        self, prefixes: list[int], ends: Mapping[int, End], views: list[View] | None = None
+    ) -> Mapping[int, End | None]:
         context, heard = self._context, set[Address]()
         allowed = [p for p in prefixes if context.flows.address(p) not in context.prober.blocklist]
         if not allowed:  # nobody can bear them out any more
@@ -97,18 +120,23 @@ class Stops:
                     self._set_aside(end, other)
                     found.update({p: found.get(p) or other.end for p in prefixes})
 
-        asks = self._asks(allowed, ends)
+        asks = self._asks(allowed, ends, views)
         await context.prober.tasks.each(asks, ask, min(len(asks), constants.WITNESSES_AT_ONCE))
         return found
 
-    def _asks(self, prefixes: list[int], ends: Mapping[int, End]) -> list[tuple[View, int]]:
+    def _earned(self, prefixes: list[int], ends: Mapping[int, End]) -> int:
         """A stop ends every prefix behind it, so the more there are, the more vantages go. One
         with targets of its own may stop only some, so each of a few prefixes is asked too."""
         first, least = ends[prefixes[0]], constants.MOST_OPINIONS
         earned = len(prefixes) * self._share
-        earned = min(earned, least) if first.last_hop in self._served else max(earned, least)
-        own = {ends[prefix].vantage for prefix in prefixes}
-        views = self._some_witnesses(earned, own if len(own) == 1 else ())
+        return min(earned, least) if first.last_hop in self._served else max(earned, least)
+
+    def _asks(
+        self, prefixes: list[int], ends: Mapping[int, End], views: list[View] | None
+    ) -> list[tuple[View, int]]:
+        own, least = {ends[prefix].vantage for prefix in prefixes}, constants.MOST_OPINIONS
+        if views is None:
+            views = self._some_witnesses(self._earned(prefixes, ends), own if len(own) == 1 else ())
         # Refusals often have a tight limit of their own.
         silent = sum(ends[prefix].ending <= Ending.REACHED for prefix in prefixes)
         count = max(len(views), min(silent, least, constants.FEW_TRIES * len(views)))
