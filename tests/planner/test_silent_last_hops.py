@@ -7,10 +7,10 @@ from hopfleet.lab.emulator.tables import Fate
 from tests.support.known import known_issue
 from tests.support.scripted import Round
 
-SHORT = "a silent last hop behind unequal branches"
+SHORT = known_issue("a silent last hop behind unequal branches")
 
 
-@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=known_issue(SHORT))])
+@pytest.mark.parametrize("seed", [0, 1, pytest.param(2, marks=SHORT)])
 def test_paths_list_the_longer_branch_to_its_end(tmp_path, seed):
     drawing = Drawing(4, seed=seed).sites("core a# edge#", 2, targets=4, fates=[Fate.DARK])
     for n in range(2):
