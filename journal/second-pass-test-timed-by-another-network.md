@@ -14,7 +14,8 @@ It timed the change by a round on a network with one router less, which took 258
 
 ## Fix
 
-The test was wrong. It now times the change by the same network, with the second change put off. Its shares and assertion are unchanged.
+The test was wrong. It now times the change by the same network, with the second change put off. Its shares and assertion are kept.
+A second reader, a model, found that none of those shares needed a third pass. Two later ones are added, and the last must begin again twice. The test of a long round's single restart now has that timing too.
 
 ## Test
 

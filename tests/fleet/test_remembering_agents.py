@@ -115,7 +115,8 @@ def test_a_round_in_the_backup_keeps_its_saved_results_and_the_next_skips_the_lo
 
     fleet = Deployment(site, "a", "embedded", every_hours=0, rate=2)
     fleet.round("start")
-    site.eventually(lambda: site.emulator.counters().probes > 5)
+    fleet.until(lambda status: status.round.probes > 5)
+    fleet.round("pause")  # so that no new result can pass for a saved one
     restore = backed_up(site, fleet)
     until_agents_are_back()
     fleet.round("cancel", "--wait")

@@ -90,14 +90,21 @@ def test_a_change_on_the_way_to_one_last_hop_is_noticed(tmp_path):
     }
 
 
-@pytest.mark.parametrize("share", [0.5, 0.55, 0.6, 0.8])
-def test_a_change_in_the_second_pass_is_noticed_too(tmp_path, searching_s, share):
+def rerouted_twice(tmp_path, searching_s, share):
+    """The second change comes after that share of a round that has only the first."""
+
     def drawn(at_s):
         return rerouted(searching_s + 2).reroute("p q join", "p x join", at_s)
 
-    once = play(drawn(1e6), tmp_path / "once").run.round_s
-    result = play(drawn(share * once), tmp_path / "map")
+    return drawn(share * play(drawn(1e6), tmp_path / "once").run.round_s)
+
+
+@pytest.mark.parametrize("share", [0.5, 0.55, 0.6, 0.8, 0.85, 0.9])
+def test_a_change_in_the_second_pass_is_noticed_too(tmp_path, searching_s, share):
+    result = play(rerouted_twice(tmp_path, searching_s, share), tmp_path / "map")
     assert ways(result) == {"p x"}
+    if share == 0.9:  # after the second pass has begun its trees
+        assert restarts(result) == 2
 
 
 def test_a_wide_balancer_is_no_route_change(tmp_path):
@@ -131,6 +138,5 @@ def test_a_small_change_is_noticed_however_long_the_round(tmp_path, monkeypatch)
 def test_a_long_round_begins_again_once_at_most(tmp_path, searching_s, monkeypatch):
     monkeypatch.setattr(constants, "SHORT_PASSES_S", 0)
     monkeypatch.setattr(constants, "THIRD_PASS_S", 0)
-    once = play(rerouted(searching_s + 2), tmp_path / "once").run.round_s
-    twice = rerouted(searching_s + 2).reroute("p q join", "p x join", 0.6 * once)
+    twice = rerouted_twice(tmp_path, searching_s, 0.9)
     assert restarts(play(twice, tmp_path / "twice")) == 1
