@@ -14,13 +14,16 @@ With the embedded store wiped and the leader frozen, the round's `probes` went b
 
 ## Fix
 
-Every replica keeps the highest counts that it has read, and a new leader starts from those. They are still lost if all replicas restart without the record,
-and so is a write of the last tenth of a second. Saving them in the result store would cost a sync on every replica each second.
+Every replica keeps the highest counts that it has read, and a new leader starts from those.
+That left a write of the last tenth of a second, which one replica could show before the others had read it, and CI failed on it once.
+So a status now hands its counts to every replica before it answers. They are still lost if all replicas restart without the record.
+Saving them in the result store would cost a sync on every replica each second.
 
 ## Test
 
 `test_counters_do_not_fall_when_the_leader_is_lost_with_the_record` in `tests/fleet/test_lesser_faults.py`.
+`test_counters_that_were_shown_a_moment_before_the_record_is_lost_do_not_fall` strikes within that tenth, and failed 4 runs of 4 without the hand-over.
 
 ## Cost
 
-None.
+One more call to each replica for a status, beside the one for its health.

@@ -15,6 +15,7 @@ import pytest
 from hopfleet.coordinator.processes import MAX_FAILURES
 from hopfleet.core import addresses
 from hopfleet.core.errors import HopfleetError
+from tests.fleet.conftest import PATIENCE_S
 from tests.support.deployment import CONFIG, Deployment
 from tests.support.known import known_issue
 
@@ -47,12 +48,31 @@ def test_counters_do_not_fall_when_the_leader_is_lost_with_the_record(site):
     fleet.round("pause")
     paused = fleet.client.status()
     before = fleet.until(lambda status: status.time > paused.time + 6)
-    leader = next(each.name for each in before.replicas if each.leader)
-    listed = {
+    assert_counters_outlast(site, fleet, before, processes_of(site))
+
+
+def test_counters_that_were_shown_a_moment_before_the_record_is_lost_do_not_fall(site):
+    fleet = Deployment(site, "abc", "embedded", every_hours=0, rate=2)
+    fleet.until_up()
+    fleet.round("start")
+    earlier = fleet.until(lambda status: status.round.probes)
+    listed = processes_of(site)
+    while (before := site.eventually(fleet.client.status)).round.counters == earlier.round.counters:
+        assert before.time < earlier.time + PATIENCE_S
+    assert_counters_outlast(site, fleet, before, listed)
+
+
+def processes_of(site):
+    return {
         each["name"]: psutil.Process(each["pid"])
         for file in (site.directory / "data").glob("*.processes.json")
         for each in json.loads(file.read_text())
     }
+
+
+def assert_counters_outlast(site, fleet, before, listed):
+    """The loss of the leader and of the record."""
+    leader = next(each.name for each in before.replicas if each.leader)
     listed[leader].send_signal(signal.SIGSTOP)
     shutil.rmtree(site.directory / "data" / "a.control")
     listed["a.control"].kill()

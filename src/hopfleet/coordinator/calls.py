@@ -4,6 +4,7 @@ from enum import StrEnum
 
 import msgspec
 
+from hopfleet.coordinator.state import Tally
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.job import Copy
@@ -56,6 +57,13 @@ class Passed(msgspec.Struct, array_like=True):
     timeout_s: float
 
 
+class Shown(msgspec.Struct):
+    """The counts that a status is about to give."""
+
+    round: int
+    tallies: dict[int, Tally]
+
+
 class RoundBooking(msgspec.Struct, array_like=True):
     round: int
     booking: Booking
@@ -82,6 +90,7 @@ IDENTITIES = Method(
 )
 LEADS = Method("replica.leads", type(None), bool, callers=_STAFF)
 HEALTH = Method("replica.health", type(None), Health)
+SHOWN = Method("replica.shown", Shown, type(None))
 CONTROL = Method("replica.control", type(None), str)  # which kind of control store it follows
 REACHES = Method("replica.reaches", str, bool, callers=_STAFF)  # an address
 PASS_ON = Method("replica.pass_on", Passed, msgspec.Raw, callers=_STAFF, max_bytes=MAX_NEWS_BYTES)

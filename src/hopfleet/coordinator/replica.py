@@ -86,6 +86,7 @@ class _Replica:
         relay.mount(server)
         Junction(view.network, self._config.addresses).mount(server)
         server.handle(calls.HEALTH, lambda *_: self._health())
+        server.handle(calls.SHOWN, self._note_shown)
         server.handle(calls.COPY, lambda *_: self._copy())
         server.handle(calls.CONTROL, lambda *_: self._config.control)
         server.handle(calls.STAGE, lambda round, _: self._aside("stager", loading.stage, round))
@@ -142,6 +143,9 @@ class _Replica:
         with suppress(OSError):
             health.disk_bytes, _, health.disk_free_bytes = shutil.disk_usage(directory)
         return health
+
+    async def _note_shown(self, shown: calls.Shown, _peer: Peer) -> None:
+        self._view.tallies.keep(shown.round, shown.tallies)
 
     async def _copy(self) -> Copy:
         """One look at a time, or files that hang would take up every thread."""

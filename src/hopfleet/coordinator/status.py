@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Replica
-from hopfleet.coordinator.state import LEADER, STANDBY, Phase, State
+from hopfleet.coordinator.state import LEADER, STANDBY, Phase, Round, State
 from hopfleet.coordinator.tallies import Tallies
 from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
 from hopfleet.core.reports import RouterLoad, ShardStatus
@@ -44,6 +44,13 @@ async def ask_replicas(view: View) -> list[calls.Health]:
     return [answer or _DOWN for answer in await asyncio.gather(*asking)]
 
 
+async def _spread_counts(view: View, round: Round | None) -> None:
+    """The record may be lost before the next leader has read the counts that are shown."""
+    if round and round.phase is not Phase.PUBLISHED:
+        shown = calls.Shown(round.number, round.tallies)
+        await asyncio.gather(*(view.ask(at, calls.SHOWN, shown) for at in view.config.addresses))
+
+
 async def _refresh(view: View) -> None:
     """It must name no older map than readers get, but still speak of a store without a majority."""
     version = 0
@@ -57,7 +64,9 @@ async def _refresh(view: View) -> None:
 async def gather_status(view: View) -> FleetStatus:
     await _refresh(view)
     config, state, seats, leader = view.config, view.state, view.shards(), view.seats.get(LEADER)
-    workers, healths = await asyncio.gather(ask_workers(view), ask_replicas(view))
+    workers, healths, _ = await asyncio.gather(
+        ask_workers(view), ask_replicas(view), _spread_counts(view, state.round)
+    )
     shards = [worker.shard for worker in workers]
     alive = {name for shard in shards for name in shard.agents}
     deaf = {name for shard in shards for name in shard.deaf}
