@@ -52,6 +52,15 @@ def test_sagan_reads_atlas_and_finds_no_unprobed_hop_silent(exported):
     assert (second.paris_id, second.last_hop_errors) == (1, ["Administratively prohibited"])
 
 
+def test_atlas_gives_a_packet_too_big_as_an_error_and_not_as_a_further_hop(tmp_path):
+    sketch = Sketch([prefix(0)])
+    sketch.hop(0, 0, 1, 2)
+    sketch.hop(0, 0, 2, 2, outcome=Outcome.PACKET_TOO_BIG)
+    export(sketch.build(tmp_path / "map"), "atlas", tmp_path / "out")
+    trace = Result.get((tmp_path / "out").read_text(), on_malformation=Result.ACTION_FAIL)
+    assert [hop.packets[0].error_message for hop in trace.hops] == [None, "F"]
+
+
 def test_scamper_traces_break_where_a_hop_was_not_probed(exported):
     lines = gzip.decompress(exported("scamper", "out.json.gz").read_bytes()).splitlines()
     traces = list(map(json.loads, lines))

@@ -97,6 +97,8 @@ def _atlas_remarks(outcome: str, code: int, labels: str) -> str:
     remarks: dict[str, object] = {}
     if outcome == "unreachable" and code != PORT_UNREACHABLE:
         remarks["err"] = _ATLAS_ERRORS.get(code, code)
+    if outcome == "packet_too_big":
+        remarks["err"] = "F"  # as traceroute writes it; Atlas has only `mtu`, which a map lacks
     if stack := [{"label": int(label)} for label in labels.split()]:
         remarks["icmpext"] = {"version": 2, "obj": [{"class": 1, "type": 1, "mpls": stack}]}
     return members(remarks)
