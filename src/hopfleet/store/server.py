@@ -188,6 +188,7 @@ class StoreServer:
                 else:
                     await self._catch_up(self._disk, trust_clean_stops=impatient)
                     impatient = False
+                    await self._disk.sweep()  # the process may not live for SWEEP_S
             except TimeoutError:
                 log.warning("cannot catch up until more replicas answer: this disk may be old")
                 impatient = True
