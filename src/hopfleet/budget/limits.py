@@ -170,6 +170,15 @@ class Limits:
         if other.is_pinned and (limit := other.standing.get(Kind.TOTAL)):
             self._pin(limit.patience)
 
+    def retry(self) -> None:
+        """Two pieces that both answered are now one. Each may have caused the other's misses, and
+        spoilt its trials, so the lowest rungs get a trial at once."""
+        low = {kind: it for kind, it in self.standing.items() if it.rate < FAST_RATE}
+        if low and not self._is_remembered:
+            self.learned = self.standing | {kind: Limit(it.rate) for kind, it in low.items()}
+            self._raised = self._trial_ends = None
+            self._clean = max(self.learned[kind].replies_needed for kind in low)
+
     def miss(
         self,
         at: float,

@@ -361,6 +361,8 @@ class Routers(dict[Address, Interface]):
             for piece in old, *old.hosted:
                 self._unhost(piece)
             del self.by_identity[old.identity], old.face
+        if new.limits and new.replies and interface.replies:
+            new.limits.retry()
 
     def _rehost(self, piece: Router) -> None:
         """A host has no host itself."""
