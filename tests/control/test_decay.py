@@ -25,6 +25,7 @@ def test_a_member_whose_copy_differs_is_replaced(tmp_path):
                 flip_bit(database, at)
 
             async def is_mended():
+                await cluster.put("other", b"")  # until a write, etcd answers from its memory
                 status = await cluster.ask("a", "maintenance/status")
                 return status["header"]["member_id"] != seat and await alone.get("k") == SOUND
 
