@@ -9,6 +9,11 @@ from hopfleet.core.errors import HopfleetError
 from tests.support.deployment import Deployment
 
 
+def until_agents_are_back(fleet):
+    """Then they have heard of the present round, and of every map before it."""
+    return fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
+
+
 def snapshot(site, fleet):
     """Return how to go back to it. The fleet goes on in a copy, so the original's inodes and their
     times are kept, as on a block device."""
@@ -36,7 +41,8 @@ def blocked_on_c_after_a_snapshot(site):
     go_back = snapshot(site, fleet)
     fleet.round("pause")
     (site.directory / "c" / "blocklist.txt").write_text("::/0")
-    fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
+    paused = until_agents_are_back(fleet)
+    fleet.until(lambda status: status.time > paused.time + 5)  # the stated delay, and a reply's
     assert "Reloaded the files on c" in fleet.round("reload")
     go_back()
     return fleet, site.emulator.counters().probes
@@ -67,7 +73,7 @@ def test_the_operator_can_go_on_without_it(site):
     fleet.start("ab")
     until_it_waits_for_c(site, fleet, sent)
     fleet.round("reload", "--from=a")
-    fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
+    until_agents_are_back(fleet)
     site.eventually(lambda: site.emulator.counters().probes > sent)
     fleet.start("c")
     fleet.until(lambda status: "only the files on c were edited" in (status.problem or ""))
@@ -97,6 +103,7 @@ def test_the_numbers_of_maps_that_a_restore_has_lost_are_not_used_again(site):
     restore = backed_up(site, fleet)
     for _ in range(2):
         fleet.round("start", "--wait")
+    until_agents_are_back(fleet)
     restore()
 
     def is_on_standby():
@@ -110,22 +117,19 @@ def test_the_numbers_of_maps_that_a_restore_has_lost_are_not_used_again(site):
 
 
 def test_a_round_in_the_backup_keeps_its_saved_results_and_the_next_skips_the_lost_maps(site):
-    def until_agents_are_back():
-        fleet.until(lambda status: sum(agent.alive for agent in status.agents) == 3)
-
     fleet = Deployment(site, "a", "embedded", every_hours=0, rate=2)
     fleet.round("start")
     fleet.until(lambda status: status.round.probes > 5)
     fleet.round("pause")  # so that no new result can pass for a saved one
     restore = backed_up(site, fleet)
-    until_agents_are_back()
+    until_agents_are_back(fleet)
     fleet.round("cancel", "--wait")
     fleet.round("start")
     fleet.round("cancel", "--wait")
-    until_agents_are_back()
+    until_agents_are_back(fleet)
     sent = site.emulator.counters().probes
     restore()
-    until_agents_are_back()
+    until_agents_are_back(fleet)
     fleet.round("pause")
     assert fleet.client.status().round.number == 1
     fleet.round("cancel", "--wait")
