@@ -16,12 +16,11 @@ a's guard ended on the error, and so forgot that its etcd had failed. Every plan
 
 The guard stays, and reports the failure as it does a crash of etcd. The next plan passes it over.
 
-Not fixed: if a's log is ahead of all others, no plan is safe without it, and the fleet waits until the disk is mended or
-replaced. Running its etcd on a copy in memory might do, and was not tried.
+If a's log is ahead of all others, no plan is safe without it: see [the longest log](longest-log-on-a-read-only-disk.md).
 
 ## Test
 
-`test_a_member_whose_disk_takes_no_writes_is_passed_over` in `tests/control/test_hindered_restarts.py`. The next test there is expected to fail.
+`test_a_member_whose_disk_takes_no_writes_is_passed_over` in `tests/control/test_hindered_restarts.py`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A member that has heard all for 5 s, without a quorum or any change, says so. Th
 The restart passes over a member that is cut from the most advanced log. The note is fixed for as long as a member waits, since two different plans at once could start more than a bare majority.
 For the same reason it is ignored beside an earlier release.
 
-If all three restart while the link is broken, nobody has such a note, and the fleet may wait for the link.
+If all three restart while the link is broken, nobody has such a note at first: see [that case](all-restart-beside-a-broken-link.md).
 
 ## Test
 

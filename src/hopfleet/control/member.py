@@ -10,6 +10,7 @@ import logging
 import math
 import secrets
 import shutil
+import tempfile
 import time
 from collections.abc import Coroutine, Sequence
 from contextlib import nullcontext, suppress
@@ -19,11 +20,18 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from hopfleet.control import membership
+from hopfleet.control import membership, refuge
 from hopfleet.control.daemon import Member, find_etcd, run_etcd
 from hopfleet.control.etcd import NO_OP, WRITE_TIMEOUT_S, EtcdStore, Gateway, Json
 from hopfleet.control.placing import Placing
-from hopfleet.control.restart import Disk, NoSafeRestart, Plan, majority, plan_restart
+from hopfleet.control.restart import (
+    Disk,
+    NoSafeRestart,
+    Plan,
+    has_earlier_release,
+    majority,
+    plan_restart,
+)
 from hopfleet.control.tenure import MAX_DRIFT, TERM_S
 from hopfleet.control.wal import read_log_end
 from hopfleet.core.errors import InputError
@@ -52,6 +60,8 @@ CATCH_UP_S = 60.0  # then a learner starts over
 STRANDED_S = 30.0  # many elections
 QUIET_WAIT_S = 5.0  # a longer wait is explained in the log
 STALL_S = 5.0  # a few elections
+ATTEMPT_S = 5 * SURVEY_TIMEOUT_S  # for the members of a plan to come to it too
+PARDON_S = 2 * ATTEMPT_S  # then a member that has failed is worth another try
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -112,6 +122,7 @@ class _Guard:
             _STATUS, lambda *_: replace(self._status, remoteness_s=self._placing.remoteness_s)
         )
         await self._server.listen(self._me.guard)
+        refuge.clear(self._etcd_dir)
         while True:
             end = read_log_end(self._etcd_dir)
             is_learner = self._learner_mark.exists()
@@ -119,11 +130,11 @@ class _Guard:
             disk, self._cut_from = replace(disk, cut_from=self._cut_from), frozenset()
             self._status = _Status(waiting=disk)
             plan = await _first(self._wait_for_plan(disk), self._wait_for_quorum())
+            disk = self._status.waiting or disk  # of the last attempt
             self._status = _Status(voting=plan is not None, plan=plan)
             work = self._start(plan, disk) if plan else self._rejoin()
-            await _first(
-                work, self._until_outnumbered(), self._until_damaged(), self._placing.run()
-            )
+            ends = self._until_outnumbered(), self._until_futile(), self._until_damaged()
+            await _first(work, *ends, self._placing.run())
             self._status = _Status()
             await asyncio.sleep(CRASH_PAUSE_S if self._crashed else WAITING_POLL_S)
 
@@ -168,7 +179,7 @@ class _Guard:
 
     async def _wait_for_plan(self, disk: Disk) -> Plan | None:
         loop = asyncio.get_running_loop()
-        quiet_until = loop.time() + QUIET_WAIT_S
+        quiet_until, pardon_at = loop.time() + QUIET_WAIT_S, loop.time() + PARDON_S
         before: dict[str, Disk] = {}
         explained, moved_at = "", loop.time()
         while True:
@@ -177,15 +188,25 @@ class _Guard:
             disks = {name: status.waiting for name, status in statuses.items() if status.waiting}
             absent = [member.name for member in self._members if member.name not in statuses]
             reason = f"no word from {', '.join(absent)}" if absent else "the others have no leader"
+            attempts = {0} if has_earlier_release(disks) else {d.attempt for d in disks.values()}
+            attempt = max(attempts)
             # Two equal surveys prove that all were stopped at one instant between them.
-            if len(disks) == len(self._members) and disks == before:
+            if len(disks) == len(self._members) and disks == before and len(attempts) == 1:
                 try:
                     plans.append(plan_restart(disks))
+                    # Those whom it starts may not hear each other, and so never come to it.
+                    attempt += loop.time() > moved_at + ATTEMPT_S and not has_earlier_release(disks)
                 except NoSafeRestart as error:
                     reason = str(error)
             for plan in plans:
                 if disk.visit in plan.visits:
                     return plan
+            if disk.crashed and loop.time() > pardon_at and not has_earlier_release(disks):
+                attempt, disk = attempt + 1, replace(disk, crashed=False)
+            if attempt > disk.attempt:
+                visit, cut_from = secrets.token_hex(8), frozenset(absent)
+                disk = replace(disk, visit=visit, cut_from=cut_from, attempt=attempt)
+                self._status = _Status(waiting=disk)
             if reason != explained and loop.time() > quiet_until:
                 log.warning("etcd has no quorum, and %s waits: %s", self._me.name, reason)
                 explained = reason
@@ -215,6 +236,17 @@ class _Guard:
                 self._cut_from = unheard
                 log.warning("%s stops its etcd, to compare logs with the others", self._me.name)
                 return
+
+    async def _until_futile(self) -> None:
+        """Return if a plan has elected nobody, as when one that it started has a learner's seat."""
+        while self._status.plan:
+            with suppress(TimeoutError):  # etcd serves no client before it has found a leader
+                async with asyncio.timeout(SEAT_S + STRANDED_S):
+                    await self._call_own_etcd("maintenance/status", {})
+                    break
+            if any(status.is_stalled for status in (await self._survey()).values()):
+                return log.warning("%s's etcd has found no leader, and stops", self._me.name)
+        await asyncio.Event().wait()
 
     async def _until_damaged(self) -> None:
         """Return when a majority agrees on other contents than this member's.
@@ -251,11 +283,28 @@ class _Guard:
                 await self._wait_for_seat()
         if plan.after_move:  # the new cluster knows of no holder whose term may still run
             await asyncio.sleep(TERM_S * (1 + MAX_DRIFT))
+        if disk.visit == plan.irreplaceable and not refuge.can_write(self._etcd_dir):
+            return await self._run_on_copy()
         running = self._run_etcd(min(plan.visits) if plan.new_cluster else None)
         if await _first(running, self._until_stranded()):
             log.warning("%s is a learner with no leader, and gives up its log", self._me.name)
             self._empty_directory()
             self._learner_mark.touch()
+
+    async def _run_on_copy(self) -> None:
+        """Its disk grows old meanwhile, as any one may. The plan's other voters use theirs."""
+
+        async def until_relieved() -> None:
+            while True:
+                await asyncio.sleep(COMPARE_S)
+                voters = sum(status.voting for status in (await self._survey()).values())
+                if voters == len(self._members) and refuge.can_write(self._etcd_dir):
+                    return
+
+        log.warning("%s cannot write, and runs its etcd on a temporary copy", self._me.name)
+        with refuge.copy_of(self._etcd_dir) as copy:
+            running = run_etcd(self._me, self._members, copy, self._credentials)
+            await _first(running, until_relieved())
 
     async def _wait_for_seat(self) -> None:
         """An etcd without a log gives up at once if nobody can tell it its seat."""
@@ -280,6 +329,9 @@ class _Guard:
         return await asyncio.Event().wait()
 
     async def _rejoin(self) -> None:
+        # On a disk that takes no writes, it would lose its vote and have no mark of that.
+        self._etcd_dir.parent.mkdir(parents=True, exist_ok=True)
+        tempfile.TemporaryFile(dir=self._etcd_dir.parent).close()
         etcd: asyncio.Task[None] | None = None
         # Of three, no second member finds a quorum while one is out.
         turn = membership.sole_change(self._cluster) if len(self._members) > 3 else nullcontext()

@@ -24,6 +24,7 @@ class Disk(msgspec.Struct, frozen=True):
     crashed: bool = False  # etcd gave up on it, or on something else
     moved: bool = False  # its log has it at another address than it has now
     cut_from: frozenset[str] | None = None  # members that only others hear; None in old releases
+    attempt: int = 0  # a plan needs all to be in the same, so each has given up any earlier one
 
 
 class Plan(msgspec.Struct, frozen=True):
@@ -31,6 +32,7 @@ class Plan(msgspec.Struct, frozen=True):
     blank: frozenset[str]  # those of them that start with an empty directory
     new_cluster: bool = False
     after_move: bool = False
+    irreplaceable: str | None = None  # the visit of one that has failed, and is ahead of all
 
 
 class NoSafeRestart(Exception):
@@ -71,12 +73,18 @@ def plan_restart(disks: Mapping[str, Disk]) -> Plan:
         others[others.index(name)] = spare
         if spare not in logs or logs[spare] <= logs[name]:
             blank.append(spare)
-    return Plan(visits([furthest, *others]), blank=visits(blank))
+    failed = disks[furthest].visit if disks[furthest].crashed and others else None
+    return Plan(visits([furthest, *others]), blank=visits(blank), irreplaceable=failed)
+
+
+def has_earlier_release(disks: Mapping[str, Disk]) -> bool:
+    """It knows of no cuts or attempts, and must come to the same plan."""
+    return any(disk.cut_from is None for disk in disks.values())
 
 
 def _cut_from(one: str, disks: Mapping[str, Disk]) -> set[str]:
-    if any(disk.cut_from is None for disk in disks.values()):
-        return set()  # an earlier release must come to the same plan
+    if has_earlier_release(disks):
+        return set()
     others = {name for name, disk in disks.items() if one in (disk.cut_from or ())}
     return others.union(disks[one].cut_from or ())
 

@@ -121,7 +121,7 @@ class _Replica:
         with suppress(TimeoutError):
             if await asyncio.wait_for(self._store.fill_gaps(), STOP_S):
                 return
-        log.error("stopping before it has copied all that the others hold: take no backup now")
+        log.error("stopping, and may lack something that the others hold: take no backup now")
 
     def _directory(self) -> Directory | None:
         return None if self._fitness.is_too_far else self._view.directory()

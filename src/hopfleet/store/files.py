@@ -1,5 +1,6 @@
 """Removal that waits for readers in any process."""
 
+import errno
 import fcntl
 import os
 import shutil
@@ -17,11 +18,26 @@ IDLE_S = 60.0
 
 
 @contextmanager
+def unless_unwritable() -> Iterator[None]:
+    """Pass over the errors of a disk that can still be read."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.EROFS, errno.ENOSPC, errno.EDQUOT):
+            raise
+
+
+def touch(path: Path) -> None:
+    with unless_unwritable():
+        os.utime(path)
+
+
+@contextmanager
 def pinned(path: Path) -> Iterator[None]:
     """Keep `remove_if_idle` away until IDLE_S after the block. Raise OSError if it came first."""
     with opened(path) as descriptor:
         fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        os.utime(path)
+        touch(path)
         try:
             yield
         finally:

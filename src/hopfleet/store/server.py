@@ -14,7 +14,7 @@ from typing import NoReturn
 
 from hopfleet.net import Client, Method, Network, Peer, Server, Unavailable
 from hopfleet.net.wire import Reply, Request
-from hopfleet.store import protocol, transfer
+from hopfleet.store import files, protocol, transfer
 from hopfleet.store.disk import Disk
 from hopfleet.store.errors import PASSING, Corrupt, Fenced
 from hopfleet.store.marks import DRAFT, MAP, Bundle, Marks, Segment
@@ -91,7 +91,7 @@ class StoreServer:
     async def fill_gaps(self) -> bool:
         """Take what the others have, for a stop after which the directory may be backed up.
 
-        Say whether it is fit for that, as far as those that answer can tell.
+        Say whether it is fit for that. It is not if too few answer to tell.
         """
         if (disk := self._disk) is None or not self.serving:
             return False
@@ -104,7 +104,8 @@ class StoreServer:
         wanted: set[Bundle] = set()
         with closing(self._connect()) as replicas:
             peers = [each for n, each in enumerate(replicas.clients) if n != self._index]
-            for peer, holdings in zip(peers, await asyncio.gather(*map(ask, peers)), strict=True):
+            answers = await asyncio.gather(*map(ask, peers))
+            for peer, holdings in zip(peers, answers, strict=True):
                 if holdings:
                     try:
                         await _take_published(peer, holdings, disk)
@@ -112,7 +113,10 @@ class StoreServer:
                         return False
                     except PASSING:  # another may have it
                         wanted |= {each for each in holdings.bundles if each.kind != DRAFT}
-        return not any(map(disk.marks.keeps, wanted - disk.shelf.bundles()))
+        heard = [each for each in answers if each]
+        doubtful = sum(not each.serving for each in heard)
+        is_informed = covers_all_saved(1 + len(peers), 1 + len(heard), doubtful)
+        return is_informed and not any(map(disk.marks.keeps, wanted - disk.shelf.bundles()))
 
     def close(self) -> None:
         """Record a clean stop, after which a bare majority can start. Cancel `run` first."""
@@ -139,15 +143,20 @@ class StoreServer:
     async def _merge(self, disk: Disk, marks: Marks) -> Holdings:
         # An empty disk belongs to the fleet that it catches up from, and not to the first caller.
         is_wary = marks.is_named and not (disk.marks.is_named or self.serving)
-        await disk.remember(Marks() if is_wary else marks)
+        is_durable = False
+        with (
+            files.unless_unwritable()
+        ):  # then its vote is void, but others need its list to catch up
+            await disk.remember(Marks() if is_wary else marks)
+            is_durable = True
         return Holdings(
-            serving=self.serving and not is_wary,
+            serving=self.serving and is_durable and not is_wary,
             incarnations=disk.marks.incarnations,
             marks=disk.marks,
             # Copied, since later records would belong with later marks.
             segments={name: Held(held.end, set(held.missing)) for name, held in disk.held.items()},
             bundles={each for each in disk.shelf.bundles() if each.kind != DRAFT},
-            stopped_cleanly=disk.stopped_cleanly,
+            stopped_cleanly=disk.stopped_cleanly and is_durable,
         )
 
     async def _append(self, disk: Disk, record: Record) -> Receipt:

@@ -63,7 +63,7 @@ class Shelf:
     def verify(self, bundle: Bundle, *, thoroughly: bool = False) -> Index:
         """Raise FileNotFoundError if it is absent. If damaged, set it aside and raise Corrupt."""
         folder = self.folder(bundle)
-        os.utime(folder)
+        files.touch(folder)
         if index := self.sound_index(bundle, thoroughly=thoroughly):
             return index
         # Its other files may be the last copies of their kind.
