@@ -112,6 +112,8 @@ class Survey:
         self._in_force, self._seen = self._standing.parts, self._standing.seen
         self._past = {(each.part, each.value): each for each in self._standing.past}
         self.complete = [name for name, copy in copies.items() if fingerprint(copy.parts)]
+        # Then a forgotten `reload --from` may have put a copy in force that nobody has edited.
+        self.has_gone_back = False
 
     @property
     def current(self) -> list[str]:
@@ -191,13 +193,21 @@ class Survey:
         return replace(taken, seen=standing.seen, copies=standing.copies, past=kept[-MAX_PAST:])
 
     def _changes(self, name: str) -> Parts:
-        """The parts that are not as in force, and that have been written since the last look."""
+        """The parts that are not as in force, and may have been chosen since the last look."""
         now, seen = self.copies[name], self._seen.get(name, Copy({}, {}, 0))
         return {
             part: value
             for part, value in now.parts.items()
             if (part, value) not in self._in_force.items()
-            and (value, now.stamps[part]) != (seen.parts.get(part), seen.stamps.get(part))
+            and (
+                (value, now.stamps[part]) != (seen.parts.get(part), seen.stamps.get(part))
+                or (
+                    self.has_gone_back
+                    and self._may_be_stricter(
+                        self._past.get((part, value), Past(part, value, True))
+                    )
+                )
+            )
         }
 
     def _before(self, name: str) -> Parts:

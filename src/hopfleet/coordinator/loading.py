@@ -278,7 +278,10 @@ class _Loader:
         await asyncio.gather(*map(ask, names))
         absent = [name for name in names if name not in copies]
         self.unread = tuple(sorted(unread))
-        return Survey(standing, dict(sorted(copies.items())), absent)
+        survey = Survey(standing, dict(sorted(copies.items())), absent)
+        if self._state.unchecked and standing and standing.seen:
+            survey.has_gone_back = survey.is_restored or bool(self._state.forgotten)
+        return survey
 
     async def _take(self, source: str, chosen: Copy, asked: bool) -> Job:
         if not asked:  # nobody has said that the files are complete

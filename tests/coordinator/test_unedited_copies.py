@@ -1,0 +1,84 @@
+"""`reload --from` can put a copy in force that nobody has edited since the backup."""
+
+from contextlib import suppress
+
+import pytest
+from msgspec.structs import replace
+
+from hopfleet.core.errors import InputError
+from tests.support.known import known_issue
+from tests.support.loaders import Loaders
+
+BLOCKED = "3fff:f::/32"
+LIFTS = {
+    "block": ("blocklist.txt", BLOCKED, "3fff:e::/32"),
+    "router": ("routers.csv", "2001:db8:c::2", "2001:db8:c::3"),
+    "share": ("fleet.toml", "share = 0.5", "share = 0.8"),
+}
+
+
+@pytest.fixture
+def fleet(tmp_path, monkeypatch):
+    (fleet := Loaders(tmp_path, monkeypatch)).start()
+    return fleet
+
+
+def roll_back(fleet, backup):
+    """As whole disks are, while an agent remembers a later edition."""
+    fleet.jobs.saved, fleet.state = backup[0], replace(backup[1], unchecked=True, forgotten=(9,))
+
+
+@pytest.mark.parametrize("go_back", [Loaders.restore, roll_back])
+@pytest.mark.parametrize("lift", LIFTS)
+def test_a_lift_that_it_may_have_undone_holds_up_a_restored_fleet(fleet, lift, go_back):
+    strict = fleet.job
+    fleet.edit("a", *LIFTS[lift])
+    fleet.reload()
+    backup = fleet.backup()
+    fleet.reload("b")
+    go_back(fleet, backup)
+    with pytest.raises(InputError, match="reload --from b"):
+        fleet.resume()
+    fleet.reload("b")
+    for part in "blocklist", "inventory", "settings":
+        assert getattr(fleet.job, part) == getattr(strict, part)
+
+
+def test_so_does_a_block_that_was_passed_over_before_the_backup(fleet):
+    fleet.block("b", "3fff:1::/32")
+    fleet.reload("a")
+    backup = fleet.backup()
+    fleet.reload("b")
+    fleet.restore(backup)
+    with pytest.raises(InputError, match="round reload"):
+        fleet.resume()
+
+
+def test_the_lift_can_be_confirmed_and_outlasts_a_restart(fleet):
+    fleet.edit("a", *LIFTS["block"])
+    fleet.reload()
+    fleet.restore(fleet.backup())
+    fleet.reload("a")
+    fleet.state = replace(fleet.state, unchecked=True)
+    fleet.resume()
+    fleet.start()
+    assert not fleet.blocks(BLOCKED)
+
+
+def test_a_copy_that_is_only_looser_holds_up_nothing(fleet):
+    fleet.block("a", "3fff:1::/32")
+    fleet.reload()
+    fleet.restore(fleet.backup())
+    assert fleet.resume().source is None and fleet.blocks("3fff:1::/32")
+
+
+@known_issue("snapshots from before a `reload --from`")
+def test_disks_that_went_back_unseen_keep_the_block_too(fleet):
+    fleet.edit("a", *LIFTS["block"])
+    fleet.reload()
+    jobs, state = fleet.backup()
+    fleet.reload("b")
+    fleet.jobs.saved, fleet.state = jobs, replace(state, unchecked=True)
+    with suppress(InputError):
+        fleet.resume()
+    assert fleet.state.unchecked or fleet.blocks(BLOCKED)
