@@ -5,6 +5,7 @@ gone. A flow keeps to its path for as long as routing does, so old walks tell.
 """
 
 from dataclasses import replace
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -16,6 +17,18 @@ from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.planner.proving import router_of
 from hopfleet.planner.tracer import Tracer
+
+RARE_WAY_TURNS = 200  # in which a way that one packet in 32 takes shows, but for once in 500
+
+
+class _Move(NamedTuple):
+    """A flow now meets another router. It is not sure where the old one may lie on a rare branch
+    of a per-packet balancer, or may have dropped its replies."""
+
+    flow: Flow
+    hop: int
+    now: Address
+    is_sure: bool
 
 
 class Milestones:
@@ -62,25 +75,40 @@ class Milestones:
         ]
         asked = others if tolerated else firsts + others  # the first flows are no fair sample
         walks = [walk for walk in asked if walk[0].vantage in present]
-        moved: list[bool] = []
+        moved: list[_Move] = []
 
         async def ask(walk: tuple[Flow, dict[int, Address]]) -> None:
-            asks = (self._has_moved(walk[0].again(), *each) for each in walk[1].items())
-            moved.append(any(await tracer.tasks.gather(asks)))
+            asks = (self._find_move(walk[0].again(), *each) for each in walk[1].items())
+            if moves := [*filter(None, await tracer.tasks.gather(asks))]:
+                moved.append(max(moves, key=lambda move: move.is_sure))
 
         await tracer.tasks.each(walks, ask, min(len(walks), constants.MOST_WALKS))
-        return self._last_id if sum(moved) > tolerated * len(walks) else None
+        # The others are asked for longer, and one at a time so that no bucket is drained.
+        count, most = sum(move.is_sure for move in moved), tolerated * len(walks)
+        doubtful = [move for move in moved if not move.is_sure]
+        while count <= most < count + len(doubtful):
+            flow, hop, now, _ = doubtful.pop()
+            count += await self._answers(flow, hop, now, RARE_WAY_TURNS) is not None
+        return self._last_id if count > most else None
 
-    async def _has_moved(self, flow: Flow, hop: int, was: Address) -> bool:
-        """A per-packet balancer gives other answers too, but not always the same one."""
+    async def _find_move(self, flow: Flow, hop: int, was: Address) -> _Move | None:
         result = await self._ask(flow, hop, [(was, constants.PASSING)], "milestone")
-        if (now := router_of(result)) in (None, was):
-            return False
-        for _ in range(constants.PROOF_TURNS):
-            again = await self._ask(flow, hop, [(now, 0.9)], "milestone", "again")
-            if not again or again.responder not in (now, None):
-                return False
-        return True
+        if (now := router_of(result)) is None or now == was:
+            return None
+        if (answers := await self._answers(flow, hop, now, constants.PROOF_TURNS)) is None:
+            return None
+        is_steady = self._tracer.proving.wavering.isdisjoint((was, now))
+        return _Move(flow, hop, now, is_steady and answers == constants.PROOF_TURNS)
+
+    async def _answers(self, flow: Flow, hop: int, router: Address, turns: int) -> int | None:
+        """None if another answers too, as behind a per-packet balancer."""
+        answers = 0
+        for _ in range(turns):
+            again = await self._ask(flow, hop, [(router, 0.9)], "milestone", "again")
+            if not again or again.responder not in (router, None):
+                return None
+            answers += again.responder == router
+        return answers
 
     async def _ask(self, flow: Flow, hop: int, footprint: Footprint, *like: str) -> Result | None:
         if result := await self._tracer.prober.probe(flow, hop, footprint, like):
