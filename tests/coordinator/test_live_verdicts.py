@@ -30,3 +30,20 @@ def test_a_failed_trace_is_final_only_if_its_shard_still_reaches_the_fleet(is_cu
         return tracing.exception()
 
     assert type(asyncio.run(scenario())) is answer
+
+
+@pytest.mark.parametrize(("ago_s", "answer"), [(0, Unavailable), (9, Unavailable), (11, Refused)])
+def test_nor_if_its_agents_may_not_be_back_after_an_outage(monkeypatch, ago_s, answer):
+    monkeypatch.setattr(worker, "monotonic", lambda: now)
+    tenure = SimpleNamespace(held_until=0)
+    failed = SimpleNamespace(done=True, value=HopfleetError("the agent of oslo is down"))
+    shard = object.__new__(worker._ShardWorker)
+    shard.mandate, shard._traces = SimpleNamespace(state=State(), tenure=tenure), 0
+    shard.planner = SimpleNamespace(trace=lambda *_: failed)
+    now = 100
+    shard._dispatch()
+    now += ago_s
+    tenure.held_until = now + TERM_S
+    with pytest.raises((Refused, Unavailable)) as caught:
+        asyncio.run(shard._trace(calls.Trace("oslo", bytes(16)), None))
+    assert caught.type is answer

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import logging
+import math
 from collections import Counter
 from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack, closing
@@ -37,6 +38,7 @@ from hopfleet.net import (
 )
 from hopfleet.net.ports import reserve
 from hopfleet.relay.trunks import Trunks
+from hopfleet.shard.attendance import GRACE_S
 from hopfleet.shard.barring import needs_new_plan, without_barred
 from hopfleet.shard.identifier import needs_new_identifier
 from hopfleet.shard.keeper import FOLLOWED, RESOLVE_S, Keeper
@@ -194,6 +196,7 @@ class _KeeperWorker(_Worker):
 
 class _ShardWorker(_Worker):
     planner: Shard
+    _lapsed_at = -math.inf  # when it was last out of office, and so heard no agent
 
     async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
         duty, index, epoch = self.duty, self.place - 1, self.mandate.tenure.epoch
@@ -246,18 +249,20 @@ class _ShardWorker(_Worker):
             results = self.planner.trace(trace.vantage, trace.target)
         except InputError as error:
             raise Refused(str(error)) from None
-        deadline = monotonic() + TRACE_TIMEOUT_S + 1  # the trace's own verdict comes first
+        began = monotonic()
+        deadline = began + TRACE_TIMEOUT_S + 1  # the trace's own verdict comes first
         self._traces += 1
         while not results.done and monotonic() < deadline:
             await asyncio.sleep(TICK_S)
         self._traces -= 1
-        if not results.done:
-            raise Refused("the trace did not end in time")
-        if isinstance(results.value, HopfleetError):
-            if monotonic() + TERM_S < deadline:  # or it is too late for another try
-                await self._await_renewal()
-            raise Refused(str(results.value))
-        return results.value
+        verdict = results.value if results.done else HopfleetError("the trace did not end in time")
+        if not isinstance(verdict, HopfleetError):
+            return verdict
+        if monotonic() + TERM_S < deadline:  # or it is too late for another try
+            await self._await_renewal()
+        if began < self._lapsed_at + GRACE_S:
+            raise Unavailable("the shard has been cut off from the control store")
+        raise Refused(str(verdict))
 
     async def _await_renewal(self) -> None:
         """To a shard that is cut off, its agents seem down. Its successor will know better."""
@@ -283,6 +288,8 @@ class _ShardWorker(_Worker):
         if self._is_in_office():
             self.planner.dispatch(monotonic())
             self._trunks.flush()
+        else:
+            self._lapsed_at = monotonic()
 
     async def _save(self) -> NoReturn:
         born = monotonic()
