@@ -21,7 +21,7 @@ And whatever the cause, members that have had no leader 45 s after their plan st
 
 ## Test
 
-The last three in `tests/control/test_hindered_restarts.py`.
+In `tests/control/test_hindered_restarts.py`, the tests of a member that failed once, of one in a learner's seat, and of one that keeps its seat.
 
 ## Cost
 

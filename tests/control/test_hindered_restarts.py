@@ -203,3 +203,38 @@ def test_a_member_that_cannot_write_keeps_its_seat(tmp_path):
             assert [seat.get("isLearner") for seat in seats["members"]] == [None] * 3
 
     asyncio.run(run())
+
+
+def test_no_log_is_emptied_before_another_member_is_up(tmp_path, monkeypatch):
+    async def fail(me, *_):
+        started.append(me.name)
+        return 1
+
+    async def has_tried_often():
+        return len(started) >= 8
+
+    async def run():
+        async with Cluster(tmp_path) as cluster:
+            await stop_with_one_behind(cluster, "c")
+            monkeypatch.setattr(member, "run_etcd", fail)
+            monkeypatch.setattr(member, "SEAT_S", 1)
+            cluster.start()
+            await eventually(has_tried_often)
+        assert all(read_log_end(tmp_path / name / "etcd") for name in cluster.members)
+
+    started = []
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    "damage", [lambda mark: bytes(len(mark)), lambda mark: b"3" + mark[1:]], ids=["torn", "flipped"]
+)
+def test_a_damaged_note_of_its_address_is_no_move(tmp_path, damage):
+    async def run():
+        async with Cluster(tmp_path) as cluster:
+            await stop_with_one_behind(cluster, "c")
+            mark = tmp_path / "b/etcd/address"
+            mark.write_bytes(damage(mark.read_bytes()))
+            await assert_restarts(cluster)
+
+    asyncio.run(run())

@@ -64,3 +64,10 @@ def test_members_that_cannot_reach_each_other_are_not_started_as_the_majority(wi
         assert len(chosen.visits) == 2 and "c" in chosen.visits
         assert max(disks[name].log for name in chosen.visits - chosen.blank) == max(logs)
         assert plan_restart(disks | {"c": Disk("c", logs[2])}) == plan(*logs)  # an earlier release
+
+
+def test_a_member_that_has_failed_is_not_emptied_to_stand_in_for_another():
+    for logs in itertools.product([log(2, 90), log(3, 5)], repeat=3):
+        named = zip("abc", logs, strict=True)
+        disks = {n: Disk(n, end, crashed=True, cut_from=frozenset()) for n, end in named}
+        assert not plan_restart(disks).blank

@@ -12,6 +12,7 @@ import secrets
 import shutil
 import tempfile
 import time
+import zlib
 from collections.abc import Coroutine, Sequence
 from contextlib import nullcontext, suppress
 from pathlib import Path
@@ -34,6 +35,7 @@ from hopfleet.control.restart import (
 )
 from hopfleet.control.tenure import MAX_DRIFT, TERM_S
 from hopfleet.control.wal import read_log_end
+from hopfleet.core import durable
 from hopfleet.core.errors import InputError
 from hopfleet.net import (
     Client,
@@ -147,8 +149,10 @@ class _Guard:
         await self._gateway.close()
 
     def _has_moved(self) -> bool:
+        """A move empties every member, so a mark that is torn or damaged does not count."""
         with suppress(FileNotFoundError):
-            return self._address_mark.read_bytes() not in (b"", self._me.peer.encode())
+            mark = self._address_mark.read_bytes()
+            return mark == _checked(mark.rpartition(b" ")[0]) != _checked(self._me.peer.encode())
         return False
 
     async def _survey(self) -> dict[str, _Status]:
@@ -278,10 +282,11 @@ class _Guard:
 
     async def _follow(self, plan: Plan, disk: Disk) -> None:
         if disk.visit in plan.blank:
+            if not (plan.new_cluster or await self._wait_for_seat()):
+                return None  # with its log, which may yet be needed
             self._empty_directory()
-            if not plan.new_cluster:
-                await self._wait_for_seat()
         if plan.after_move:  # the new cluster knows of no holder whose term may still run
+            log.warning("a member has a new address, so all form a new cluster")
             await asyncio.sleep(TERM_S * (1 + MAX_DRIFT))
         if disk.visit == plan.irreplaceable and not refuge.can_write(self._etcd_dir):
             return await self._run_on_copy()
@@ -289,7 +294,7 @@ class _Guard:
         if await _first(running, self._until_stranded()):
             log.warning("%s is a learner with no leader, and gives up its log", self._me.name)
             self._empty_directory()
-            self._learner_mark.touch()
+            durable.replace(self._learner_mark, b"")
 
     async def _run_on_copy(self) -> None:
         """Its disk grows old meanwhile, as any one may. The plan's other voters use theirs."""
@@ -306,16 +311,18 @@ class _Guard:
             running = run_etcd(self._me, self._members, copy, self._credentials)
             await _first(running, until_relieved())
 
-    async def _wait_for_seat(self) -> None:
+    async def _wait_for_seat(self) -> bool:
         """An etcd without a log gives up at once if nobody can tell it its seat."""
 
-        async def until_up(other: Member) -> None:
-            while not await self._gateway.lists_members(other.peer_url):
-                await asyncio.sleep(WAITING_POLL_S)
+        async def until_up(other: Member) -> bool:
+            for _ in range(2):  # one on a bad disk may end just after its start
+                while not await self._gateway.lists_members(other.peer_url):
+                    await asyncio.sleep(WAITING_POLL_S)
+                await asyncio.sleep(HEAD_START_S / 2)
+            return True
 
         others = (each for each in self._members if each != self._me)
-        await _first(*map(until_up, others), asyncio.sleep(SEAT_S))
-        await asyncio.sleep(HEAD_START_S)
+        return await _first(*map(until_up, others), asyncio.sleep(SEAT_S, False))
 
     async def _until_stranded(self) -> bool:
         """It was started for its log, in case it had been promoted. If it had not, it can neither
@@ -339,7 +346,7 @@ class _Guard:
             async with asyncio.timeout(CATCH_UP_S), turn:
                 await membership.become_learner(self._cluster, self._me, self._members)
                 self._empty_directory()
-                self._learner_mark.touch()
+                durable.replace(self._learner_mark, b"")
                 etcd = asyncio.create_task(self._run_etcd())
                 await _first(self._catch_up(), asyncio.wait([etcd]))
             await etcd
@@ -371,7 +378,7 @@ class _Guard:
     async def _run_etcd(self, new_cluster: str | None = None) -> None:
         self._crashed = False
         with suppress(OSError):  # then etcd fails too, and says why
-            self._address_mark.write_text(self._me.peer)
+            durable.replace(self._address_mark, _checked(self._me.peer.encode()))
         status = await run_etcd(
             self._me, self._members, self._etcd_dir, self._credentials, new_cluster
         )
@@ -385,6 +392,10 @@ class _Guard:
             self._etcd_dir.rename(discarded)
             shutil.rmtree(discarded)
         self._etcd_dir.mkdir(mode=0o700, parents=True)
+
+
+def _checked(text: bytes) -> bytes:
+    return text + b" %08x" % zlib.crc32(text)
 
 
 async def _first(*works: Coroutine[Any, Any, T]) -> T:

@@ -70,6 +70,8 @@ def plan_restart(disks: Mapping[str, Disk]) -> Plan:
     unfit = [name for name in others if name in useless or disks[name].crashed]
     spares = sorted(disks.keys() - {furthest, *others} - useless)
     for name, spare in zip(unfit, spares, strict=False):
+        if name not in useless and disks[spare].crashed and not has_earlier_release(disks):
+            continue  # it is no better
         others[others.index(name)] = spare
         if spare not in logs or logs[spare] <= logs[name]:
             blank.append(spare)
