@@ -18,7 +18,7 @@ A member that has failed no longer stands in for one that has. And a stand-in ke
 
 ## Test
 
-The last test in `tests/control/test_restart.py`, and `test_no_log_is_emptied_before_another_member_is_up` in `tests/control/test_hindered_restarts.py`.
+`test_a_member_that_has_failed_is_not_emptied_to_stand_in_for_another` in `tests/control/test_restart.py`, and `test_no_log_is_emptied_before_another_member_is_up` in `tests/control/test_hindered_restarts.py`.
 
 ## Cost
 

@@ -17,7 +17,8 @@ writing. The result store wrote down the caller's marks before it listed its hol
 ## Fix
 
 That member's etcd runs on a temporary copy of its directory. Its own disk grows old meanwhile, which the guards allow of any one disk.
-Only the member that is furthest ahead does so, so every write is also on a real disk. It rejoins in the usual way once its disk takes writes
+So does one on a full disk whose vote is needed beside a learner. Only one member of a plan does so, so every write is also on a real disk.
+It rejoins in the usual way once its disk takes writes
 and all members vote. Starting without its log would be simpler, but loses an acknowledged write if a second disk is old.
 
 A replica of the result store that is read-only or full now lists its holdings as one that does not serve. That counts toward no majority,

@@ -71,3 +71,11 @@ def test_a_member_that_has_failed_is_not_emptied_to_stand_in_for_another():
         named = zip("abc", logs, strict=True)
         disks = {n: Disk(n, end, crashed=True, cut_from=frozenset()) for n, end in named}
         assert not plan_restart(disks).blank
+
+
+def test_one_that_has_failed_may_run_on_a_copy_only_if_none_can_stand_in():
+    same = [log(2, 9)] * 3
+    assert plan(*same, crashed="b").irreplaceable is None
+    assert plan(log(2, 10), *same[1:], crashed="abc").irreplaceable == "a"
+    assert plan(None, *same[1:], learner="a", crashed="b").irreplaceable == "b"
+    assert plan(log(2, 9), crashed="a").irreplaceable is None  # no write would be on a disk

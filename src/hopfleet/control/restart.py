@@ -32,7 +32,7 @@ class Plan(msgspec.Struct, frozen=True):
     blank: frozenset[str]  # those of them that start with an empty directory
     new_cluster: bool = False
     after_move: bool = False
-    irreplaceable: str | None = None  # the visit of one that has failed, and is ahead of all
+    irreplaceable: str | None = None  # the visit of one that has failed, and has no stand-in
 
 
 class NoSafeRestart(Exception):
@@ -75,8 +75,9 @@ def plan_restart(disks: Mapping[str, Disk]) -> Plan:
         others[others.index(name)] = spare
         if spare not in logs or logs[spare] <= logs[name]:
             blank.append(spare)
-    failed = disks[furthest].visit if disks[furthest].crashed and others else None
-    return Plan(visits([furthest, *others]), blank=visits(blank), irreplaceable=failed)
+    started = [furthest, *others]
+    failed = (disks[n].visit for n in started if others and disks[n].crashed and n not in blank)
+    return Plan(visits(started), blank=visits(blank), irreplaceable=next(failed, None))
 
 
 def has_earlier_release(disks: Mapping[str, Disk]) -> bool:
