@@ -223,12 +223,13 @@ def test_all_branches_are_listed_after_a_silence(sketch, tmp_path):
     assert path_of(map_, 0, 1) == "1 2 * 4|7|8 5 6"
 
 
-def test_two_branches_in_a_row_do_not_move_the_spines_silences(sketch, tmp_path):
+def test_two_branches_in_a_row_make_the_flow_with_the_least_silence(sketch, tmp_path):
     spine = [1, 2, 3, 4, None, None, 5, None, 8]
     measure(sketch, 0, spine, [1, 2, 20, 21, 22, 3, None, 5, None, 8])
     sketch.join(0, 1, [11, 2])
     (route,) = routes(sketch.build(tmp_path), [1], [0])
-    assert [hop.hop for hop in route.hops if hop.evidence == "silent"] == [5, 6, 8]
+    assert [hop.hop for hop in route.hops if hop.evidence == "silent"] == [4, 6]
+    assert [hop.addresses[0] for hop in route.hops if hop.addresses] == [*map(ip, [11, 2, 3, 5, 8])]
 
 
 def test_a_silence_says_whether_the_pair_met_it(sketch, tmp_path):

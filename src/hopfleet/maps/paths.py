@@ -137,13 +137,29 @@ def _widened(index: ix.Index, vantages: Array, prefixes: Array, least: Array) ->
     branches = disputed = known = stretched = np.zeros(0, np.int64)
     if len(index.arcs.key):
         graphs = widen(index, cells, vantages, prefixes)
-        layers, disputed = lay_out(graphs, len(cells), least), graphs.disputed
+        layers = lay_out(graphs, least, _met_silences(index, vantages, prefixes))
+        disputed = graphs.disputed
         cells[layers.paths], stretched = layers.cells, layers.stretched
         addresses = unmask(index, layers.addresses, prefixes[layers.places // WIDTH])
         branches = ix.pair_key(layers.places, addresses)
         known = ix.pair_key(graphs.path[graphs.far[graphs.edge]], graphs.address)
     unmask_cells(index, cells, prefixes)
     return cells, branches, disputed, known, stretched
+
+
+def _met_silences(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
+    """By pair and column: whether the vantage met a silence toward the prefix, its tree's or the
+    base's, and a router further on."""
+    met, misses = np.zeros((len(prefixes), WIDTH), bool), index.misses.key
+    trees = index.prefixes.tree[prefixes]
+    for toward in prefixes, trees, np.where(trees == NONE, NONE, index.prefixes.base[trees]):
+        start = ix.reply_key(toward, vantages, 0, 0)
+        pairs, rows = spans(search(misses, start), search(misses, start + (WIDTH << 8)))
+        hops, (pairs, owners) = ix.hop_of(misses[rows]), np.unique(pairs, return_inverse=True)
+        places, _, fixes = _sightings(index, vantages[pairs], toward[pairs])
+        goes_on = hops < _furthest(places[fixes], len(pairs))[owners]
+        met[pairs[owners[goes_on]], hops[goes_on] - 1] = True
+    return met
 
 
 def _merging(index: ix.Index, flat: Array, trees: Array) -> Array:

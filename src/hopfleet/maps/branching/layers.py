@@ -11,10 +11,11 @@ from hopfleet.maps.branching.widening import Graphs
 from hopfleet.maps.walk import END, SILENT, WIDTH
 
 # A flow's price is the sum over its edges. A silent hop hides other flows' answers, so the list
-# follows the longest of the flows with the least silence. A silence counts for more on a branch,
-# and more again after one, which could shift it to a wrong hop.
-_OFF_SPINE, _SILENCE, _NO_ADDRESS = 1, WIDTH, WIDTH**3
-_UNREACHED = WIDTH**4
+# follows a flow with the least silence. Of those it takes one whose silences the vantage met, or
+# else come earliest: a false branch is mostly a detour, and would shift them to a wrong hop. Of
+# those it takes the longest.
+_OFF_SPINE, _LATE, _SILENCE, _NO_ADDRESS = 1, WIDTH, WIDTH**3, WIDTH**4
+_UNREACHED = WIDTH**5
 
 
 class Layers(NamedTuple):
@@ -25,24 +26,24 @@ class Layers(NamedTuple):
     stretched: Array  # paths whose flow was taken for its length, over one with less silence
 
 
-def lay_out(graphs: Graphs, path_count: int, least: Array | None = None) -> Layers:
-    """A list has at `least` so many hops, if any of its flows has."""
+def lay_out(graphs: Graphs, least: Array, met: Array) -> Layers:
+    """A list has at `least` so many hops, if any of its flows has. `met` has a row for each path,
+    and says at which hops its vantage met a silence."""
     shown = np.full(len(graphs.near), NONE)
     firsts = run_starts(graphs.edge)
     shown[graphs.edge[firsts]] = graphs.address[firsts]
-    arrivals, prices, ways = _spread(graphs, shown)
+    arrivals, prices, ways = _spread(graphs, shown, met)
 
-    length, end = np.zeros(path_count, int), np.zeros(path_count, int)
+    length, end = np.zeros(len(met), int), np.zeros(len(met), int)
     ends = np.flatnonzero(graphs.is_end)
-    silences = np.full(path_count, most := _NO_ADDRESS // _SILENCE - 1)
+    silences = np.full(len(met), most := _NO_ADDRESS // _LATE - 1)
     fewest = taken = silences.copy()
     for hops, price in enumerate(prices):
-        if least is not None:
-            silences[length < least] = most
-        whole = ends[price[ends] // _SILENCE <= silences[graphs.path[ends]]]
+        silences[length < least] = most
+        whole = ends[price[ends] // _LATE <= silences[graphs.path[ends]]]
         whole = whole[price[whole].argsort(kind="stable")[::-1]]  # the cheapest is assigned last
         length[graphs.path[whole]], end[graphs.path[whole]] = hops, whole
-        silences[graphs.path[whole]] = price[whole] // _SILENCE
+        silences[graphs.path[whole]] = price[whole] // _LATE
         fewest = np.minimum(fewest, silences)
         taken = np.where(length == hops, silences, taken)
     if len(prices) > MAX_HOP_LIMIT + 1:
@@ -63,15 +64,14 @@ def lay_out(graphs: Graphs, path_count: int, least: Array | None = None) -> Laye
     listed = hop <= length[path]
     owners, rows = rows_at(graphs.edge, edge[listed])
     places = (path * WIDTH + hop - 1)[listed]
-    return Layers(
-        paths, cells, places[owners], graphs.address[rows], np.flatnonzero(taken > fewest)
-    )
+    stretched = np.flatnonzero(taken * _LATE // _SILENCE > fewest * _LATE // _SILENCE)
+    return Layers(paths, cells, places[owners], graphs.address[rows], stretched)
 
 
-def _spread(graphs: Graphs, shown: Array) -> tuple[list[Array], list[Array], list[Array]]:
+def _spread(graphs: Graphs, shown: Array, met: Array) -> tuple[list[Array], ...]:
     """By hop: the edges that end there, and for each place the least price and its last edge."""
-    cost = _OFF_SPINE * ~graphs.on_spine + 2 * _SILENCE * graphs.gap + _NO_ADDRESS * (shown == NONE)
-    cost += _SILENCE * (~graphs.on_spine & (graphs.gap > 0))
+    cost = _OFF_SPINE * ~graphs.on_spine + _NO_ADDRESS * (shown == NONE)
+    cost += _SILENCE * graphs.gap.astype(np.int64)
     count = len(graphs.path)
     bounds = graphs.near.searchsorted(np.arange(count + 1))
     reached = np.flatnonzero(graphs.node == NONE)
@@ -83,8 +83,8 @@ def _spread(graphs: Graphs, shown: Array) -> tuple[list[Array], list[Array], lis
         owners, leaving = spans(bounds[reached], bounds[reached + 1])
         edge, due = np.append(edge, leaving), np.append(due, hop + graphs.gap[leaving])
         price = prices[-1][reached[owners]]
-        has_strayed = (graphs.gap[leaving] > 0) & (price % _SILENCE > 0)
-        offer = np.append(offer, price + cost[leaving] + _SILENCE * has_strayed)
+        is_unmet = (graphs.gap[leaving] > 0) & ~met[graphs.path[reached[owners]], hop - 1]
+        offer = np.append(offer, price + cost[leaving] + _LATE * hop * is_unmet)
         if not len(edge):
             break
         now = (due == hop) | (hop > MAX_HOP_LIMIT)

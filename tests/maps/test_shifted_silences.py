@@ -1,0 +1,48 @@
+"""Branches of two lengths lead to one silent router. The list can show it at only one hop, and an
+inferred detour that the vantage's flows never take would put it where a router answers."""
+
+import pytest
+
+from tests.maps.test_branches import measure
+from tests.support.known import known_issue
+from tests.support.maps import Sketch, path_of
+
+SHORT, LONG = [2, 3, None, 6, 7], [2, 20, 3, None, 6, 7]
+EARLY, LATE = "11 2 3|20 * 6 7|6", "11 2 20|3 3 * 6|7 7"
+
+
+def forked(spine, branch):
+    """Vantage 1 has only joined the tree. Prefix 1 is a member."""
+    sketch = Sketch()
+    measure(sketch, 0, [1, *spine], [1, *branch])
+    sketch.add("members", 1, 0)
+    sketch.join(0, 1, [11, 2])
+    return sketch
+
+
+@pytest.mark.parametrize("ways", [(SHORT, LONG), (LONG, SHORT)])
+def test_a_detour_does_not_shift_a_silence_that_the_vantage_never_met(tmp_path, ways):
+    assert path_of(forked(*ways).build(tmp_path), 1, 1) == EARLY
+
+
+@pytest.mark.parametrize("ways", [(SHORT, LONG), (LONG, SHORT)])
+@pytest.mark.parametrize(("hop", "path"), [(4, EARLY), (5, LATE)])
+def test_a_silence_stands_where_the_vantage_met_it(tmp_path, ways, hop, path):
+    sketch = forked(*ways)
+    sketch.hop(1, 0, hop, None)
+    sketch.hop(1, 0, hop + 1, 6)
+    assert path_of(sketch.build(tmp_path), 1, 1) == path
+
+
+def test_a_probe_that_may_have_been_past_the_end_places_no_silence(tmp_path):
+    """The last hop answered one flow at hop 5, and another drew nothing there."""
+    sketch = forked([2, 20, 3, None, 7], [2, 3, None, 7])
+    sketch.hop(1, 1, 5, 7)
+    sketch.hop(1, 1, 5, None, flow=1)
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|20 * 7!"
+
+
+@known_issue("a silence at the wrong hop")
+def test_a_shortcut_that_the_vantage_may_never_take_places_no_silence(tmp_path):
+    """If all its flows take the long way, 3 answers at hop 4, between 20 and a silence."""
+    assert path_of(forked(LONG, SHORT).build(tmp_path), 1, 1).split()[3] != "*"
