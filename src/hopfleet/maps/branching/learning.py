@@ -14,7 +14,7 @@ from hopfleet.maps.branching.diamonds import find_diamonds
 from hopfleet.maps.branching.faces import find_faces
 from hopfleet.maps.branching.mending import mend
 from hopfleet.maps.branching.nodes import find_nodes
-from hopfleet.maps.branching.steps import find_steps, find_taken, last_hops
+from hopfleet.maps.branching.steps import find_steps, find_taken, last_hops, with_twin_ends
 from hopfleet.maps.branching.turning import turn_off
 from hopfleet.maps.branching.vetoes import find_unused
 from hopfleet.maps.merges import find_wavering
@@ -41,7 +41,7 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)
     index = replace(index, entrances=find_entrances(index.links, len(node)))
     taken = find_taken(index, pool)
-    steps, flows = find_steps(index, taken, ends, pool)
+    steps, flows = find_steps(index, taken, with_twin_ends(index, ends), pool)
     index = turn_off(mend(replace(index, steps=steps), flows))
     company = pool.submit(find_company, index, taken)
     unused, wavering = pool.submit(find_unused, index, taken), pool.submit(find_wavering, index)

@@ -9,7 +9,8 @@ import numpy as np
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, in_order, joined, run_starts
-from hopfleet.maps.branching.arcs import arcs_between, gap_of, near_of
+from hopfleet.maps.branching.arcs import arcs_between, gap_of, near_of, rows_at
+from hopfleet.maps.branching.nodes import heard_for
 
 REPLIES_PER_TASK = 1 << 20
 STEPS_PER_TASK = 1 << 18
@@ -26,6 +27,18 @@ def last_hops(index: ix.Index) -> Array:
     met = ix.pair_key(prefixes.tree[ended], prefixes.last_hop[ended])
     planned = onward.key[onward.far == NONE]
     return distinct(np.concatenate([met, planned[~prefixes.loops(ix.high(planned))]]))
+
+
+def with_twin_ends(index: ix.Index, ends: Array) -> Array:
+    """Before a silent last hop each branch ends at a router of its own, and all of a tree's
+    prefixes may have been traced to one of them. Adds the others that answered toward the tree."""
+    siblings, links = index.siblings, index.links
+    owners, rows = rows_at(siblings.a, ix.low(ends).astype(siblings.a.dtype))
+    twins = ix.pair_key(ix.high(ends[owners]), siblings.b[rows])[siblings.terminal[rows]]
+    node = index.nodes.node
+    twins = twins[~np.isin(node[ix.low(twins)], node[links.near])]
+    heard = heard_for(index, np.bincount(ix.low(twins), minlength=len(node)) > 0)
+    return distinct(np.append(ends, twins[find(heard, twins) != NONE]))
 
 
 def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
