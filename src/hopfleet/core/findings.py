@@ -91,6 +91,9 @@ SCHEMAS: dict[str, pa.Schema] = {
     ),
     # Where a prefix's path ends, seen from one vantage. The last row of a prefix stands.
     "ends": _schema(prefix=_U32, ending=_U8, code=_U8, vantage=_U16, hop=_U8, last_hop=ADDRESS),
+    # Whether these prefixes' ends have had their block's review and witnesses. A prefix's last row
+    # stands, and one without any has.
+    "settled": _schema(prefixes=pa.list_(_U32), settled=pa.bool_()),
     # One vantage's silent end, which has had its long look and still awaits a second opinion.
     "glimpses": _schema(prefix=_U32, ending=_U8, vantage=_U16, hop=_U8, last_hop=ADDRESS),
     # Its Unreachables with this code quote a hop limit that it has already lowered.

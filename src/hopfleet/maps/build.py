@@ -31,7 +31,12 @@ from hopfleet.maps.limits import write_limits
 from hopfleet.maps.links import judge
 from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
 from hopfleet.maps.merges import find_merges
-from hopfleet.maps.omissions import find_missing, withdraw_lifted_blocks, withdraw_unheard_ends
+from hopfleet.maps.omissions import (
+    find_missing,
+    withdraw_lifted_blocks,
+    withdraw_unheard_ends,
+    withdraw_unsettled_ends,
+)
 from hopfleet.maps.selection import Selection, select
 from hopfleet.maps.shortfalls import withdraw_short_ends
 from hopfleet.maps.spelling import prefix_column
@@ -72,9 +77,10 @@ def build(
         book, labels = numbering.result(), labelling.result()
         bare, identity, tally = _index(job, found, selection, book, labels, out_dir, pool, aside)
         del selection
+        bare, shortfalls = withdraw_short_ends(spines.with_turn_offs(bare))
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
-        bare, shortfalls = withdraw_short_ends(spines.with_turn_offs(bare))
+            withdraw_unsettled_ends(bare.prefixes, found["settled"])
 
         def write_draft() -> dict[str, pa.Table]:
             ix.write_fleet(out_dir, job)

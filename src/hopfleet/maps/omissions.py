@@ -35,6 +35,15 @@ def withdraw_lifted_blocks(prefixes: ix.Prefixes, job: Job) -> None:
     prefixes.ending[freed], prefixes.vantage[freed] = ix.NO_ENDING, NONE
 
 
+def withdraw_unsettled_ends(prefixes: ix.Prefixes, settled: pa.Table) -> None:
+    """For a cancelled round: until its block is done, a dark end may be a stop, a lost reply or a
+    refusal that is still to come. It keeps the last router that has answered so far."""
+    is_settled = np.ones(len(prefixes.key), bool)
+    for some, value in zip(*settled.columns, strict=True):
+        is_settled[some.values.to_numpy()] = value.as_py()
+    prefixes.ending[~is_settled & (prefixes.ending == Ending.DARK)] = ix.NO_ENDING
+
+
 def find_missing(
     index: ix.Index,
     vantages: Sequence[Vantage],

@@ -46,6 +46,7 @@ class Block:
         self._suspects: dict[int, End] = {}
         self._further: dict[int, End | None] = {}  # what a witness found past a prefix's stop
         self._behind: Counter[Address] = Counter()
+        self._unsettled: list[int] = []  # to be noted so with the first end
 
     async def run(
         self, saved: dict[int, End], suspects: dict[int, End], unsure: list[int], dark: set[int]
@@ -62,6 +63,7 @@ class Block:
             if prefix in dark:
                 self._adopt(prefix, saved[prefix])
         prefixes = [prefix for prefix in self._prefixes if prefix not in saved]
+        self._unsettled = prefixes.copy()
         self._context.random.shuffle(prefixes)  # so that each last hop has work from the start
         await self._survey_all(prefixes)
         # An outage beyond the vantages' own routers looks the same as dead space, until it ends.
@@ -76,6 +78,7 @@ class Block:
         await self._review()
         await self._pass_stops()
         await self._twins.finish()
+        self._prober.note("settled", self._prefixes, True)
 
     async def _pass_stops(self) -> None:
         """Trace again from a vantage that gets further. Most may be stopped there once more."""
@@ -201,9 +204,10 @@ class Block:
         if not trace.turn:
             flow.results = {hop: r for hop, r in flow.results.items() if 0 <= hop - trace.top <= 1}
         is_strained = view.record(trace, end.last_hop, end.hop).is_strained
-        is_unsure = not is_plain(trace) or (trace.turn and view.silent_hops(trace))
+        is_unsure = not is_plain(trace) or view.is_a_guess(trace)
+        is_unsure |= bool(trace.turn and view.silent_hops(trace))
         if is_unsure or (is_strained and trace.is_open() and not trace.is_at_host()):
-            return  # until the review, or a successor would take it for settled
+            return  # until the review, or a successor or a cancel would take it for settled
         self._note(view, trace)
         if not trace.turn and trace.names_router(end.last_hop):
             count = self._behind[end.last_hop] = self._behind[end.last_hop] + 1
@@ -230,6 +234,9 @@ class Block:
         self._save(trace.flow.prefix, view.end_of(trace), code)
 
     def _save(self, prefix: int, end: End, code: int) -> None:
+        if self._unsettled:
+            self._prober.note("settled", self._unsettled, False)
+            self._unsettled = []
         if self._noted.get(prefix) != end:
             self._context.ended.add(prefix)
             self._noted[prefix] = end

@@ -11,6 +11,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
 from hopfleet.maps.arrays import NONE, inverse, packed
+from hopfleet.maps.index import NO_ENDING
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import by_last_hop
@@ -153,10 +154,12 @@ def _last_ends(last: Map, job: Job) -> Callable[[int], End | None]:
     old_vantages, ids = last.ids_of(job)
     vantages = inverse(old_vantages, len(last.vantages))
     rows = np.flatnonzero(ids != NONE)
-    rows = rows[(old.ending[ids[rows]] < Ending.NO_REPLY) & (old.last_hop[ids[rows]] != NONE)]
+    # A cancel leaves its unsettled dark ends without an ending.
+    endings = np.where(old.ending == NO_ENDING, np.uint8(Ending.DARK), old.ending)
+    rows = rows[(endings[ids[rows]] < Ending.NO_REPLY) & (old.last_hop[ids[rows]] != NONE)]
     ids, addresses = ids[rows], packed(last.index.addresses.address)
     ends = np.full((len(targets), len(End._fields)), NONE, np.int32)
-    columns = old.ending[ids], old.last_hop[ids], old.hop[ids], vantages[old.vantage[ids]]
+    columns = endings[ids], old.last_hop[ids], old.hop[ids], vantages[old.vantage[ids]]
     ends[rows] = np.column_stack(columns)
 
     def end_of(prefix: int) -> End | None:
