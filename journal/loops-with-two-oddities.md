@@ -43,7 +43,7 @@ link would show the guard, but nobody has seen that address, so it is not probed
 
 ## Test
 
-`tests/planner/test_odd_loops.py`.
+`tests/planner/test_odd_loops.py`, and `tests/planner/test_loop_witnesses.py` for the withdrawn end.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It drops them when its prefixes are placed.
 
 ## Test
 
-That test, on the draws that have a stranger.
+`test_nor_does_one_with_strangers` in that file. The first test's present draw passes without the fix.
 
 ## Cost
 
