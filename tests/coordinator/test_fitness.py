@@ -14,7 +14,7 @@ from tests.coordinator.test_mandate import Control
 from tests.support.simulated_loop import simulate
 
 
-def judge(cluster, delay_s=0.001, cuts=(), fit="bc"):
+def judge(cluster, delay_s=0.001, cuts=(), fit="bc", meanwhile=asyncio.sleep):
     """How `a` fares after a minute of that."""
 
     async def scenario():
@@ -33,7 +33,7 @@ def judge(cluster, delay_s=0.001, cuts=(), fit="bc"):
         cluster.switch.delay_s = delay_s
         for other in cuts:
             cluster.switch.cut("r0", other)
-        await asyncio.sleep(60)
+        await meanwhile(60)
         running.cancel()
         return fitness
 
@@ -56,3 +56,22 @@ def test_a_replica_without_a_majority_stands_aside_only_for_one_that_is_fit(clus
     fitness = judge(cluster, cuts=["r1", "r2"], fit=fit)
     assert "no majority" in fitness.flaw
     assert fitness.stands_aside == bool(fit)
+
+
+@pytest.mark.parametrize(
+    ("pause_s", "run_s", "stands_aside"),
+    [(1.5, 0.1, True), (0.7, 0.2, True), (0.2, 0.1, False), (1.5, 5, False), (58, 2, False)],
+)
+def test_a_replica_that_stalls_for_most_of_the_time_stands_aside(
+    cluster, pause_s, run_s, stands_aside
+):
+    async def stutter(seconds):
+        loop = asyncio.get_running_loop()
+        end = loop.time() + seconds
+        while loop.time() < end:
+            loop.clock.now += pause_s
+            await asyncio.sleep(run_s)
+
+    fitness = judge(cluster, meanwhile=stutter)
+    assert (fitness.stands_aside, fitness.is_too_far) == (stands_aside, stands_aside)
+    assert ("stalling" in (fitness.flaw or "")) == stands_aside

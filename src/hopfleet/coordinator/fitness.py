@@ -9,6 +9,7 @@ import asyncio
 import logging
 import secrets
 import shutil
+import time
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
@@ -22,14 +23,17 @@ from hopfleet.coordinator.view import View
 from hopfleet.core.probes import MAX_DOUBT_S
 from hopfleet.net import Client, RpcError, Unavailable
 from hopfleet.store.server import ROOM_BYTES
+from hopfleet.store.transfer import together
 
 CHECK_S = 1.0  # between checks
 ANSWER_S = 2 * REACH_S
 FAR_S = 0.8 * MAX_DOUBT_S  # a round trip that leaves agents too little for their own
+PULSE_S = 0.1
 PATIENCE = 3  # checks in a row, before a flaw or a silence counts
 
 _PREFIX = "fitness/"
 _CRAMPED = "its disk is nearly full"
+_STALLS = "its machine keeps stalling"
 _FIT, _UNFIT = b"fit ", b"unfit "
 
 log = logging.getLogger(__name__)
@@ -43,6 +47,8 @@ class Fitness:
         others = (each for each in view.config.replicas if each != self._me)
         self._peers = {each.name: Client(view.network, each.address) for each in others}
         self._trial: asyncio.Task[str | None] | None = None
+        self._stalled_s = 0.0  # since the last check
+        self._stalls: str | None = None
         self._words: dict[str, bytes] = {}  # each peer's last
         self._fit_for: Counter[str] = Counter()  # checks in a row with a new word that it is fit
         self._unreached: Counter[str] = Counter()  # checks in a row with a new word, but no answer
@@ -56,14 +62,27 @@ class Fitness:
     @property
     def is_too_far(self) -> bool:
         """Then agents should not come by way of it either."""
-        return self.stands_aside and self._check_distance() is not None
+        return self.stands_aside and bool(self._stalls or self._check_distance())
 
     @property
     def cut_from(self) -> list[str]:
         return [name for name, checks in sorted(self._unreached.items()) if checks >= PATIENCE]
 
-    async def run(self) -> NoReturn:
-        failed = 0
+    async def run(self) -> None:
+        await together([self._keep_checking(), self._feel_stalls()])
+
+    async def _feel_stalls(self) -> NoReturn:
+        """Pauses too short for a takeover. Time that this process spends working is no pause."""
+        clock = asyncio.get_running_loop().time
+        while True:
+            began, worked = clock(), time.process_time()
+            await asyncio.sleep(PULSE_S)
+            if (lost_s := clock() - began - PULSE_S - (time.process_time() - worked)) > FAR_S:
+                self._stalled_s += lost_s
+
+    async def _keep_checking(self) -> NoReturn:
+        clock = asyncio.get_running_loop().time
+        failed, checked_at = 0, clock()
         while True:
             disk, store, callers, reached = await asyncio.gather(
                 self._check_disk(),
@@ -71,7 +90,9 @@ class Fitness:
                 self._check_callers(),
                 asyncio.gather(*map(reaches, self._peers.values())),
             )
-            flaw = disk or store or callers or self._check_distance()
+            self._stalls = _STALLS if 2 * self._stalled_s > clock() - checked_at else None
+            self._stalled_s, checked_at = 0.0, clock()
+            flaw = disk or self._stalls or store or callers or self._check_distance()
             failed = failed + 1 if flaw else 0
             if failed == PATIENCE:
                 log.warning(
