@@ -144,7 +144,7 @@ class _Worker:
                 if self.job.vantages != before.vantages:
                     return log.info("stopping: there are new vantages")
                 if self.vacancy.role != KEEPER and needs_new_plan(before, self.job):
-                    return log.info("stopping: other targets are blocked")
+                    return log.info("stopping: other targets are blocked, or a router is split")
                 if self.vacancy.role == KEEPER and needs_new_identifier(before, self.job):
                     return log.info("stopping: other addresses are listed")
                 self.planner.revise(self.job)

@@ -31,6 +31,16 @@ def confined(targets: Targets, blocklist: Blocklist) -> Targets:
 
 
 def needs_new_plan(old: Job, new: Job) -> bool:
+    return _bars_others(old, new) or _splits_a_router(old, new)
+
+
+def _splits_a_router(old: Job, new: Job) -> bool:
+    """A plan also leans on listed routers, and proves only once what their addresses share."""
+    firsts = {address: each.addresses[0] for each in new.inventory for address in each.addresses}
+    return any(len({firsts.get(a, a) for a in each.addresses}) > 1 for each in old.inventory)
+
+
+def _bars_others(old: Job, new: Job) -> bool:
     if old.blocklist == new.blocklist:
         return False
     was, is_now = (Blocklist(job.blocklist).covers(job.targets.address) for job in (old, new))
