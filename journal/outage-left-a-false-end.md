@@ -10,7 +10,7 @@ For 25 s no probe got past hop 4 or 6 of 7. Some paths ended at that hop without
 
 ## Cause
 
-The planner took the silence for an end, [as it did until later](far-outage-is-not-waited-out.md). The builder withdrew such an end only if paths to three networks stopped at that
+The planner took the silence for an end, [as it still does](far-outage-is-not-waited-out.md). The builder withdrew such an end only if paths to three networks stopped at that
 router, or if no part of the tree came near its last hop. Only the first kind counted toward `lost_paths`.
 
 ## Fix
@@ -25,7 +25,7 @@ other anycast sites and before silent last hops.
 ## Test
 
 `test_paths_that_an_outage_cut_end_unknown_and_the_map_says_so` and `test_a_false_end_gives_way_to_what_other_flows_met` in `tests/shard/test_deep_outages.py`.
-All four cases failed before. They now run with the planner's later check switched off, so that the outage still reaches the builder.
+All four cases failed before.
 
 ## Cost
 

@@ -18,14 +18,14 @@ gateway, which answered.
 
 It takes each vantage's mean distance, and the latest far replies, from the saved results.
 
-Two things were left open, and [fixed later](far-outage-is-not-waited-out.md):
+Two things are still open:
 
-- An outage beyond that mean distance.
+- An outage beyond that mean distance: see [far-outage-is-not-waited-out.md](far-outage-is-not-waited-out.md).
 - A successor reuses the sample's saved silences, of which the last may be an outage's. This is from reading alone.
 
 ## Test
 
-`tests/shard/test_deep_outages.py`.
+`tests/shard/test_deep_outages.py`, where the first is an expected failure.
 
 ## Cost
 

@@ -75,12 +75,6 @@ class TimedProber:
     def heat(self, address):
         return 0.0
 
-    def load_s(self, address):
-        return 0.0
-
-    def learned_rate(self, address):
-        return None
-
     def note(self, table, *row):
         assert len(row) == len(SCHEMAS[table])
         self.rows[table].append(row)

@@ -184,7 +184,7 @@ class Sample:
                 if each.responder:
                     self._vantages.heard(check, each)
             if all(each.responder for each in fresh) or await self._vantages.was_hearing(
-                check, hop, since
+                check, since
             ):
                 return results + fresh
             if not await self._vantages.recovers(check):
@@ -198,29 +198,13 @@ def _begun(
     """A predecessor's results toward these, by pair, flow and hop."""
     begun: dict[tuple[int, int], dict[tuple[Address, int], dict[int, Result]]] = {}
     if hops := saved.get("hops"):
-        latest = _latest_replies(hops)
         hops = hops.filter(pc.field("purpose") == Purpose.SAMPLE.value)
         hops = hops.filter(pc.is_in(hops["prefix"], pa.array(prefixes, pa.uint32())))
         for row in hops.sort_by("id").to_pylist():
             result = msgspec.convert([row[name] for name in _SAVED_FIELDS], Result)
             flows = begun.setdefault((row["vantage"], row["prefix"]), {})
-            results = flows.setdefault((result.target, result.flow), {})
-            # If replies have come from as far before and none since, it may have died in an outage.
-            ids = [last for hop, last in latest[row["vantage"]].items() if hop >= result.hop_limit]
-            if result.responder or not ids or max(ids) > result.id:
-                results[result.hop_limit] = result
+            flows.setdefault((result.target, result.flow), {})[result.hop_limit] = result
     return begun
-
-
-def _latest_replies(hops: pa.Table) -> defaultdict[int, dict[int, int]]:
-    """By vantage and hop, the id of the last probe that expired there."""
-    keys = ["vantage", "hop_limit"]
-    is_hop = pc.field("outcome") == int(Outcome.TIME_EXCEEDED)
-    hops = hops.select([*keys, "id", "outcome"]).filter(is_hop)
-    latest: defaultdict[int, dict[int, int]] = defaultdict(dict)
-    for row in hops.group_by(keys).aggregate([("id", "max")]).to_pylist():
-        latest[row["vantage"]][row["hop_limit"]] = row["id_max"]
-    return latest
 
 
 def _is_blank(flow: Flow, near_hop: int, far_hop: int) -> bool:

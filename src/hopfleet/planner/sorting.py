@@ -2,13 +2,12 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Container
-from contextlib import suppress
 from itertools import compress
 from typing import NamedTuple
 
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Interface, Node
-from hopfleet.planner.probing import Footprint, Unsent
+from hopfleet.planner.probing import Footprint
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Place, Tree, network_of
 
@@ -35,9 +34,8 @@ async def _ask(
 ) -> Interface:
     """A path that has ended before the hop, or is silent there, meets the graph's end."""
     flow = tracer.flows.draw(place[0], prefix, tracer.rank(tree.destination, Stage.SPAN))
-    with suppress(Unsent):
-        return await tracer.ask(flow, place[1], footprint, step, tree.prefix) or tracer.graph.end
-    return tracer.graph.end
+    result = await tracer.prober.probe(flow, place[1], footprint, (step, tree.prefix))
+    return tracer.hear(flow, result) or tracer.graph.end
 
 
 class Test(NamedTuple):

@@ -103,7 +103,7 @@ class Tracer:
             if result.responder:
                 vantages.heard(flow, result)
                 break
-            if await vantages.was_hearing(flow, hop, since):
+            if await vantages.was_hearing(flow, since):
                 return await self._ask_gateway(flow) if hop == 1 else None
             if not (retries and await vantages.recovers(flow)):
                 prober.forgo(flow)

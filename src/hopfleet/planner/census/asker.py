@@ -177,7 +177,7 @@ class Asker:
     ) -> list[Result]:
         prober, vantages, flow = self.context.prober, self.context.vantages, trace.flow
         router = self.context.router
-        since, missed, wait_s = prober.now, 0, max(wait_s, self._least_wait_s)
+        since, has_missed, wait_s = prober.now, False, max(wait_s, self._least_wait_s)
         futures = [
             prober.probe(flow, hop, footprint, ("census", self._block, self.vantage, key), wait_s)
             for hop, footprint, key, _ in asks
@@ -192,7 +192,7 @@ class Asker:
                 elif hop in trace.misses and result.rtt_ms > 1000 * constants.FRESH_S:
                     self._least_wait_s = constants.DISCOVERY_S  # it answers too late for others
             else:
-                missed = max(missed, hop)
+                has_missed = True
                 if wait_s >= constants.DISCOVERY_S:
                     trace.awaited = max(trace.awaited, hop)
             trace.take(result)
@@ -201,8 +201,6 @@ class Asker:
         # A trace that is revisited has dropped its old results.
         if self.first is None and (top := flow.results.get(trace.top)) and top.responder:
             self.first = replace(flow, results={}), top
-        # Until a router answers, it is only feeling for the path's length.
-        hop = missed if trace.top else 0
-        if missed and not await vantages.was_hearing(flow, hop, since, wait_s):
+        if has_missed and not await vantages.was_hearing(flow, since, wait_s):
             raise Unheard
         return [future.value for future in futures if future.value]

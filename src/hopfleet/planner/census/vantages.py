@@ -3,7 +3,6 @@
 import math
 from collections.abc import Container, Sequence
 from dataclasses import dataclass, field, replace
-from functools import partial
 from random import Random
 
 import msgspec
@@ -16,7 +15,6 @@ from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
-from hopfleet.planner.census.depths import Depths, depth_of
 from hopfleet.planner.census.trace import distance
 from hopfleet.planner.probing import Flow, Prober
 from hopfleet.planner.proving import router_of
@@ -24,7 +22,6 @@ from hopfleet.planner.proving import router_of
 
 @dataclass(slots=True)
 class _Record:
-    depths: Depths
     heard_at: float = -math.inf
     deaf_at: float = -math.inf  # when a check last failed
     check: Task[bool] | None = None
@@ -47,7 +44,6 @@ class _Record:
 
     def keep(self, flow: Flow, reply: Result) -> bool:
         """Take a router's reply to ask for again. Whether it came from far."""
-        self.depths.keep(flow.prefix, reply)
         if is_far := reply.hop_limit >= self.hops // self.replies:
             self.far[flow.prefix] = flow, reply
             if len(self.far) > constants.FAR_CHECKS:
@@ -59,8 +55,7 @@ class Vantages:
     def __init__(self, prober: Prober, count: int, random: Random) -> None:
         self._prober, self._random = prober, random
         self.first_met: dict[Address, tuple[Flow, int]] = {}  # each router, with the hop
-        moody: set[Address] = set()
-        self._records = [_Record(Depths(prober, vantage, moody)) for vantage in range(count)]
+        self._records = [_Record() for _ in range(count)]
         self._started = prober.now
         self.bad: set[int] = set()
         self.was_alone = False
@@ -127,40 +122,28 @@ class Vantages:
             is_prompt = reply.quoted_hop_limit and reply.rtt_ms < 1000 * constants.FRESH_S
             if is_prompt and distance(reply) * record.replies > record.hops:
                 record.hear_far(now)
-                record.depths.hear(distance(reply))
         elif (hop := reply.hop_limit) > constants.OWN_HOPS:
-            record.depths.hear(hop)
             record.hops, record.replies = record.hops + hop, record.replies + 1
             if record.keep(flow, reply):
                 record.hear_far(now)
 
-    async def was_hearing(self, flow: Flow, hop: int, since: float, waited_s: float = 0.0) -> bool:
-        """Whether the silence that a probe has just met at that hop means anything. A vantage
-        without other replies asks routers that have answered it, once for all who want to know."""
-        record, began = self._records[flow.vantage], self._prober.now
-        if record.replies and record.deaf_at < since:
-            beyond = range(record.hops // record.replies + 1, depth_of(flow, hop) + 1)
-            fresh_s = max(constants.FRESH_S, waited_s)
-            await record.depths.wait_out(beyond, fresh_s, partial(self._hears, flow))
-            if record.depths.heard_at(beyond.start) > began:
-                record.hear_far(self._prober.now)
-        return await self._hears(flow, since, waited_s) and record.depths.back_at < since
-
-    async def _hears(self, flow: Flow, since: float | None = None, waited_s: float = 0.0) -> bool:
-        """Whether replies have come from its mean distance, with no failed check since then."""
-        record, now = self._records[flow.vantage], self._prober.now
+    async def was_hearing(self, flow: Flow, since: float, waited_s: float = 0.0) -> bool:
+        """Whether the silence that a probe has just met means anything. A vantage without other
+        replies asks routers that have answered it, once for all who want to know."""
+        record = self._records[flow.vantage]
+        now = self._prober.now
         is_cut = bool(record.far) and now - record.far_at > max(constants.FRESH_S, waited_s)
         if is_cut or now - record.heard_at > constants.FRESH_S:
             if record.check is None or record.check.done:
                 record.check = self._prober.tasks.spawn(self._check(flow, record))
             await record.check
-        return record.deaf_at < (now if since is None else since)
+        return record.deaf_at < since
 
     async def recovers(self, flow: Flow) -> bool:
         """Wait out an outage. A vantage that stays deaf, or always was, while others hear is not
         waited for."""
         prober, record = self._prober, self._records[flow.vantage]
-        while not await self._hears(flow):
+        while not await self.was_hearing(flow, prober.now):
             if record.far and flow.vantage in prober.alive:
                 await prober.sleep(constants.REFILL_S)
                 continue
