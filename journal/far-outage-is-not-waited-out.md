@@ -16,9 +16,9 @@ in the walks and in the sample.
 
 ## Fix
 
-None for the cause. The builder now [withdraws the false ends that other replies refute](outage-left-a-false-end.md). Two attempts were not kept.
+None for the cause. The builder now [withdraws the false ends that other replies refute](outage-left-a-false-end.md). Three attempts were not kept.
 
-**Witnesses for each hop.** This one worked, and is the one to resume.
+**Witnesses for each hop.** This one worked, and was built again as the third.
 
 - For each vantage, keep when a reply last came from each hop. A target's prompt reply counts at its quoted distance.
   For each hop keep up to `FAR_CHECKS` answered probes, in slots by prefix: the prefix and the `Result`, not the `Flow`, which would hold all its results.
@@ -37,6 +37,33 @@ One is known: the attempt also left a predecessor's silences out of the sample, 
 **Checks only once an outage is suspected,** so that calm rounds stay as they are. This was dropped after a look at the silences of three bad rounds, and was not built.
 A probe's footprint is a weak sign: most of those silences expected a router at odds of 0.5 or 0.6, or none, as at silent branches and other anycast sites.
 In the worst round the walks met only 31 of them, spread over three vantages. And the first silences have made their ends before any count could rise, so that work would have to be redone.
+
+**Witnesses for each hop, again.** The code and its tests are in the commit "Try witnesses for each hop against far outages", which the next one takes out.
+It closes the gap, and is the one to resume. All figures are from virtual time, and most are from builds before its last changes.
+
+| Rounds with a 25 s outage | bad before | bad with it |
+|---|---|---|
+| one drawn network, beyond hop 4, 5 or 6, with and without a takeover | 9 of 48 | 0 |
+| two other drawings: dark targets, and paths of three lengths | not run | 0 of 28 |
+| another seed, with a takeover 12 s into the outage or none | not run | 1 of 48, only in the estimate |
+
+Bad means any wrong path, link, last hop or ending, a `partial` map or a low estimate. Three small generated networks took 12% less to 20% more time and 14% fewer to 11% more probes, which is much like another drawing of the flows.
+At 10 replies a second they took up to 3% longer. One small field round sent 406,000 probes against 419,000. Nothing larger was run.
+
+What it taught:
+
+- The census's test prober has no `load_s` or `learned_rate`, which alone fails hundreds of tests. That may have been behind the first attempt's failures too.
+- Hot routers must be asked if no other lies as far, or tight rounds keep the bug. That costs 23% to 30% of the time where the furthest router is listed at 1 a second.
+- A slow check is no proof of an outage. Behind a rare per-packet branch all witnesses miss most probes, and voiding silences for that left 240 of 240 targets unfinished. No test noticed but a strict expected failure, which passed.
+  So silences are void only if the witnesses answer two probes in three afterwards.
+
+Why it was not kept:
+
+- `test_ends_that_a_predecessor_found_get_their_second_look` ran past its 1,800 s. Behind that per-packet balancer the budget learns false limits in any case, and the round takes 780 to 1,650 s (5 seeds).
+  With the witnesses, 4 of 7 seeds took over 1,800 s, each with a false limit of 1 a second. The likely cause is that checks on the longer branch miss half the time, and count as drops. A footprint of 0.8 still gave 1,090 to 1,750 s.
+  Not tried: leaving out routers that one flow has met at two hops, or keeping checks from teaching limits.
+- `test_few_prefixes_lie_beyond_it[0]` failed by [another bug](face-passed-for-a-branch.md), which the new drawing met. Two expected failures passed by luck, and still fail on other seeds.
+- The last build was run through only part of the planner's and the shards' tests. Earlier builds passed the budget's tests, the cases, and the rest of the planner's that had finished.
 
 ## Test
 

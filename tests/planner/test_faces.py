@@ -5,6 +5,7 @@ import pytest
 
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.tables import Source
+from tests.support.known import known_issue
 from tests.support.scripted import Script
 
 
@@ -38,3 +39,10 @@ def test_it_leads_to_several_other_last_hops(tmp_path, seed):
 @pytest.mark.parametrize(("vantages", "prefixes"), [(4, 6), (8, 1)])
 def test_nothing_lies_beyond_it_and_the_fleet_is_small(tmp_path, seed, vantages, prefixes):
     assert accuracy(tmp_path, seed, ["a b c"], {"c": prefixes}, "c", vantages) == 1
+
+
+@known_issue("A last hop's face can pass for a branch")
+def test_few_prefixes_lie_beyond_it_whatever_flows_are_drawn(tmp_path):
+    for seed in range(25, 425):  # about one drawing in a hundred goes wrong, as the first does
+        counts = {"c": 30, "d": 2}
+        assert accuracy(tmp_path / str(seed), seed, ["a b c d"], counts, "c", vantages=4) == 1

@@ -13,15 +13,19 @@ ALL, ONE = {0, 1, 2, 3}, {0}
 
 @pytest.fixture
 def play(tmp_path, monkeypatch):
-    """Paths have 7 hops. For 25 s from `at_s`, the vantages' probes get no further than `edge`."""
+    """Paths have 7 hops. For 25 s from `at_s`, the vantages' probes get no further than `edge`:
+    toward all sites, or only toward `site`."""
 
-    def play(vantages, edge, at_s, *incidents):
+    def play(vantages, edge, at_s, *incidents, site=None):
         drawing, draft = Drawing(vantages=4, access="gw# up# in#"), Routers.draft
         network = drawing.sites("in0|in1|in2|in3 mid# a#|b# m# edge#", 4, targets=4).network()
+        addresses = network.job().targets.address.tobytes()
+        space = b"" if site is None else addresses[64 * site :][:4]
 
         def cut(self, vantage, method, target, label, ports, hop_limit, sent_s):
             answer = draft(self, vantage, method, target, label, ports, hop_limit, sent_s)
             is_cut = vantage in vantages and 0 <= sent_s - self._began_s - at_s < 25
+            is_cut &= target.startswith(space)
             is_cut &= sent_s > 0  # the audit asks at time 0 how paths truly end
             return None if is_cut and hop_limit > edge else answer
 
@@ -73,3 +77,9 @@ def test_a_false_end_gives_way_to_what_other_flows_met(play, edge, at_s):
 @pytest.mark.parametrize(("edge", "is_taken_over"), [(5, 0), (3, 1)])
 def test_an_outage_that_is_on_when_the_round_starts_is_waited_out(play, edge, is_taken_over):
     check_whole(play(ALL, edge, 0, *[takeover(0)] * is_taken_over))
+
+
+@known_issue("An outage toward some targets only is not waited out")
+def test_an_outage_toward_one_site_is_waited_out(play):
+    for at_s in range(24, 44, 2):
+        check_whole(play(ALL, 4, at_s, site=0))
