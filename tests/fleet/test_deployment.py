@@ -20,6 +20,7 @@ def test_an_operators_day(site):
     assert "no round is probing" in fleet.round("cancel", status=1)
     assert "none yet" in fleet.round("start", "--dry-run", status=1)
 
+    fleet.until_agents_have_read_the_files()  # or the one that is left out would refuse to start
     fleet.configure(vantages="two.csv", rate=4)
     assert "Round 1 has started" in fleet.round("start")
     assert "still running" in fleet.round("start", status=1)

@@ -6,6 +6,8 @@ import shutil
 import socket
 from contextlib import ExitStack
 
+import psutil
+
 from hopfleet.client import Client
 from hopfleet.net import free_addresses
 
@@ -44,8 +46,7 @@ class Deployment:
             for file in "fleet.toml", "targets.csv", "vantages.csv", "blocklist.txt":
                 shutil.copy(site.directory / file, site.directory / name)
         self.replicas = {name: self.start_replica(name) for name in names}
-        for name in "v000", "v001", "v002":
-            site.start("agent", CONFIG, f"--name={name}")
+        self._agents = [site.start("agent", CONFIG, f"--name=v00{n}") for n in range(3)]
         self.client = Client(list(self.apis.values()), site.directory / "credentials")
 
     def configure(self, vantages="vantages.csv", rate=100, shards=None):
@@ -73,6 +74,11 @@ class Deployment:
 
     def until_up(self):
         return self.until(lambda status: {each.state for each in status.replicas} == {"up"})
+
+    def until_agents_have_read_the_files(self):
+        """Each then starts again, with what it has read on its command line."""
+        for agent in (psutil.Process(each.pid) for each in self._agents):
+            self.site.eventually(lambda agent=agent: "--address=" in " ".join(agent.cmdline()))
 
     def round(self, *arguments, status=0):
         return self.site.run("round", *arguments, CONFIG, status=status)
