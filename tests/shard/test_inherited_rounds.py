@@ -6,6 +6,7 @@ import pytest
 from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
+from hopfleet.maps.build import build
 from hopfleet.shard.notebook import gather, to_findings, to_rows
 from hopfleet.shard.shard import Shard
 from hopfleet.store import batches
@@ -35,3 +36,24 @@ def test_an_earlier_releases_false_ends_are_found_again(tmp_path, has_begun_agai
     ends = {row[0]: row[1] for row in to_rows(gather(result.run.batches)["ends"])}
     assert ends == {row[0]: row[1] for row in to_rows(found["ends"])}
     assert Ending.LOOP not in ends.values()
+
+
+def test_an_earlier_releases_aliases_and_links_are_kept_only_if_nothing_is_traced_again(tmp_path):
+    first = Round(NETWORK, NETWORK.job(), tmp_path / "first")
+    found = gather(first.run.batches)
+    links = {row[:2] for row in to_rows(found["links"])}
+    edges = sorted({far for _, far in links} - {near for near, _ in links})
+    false = {"aliases": [(edges[0], 1, edges[1])], "links": [(edges[1], edges[2], 1, False)]}
+    saved = stored({"hops": found["hops"]} | to_findings(false), 5)
+
+    def resumed(job, round, index, epoch, now, _, previous):
+        return Shard(job, round, index, epoch, now, saved, previous)
+
+    def built(name, findings):
+        manifest = build(NETWORK.job(), findings, tmp_path / name, 1, 0.0, 1.0)
+        return manifest.interfaces - manifest.routers, manifest.links
+
+    again = Round(NETWORK, NETWORK.job(), tmp_path / "resumed", make_shard=resumed).run.batches
+    aliases, true = built("true", first.run.batches)
+    assert built("traced again", [*saved, *again]) == (aliases, true)
+    assert built("as it was", [*saved, *first.run.batches]) == (aliases + 1, true + 1)

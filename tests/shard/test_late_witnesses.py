@@ -1,14 +1,17 @@
 """Agents that were away while the last hops were put to witnesses, and are back before the end."""
 
+from dataclasses import replace
+
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.shard.shard import Shard
 from tests.support.scripted import Round
 
 
-def late_round(out, late_s, *incidents, fate=Fate.ANSWERS, filters=Filter.DROPS_PROBES):
+def late_round(out, late_s, *incidents, fate=Fate.ANSWERS, filters=Filter.DROPS_PROBES, **options):
     """Only the two late vantages get past `pe0` and `pe1`."""
     drawing = Drawing(4, "gw# up# in#")
     for n in range(2):
@@ -17,7 +20,7 @@ def late_round(out, late_s, *incidents, fate=Fate.ANSWERS, filters=Filter.DROPS_
     drawing.sites("in0|in1|in2|in3 core a#|b# last#", 3, 4)
     absences = (Incident(0, Mishap.CRASH, "agent", n, late_s) for n in (2, 3))
     network, conditions = drawing.network(), Conditions(incidents=(*absences, *incidents))
-    return Round(network, network.job(), out, drawing.names, conditions=conditions)
+    return Round(network, network.job(), out, drawing.names, conditions=conditions, **options)
 
 
 def last_hops(result):
@@ -33,6 +36,17 @@ def test_a_router_that_stops_the_early_vantages_is_no_last_hop(tmp_path, fate, l
 @pytest.mark.parametrize("crash_s", [35, 45])
 def test_a_successor_asks_those_whom_its_predecessor_missed(tmp_path, crash_s):
     result = late_round(tmp_path, 50, Incident(crash_s, Mishap.CRASH, "shard"))
+    assert last_hops(result) == {"edge0", "edge1"}
+
+
+@pytest.mark.parametrize("reload_s", [35, 45, 50])
+def test_vantages_that_a_reload_adds_are_asked_too(tmp_path, reload_s):
+    def reloaded(job, round, index, epoch, now, saved, previous):
+        job = job if saved else replace(job, vantages=job.vantages[:2])
+        return Shard(job, round, index, epoch, now, saved, previous)
+
+    restart = Incident(reload_s, Mishap.CRASH, "shard")
+    result = late_round(tmp_path, reload_s + 1, restart, make_shard=reloaded)
     assert last_hops(result) == {"edge0", "edge1"}
 
 

@@ -104,8 +104,8 @@ SCHEMAS: dict[str, pa.Schema] = {
     "outdated": _schema(prefix=_U32, id=pa.int64()),
     # An end rests on this vantage alone, as no second opinion came.
     "alone": _schema(vantage=_U16),
-    # The last hop of these prefixes was cleared while these vantages, its witnesses, were away.
-    "unasked": _schema(prefixes=pa.list_(_U32), vantages=pa.list_(_U16)),
+    # The last hop of these prefixes was cleared by few witnesses, who were only these vantages.
+    "few_witnesses": _schema(prefixes=pa.list_(_U32), present=pa.list_(_U16)),
     # The shard began again, for those reasons or as many routes changed after the probe with `id`.
     "afresh": _schema(id=pa.int64()),
     # Trees that the second release took over from the last map. Any earlier release's batches are
@@ -174,3 +174,16 @@ SCHEMAS: dict[str, pa.Schema] = {
     # What alias probes showed. `alias` is a confirmed alias, or null.
     "aliases": _schema(address=ADDRESS, signals=_U8, alias=ADDRESS),
 }
+
+# What a round that is traced again has to prove again. Ends and trees are replaced as it goes.
+VERDICTS = "links", "siblings", "aliases", "faces", "searched", "claimed", "crossed"
+
+
+def inherited_verdicts(batch: Findings) -> Findings:
+    """Those that an earlier release has saved, by rules that could be wrong."""
+    return {name: batch[name] for name in VERDICTS if name in batch and "kept" in batch}
+
+
+def without_inherited_verdicts(batch: Findings) -> Findings:
+    inherited = inherited_verdicts(batch)
+    return {name: table for name, table in batch.items() if name not in inherited}

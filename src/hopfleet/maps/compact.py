@@ -1,6 +1,6 @@
 """From the planners' findings to the index: one row for each key, and ids for addresses."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from concurrent.futures import Executor
 
 import numpy as np
@@ -8,7 +8,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import is_identity
-from hopfleet.core.findings import ADDRESS, SCHEMAS, Findings, Signals
+from hopfleet.core.findings import (
+    ADDRESS,
+    SCHEMAS,
+    Findings,
+    Signals,
+    inherited_verdicts,
+    without_inherited_verdicts,
+)
 from hopfleet.core.job import Job, Router
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import (
@@ -38,7 +45,7 @@ def collect(batches: Iterable[Findings]) -> Findings:
     """Every table of SCHEMAS, with its rows in the order of the batches."""
     joined = {name: [schema.empty_table()] for name, schema in SCHEMAS.items()}
     loose: dict[str, list[pa.Table]] = {name: [] for name in SCHEMAS}
-    for batch in batches:
+    for batch in _that_count(batches):
         for name in batch.keys() & SCHEMAS:  # earlier releases saved further notes
             loose[name].append(batch[name])
             if len(loose[name]) == MAX_LOOSE_BATCHES:
@@ -46,6 +53,16 @@ def collect(batches: Iterable[Findings]) -> Findings:
                 joined[name].append(whole.combine_chunks() if len(whole) < LARGE_ROWS else whole)
                 loose[name].clear()
     return {name: pa.concat_tables(joined[name] + loose[name]) for name in SCHEMAS}
+
+
+def _that_count(batches: Iterable[Findings]) -> Iterator[Findings]:
+    """An earlier release's verdicts stand only in a round that has not been traced again."""
+    inherited, is_traced_again = list[Findings](), False
+    for batch in batches:
+        inherited += filter(None, [inherited_verdicts(batch)])
+        is_traced_again |= bool(batch.get("afresh"))
+        yield without_inherited_verdicts(batch)
+    yield from () if is_traced_again else inherited
 
 
 def _listed(inventory: tuple[Router, ...]) -> pa.Array:

@@ -47,7 +47,7 @@ class Survey:
         self._passes = 1 + len(saved["afresh"])
         self._outdated: int | None = pc.max(saved["afresh"]["id"]).as_py()  # results up to this id
         if self._outdated is None and len(saved["kept"]):
-            self._begin_afresh(pc.max(saved["hops"]["id"]).as_py())
+            self._begin_afresh(pc.max(saved["hops"]["id"]).as_py() or 0)
         else:
             self._begin(saved)
 

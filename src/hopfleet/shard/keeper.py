@@ -12,7 +12,7 @@ import pyarrow as pa
 from hopfleet.budget.calendar import Calendar
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import Booking, Slots
-from hopfleet.core.findings import Findings, LimitRow
+from hopfleet.core.findings import Findings, LimitRow, without_inherited_verdicts
 from hopfleet.core.job import Job
 from hopfleet.core.reports import RouterLoad
 from hopfleet.maps.arrays import packed
@@ -25,7 +25,7 @@ from hopfleet.shard.news import EVIDENCE, MOST_ROWS, TABLES, Feed, read_rows, wr
 from hopfleet.shard.notebook import gather, to_rows
 from hopfleet.shard.reports import Advice, Cursors, News, Report
 
-FOLLOWED = (*TABLES, "identities", "limits")  # the findings that it needs
+FOLLOWED = (*TABLES, "identities", "limits", "kept")  # the findings that it needs
 
 # Identities get about a quarter of a core: steps of some 6 ms, or longer ones after a delay.
 RESOLVE_S = 0.025
@@ -60,7 +60,7 @@ class Keeper:
         self._credited: set[int] = set()
         self._traced: set[int] = set()
         last = None if previous is None else Map(previous)
-        tables = gather(saved)
+        tables = gather(map(without_inherited_verdicts, saved))
         self._unweighed = deque((name, part) for name in EVIDENCE for part in _parts(tables[name]))
         self.busy = bool(self._unweighed)  # catching up
         routers = self.calendar.routers

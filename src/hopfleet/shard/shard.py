@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hopfleet.core.addresses import Address, text
 from hopfleet.core.bookings import Booking, Slots
 from hopfleet.core.errors import HopfleetError, InputError
-from hopfleet.core.findings import Findings
+from hopfleet.core.findings import Findings, without_inherited_verdicts
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Method, Result
 from hopfleet.core.reports import ShardStatus
@@ -76,7 +76,7 @@ class Shard:
         self._heard_all_at = math.inf
         self._may_probe = False
 
-        batches = list(saved)
+        batches = list(map(without_inherited_verdicts, saved))
         tables = gather(batches) | _since_afresh(batches)
         prober.sent = len(tables["hops"])
         prober.gauges.restore(tables["hops"])
@@ -226,7 +226,7 @@ def _since_afresh(batches: list[Findings]) -> Findings:
     """What a predecessor that began again had given up stays given up."""
     start = max((n for n, batch in enumerate(batches) if batch.get("afresh")), default=0)
     tables = gather(batches[start:])
-    return {name: tables[name] for name in ("ends", "glimpses", "searched", "unasked")}
+    return {name: tables[name] for name in ("ends", "glimpses", "searched", "few_witnesses")}
 
 
 def _part(job: Job, index: int) -> tuple[Job, int]:

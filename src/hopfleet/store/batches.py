@@ -74,7 +74,7 @@ def gather(payloads: Iterable[bytes], wanted: Collection[str] | None) -> Iterato
                 f"a batch has format {batch.format}; this release reads {FIRST_READ} to {FORMAT}"
             )
         tables = _decode_tables(batch.tables)
-        if batch.format < FORMAT and "hops" in tables and "kept" not in streams:
+        if batch.format < FORMAT and "kept" not in streams:
             tables = _inherited() | tables
         for name, (schema, rows) in tables.items():
             if wanted is None or name in wanted:

@@ -1,4 +1,4 @@
-"""Vantages that were away while last hops were put to witnesses."""
+"""Vantages that were away, or not yet in the job, while last hops were put to witnesses."""
 
 from collections import Counter
 from collections.abc import Mapping
@@ -17,9 +17,10 @@ class Latecomers:
     def __init__(self, context: Context, saved: Findings, ends: Mapping[int, End]) -> None:
         self._context = context
         self._tries: Counter[int] = Counter()  # by vantage
-        for row in saved["unasked"].to_pylist() if "unasked" in saved else ():
-            if own := {p: ends[p] for p in row["prefixes"] if p in ends and ends[p].last_hop}:
-                context.unasked.append((own, set(row["vantages"])))
+        for row in saved["few_witnesses"].to_pylist() if "few_witnesses" in saved else ():
+            own = {p: ends[p] for p in row["prefixes"] if p in ends and ends[p].last_hop}
+            if own and (away := set(range(len(context.job.vantages))).difference(row["present"])):
+                context.unasked.append((own, away))
 
     @property
     def awaited(self) -> set[int]:

@@ -86,15 +86,16 @@ class Stops:
     def _note_unasked(
         self, prefixes: list[int], ends: Mapping[int, End], present: set[int]
     ) -> None:
-        """Those who were away are asked later, if the others were too few to do without them."""
+        """Those who were away, or are added, are asked later, if the others were too few."""
         context = self._context
         away = set(range(len(context.job.vantages))) - present
         # A large fleet does without a few, so that no restart can repeat its round.
         enough = min(self._earned(prefixes, ends), max(constants.MOST_OPINIONS, len(away)))
-        if away and len(present - context.vantages.bad) <= enough:
+        if len(present - context.vantages.bad) <= enough:
             few = prefixes[:: math.ceil(len(prefixes) / constants.MOST_OPINIONS)]
-            context.unasked.append(({prefix: ends[prefix] for prefix in few}, away))
-            context.prober.note("unasked", few, sorted(away))
+            context.prober.note("few_witnesses", few, sorted(present))
+            if away:
+                context.unasked.append(({prefix: ends[prefix] for prefix in few}, away))
 
     async def _test(
         self, prefixes: list[int], ends: Mapping[int, End], views: list[View] | None = None
