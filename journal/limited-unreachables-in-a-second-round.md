@@ -35,5 +35,4 @@ The rest is `test_last_hops_that_refuse_some_of_their_targets_once_a_second` in 
 
 With the first form of the rule, that second round took 820 s for 766. The mixed ones took 1,119 and 945 s, for 457 and 1,015. If the last map has such limits, each shard opens it once more.
 
-On `field` it costs far more. Seed 99502's second round, with two shards, took 13,215 s. It takes 2,246 s with `TightLastHops.of` switched off, and took 1,001 s at f1495a2.
-Its first round had learned 18 limits of 1 a second, ten of them for each source. Which of those it waits for is not known.
+With this rule, a second round of `field` took 13,215 s, and 2,246 s without. The rule only changed the draw: [the cause was another](search-waited-for-a-nameless-router.md).

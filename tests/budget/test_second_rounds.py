@@ -31,3 +31,11 @@ def test_a_frail_router_in_mid_path_that_the_last_map_has_met(tmp_path):
 
     drawing = drawn().set("crawler", inventory=True, rate=1, burst=1)
     assert not overrun(drawing, two_rounds(tmp_path, drawn(), drawing, limit_s=60))
+
+
+@known_issue("a tight router that shares its address")
+def test_a_tight_router_that_answers_as_the_target_like_a_fast_one(tmp_path):
+    drawing = Drawing(4).sites("core agg# edge#", 20, targets=6)
+    drawing.set("gw1 up0", answers_from="destination").set("up0", rate=1, burst=6, per_source=True)
+    run = two_rounds(tmp_path, drawing, drawing, limit_s=600)
+    assert run.finished and run.score.load.tight_drops.share < 0.02

@@ -285,6 +285,8 @@ class Calendar:
             kind: router.gates.get(keys[kind]) if kind else router  # type: ignore[call-overload]
             for kind in limits.learned
         }
+        if source := accounts.get(Kind.SOURCE):
+            source.replies += 1
         binding = [kind for kind, account in accounts.items() if account and account.waiting]
         if limits.relax(binding, self.routers.now + self._lead_s):
             self._impose(router)

@@ -104,6 +104,14 @@ class Router(Account):
         total = self.limits.learned.get(Kind.TOTAL) if self.limits else None
         return min(total.rate if total else math.inf, self.pace.budget.rate)
 
+    @property
+    def busiest_source_s(self) -> float:
+        """The time that one vantage's probes need under a limit for each source."""
+        if not (self.limits and Kind.SOURCE in self.limits.learned):
+            return 0.0
+        gates = [gate for key, gate in self.gates.items() if isinstance(key, tuple)]
+        return max([(gate.replies + gate.waiting) * gate.slot_s for gate in gates], default=0.0)
+
 
 class Routers(dict[Address, Interface]):
     """By interface. An unknown one becomes a router of its own."""
@@ -314,6 +322,7 @@ class Routers(dict[Address, Interface]):
         whole = router.whole
         family = whole, *whole.hosted
         load_s = sum([each.replies + each.queued for each in family]) * slot_s
+        load_s = max(load_s, *[each.busiest_source_s for each in family])
         for each in family:
             self.heated[each.identity] = load_s
         if load_s > self.hottest_s or whole is self._hottest:

@@ -31,6 +31,7 @@ Answer: TypeAlias = tuple[int, Address | None, int, bool]
 # Or who was sure to answer such a probe, and None.
 Miss: TypeAlias = tuple[Address, bool | None, float]
 
+NAMELESS = bytes(16)  # all routers that answer from the probe's own target, which share a budget
 SHADOW, SHADOWS = b"\xff" * 14, 1 << 15  # multicast, from which no reply comes
 
 

@@ -7,10 +7,12 @@ from dataclasses import dataclass, field
 from itertools import permutations
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import NAMELESS
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.effort import flows_due, stopping_point
-from hopfleet.planner.graph import Arc, Interface, Node, key_of
+from hopfleet.planner.graph import THE_TARGET, Arc, Interface, Node, key_of
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.stepping import step_from
 from hopfleet.planner.tracer import Tracer
@@ -192,7 +194,7 @@ class Search:
                 continue
             own, stretch = self._keys(arc)
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
-            if is_new or (stretch not in searched and effort.flows(tree, node) >= 1):
+            if is_new or (stretch not in searched and self._flows(node) >= 1):
                 if node not in tallies:
                     tallies[node] = _Tally(at=arc.links[0].near, promise=effort.care)
                     effort.tries += not is_new
@@ -284,7 +286,7 @@ class Search:
         effort = self._tracer.effort
         spent = 0 if at_any_cost else tally.missed + tally.waste
         cost = 1 + spent / (tally.hits + effort.care)
-        lacking = effort.flows(self._tree, tally.at.node, cost, is_new=tally.has_new_arc)
+        lacking = self._flows(tally.at.node, cost, is_new=tally.has_new_arc)
         lacking -= tally.passed
         width = sum([len(arc.interfaces) for arc in arcs])
         if tally.has_new_arc and tally.passed < 2 * stopping_point(width):
@@ -311,8 +313,26 @@ class Search:
             aimed.hits += 1
         else:
             aimed.missed += 1
-            replies = [tracer.hear(flow, result) for result in flow.results.values()]
-            aimed.waste += sum([reply.node.price - 1 for reply in replies if reply])
+            aimed.waste += sum([self._surcharge(flow, each) for each in flow.results.values()])
+
+    def _surcharge(self, flow: Flow, result: Result) -> float:
+        if reply := self._tracer.hear(flow, result):
+            return reply.node.price - 1
+        if result.outcome is not Outcome.TIME_EXCEEDED:
+            return 0
+        return self._toll(THE_TARGET if result.responder == flow.target else result.responder) - 1
+
+    def _toll(self, address: Address | None) -> float:
+        """The price of a reply from a tight router that has no identity, and so is no node."""
+        prober, address = self._tracer.prober, NAMELESS if address == THE_TARGET else address
+        if address is None or prober.learned_rate(address) is None:
+            return 1
+        return 1 + constants.HEAT_PRICE * prober.heat(address) ** 2
+
+    def _flows(self, node: Node, cost: float = 1.0, *, is_new: bool = False) -> float:
+        gaps = [each for arc in self._tree.next[node] for each in arc.between]
+        cost *= max(map(self._toll, gaps), default=1) ** 2
+        return self._tracer.effort.flows(self._tree, node, cost, is_new=is_new)
 
     async def _follow(self, first: _Tally, flow: Flow, hop: int) -> set[Node]:
         """For as many hops as have a use for it. Returns the routers passed."""

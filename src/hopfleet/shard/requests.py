@@ -1,13 +1,11 @@
 """A probe that a planner has asked for."""
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import Chances, Pools
+from hopfleet.core.bookings import NAMELESS, Chances, Pools
 from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
 from hopfleet.planner.probing import Flow
-
-NAMELESS = bytes(16)  # all routers that answer from the probe's own target, which share a budget
 
 _ERRORS = frozenset(
     {Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG, Outcome.LATE}
