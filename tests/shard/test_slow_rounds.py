@@ -4,6 +4,7 @@ import pytest
 
 from hopfleet.core.job import Budget, Settings
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap, simulate
 from tests.support.known import known_issue
 from tests.support.lab import tiny
@@ -27,6 +28,19 @@ def test_a_round_on_a_tight_budget_ends_while_faults_go_on(tmp_path, role, every
     run = simulate(network, job, tmp_path, conditions=conditions, limit_s=LIMIT_S)
     assert run.failovers
     assert run.failures() == []
+
+
+@pytest.mark.parametrize(
+    "fate",
+    [Fate.ANSWERS, pytest.param(Fate.LOOP, marks=known_issue("a shard that keeps crashing"))],
+)
+def test_a_round_behind_a_silent_router_ends_while_faults_go_on(tmp_path, fate):
+    drawing = Drawing(3).sites("core agg# edge#", 1, 4, [Fate.ANSWERS, fate])
+    network = drawing.set("agg#", silent=True).network()
+    crashes = [Incident(at_s, Mishap.CRASH, "shard") for at_s in range(30, LIMIT_S, 30)]
+    conditions = Conditions(incidents=tuple(crashes))
+    run = simulate(network, network.job(), tmp_path, conditions=conditions, limit_s=LIMIT_S)
+    assert run.finished
 
 
 @known_issue("a last hop that limits each source")
