@@ -63,7 +63,7 @@ def test_a_replica_without_a_majority_stands_aside_only_for_one_that_is_fit(clus
     [(1.5, 0.1, True), (0.7, 0.2, True), (0.2, 0.1, False), (1.5, 5, False), (58, 2, False)],
 )
 def test_a_replica_that_stalls_for_most_of_the_time_stands_aside(
-    cluster, pause_s, run_s, stands_aside
+    cluster, monkeypatch, pause_s, run_s, stands_aside
 ):
     async def stutter(seconds):
         loop = asyncio.get_running_loop()
@@ -72,6 +72,7 @@ def test_a_replica_that_stalls_for_most_of_the_time_stands_aside(
             loop.clock.now += pause_s
             await asyncio.sleep(run_s)
 
+    monkeypatch.setattr("time.process_time", lambda: 0.0)  # work takes no virtual time
     fitness = judge(cluster, meanwhile=stutter)
     assert (fitness.stands_aside, fitness.is_too_far) == (stands_aside, stands_aside)
     assert ("stalling" in (fitness.flaw or "")) == stands_aside
