@@ -144,7 +144,8 @@ def test_a_history_sets_each_path_against_the_last_whole_one(tmp_path):
 
 
 def test_another_branch_of_an_uneven_balancer_is_no_change(compare):
-    old, new = traced([1, 2, 3, 9]), traced([1, 2, 4, 5, 9])
+    old, new = traced([1, 2, 3, 9]), Sketch()
+    new.route(0, 0, [1, 2, 4, 5, 9], flow=1)
     old.add("siblings", 3, 7, False)
     new.add("siblings", 7, 4, False)
     answer = compare(old, new)
@@ -160,20 +161,23 @@ def test_a_branch_is_gone_once_the_balancer_was_enumerated_without_it(compare):
     assert links(compare(old, new).gone) == [(2, 3)]
 
 
-@pytest.mark.parametrize(
-    ("other", "rerouted"), [([4], 0), ([4, 5], 0), (["2001:db8:bbbb::4", 5], 1)]
-)
-def test_a_detour_that_both_rounds_saw_must_leave_the_network(compare, other, rerouted):
-    old, new = traced([1, 3, 8, 9]), traced([1, *other, 8, 9])
+@pytest.mark.parametrize("other", [[4], [4, 5], ["2001:db8:bbbb::4", 5]])
+@pytest.mark.parametrize(("flow", "rerouted"), [(0, 1), (1, 0)])
+def test_a_detour_that_another_pair_is_balanced_over_is_a_change(compare, other, flow, rerouted):
+    old, new = traced([1, 3, 8, 9]), Sketch()
+    new.route(0, 0, [1, *other, 8, 9], flow=flow)
     old.route(1, 1, [1, *other, 8])
     old.probe(1, 1, [1, 3, 8], flow=1)  # one pair meets both, so they are a balancer's
     new.route(1, 1, [1, 3, 8])
     new.add("ends", 1, Ending.BLOCKED, 0, 0, 0, None)
-    assert compare(old, new).pairs_rerouted == rerouted
+    answer = compare(old, new)
+    assert (answer.pairs_rerouted, answer.pairs_unconfirmed) == (rerouted, 1 - rerouted)
 
 
 def test_a_change_after_a_balancer_still_counts(compare):
     old, new = traced([1, 3, 5, 6, 9]), traced([1, 4, 5, 7, 9])
+    old.probe(0, 0, [1, 4, 5], flow=1)
+    new.probe(0, 0, [1, 3, 5], flow=1)
     old.add("siblings", 3, 4, False)
     assert [change.after.address for change in compare(old, new).reroutes] == [ip(7)]
 

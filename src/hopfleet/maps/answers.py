@@ -181,6 +181,8 @@ class Reroute(msgspec.Struct):
     vantage: str  # an example
     prefix: str
     proof: Contradiction | None  # for the example
+    gap_before: int = 0  # silent hops between `at` and `before`
+    gap_after: int = 0
 
 
 class Diff(msgspec.Struct):

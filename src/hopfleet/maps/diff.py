@@ -41,8 +41,8 @@ def diff(old: Map, new: Map, limit: int = 100, offset: int = 0, only: Only = EVE
     ends = old.interfaces(before[shown]), new.interfaces(after[shown])
 
     parted = partings(both, scope.pairs)
-    proven = _by_place(parting for parting in parted if parting.proof)
-    unconfirmed = _by_place(parting for parting in parted if not parting.proof)
+    proven = _by_place(both, (parting for parting in parted if parting.proof))
+    unconfirmed = _by_place(both, (parting for parting in parted if not parting.proof))
 
     def changes(side: Side, rows: Array) -> LinkChanges:
         rows = scope.links(side, rows)
@@ -113,25 +113,26 @@ def _names_router(side: Side, prefixes: Array) -> Array:
     return named
 
 
-def _by_place(parted: Iterable[Parting]) -> list[list[Parting]]:
+def _by_place(both: Alignment, parted: Iterable[Parting]) -> list[list[Parting]]:
     """Grouped by the routers at which the paths part, the largest group first."""
     groups = defaultdict(list)
     for parting in parted:
-        pair = parting.pair
-        groups[pair.was.routers[parting.left], pair.now.routers[parting.taken]].append(parting)
+        routers = both.old.router[parting.before], both.new.router[parting.after]
+        groups[routers, parting.gaps].append(parting)
     return sorted(groups.values(), key=len, reverse=True)
 
 
 def _reroute(both: Alignment, group: list[Parting]) -> Reroute:
-    pair, left, taken, proof = group[0]
+    pair, at, before, after, gaps, proof = group[0]
     old, new = both.old.map, both.new.map
-    *at, before = old.interfaces(np.array(pair.was.addresses[max(left - 1, 0) : left + 1]))
     return Reroute(
-        at=at[0] if at else None,
-        before=before,
-        after=new.interfaces(np.array([pair.now.addresses[taken]]))[0],
+        at=None if at == NONE else old.interfaces(np.array([at]))[0],
+        before=old.interfaces(np.array([before]))[0],
+        after=new.interfaces(np.array([after]))[0],
         pairs=len(group),
         vantage=new.vantages[pair.vantage].name,
         prefix=new.prefix_texts(np.array([pair.prefix]))[0],
         proof=contradiction(both, proof) if proof else None,
+        gap_before=gaps[0],
+        gap_after=gaps[1],
     )

@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
-from hopfleet.maps.branching.arcs import arc_key, rows_at
+from hopfleet.maps.branching.arcs import arc_key, rows_at, rows_under
 from hopfleet.maps.branching.widening import widen
 from hopfleet.maps.detours import Bearings, Inlets, Neighbours, Sides
 from hopfleet.maps.listed import listed, steps
@@ -72,7 +72,7 @@ class Judge:
             (ix.pair_key(pairs, index.replies.address[rows]), index.replies.hop(rows)),
         ]
         # A list hides the routers of one branch behind another's silence, and the graph does not.
-        ways = _Ways(index, vantages, prefixes) if len(index.arcs.key) else None
+        ways = Branches(index, vantages, prefixes) if len(index.arcs.key) else None
         if ways:
             verdicts[ANY, ix.high(ways.keys[ways.crossing(subject)])] = True
             met.append((ways.keys, np.zeros_like(ways.keys)))
@@ -92,7 +92,7 @@ class Judge:
         return np.asarray(is_own | self._is_terminal[ix.low(keys)])
 
 
-class _Ways:
+class Branches:
     """The graphs of some pairs' branches. `keys` are (pair, address) at the edges' far ends."""
 
     def __init__(self, index: ix.Index, vantages: Array, prefixes: Array) -> None:
@@ -105,6 +105,15 @@ class _Ways:
         self.keys = ix.pair_key(graphs.path[far], address)
         arcs = arc_key(graphs.node[near], graphs.node[far], graphs.gap[graphs.edge])
         self._is_proved = find(index.arcs.key, arcs) != NONE
+
+    def steps(self) -> tuple[Array, Array, Array, Array]:
+        """(pair, near address, far address, gap), in order of pair. The vantage is NONE."""
+        graphs, address = self._graphs, ix.low(self.keys)
+        starts = np.flatnonzero(graphs.node == NONE)
+        ends = np.append(ix.pair_key(self._far, address + 1), starts << 32)
+        rows, before = rows_under(ends := distinct(ends), self._near)
+        gap = graphs.gap[graphs.edge[rows]]
+        return ix.high(self.keys[rows]), ix.low(ends[before]) - 1, address[rows], gap
 
     def crossing(self, subject: Subject) -> Array:
         """A link crosses if it does so from any address of its near place: one router's."""

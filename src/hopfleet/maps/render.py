@@ -23,7 +23,7 @@ _ENDINGS = {
 }
 _CHANGES = {
     "first": "the earliest path",
-    "same": "the same, but for balancers",
+    "same": "the same hops, but for balancers",
     "rerouted": "rerouted",
     "unconfirmed": "different, but no measurement confirms a change",
     "unknown": "a part of the path is unknown",
@@ -78,14 +78,18 @@ def route(answer: answers.Route) -> Iterator[str]:
     )
 
 
-def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str]:
-    origin = f" ({_as(answer.asn)})" if answer.asn else ""
+def _ending(answer: answers.DetailedRoute) -> str:
     ending = _ENDINGS[answer.ending]
     if answer.code is not None:
         ending += f" (code {answer.code}, {_UNREACHABLE.get(answer.code, 'of no known meaning')})"
     if answer.borrowed:
         ending += ", as seen from another vantage"
-    yield f"{answer.vantage} to {answer.prefix}{origin}: {answer.status}, {ending}"
+    return ending
+
+
+def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str]:
+    origin = f" ({_as(answer.asn)})" if answer.asn else ""
+    yield f"{answer.vantage} to {answer.prefix}{origin}: {answer.status}, {_ending(answer)}"
     if explain and answer.like:
         yield f"routed like {answer.like}"
     blocks = [list(_hop_rows(hop)) for hop in answer.hops]
@@ -236,7 +240,8 @@ def _reroutes(changes: list[answers.Reroute], count: int) -> Iterator[str]:
     for change in changes:
         at = _named(change.at) if change.at else "the vantage"
         yield f"  {change.pairs:,} after {at}, such as {change.vantage} to {change.prefix}"
-        yield f"      was {_named(change.before)}, now {_named(change.after)}"
+        was = "* " * change.gap_before + _named(change.before)
+        yield f"      was {was}, now {'* ' * change.gap_after}{_named(change.after)}"
         if change.proof:
             yield f"      {_proof(change.proof)}"
     yield from _more(count, changes)
@@ -258,6 +263,8 @@ def path_history(answer: answers.PathHistory, every_path: bool) -> Iterator[str]
         yield f"map {entry.version}, {when}: {_CHANGES[entry.change]}"
         if entry.proof:
             yield f"  {_proof(entry.proof)}"
+        if entry.route:
+            yield f"  {_ending(entry.route)}"
         if entry.route and (every_path or entry.change != "same"):
             yield from table(row for hop in entry.route.hops for row in _hop_rows(hop))
         if entry.measurements:

@@ -18,9 +18,9 @@ const reroutes = (label, pairs, pick) => ({
   pairs,
   headings: ["After", "Now through", "For example", ">paths"],
   pick,
-  row: ({ at, after, vantage, prefix, pairs, proof }) => [
+  row: ({ at, after, vantage, prefix, pairs, proof, gap_after: gap }) => [
     at ? interfaceLink(at) : "the vantage",
-    html("span", { title: proof ? proofText(proof) : "" }, interfaceLink(after)),
+    html("span", { title: proof ? proofText(proof) : "" }, "* ".repeat(gap), interfaceLink(after)),
     pathLink(prefix, { vantage }),
     count(pairs),
   ],

@@ -7,7 +7,7 @@ import { leadsTo, routerLink } from "./place.js";
 
 const CHANGES = {
   first: ["", "earliest"],
-  same: ["good", "same"],
+  same: ["good", "same hops"],
   rerouted: ["bad", "rerouted"],
   unconfirmed: ["warn", "differs, unconfirmed"],
   unknown: ["warn", "partly unknown"],

@@ -1,6 +1,6 @@
 """Two maps side by side: which of their differences an alias or a balancer explains."""
 
-from collections.abc import Iterator, Set
+from collections.abc import Iterator
 from functools import cache, cached_property
 from itertools import pairwise
 from typing import NamedTuple
@@ -14,9 +14,15 @@ from hopfleet.maps.deputies import Deputies
 from hopfleet.maps.listed import listed, steps
 from hopfleet.maps.paths import infer
 from hopfleet.maps.reader import Map
-from hopfleet.maps.walk import WIDTH, chunks, is_complete, walk
+from hopfleet.maps.walk import SILENT, WIDTH, chunks, is_complete, walk
 
 NETWORK_BYTES = 6  # a /48 stands for its AS, which the targets rarely give for a router's address
+
+
+class Step(NamedTuple):
+    near: int  # a router by its shared id, or NONE for the vantage
+    far: int
+    gap: int  # silent hops between them
 
 
 class Path(NamedTuple):
@@ -24,6 +30,41 @@ class Path(NamedTuple):
 
     addresses: list[int]  # by that map's ids
     routers: list[int]  # by the ids that both maps share
+    hops: list[int]
+    # It ends a silence, by an interface that the other map never met. Nothing else tells two silent
+    # ways apart.
+    novel: list[bool]
+
+    def gap(self, place: int) -> int:
+        """The silent hops before one."""
+        return self.hops[place] - (self.hops[place - 1] if place else 0) - 1
+
+    def steps(self) -> list[Step]:
+        """The one that leads to each place."""
+        gaps = map(self.gap, range(len(self.hops)))
+        return list(map(Step, [NONE, *self.routers], self.routers, gaps))
+
+
+class Split(NamedTuple):
+    """The places at which an old and a new path part, and meet again or are over."""
+
+    left: int
+    taken: int
+    old_stop: int
+    new_stop: int
+
+
+def splits(was: Path, now: Path) -> Iterator[Split]:
+    """Where only a silence differs, they part and meet at one place."""
+    old, new = was.routers, now.routers
+    i = j = 0
+    while i < len(old) or j < len(new):
+        rest = set(new[j:])
+        k = next((k for k in range(i, len(old)) if old[k] in rest), len(old))
+        m = new.index(old[k], j) if k < len(old) else len(new)
+        if (k, m) != (i, j) or was.gap(i) != now.gap(j) or (was.novel[i] and now.novel[j]):
+            yield Split(i, j, k, m)
+        i, j = k + 1, m + 1
 
 
 class Side:
@@ -32,6 +73,7 @@ class Side:
     def __init__(self, map_: Map, shared: Array, router: Array) -> None:
         self.map, self.index = map_, map_.index
         self.shared, self.router = shared, router
+        self.is_alone = np.zeros(len(router), bool)  # by address: the other map never met it
         replies, links = self.index.replies, self.index.links
         self._current = replies.key[:] & 0xFF != Outcome.LATE
         # By address: it answered before a route change in mid-round, and then never again.
@@ -44,7 +86,8 @@ class Side:
         self.lasted = ~(self._has_left[links.near] | self._has_left[links.far])  # by row
         self.links = ix.pair_key(router[links.near], shared[links.far])  # by row
         self.forward = distinct(self.links[self.lasted])
-        self.backward = distinct(ix.pair_key(ix.low(self.forward), ix.high(self.forward)))
+        backward = ix.pair_key(ix.low(self.links), ix.high(self.links))
+        self._backward = cache(lambda gap: distinct(backward[self.lasted & (links.gap == gap)]))
 
     def paths(self, vantages: Array, prefixes: Array) -> Iterator[Path | None]:
         """None where a part of the path is unknown."""
@@ -52,10 +95,14 @@ class Side:
             cells = walk(self.index, vantages[chunk], prefixes[chunk])
             named, start = cells >= 0, 0
             addresses, routers = cells[named].tolist(), self.router[cells[named]].tolist()
+            hops = (named.nonzero()[1] + 1).tolist()
+            after_silence = (np.roll(cells, 1, axis=1) == SILENT)[named]
+            novel = (after_silence & self.is_alone[cells[named]]).tolist()
             columns = is_complete(cells), named.sum(axis=1).cumsum()
             for whole, end in zip(*(column.tolist() for column in columns), strict=True):
-                yield Path(addresses[start:end], routers[start:end]) if whole else None
-                start = end
+                own, start = slice(start, end), end
+                path = Path(addresses[own], routers[own], hops[own], novel[own])
+                yield path if whole else None
 
     def listed(self, vantages: Array, prefixes: Array) -> Iterator[set[int]]:
         """The routers on all branches of each path."""
@@ -113,8 +160,8 @@ class Side:
             address[:NETWORK_BYTES] for address in packed(self.index.addresses.address[addresses])
         }
 
-    def joins(self, router: int, far: int) -> bool:
-        return ix.joins(self.forward, self.backward, router, far)
+    def joins(self, router: int, far: int, gap: int) -> bool:
+        return ix.joins(self.forward, self._backward(gap), router, far)
 
 
 class Alignment:
@@ -128,6 +175,7 @@ class Alignment:
         router = components(len(union), np.concatenate(shared), np.concatenate(lowest))
         self.old = Side(old, shared[0], router[shared[0]])
         self.new = Side(new, shared[1], router[shared[1]])
+        self.old.is_alone, self.new.is_alone = ~self.new.saw(shared[0]), ~self.old.saw(shared[1])
         self._siblings, self._ends = self._tied(terminal=False), self._tied(terminal=True)
         self._met_both = cache(lambda a, b: self.old.met_both(a, b) or self.new.met_both(a, b))
         self.branches = cache(self._branches)
@@ -147,34 +195,20 @@ class Alignment:
         # A balancer's branches are recorded in pairs, and not in every pairing.
         return a == b or not self.branches(a).isdisjoint(self.branches(b))
 
-    def parting(
-        self, was: Path, now: Path, shared: Set[int] = frozenset()
-    ) -> tuple[int, int] | None:
-        """The places at which an old and a new path first part, other than at a balancer.
-
-        `shared` are routers that both maps list for the pair, on whichever branch.
-        """
+    def are_apart(self, was: Path, now: Path) -> bool:
+        """Whether the paths pass other routers, and no balancer toward any prefix can be why."""
         old, new = was.routers, now.routers
-        same_end = self.alike(old[-1], new[-1])
-        i = j = 0
-        while i < len(old) and j < len(new):
-            if old[i] != new[j]:
-                rest = set(new[j:])
-                k = next((k for k in range(i, len(old)) if old[k] in rest), len(old))
-                if k < len(old):
-                    m = new.index(old[k], j)
-                elif same_end:  # they meet at the last router, by two of its interfaces
-                    k, m = len(old) - 1, len(new) - 1
-                else:
-                    return i, j
-                detours = was.addresses[i:k], now.addresses[j:m]
-                is_listed = {*old[i:k], *new[j:m]} <= shared
-                is_fork = is_listed or self.alike(old[i], new[j])
-                if not (is_fork or (self._is_diamond(*detours) and self._met_both(old[i], new[j]))):
-                    return i, j
-                i, j = k, m
-            i, j = i + 1, j + 1
-        return None if same_end else (len(old) - 1, len(new) - 1)
+        if not self.alike(old[-1], new[-1]):
+            return True
+        for i, j, k, m in splits(was, now):
+            if i == len(old) or j == len(new) or old[i] == new[j] or self.alike(old[i], new[j]):
+                continue
+            if k == len(old):  # they meet at the last router, by two of its interfaces
+                k, m = k - 1, m - 1
+            detours = was.addresses[i:k], now.addresses[j:m]
+            if not (self._is_diamond(*detours) and self._met_both(old[i], new[j])):
+                return True
+        return False
 
     def _is_diamond(self, left: list[int], taken: list[int]) -> bool:
         """Whether two ways between the same routers look like a balancer's branches.

@@ -3,8 +3,9 @@
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, first_rows, spans
-from hopfleet.maps.changes.alignment import Alignment, Side
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
+from hopfleet.maps.changes.alignment import Alignment, Side, Step
+from hopfleet.maps.changes.reroutes import pairs_of, partings
 from hopfleet.maps.paths import replies_of
 from hopfleet.maps.walk import chunks, walk
 
@@ -17,10 +18,10 @@ def missing_links(both: Alignment, here: Side, there: Side) -> tuple[Array, Arra
     """The rows of links that only `here` has: those that `there` looked for, and the rest."""
     links = here.index.links
     rows = np.flatnonzero((links.doubt == 0) & here.lasted)
-    rows = rows[find(there.forward, here.links[rows]) == NONE]
-    rows = rows[first_rows(here.links[rows])]
+    rows = _distinct_and_lacking(here, there, rows)
     near, far = ix.high(here.links[rows]), ix.low(here.links[rows])
-    absent = ~np.array(list(map(there.joins, near.tolist(), far.tolist())), bool)
+    joined = map(there.joins, near.tolist(), far.tolist(), links.gap[rows].tolist())
+    absent = ~np.array(list(joined), bool)
     rows, near, far = rows[absent], near[absent], far[absent]
     if there.map.manifest.cancelled:  # perhaps before it had looked for balancers' branches
         return rows[:0], rows
@@ -30,8 +31,9 @@ def missing_links(both: Alignment, here: Side, there: Side) -> tuple[Array, Arra
         here.vantages_in(there, vantages),
         here.prefixes_in(there, prefixes),
     )
+    is_shared = (other_vantages != NONE) & (other_prefixes != NONE)
     # An interface that still answers is still reached, whichever router the trace came by.
-    asked = (other_vantages != NONE) & (other_prefixes != NONE) & ~there.saw(far)[owners]
+    asked = is_shared & ~there.saw(far)[owners]
     replies = np.bincount(there.router, there.index.addresses.replies, near.max(initial=0) + 1)
     looked = np.zeros(len(rows), bool)
     for link, ours, theirs in zip(
@@ -48,8 +50,37 @@ def missing_links(both: Alignment, here: Side, there: Side) -> tuple[Array, Arra
             looked[link] = not balanced or replies[near[link]] >= ENOUGH_FLOWS
         else:
             was, now = (ours, theirs) if here is both.old else (theirs, ours)
-            looked[link] = both.parting(was, now) is not None
+            looked[link] = both.are_apart(was, now)
+
+    # Its ends are still joined, across another number of silent hops.
+    asked = is_shared & (find(there.forward, here.links[rows]) != NONE)[owners]
+    ids = (other_vantages, other_prefixes) if here is both.old else (vantages, prefixes)
+    proven = _displaced_steps(both, here, ids[0][asked], ids[1][asked])
+    steps = np.column_stack([near, here.router[links.far[rows]], links.gap[rows]]).tolist()
+    looked |= np.array([Step(*step) in proven for step in steps], bool)
     return rows[looked], rows[~looked]
+
+
+def _distinct_and_lacking(here: Side, there: Side, rows: Array) -> Array:
+    """One row for each link that `there` does not have with the same gap."""
+    gaps, found = here.index.links.gap[rows], [rows[:0]]
+    for gap in distinct(gaps).tolist():
+        own, theirs = rows[gaps == gap], there.lasted & (there.index.links.gap == gap)
+        own = own[~np.isin(here.links[own], there.links[theirs])]
+        found.append(own[first_rows(here.links[own])])
+    rows = np.concatenate(found)
+    return rows[here.links[rows].argsort(kind="stable")]
+
+
+def _displaced_steps(both: Alignment, here: Side, vantages: Array, prefixes: Array) -> set[Step]:
+    """The steps in `here` where a probe proves that one of these pairs now has another
+    silence between the same routers. The pairs are by the new map's ids."""
+    found = set()
+    for parting in partings(both, pairs_of(both, vantages, prefixes)):
+        far = int(both.old.router[parting.before])
+        if parting.proof and parting.at != NONE and far == both.new.router[parting.after]:
+            found.add(Step(int(both.old.router[parting.at]), far, parting.gaps[here is both.new]))
+    return found
 
 
 def _witnesses(side: Side, rows: Array) -> tuple[Array, Array, Array]:

@@ -5,19 +5,24 @@ flow keeps to its path for as long as routing does. If both rounds sent the same
 router answered it, the route has changed.
 """
 
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from itertools import product
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Contradiction
-from hopfleet.maps.arrays import NONE, Array, search, spans
-from hopfleet.maps.changes.alignment import Alignment, Path, Side
+from hopfleet.maps.arrays import NONE, Array, distinct, search, spans
+from hopfleet.maps.changes.alignment import Alignment, Path, Side, Split, splits
+from hopfleet.maps.changes.ways import Ways, ways_of
+from hopfleet.maps.paths import replies_of
 
 REPLIES_PER_CHUNK = 200_000  # each is set against all of the old round's to its pair and hop
+
+Proof: TypeAlias = tuple[int, int]  # the rows of two replies to one probe, the old one first
 
 
 class Pair(NamedTuple):
@@ -31,9 +36,11 @@ class Pair(NamedTuple):
 
 class Parting(NamedTuple):
     pair: Pair
-    left: int  # the place in `was` of the first hop that differs
-    taken: int  # and in `now`
-    proof: tuple[int, int] | None  # the rows of two replies to one probe, the old one first
+    at: int  # an address of the old map, or NONE for the vantage
+    before: int  # the one that followed it
+    after: int  # and that of the new map which follows it now
+    gaps: tuple[int, int]  # the silent hops before those two
+    proof: Proof | None
 
 
 def pairs_of(both: Alignment, vantages: Array, prefixes: Array) -> list[Pair]:
@@ -48,29 +55,121 @@ def pairs_of(both: Alignment, vantages: Array, prefixes: Array) -> list[Pair]:
 
 
 def partings(both: Alignment, pairs: Sequence[Pair]) -> list[Parting]:
-    """The pairs whose paths part other than at a balancer."""
-    differing = [p for p in pairs if p.was.routers != p.now.routers and both.parting(p.was, p.now)]
-    parted = [
-        (pair, places, was & now)
-        for pair, (was, now) in zip(differing, routers_listed(both, differing), strict=True)
-        if (places := both.parting(pair.was, pair.now, was & now))
-    ]
+    """The pairs whose paths part other than at a balancer of their own, or whose own flow moved."""
+    moved = zip(pairs, _moved_flows(both, pairs), strict=True)
+    asked = [(pair, proof) for pair, proof in moved if proof or any(splits(pair.was, pair.now))]
+    ways = _ways(both, [pair for pair, _ in asked])
+    parted, found = [], []
+    for (pair, proof), (was, now) in zip(asked, ways, strict=True):
+        shared = was.routers & now.routers
+        split, is_slight = _first_split(pair, was, now)
+        if split:
+            parted.append((pair, split, is_slight, shared, proof))
+        elif proof:
+            found.append(_on_a_branch(both, pair, proof, was))
     if not parted:
-        return []
+        return found
     proofs = _Proofs(both, [pair for pair, *_ in parted])
-    return [Parting(pair, *places, proofs.of(pair, shared)) for pair, places, shared in parted]
+    for pair, split, is_slight, shared, proof in parted:
+        proof = proof or proofs.of(pair, split, shared)
+        if proof or not is_slight:
+            found.append(_on_the_spine(pair, split, proof))
+    return found
+
+
+def _ways(both: Alignment, pairs: Sequence[Pair]) -> Iterator[tuple[Ways, Ways]]:
+    old, new = both.old, both.new
+    vantages, prefixes = _ids(pairs)
+    earlier = new.vantages_in(old, vantages), new.prefixes_in(old, prefixes)
+    before = ways_of(old, *earlier, [pair.was for pair in pairs])
+    return zip(before, ways_of(new, vantages, prefixes, [pair.now for pair in pairs]), strict=True)
+
+
+def _ids(pairs: Sequence[Pair]) -> Array:
+    """A row of vantages and one of prefixes."""
+    return np.array([pair[:2] for pair in pairs], np.int64).reshape(-1, 2).T
+
+
+def _first_split(pair: Pair, was: Ways, now: Ways) -> tuple[Split | None, bool]:
+    """The first that no balancer of the pair's explains. Or else, with True, the first that needs
+    a proof: both maps know its routers, and only one knows both of its ways."""
+    slight = None
+    for split in splits(pair.was, pair.now):
+        left, taken, old_stop, new_stop = split
+        if split[:2] == split[2:] and pair.was.gap(left) == pair.now.gap(taken):
+            return split, False  # neither map met the interface that ends the other's silence
+        routers = {*pair.was.routers[left:old_stop], *pair.now.routers[taken:new_stop]}
+        knowing = now.has(pair.was, left, old_stop), was.has(pair.now, taken, new_stop)
+        if not (any(knowing) and routers <= was.routers & now.routers):
+            return split, False
+        if not all(knowing):
+            slight = slight or split
+    return slight, True
+
+
+def _on_the_spine(pair: Pair, split: Split, proof: Proof | None) -> Parting:
+    was, now = pair.was, pair.now
+    left, taken = split.left, split.taken
+    if left == len(was.hops) or taken == len(now.hops):  # one goes on where the other ends
+        left, taken = len(was.hops) - 1, len(now.hops) - 1
+    at = was.addresses[left - 1] if left else NONE
+    gaps = was.gap(left), now.gap(taken)
+    return Parting(pair, at, was.addresses[left], now.addresses[taken], gaps, proof)
+
+
+def _on_a_branch(both: Alignment, pair: Pair, proof: Proof, ways: Ways) -> Parting:
+    """Where the flow left its old way is not known, but it is after the last router before the
+    probe's hop that had several ways on."""
+    before, after = both.old.index.replies, both.new.index.replies
+    hop, was = ix.hop_of(before.key[proof[0]]), pair.was
+    onward = Counter(step.near for step in ways.steps)
+    earlier = [place for place, each in enumerate(was.hops) if each < hop]
+    places = [place for place in earlier if onward[was.routers[place]] > 1] or earlier
+    at = was.addresses[places[-1]] if places else NONE
+    senders = int(before.address[proof[0]]), int(after.address[proof[1]])
+    return Parting(pair, at, *senders, (0, 0), proof)
+
+
+def _moved_flows(both: Alignment, pairs: Sequence[Pair]) -> list[Proof | None]:
+    """For each pair, a probe of its own that expired at another router than before.
+
+    Where its paths differ, one from its vantage to a prefix that shares its tree in both maps
+    will do.
+    """
+    old, new = both.old, both.new
+    vantages, prefixes = _ids(pairs)
+    trees = new.index.prefixes.tree[prefixes]
+    earlier = new.prefixes_in(old, prefixes), new.prefixes_in(old, trees)
+    lends = (trees != NONE) & (earlier[1] != NONE)
+    lends &= old.index.prefixes.tree[earlier[0]] == old.index.prefixes.tree[earlier[1]]
+    lends &= np.array([any(splits(pair.was, pair.now)) for pair in pairs], bool)
+    own, lent = (
+        ix.pair_key(each, vantages) for each in (prefixes, np.where(lends, trees, prefixes))
+    )
+    keys = distinct(np.append(own, lent))
+
+    before, after = old.index.replies, new.index.replies
+    _, rows = replies_of(after, ix.low(keys), ix.high(keys))
+    rows = rows[after.outcome(rows) == Outcome.TIME_EXCEEDED]
+    found: dict[int, Proof] = {}
+    for was, now in _answered_otherwise(both, rows[_steady(new, old)[after.address[rows]]]):
+        expired = before.outcome(was) == Outcome.TIME_EXCEEDED
+        pair = ix.pair_key(ix.high(after.key[now]), after.vantage(now))
+        for key, old_row, new_row in np.column_stack([pair, was, now])[expired].tolist():
+            found.setdefault(key, (old_row, new_row))
+    return [found.get(a) or found.get(b) for a, b in zip(own.tolist(), lent.tolist(), strict=True)]
 
 
 def routers_listed(both: Alignment, pairs: Sequence[Pair]) -> Iterator[tuple[set[int], set[int]]]:
     """For each pair, the routers on all branches of its old path, and of its new one."""
     old, new = both.old, both.new
-    vantages, prefixes = np.array([pair[:2] for pair in pairs], np.int64).reshape(-1, 2).T
+    vantages, prefixes = _ids(pairs)
     before = old.listed(new.vantages_in(old, vantages), new.prefixes_in(old, prefixes))
     for pair, was, now in zip(pairs, before, new.listed(vantages, prefixes), strict=True):
         yield was.union(pair.was.routers), now.union(pair.now.routers)
 
 
-def contradiction(both: Alignment, proof: tuple[int, int]) -> Contradiction:
+def contradiction(both: Alignment, proof: Proof) -> Contradiction:
     old, new = both.old.map, both.new.map
     was, now = (np.array([row]) for row in proof)
     replies = new.index.replies
@@ -90,7 +189,7 @@ class _Proofs:
     """
 
     def __init__(self, both: Alignment, pairs: Sequence[Pair]) -> None:
-        old, new = both.old, both.new
+        self._both, old, new = both, both.old, both.new
         prefixes = np.array([pair.prefix for pair in pairs])
         self._kin = dict(zip(prefixes.tolist(), _kin(both, prefixes).tolist(), strict=True))
         replies = new.index.replies
@@ -111,15 +210,22 @@ class _Proofs:
                 keys = zip(ids.tolist(), routers[0].tolist(), routers[1].tolist(), strict=True)
                 found.update(zip(keys, proofs, strict=True))
 
-    def of(self, pair: Pair, shared: set[int]) -> tuple[int, int] | None:
+    def of(self, pair: Pair, split: Split, shared: set[int]) -> Proof | None:
         """A probe that the old path answered and then the new one, where the two differ.
 
         Another pair's flow may have moved between two `shared` routers, and left this one alone.
+        But another number of silent hops puts one of them in the place of another.
         """
-        for routers in product(pair.was.routers, pair.now.routers):
-            if not shared.issuperset(routers):
+        was, now = pair.was, pair.now
+        is_shift = split[:2] == split[2:]
+        # Any prefix may have moved between two ways that this pair is balanced over.
+        is_apart = self._both.are_apart(was, now)
+        for i, j in product(range(len(was.hops)), range(len(now.hops))):
+            routers = was.routers[i], now.routers[j]
+            is_displaced = is_shift and i >= split.left and was.hops[i] == now.hops[j]
+            if is_displaced or not shared.issuperset(routers):
                 found = [self._by_prefix.get((kin, *routers)) for kin in self._kin[pair.prefix]]
-                found.append(self._by_vantage.get((pair.vantage, *routers)))
+                found.append(self._by_vantage.get((pair.vantage, *routers)) if is_apart else None)
                 if proof := next(filter(None, found), None):
                     return proof
         return None
