@@ -392,3 +392,11 @@ def test_after_an_upgrade_a_restart_is_told_from_a_restore_and_edits_stay(fleet,
     else:
         assert fleet.resume().source is None
         assert fleet.reload().source == "a"
+
+
+def test_a_reload_without_an_edit_stores_the_same_job(behind):
+    def whole():
+        behind.reload()
+        return asyncio.run(behind.jobs.staged_job(behind.job.standing.whole)).standing
+
+    assert whole() == whole()

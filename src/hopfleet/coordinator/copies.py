@@ -179,7 +179,9 @@ class Survey:
 
     def renewed(self, taken: Standing | None, *, lifts: bool) -> Standing:
         """What to store once the files that `taken` describes, if any, are in force."""
-        standing = replace(self._standing, seen=self._seen | dict(self.copies), whole=None)
+        # Without what changes by itself, or every look would store the job once more.
+        seen = {name: Copy(c.parts, c.stamps, c.tenancy) for name, c in self.copies.items()}
+        standing = replace(self._standing, seen=self._seen | seen, whole=None)
         if taken is None:
             return standing
         gone = [Past(p, value) for p, value in self._in_force.items() if value != taken.parts[p]]

@@ -96,7 +96,7 @@ class State(msgspec.Struct, frozen=True):
     unread: tuple[str, ...] = ()  # replicas that were away when that was done
     editions: tuple[int, ...] | None = None  # of the inputs, if the fleet keeps them
     forgotten: tuple[int, ...] = ()  # those that only agents know: the disks have gone back
-    used: int = 0  # the number of the last map that agents know, which may be gone
+    used: int = 0  # the number of the last round that agents know, which may be gone
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
 
@@ -116,7 +116,7 @@ class State(msgspec.Struct, frozen=True):
     def history(self) -> History | None:
         if self.editions is None:
             return None
-        return History(self.editions, max(self.version, self.empty, self.used))
+        return History(self.editions, max(self.version, self.empty, self.next_round - 1))
 
     @property
     def last_published(self) -> int:

@@ -23,7 +23,7 @@ class Memory(msgspec.Struct, frozen=True):
 
 class History(msgspec.Struct, frozen=True):
     editions: tuple[int, ...] = ()  # the last ones, in order
-    version: int = 0  # no later map has this number or a lower one
+    version: int = 0  # no later round has this number or a lower one
 
     def has(self, edition: int) -> bool:
         is_too_old = len(self.editions) == KEPT_EDITIONS and edition < self.editions[0]
