@@ -7,12 +7,22 @@ import numpy as np
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
-from hopfleet.maps.branching.arcs import arc_key, rows_at, rows_under
+from hopfleet.maps.branching.arcs import arc_key, arcs_between, rows_at, rows_under
 from hopfleet.maps.branching.widening import widen
 from hopfleet.maps.detours import Bearings, Inlets, Neighbours, Sides
 from hopfleet.maps.listed import listed, steps
 from hopfleet.maps.paths import Paths, infer, replies_of
-from hopfleet.maps.walk import END, UNKNOWN, WIDTH, chunks, follow_traces, unmask, walk_masked
+from hopfleet.maps.walk import (
+    END,
+    UNKNOWN,
+    WIDTH,
+    answering,
+    chunks,
+    follow_traces,
+    is_complete,
+    unmask,
+    walk_masked,
+)
 
 ANY, SOLE = 0, 1  # the rows of what is counted: pairs with a branch across, and with no other
 
@@ -97,8 +107,7 @@ class Branches:
 
     def __init__(self, index: ix.Index, vantages: Array, prefixes: Array) -> None:
         cells = walk_masked(index, vantages, prefixes)
-        # A pair with a trace of its own does not follow its tree.
-        cells[follow_traces(index.traces, cells.copy(), vantages, prefixes), 0] = UNKNOWN
+        cells[_off_their_trees(index, cells, vantages, prefixes), 0] = UNKNOWN
         self._graphs = graphs = widen(index, cells, vantages, prefixes)
         self._near, self._far = near, far = graphs.near[graphs.edge], graphs.far[graphs.edge]
         address = unmask(index, graphs.address, prefixes[graphs.path[far]])
@@ -137,6 +146,27 @@ class Branches:
         # A flow that was last heard before the subject has not gone round it.
         pairs: Array = graphs.path[reached & graphs.is_end & ~is_before]
         return pairs
+
+
+def _off_their_trees(index: ix.Index, cells: Array, vantages: Array, prefixes: Array) -> Array:
+    """The pairs with a trace of their own that is none of their tree's ways, of any length."""
+    traces = cells.copy()
+    pairs = np.flatnonzero(follow_traces(index.traces, traces, vantages, prefixes))
+    if not len(pairs):
+        return pairs
+    graphs = widen(index, cells[pairs], vantages[pairs], prefixes[pairs])
+    arcs = arc_key(graphs.node[graphs.near], graphs.node[graphs.far], graphs.gap)
+    known = ix.pair_key(graphs.path[graphs.far], find(index.arcs.key, arcs) + 1)
+    path, column, address = answering(traces[pairs])
+    is_step = path[1:] == path[:-1]
+    arcs = arcs_between(index, address[:-1], address[1:], np.diff(column) - 1)
+    is_known = (arcs != NONE) & np.isin(ix.pair_key(path[1:], arcs + 1), known)
+    is_off = ~is_complete(traces[pairs])
+    is_off[path[1:][is_step & ~is_known]] = True
+    ends = ix.pair_key(graphs.path, graphs.node)[graphs.is_end]
+    last = np.flatnonzero(np.diff(path, append=NONE))
+    is_off[path[last]] |= ~np.isin(ix.pair_key(path, index.nodes.node[address])[last], ends)
+    return np.compress(is_off, pairs)
 
 
 def _seen_crossing(index: ix.Index, subject: Subject) -> Array:
