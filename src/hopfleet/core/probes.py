@@ -1,5 +1,6 @@
 """Probes, their results, and the exchange in which an agent trades one for the other."""
 
+import zlib
 from enum import IntEnum
 
 import msgspec
@@ -8,7 +9,9 @@ from hopfleet.core.addresses import Address
 
 MAX_HOP_LIMIT = 64
 MAX_FLOW = 0xFFFF
+ADDRESS_UNREACHABLE = 3  # the code with which a router says that no host has an address
 PORT_UNREACHABLE = 4  # the code with which a host answers a UDP probe
+LONG_LOOK = 9  # unanswered hops past a router, after which a trace ends
 
 # A probe leaves within this long after its slot, or not at all, by the agent's reading of the
 # shard's clock. That is off by half the difference between the two directions' delays, and so by
@@ -16,6 +19,16 @@ PORT_UNREACHABLE = 4  # the code with which a host answers a UDP probe
 SLOT_WIDTH_S = 0.04
 MAX_DOUBT_S = 0.5  # an agent that knows the shard's clock no better than this gets no leases
 LATEST_SEND_S = SLOT_WIDTH_S + MAX_DOUBT_S / 2 + 0.02  # after a slot, drift included
+
+
+def steady_flow(target: Address) -> int:
+    """The flow that is the same in every round, and by which a watched pair is traced."""
+    return zlib.crc32(target) & MAX_FLOW
+
+
+def distance_of(hop_limit: int, quoted: int) -> int:
+    """How far away a reply's sender is at most, by what was left of the hop limit."""
+    return hop_limit - quoted + 1 if 0 < quoted <= hop_limit else hop_limit
 
 
 class Method(IntEnum):

@@ -71,7 +71,7 @@ class DetailedRoute(msgspec.Struct):
     code: int | None  # of the Destination Unreachable, when that is the ending
     like: str | None  # the prefix whose traces stand for this one
     hops: list[DetailedHop]
-    borrowed: bool = False  # the ending is another vantage's, at a last hop that this path lacks
+    borrowed: bool = False  # only another vantage saw the ending
 
 
 class Link(msgspec.Struct):
@@ -142,6 +142,7 @@ class WatchedPath(msgspec.Struct):
     unmeasured: list[int]  # the hops for which the pair has no reply, and met no silence
     last_hop: Interface | None  # the last to answer this pair
     rtt_ms: float | None  # the quickest of those replies
+    borrowed: bool = False  # only another vantage saw the ending
 
 
 class Watched(msgspec.Struct):

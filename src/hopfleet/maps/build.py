@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 from concurrent.futures import Executor, ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -37,6 +38,7 @@ from hopfleet.maps.omissions import (
     withdraw_unheard_ends,
     withdraw_unsettled_ends,
 )
+from hopfleet.maps.own_results import OwnResults
 from hopfleet.maps.selection import Selection, select
 from hopfleet.maps.shortfalls import withdraw_short_ends
 from hopfleet.maps.spelling import prefix_column
@@ -73,10 +75,13 @@ def build(
         found = compact.collect(batches)
         numbering = aside.submit(AddressBook, dict(found), job, pool)
         found["hops"] = recognise_hosts(found["hops"], found["expiring"])
-        selection = select(restore_quotes(found.pop("hops"), found["lowering"]), job, pool)
+        found["hops"] = restore_quotes(found["hops"], found["lowering"])
+        own = OwnResults(found["hops"], found["outdated"], job)
+        selection = select(found.pop("hops"), job, pool)
         book, labels = numbering.result(), labelling.result()
         bare, identity, tally = _index(job, found, selection, book, labels, out_dir, pool, aside)
         del selection
+        bare = replace(bare, refusals=own.refusals(book))
         bare, shortfalls = withdraw_short_ends(spines.with_turn_offs(bare))
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
@@ -97,7 +102,7 @@ def build(
 
         drafting = aside.submit(write_draft)
         index = with_branches(bare, identity, pool)
-        index = with_traces(index, job.watched)
+        index = with_traces(index, own.traces(book))
         writing = aside.submit(write_rest)
         cut_off = shortfalls.cut_off(index, len(job.vantages))
         missing = find_missing(

@@ -5,57 +5,118 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopfleet.core import addresses
 from hopfleet.core.findings import Ending
-from hopfleet.core.probes import Outcome
+from hopfleet.core.probes import ADDRESS_UNREACHABLE, PORT_UNREACHABLE, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop
 from hopfleet.maps.arrays import NONE, Array, find
+from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.paths import replies_of
-from hopfleet.maps.reader import Map
+
+LATE_MS = 1000  # a refusal after a failed search for the host, for which few probes wait
 
 
 class PairEnding(NamedTuple):
     ending: int
     code: int | None = None  # of a Destination Unreachable, if the map has it
-    borrowed: bool = False  # it was seen at a last hop that this path does not come to
+    borrowed: bool = False  # only another vantage saw it
 
 
-def ending_of(map_: Map, vantage: int, prefix: int, hops: Sequence[Hop]) -> PairEnding:
-    index, prefixes = map_.index, map_.index.prefixes
-    ending = int(prefixes.ending[prefix])
-    code = int(prefixes.code[prefix]) if ending == Ending.UNREACHABLE else None
+class _Refusal(NamedTuple):
+    sender: int
+    outcome: int
+    code: int | None = None
+    is_listed: bool = False  # surely of a probe to the target's own address
+
+
+def ending_of(index: ix.Index, vantage: int, prefix: int, hops: Sequence[Hop]) -> PairEnding:
+    prefixes, pair = index.prefixes, ix.pair_key(np.array([prefix]), np.array([vantage]))
+    theirs = _coded(prefixes.ending[prefix], int(prefixes.code[prefix]))
     if not is_traced(prefixes.ending[prefix]):
-        return PairEnding(ending)
+        return theirs
+    ends, traced = index.watched_ends, PairEnding(ix.NO_ENDING)
+    if (row := find(ends.key, pair)[0]) != NONE:
+        traced = _coded(ends.ending[row], int(ends.code[row]))
+    # A silence or a loop is no reply, and yields to one that another flow got.
+    if traced.ending not in (ix.NO_ENDING, Ending.DARK, Ending.LOOP):
+        return traced
     stops_short = bool(hops) and hops[-1].evidence == "unknown"
-    tracer = int(prefixes.vantage[prefix])
-    if vantage == tracer and not stops_short:
-        return PairEnding(ending, code)
-    if find(index.arrivals.key, ix.pair_key(np.array([prefix]), np.array([vantage])))[0] != NONE:
+    is_traced_alone = traced.ending != ix.NO_ENDING
+    if vantage == prefixes.vantage[prefix] and not (stops_short or is_traced_alone):
+        return theirs
+    if find(index.arrivals.key, pair)[0] != NONE:
         return PairEnding(Ending.REACHED)
-    if len(senders := _refusers(index, vantage, prefix)):
-        if not stops_short and np.isin(senders, _refusers(index, tracer, prefix)).any():
-            return PairEnding(ending, code)
-        # One that is no router may be the target, by another address.
-        if stops_short or index.addresses.seen[senders].any():
-            return PairEnding(Ending.UNREACHABLE)
-    return PairEnding(ending, code, stops_short or _ends_elsewhere(map_, prefix, hops))
+    for each in sorted(_refusals(index, vantage, prefix), key=lambda each: not each.is_listed):
+        own = _coded(ending_by(index, prefix, each.sender, each.outcome, each.code), each.code)
+        if each.is_listed or not (is_traced_alone or _spares_target(index, prefix, each, own)):
+            return own
+    return traced if is_traced_alone else theirs._replace(borrowed=True)
 
 
-def _refusers(index: ix.Index, vantage: int, prefix: int) -> Array:
-    replies = index.replies
-    _, rows = replies_of(replies, np.array([vantage]), np.array([prefix]))
-    senders: Array = replies.address[rows[replies.outcome(rows) == Outcome.UNREACHABLE]]
-    return senders
-
-
-def _ends_elsewhere(map_: Map, prefix: int, hops: Sequence[Hop]) -> bool:
-    index, last_hop = map_.index, map_.index.prefixes.last_hop[prefix]
-    # Branches of unequal length come to the last hop at several distances.
-    passed = [addresses.parse(text) for hop in hops for text in hop.addresses]
-    if last_hop == NONE or not passed:
-        return False
-    ids = map_.address_ids(np.array(passed, "S16"))
+def may_share_ending(index: ix.Index, prefix: int, last: Array) -> bool:
+    """Whether a pair that got to the address in `last`, if any, could have its prefix's ending
+    without the map showing that."""
+    prefixes, replies = index.prefixes, index.replies
+    ending, last_hop = prefixes.ending[prefix], prefixes.last_hop[prefix]
+    if ending == Ending.DARK or last_hop == NONE:
+        return True
+    if ending == Ending.UNREACHABLE:
+        _, rows = replies_of(replies, prefixes.vantage[[prefix]], np.array([prefix]))
+        times = replies.rtt_ms[rows[replies.outcome(rows) == Outcome.UNREACHABLE]]
+        return bool(len(times) and times.min() > LATE_MS)
+    # Earlier releases' maps keep no pair's loop, and the first ones no arrivals.
+    is_unkept = ending == Ending.LOOP or (ending == Ending.REACHED and not len(index.arrivals.key))
     groups = index.addresses.router, index.nodes.node
-    return not any(group[last_hop] in group[ids] for group in groups if len(group))
+    is_there = any(group[last_hop] in group[last] for group in groups if len(group))
+    return bool(is_there and is_unkept and not len(index.watched_ends.key))
+
+
+def ending_by(index: ix.Index, prefix: int, sender: int, outcome: int, code: int | None) -> Ending:
+    """What a reply other than Time Exceeded says. `sender` is NONE for the target."""
+    if outcome == Outcome.REACHED or sender == NONE:
+        return Ending.REACHED
+    if outcome == Outcome.PACKET_TOO_BIG:
+        return Ending.PACKET_TOO_BIG
+    if code not in (PORT_UNREACHABLE, None):
+        return Ending.UNREACHABLE
+    # A host may say that from another address, and so may a firewall. The census has told which.
+    theirs = Ending(index.prefixes.ending[prefix]) if _is_tracers(index, prefix, sender) else None
+    if theirs in (Ending.REACHED, Ending.UNREACHABLE):
+        return theirs
+    return Ending.UNREACHABLE if index.addresses.seen[sender] else Ending.REACHED
+
+
+def _coded(ending: int, code: int | None) -> PairEnding:
+    return PairEnding(int(ending), code if ending == Ending.UNREACHABLE else None)
+
+
+def _refusals(index: ix.Index, vantage: int, prefix: int) -> list[_Refusal]:
+    """The latest first. An earlier release's map has them only among its replies."""
+    table, replies = index.refusals, index.replies
+    if len(table.key):
+        _, rows = rows_at(table.key, ix.pair_key(np.array([prefix]), np.array([vantage])))
+        columns = table.address, table.outcome, table.code, table.is_listed
+        return list(map(_Refusal, *(column[rows[::-1]].tolist() for column in columns)))
+    _, rows = replies_of(replies, np.array([vantage]), np.array([prefix]))
+    rows = rows[np.isin(replies.outcome(rows), (Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG))]
+    return list(map(_Refusal, replies.address[rows].tolist(), replies.outcome(rows).tolist()))
+
+
+def _is_tracers(index: ix.Index, prefix: int, sender: int) -> bool:
+    """Whether it has refused the vantage that traced the prefix."""
+    if not is_traced(index.prefixes.ending[prefix]):
+        return False
+    theirs = _refusals(index, int(index.prefixes.vantage[prefix]), prefix)
+    return any(each.sender == sender for each in theirs)
+
+
+def _spares_target(index: ix.Index, prefix: int, refusal: _Refusal, own: PairEnding) -> bool:
+    """Whether a refusal of some address in the prefix may not hold for the target's."""
+    prefixes, router = index.prefixes, index.addresses.router
+    if own.ending in (prefixes.ending[prefix], Ending.REACHED):
+        return False
+    last_hop = prefixes.last_hop[prefix]
+    is_last = last_hop != NONE and router[last_hop] == router[refusal.sender]
+    lacks_host = is_last and refusal.code == ADDRESS_UNREACHABLE
+    return bool(lacks_host) or _is_tracers(index, prefix, refusal.sender)

@@ -51,7 +51,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
             )
         )
     prefixes = index.prefixes
-    tree, own_end = prefixes.tree[prefix], ending_of(map_, source, prefix, hops)
+    tree, own_end = prefixes.tree[prefix], ending_of(index, source, prefix, hops)
     return DetailedRoute(
         vantage,
         prefix=map_.prefix_texts(np.array([prefix]))[0],

@@ -99,6 +99,13 @@ def recognise_hosts(hops: pa.Table, expiring: pa.Table) -> pa.Table:
     return hops.set_column(hops.schema.get_field_index("outcome"), "outcome", outcome)
 
 
+def outdated_ids(outdated: pa.Table, prefixes: int) -> Array:
+    """By prefix, the last result from before a route change."""
+    since = np.full(prefixes + 1, NONE, np.int64)  # the last is for NO_PREFIX
+    np.maximum.at(since, to_numpy(outdated["prefix"]), to_numpy(outdated["id"]))
+    return since
+
+
 def write_hops(
     map_dir: Path,
     selection: Selection,
@@ -109,8 +116,7 @@ def write_hops(
 ) -> list[Future[_Part]]:
     folder = map_dir / HOPS
     folder.mkdir(exist_ok=True)
-    since = np.full(len(labels.prefixes) + 1, NONE, np.int64)  # the last is for NO_PREFIX
-    np.maximum.at(since, to_numpy(outdated["prefix"]), to_numpy(outdated["id"]))
+    since = outdated_ids(outdated, len(labels.prefixes))
     return [
         pool.submit(_write_part, folder / f"part-{n:05}.parquet", part, book, labels, since)
         for n, part in enumerate(selection.parts)

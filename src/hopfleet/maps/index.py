@@ -233,6 +233,17 @@ class Arrivals:
 
 
 @dataclass(frozen=True)
+class Refusals:
+    """The kinds of Unreachable and Packet Too Big that each pair got, as they first came."""
+
+    key: Array = field(default_factory=_no_rows)  # prefix, vantage; repeats
+    address: Array = field(default_factory=_no_rows)  # NONE for the probe's target
+    outcome: Array = field(default_factory=_no_rows)
+    code: Array = field(default_factory=_no_rows)
+    is_listed: Array = field(default_factory=_no_rows)  # the probe went to the listed address
+
+
+@dataclass(frozen=True)
 class Links:
     """In order of near, far and gap."""
 
@@ -393,6 +404,25 @@ class Traces:
 
 
 @dataclass(frozen=True)
+class WatchedEnds:
+    """How each watched pair's own trace ended."""
+
+    key: Array = field(default_factory=_no_rows)  # prefix, vantage
+    ending: Array = field(default_factory=_no_rows)  # NO_ENDING if it does not tell
+    code: Array = field(default_factory=_no_rows)
+    length: Array = field(default_factory=_no_rows)  # 0 unless it took one way, and to its end
+    last_hop: Array = field(default_factory=_no_rows)  # of such a one
+    rtt_ms: Array = field(default_factory=_no_rows)
+    is_shown: Array = field(default_factory=_no_rows)  # it is such a one, and in `Index.watched`
+
+    def are_shown(self, vantages: Array, prefixes: Array) -> Array:
+        rows = find(self.key, pair_key(prefixes, vantages))
+        shown: Array = rows != NONE
+        shown[shown] = self.is_shown[rows[shown]]
+        return shown
+
+
+@dataclass(frozen=True)
 class Identities:
     """By address: what the budget took it for at the round's end. Empty if it saved no hosts."""
 
@@ -420,6 +450,7 @@ class Index:
     identities: Identities = field(default_factory=Identities)
     dead_ends: DeadEnds = field(default_factory=DeadEnds)
     arrivals: Arrivals = field(default_factory=Arrivals)
+    refusals: Refusals = field(default_factory=Refusals)
     entrances: Entrances = field(default_factory=Entrances)
     nodes: Nodes = field(default_factory=Nodes)
     arcs: Arcs = field(default_factory=Arcs)
@@ -433,6 +464,7 @@ class Index:
     wavering: Wavering = field(default_factory=Wavering)
     traces: Traces = field(default_factory=Traces)
     watched: Traces = field(default_factory=Traces)  # those, and the flows that their trees have
+    watched_ends: WatchedEnds = field(default_factory=WatchedEnds)
 
 
 _OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is not MISSING)

@@ -63,7 +63,10 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
         disputed[~is_traced[ix.high(disputed)]],
     )
     flat, stretched = cells.ravel(), stretched[~is_traced[stretched]]
-    if (is_aside := _on_other_branches(cells, is_traced, known, own, own_address)).any():
+    # No other flow's reply adds to a trace that came to its own end, or puts it in doubt.
+    is_whole = is_traced & index.watched_ends.are_shown(vantages, prefixes)
+    is_aside = is_whole[own // WIDTH] & (flat[own] != own_address)
+    if (is_aside := is_aside | _on_other_branches(cells, is_traced, known, own, own_address)).any():
         own, own_address, own_hop = own[~is_aside], own_address[~is_aside], own_hop[~is_aside]
         furthest = np.minimum(furthest, _furthest(own[own_hop], len(prefixes)))
     _reopen(index, cells, known, own[own_hop], own_address[own_hop], prefixes)
@@ -84,7 +87,8 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     places = np.flatnonzero(flat >= 0)
     expected = np.concatenate([ix.pair_key(places, flat[places]), branches])
     listing = Listing(vantages, prefixes, cells, np.sort(expected), own, lent, disputed, stretched)
-    flat[doubted := doubted_silences(index, listing)] = UNKNOWN
+    doubted = doubted_silences(index, listing)
+    flat[doubted := doubted[~is_whole[doubted // WIDTH]]] = UNKNOWN
 
     measured = np.zeros(flat.shape, bool)
     measured[places] = find(got, expected[: len(places)]) != NONE

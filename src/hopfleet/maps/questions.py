@@ -19,7 +19,7 @@ from hopfleet.maps.answers import (
     WatchedPath,
 )
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows
-from hopfleet.maps.endings import ending_of
+from hopfleet.maps.endings import ending_of, may_share_ending
 from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.paths import replies_of, routes
@@ -112,15 +112,36 @@ def watched(map_: Map, limit: int = 100, offset: int = 0, match: str = "") -> Wa
 class _OwnTrace(NamedTuple):
     hops: int
     unmeasured: list[int]  # at which its probes met neither a router nor a silence
-    last: Array  # the rows of the last router's replies
+    last: Array  # the last router's address, if any answered
+    times: Array  # of its replies
     ending: int
+    borrowed: bool = False
 
 
 def _own_trace(map_: Map, vantage: int, prefix: int, route: Route) -> _OwnTrace:
-    """The route cannot tell: it speaks of all branches, and of the longest, where one flow was
-    traced."""
+    index, hops = map_.index, route.hops
+    ending, _, is_borrowed = ending_of(index, vantage, prefix, hops)
+    own, ends = _pieced_together(map_, vantage, prefix, route, ending), index.watched_ends
+    row = find(ends.key, ix.pair_key(np.array([prefix]), np.array([vantage])))
+    if row[0] != NONE and (length := int(ends.length[row[0]])):
+        unmeasured = [hop for hop in own.unmeasured if hop <= length]
+        if ends.is_shown[row[0]]:
+            unmeasured = [hop.hop for hop in hops if hop.evidence == "unknown"]
+        own = _OwnTrace(length, unmeasured, ends.last_hop[row], ends.rtt_ms[row], ending)
+    if not is_borrowed:
+        return own
+    stops_short = bool(hops) and hops[-1].evidence == "unknown" and len(hops) in own.unmeasured
+    if stops_short or not may_share_ending(index, prefix, own.last):
+        return own._replace(ending=Ending.INCONCLUSIVE)
+    return own._replace(borrowed=True)
+
+
+def _pieced_together(map_: Map, vantage: int, prefix: int, route: Route, ending: int) -> _OwnTrace:
+    """From all the pair's replies, where no one flow is known to its end. The route cannot tell: it
+    speaks of all branches, and of the longest."""
     index, replies = map_.index, map_.index.replies
     _, rows = replies_of(replies, np.array([vantage]), np.array([prefix]))
+    rows = rows[replies.outcome(rows) != Outcome.LATE]  # from before a route change
     heard, length = replies.hop(rows), len(route.hops)
     last, has_ended = _last_replies(map_, rows, vantage, prefix, route)
     hops = np.arange(1, min(length, int(replies.hop(last)[0]) if has_ended else length) + 1)
@@ -138,8 +159,8 @@ def _own_trace(map_: Map, vantage: int, prefix: int, route: Route) -> _OwnTrace:
     # A silence after the pair's last reply may be an outage's, or a filter's.
     is_met = (find(index.misses.key, silences) != NONE) & (hops < heard.max(initial=0))
     unmeasured = sorted({*np.setdiff1d(hops[~is_met], heard).tolist(), *unknown})
-    ending = _own_ending(map_, vantage, prefix, route, unmeasured)
-    return _OwnTrace(max([len(hops), *unknown]), unmeasured, last, ending)
+    length = max([len(hops), *unknown])
+    return _OwnTrace(length, unmeasured, replies.address[last[:1]], replies.rtt_ms[last], ending)
 
 
 def _last_replies(
@@ -171,18 +192,7 @@ def _last_replies(
     return rows[senders == sender], bool(is_last.any()) or is_listed
 
 
-def _own_ending(map_: Map, vantage: int, prefix: int, route: Route, unmeasured: list[int]) -> int:
-    ending, _, is_borrowed = ending_of(map_, vantage, prefix, route.hops)
-    if not is_borrowed:
-        return ending
-    if route.hops[-1].evidence == "unknown":
-        return Ending.INCONCLUSIVE if len(route.hops) in unmeasured else ending
-    # At another site, its own trace met nothing after the last hop.
-    return ending if ending == Ending.DARK else Ending.INCONCLUSIVE
-
-
 def _watched(map_: Map, route: Route, own: _OwnTrace, is_finished: bool) -> WatchedPath:
-    replies = map_.index.replies
     return WatchedPath(
         route.vantage,
         route.prefix,
@@ -190,6 +200,7 @@ def _watched(map_: Map, route: Route, own: _OwnTrace, is_finished: bool) -> Watc
         ending_word(own.ending, map_.manifest.cancelled),
         own.hops,
         own.unmeasured,
-        last_hop=next(iter(map_.interfaces(replies.address[own.last[:1]])), None),
-        rtt_ms=round(float(replies.rtt_ms[own.last].min()), 3) if len(own.last) else None,
+        last_hop=next(iter(map_.interfaces(own.last)), None),
+        rtt_ms=round(float(own.times.min()), 3) if len(own.last) else None,
+        borrowed=own.borrowed,
     )

@@ -201,7 +201,7 @@ def watched(answer: answers.Watched) -> Iterator[str]:
         (
             path.vantage,
             path.prefix,
-            path.ending,
+            path.ending + " (another vantage's)" * path.borrowed,
             _count(path.hops, "hop"),
             path.last_hop and _named(path.last_hop),
             milliseconds(path.rtt_ms),

@@ -1,5 +1,7 @@
 """Every tuned number of the planner, each with its reason."""
 
+from hopfleet.core import probes
+
 # The end of a path
 
 LONGEST_PATH = 48  # hops; few real paths reach 32
@@ -24,7 +26,7 @@ FIRST_PREFIXES, BULK_WINDOW = 64, 8_000  # of each block at once, and of the res
 REVIEWED_AT_ONCE = 600  # of a block; each waits for a late refusal, so about 100 a second
 LAST_RANK = 1 << 20  # beyond any block's
 WINDOW_GROWTH, WIDEST_WINDOW = 8, 4_000  # prefixes under way: more for each length found, at most
-SHORT_LOOK, LONG_LOOK = 2, 9  # hops past a router: that are asked again, and at all
+SHORT_LOOK, LONG_LOOK = 2, probes.LONG_LOOK  # hops past a router: that are asked again, and at all
 RECHECK_GROWTH = 8  # a last hop's addresses are sought again at this many times its prefixes
 FALSE_END_RISK = 1e-4  # a tenth of the share of last hops that may be wrong
 SLIGHT_LOSS = 0.003  # above it, every silent end is asked about once more when its block is quiet

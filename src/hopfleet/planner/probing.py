@@ -1,6 +1,5 @@
 """The seam between the planner and its shard: flows, footprints, and what each side offers."""
 
-import zlib
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from random import Random
@@ -10,7 +9,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
-from hopfleet.core.probes import MAX_FLOW, Method, Result
+from hopfleet.core.probes import Method, Result, steady_flow
 from hopfleet.core.tasks import Future, Tasks
 
 Row: TypeAlias = tuple[Any, ...]
@@ -139,7 +138,7 @@ class Flows:
     def steady(self, vantage: int, prefix: int, rank: int) -> Flow:
         """The same flow in every round, so that maps can be compared."""
         flow = self.draw(vantage, prefix, rank, roam=False)
-        flow.number = zlib.crc32(flow.target) & MAX_FLOW
+        flow.number = steady_flow(flow.target)
         return flow
 
     def draw(self, vantage: int, prefix: int, rank: int, *, roam: bool = True) -> Flow:

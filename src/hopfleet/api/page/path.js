@@ -45,7 +45,8 @@ export const drawPath = ({ manifest, vantage, target }, route) => [
 
 function drawRoute(route) {
   const slowest = Math.max(...route.hops.map((hop) => hop.rtt_ms ?? 0));
-  const mood = route.status === "traced" && !route.borrowed ? "" : "warn";
+  const stopsShort = route.borrowed && route.hops.at(-1)?.evidence === "unknown";
+  const mood = route.status === "traced" && !stopsShort ? "" : "warn";
   const why = route.code !== null && ` (${UNREACHABLE[route.code] ?? `code ${route.code}`})`;
   const whose = route.borrowed && ", as seen from another vantage";
   return [

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
-from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome, Result
+from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome, Result, distance_of
 from hopfleet.planner.constants import FEW_TRIES, LONGEST_PATH, REFILL_S
 from hopfleet.planner.probing import Flow
 
@@ -67,9 +67,7 @@ def _is_refuser(router: Result, refusal: Result) -> bool:
 
 
 def distance(result: Result) -> int:
-    """How far away the sender is at most, by what was left of the hop limit."""
-    left = result.quoted_hop_limit
-    return result.hop_limit - left + 1 if 0 < left <= result.hop_limit else result.hop_limit
+    return distance_of(result.hop_limit, result.quoted_hop_limit)
 
 
 class Trace:
