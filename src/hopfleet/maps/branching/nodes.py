@@ -4,6 +4,8 @@ Mostly that is a router. But one that answers from its egress is a node for each
 aliases that no probe has confirmed count if they lead to the same interface.
 """
 
+from collections.abc import Iterable
+
 import numpy as np
 
 from hopfleet.core.addresses import share_a_link
@@ -176,11 +178,27 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     kept[~kept] = _in_common(way_in, a[~kept], b[~kept]) > 1
     kept[kept] = _in_common(views, a[kept], b[kept]) == 0
     a, b, is_one = a[kept], b[kept], is_one[kept]
-    # One false pair must not cost a router the faces that are surer.
-    sound, shared = np.zeros(len(a), bool), _in_common(way_out, a, b)
-    for sure in is_one, is_one | (shared > 1), np.ones(len(a), bool):
-        sound |= sure & ~varies(_joined(router, a[sure], b[sure]), views)[a]
+    # The budget joins routers on slight signs, so common ways out count for more.
+    leads_alike = _in_common(way_out, a, b) > 1
+    ranks = is_one & leads_alike, leads_alike, is_one, np.ones(len(a), bool)
+    sound = _agreeing(router, views, a, b, ranks)
     return a[sound], b[sound]
+
+
+def _agreeing(router: Array, views: Array, a: Array, b: Array, ranks: Iterable[Array]) -> Array:
+    """The pairs that can be joined without any vantage having seen two faces of one router.
+
+    Each of `ranks` chooses some, the surest first, so that a false pair costs no router the faces
+    that are surer.
+    """
+    sound = np.zeros(len(a), bool)
+    for chosen in ranks:
+        viewers = distinct(ix.pair_key(router[ix.high(views)], ix.low(views)))
+        clash = (router[a] != router[b]) & (_in_common(viewers, router[a], router[b]) > 0)
+        fits = chosen & ~clash
+        sound |= fits & ~varies(_joined(router, a[fits], b[fits]), views)[a]
+        router = _joined(router, a[sound], b[sound])
+    return sound
 
 
 def _open_ended(index: ix.Index, way_in: Array, near: Array) -> Array:

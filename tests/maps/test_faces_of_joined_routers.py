@@ -1,0 +1,49 @@
+"""Two routers answer each vantage from the way back, and the budget has mixed them up."""
+
+import pytest
+
+from tests.maps.test_branches import infer, measure, one_budget, one_router
+from tests.support.maps import Sketch, path_of
+
+# By vantage. Both routers follow 2, and each has two ways out.
+FACES = {(50, 51): [30, 30, 30, 31, 31, 32], (60, 61): [40, 40, 40, 41, 42, 42]}
+
+
+@pytest.mark.parametrize(
+    "budgets",
+    [
+        [(30, 31, 32), (40, 41, 42)],
+        [(30, 31, 32, 40, 41, 42)],
+        [(30, 31, 41), (40, 42)],
+        [(30, 41)],
+    ],
+    ids=["right", "as one", "a stray face", "only a stray face"],
+)
+def test_each_vantage_gets_its_own_faces(tmp_path, budgets):
+    sketch = Sketch(4, vantages=6)
+    one_budget(sketch, 50, 51, 60, 61)
+    for addresses in budgets:
+        one_budget(sketch, *addresses)
+    for vantage in range(6):
+        ways = [
+            [10 + vantage, 2, faces[vantage], far] for fars, faces in FACES.items() for far in fars
+        ]
+        measure(sketch, 0, *([*way, 7] for way in ways), vantage=vantage)
+        infer(sketch, 1, [*ways[0], 7, 8], vantage)
+    map_ = sketch.build(tmp_path)
+    for vantage in range(6):
+        listed = path_of(map_, vantage, 1).split()[2].split("|")
+        assert {*map(int, listed)} == {faces[vantage] for faces in FACES.values()}
+
+
+def test_faces_that_are_known_aliases_share_their_ways_out(tmp_path):
+    """Nothing was seen to follow 31 that follows 30."""
+    sketch = Sketch(4, vantages=6)
+    one_router(sketch, 30, 31)
+    one_budget(sketch, 30, 31)
+    one_budget(sketch, 40, 41)
+    for vantage in range(6):
+        measure(sketch, 0, [10 + vantage, 2, 30 + vantage % 2, 40 + vantage % 2], vantage=vantage)
+    measure(sketch, 2, [10, 3, 41])
+    infer(sketch, 1, [11, 2, 30, 5])
+    assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 31 5"
