@@ -9,7 +9,6 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter, Source
 from tests.planner.test_census import findings
 from tests.support.census import Count
-from tests.support.known import known_issue
 
 
 def test_an_end_that_the_review_took_back_does_not_speak_for_its_router():
@@ -29,7 +28,6 @@ def test_an_end_that_the_review_took_back_does_not_speak_for_its_router():
     }
 
 
-@known_issue("a loop on some vantages' way")
 def test_a_loop_on_most_vantages_way_is_no_last_hop():
     """Only the last of twelve has another provider, and reaches the targets."""
     drawing = Drawing(12, "gw# up# in#").sites("border edge", 1, 6, [Fate.ANSWERS])

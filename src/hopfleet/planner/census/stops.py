@@ -48,7 +48,7 @@ class Stops:
         self._ends.pop(prefix, None)
         if end.last_hop and is_certain:
             self._served.add(end.last_hop)
-        elif end.last_hop and end.ending is not Ending.LOOP:
+        elif end.last_hop:
             self._ends[prefix] = end
 
     async def find(self) -> dict[int, End | None]:
