@@ -30,7 +30,7 @@ Tried and dropped:
 `tests/maps/test_hidden_changes.py`: the change of provider, and the three tests of flows and prefixes that move. All failed before.
 
 Three tests in `tests/maps/test_diff.py` drew one flow that two routers answered, and expected no reroute, which is this bug.
-Two now draw a true balancer, with a second flow, and keep their assertions. The one about a detour that another pair is
+Two now draw a true balancer, with a second flow, and keep their assertions. A second reader found one of them weaker for it, so a further test demands that such a pair is not `unconfirmed` either. The one about a detour that another pair is
 balanced over now demands `rerouted` for the same flow and `unconfirmed` for another.
 
 ## Cost

@@ -3,10 +3,12 @@
 import asyncio
 import os
 import signal
+import socket
 from functools import partial
 
 import pytest
 
+from hopfleet.coordinator import processes
 from hopfleet.coordinator.processes import MAX_FAILURES, Crashed, Died, ForkServer, kill
 
 
@@ -39,3 +41,16 @@ def test_a_segfault_counts_as_a_failure_and_a_kill_does_not(children):
             with pytest.raises(outcome):
                 asyncio.run(children.run("builder", "a.builder", partial(suffer, number)))
     assert "Segmentation fault" in children.failing
+
+
+def test_a_fork_server_that_is_killed_with_an_order_unread_was_struck():
+    ours, theirs = socket.socketpair()
+    with ours:
+        ours.sendall(b"order")
+        ours.setblocking(False)
+        theirs.close()
+        server = object.__new__(processes.ForkServer)
+        server._orders, server._pid = ours, os.posix_spawnp("sleep", ["sleep", "60"], {})
+        os.kill(server._pid, signal.SIGKILL)
+        with pytest.raises(processes.Struck):
+            asyncio.run(server.watch())

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from hopfleet.coordinator.config import read_config
 from hopfleet.coordinator.detours import Junction
-from hopfleet.coordinator.fitness import Fitness
+from hopfleet.coordinator.fitness import Fitness, Lag
 from tests.coordinator.test_config import EXAMPLE
 from tests.coordinator.test_mandate import Control
 from tests.support.simulated_loop import simulate
 
 
-def judge(cluster, delay_s=0.001, cuts=(), fit="bc", meanwhile=asyncio.sleep):
+def judge(cluster, delay_s=0.001, cuts=(), fit="bc", meanwhile=asyncio.sleep, word=b"fit "):
     """How `a` fares after a minute of that."""
 
     async def scenario():
@@ -26,7 +26,7 @@ def judge(cluster, delay_s=0.001, cuts=(), fit="bc", meanwhile=asyncio.sleep):
         await (await cluster.start()).settle()
         for index, (_, server, _) in cluster.running.items():
             Junction(cluster.switch.network(f"r{index}"), cluster.addresses).mount(server)
-        view = SimpleNamespace(config=config, replica="a", control=Control(fit))
+        view = SimpleNamespace(config=config, replica="a", control=Control(fit, word))
         view.network, view.store = cluster.switch.network("r0"), cluster.client(beside=0)
         running = asyncio.create_task((fitness := Fitness(view)).run())
         await asyncio.sleep(10)
@@ -76,3 +76,29 @@ def test_a_replica_that_stalls_for_most_of_the_time_stands_aside(
     fitness = judge(cluster, meanwhile=stutter)
     assert (fitness.stands_aside, fitness.is_too_far) == (stands_aside, stands_aside)
     assert ("stalling" in (fitness.flaw or "")) == stands_aside
+
+
+def test_a_replica_that_cannot_work_gives_way_to_one_that_only_stalls(cluster):
+    assert judge(cluster, cuts=["r1", "r2"], word=b"slow ").stands_aside
+
+
+def test_one_that_stalls_says_so_and_stays_while_the_others_stall_too(cluster, monkeypatch):
+    async def stutter(seconds):
+        loop = asyncio.get_running_loop()
+        for _ in range(seconds):
+            loop.clock.now += 0.7
+            await asyncio.sleep(0.2)
+
+    monkeypatch.setattr("time.process_time", lambda: 0.0)
+    fitness = judge(cluster, meanwhile=stutter, word=b"slow ")
+    assert "stalling" in fitness.flaw and not fitness.stands_aside
+    assert fitness._view.control["fitness/a"].startswith(b"slow ")
+
+
+@pytest.mark.parametrize(("stalling", "lag"), [("bc", 5), ("abc", 0)])
+def test_a_worker_whose_replica_is_silent_gives_way_to_one_that_stalls(stalling, lag):
+    async def read():
+        control, counter = Control(stalling, b"slow "), Lag("a")
+        return [await counter.read(control) for _ in range(5)][-1]
+
+    assert asyncio.run(read()) == lag

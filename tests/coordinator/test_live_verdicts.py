@@ -1,6 +1,7 @@
 """A shard that is cut off hears no agent, and must not blame one."""
 
 import asyncio
+import itertools
 import time
 from types import SimpleNamespace
 
@@ -47,3 +48,14 @@ def test_nor_if_its_agents_may_not_be_back_after_an_outage(monkeypatch, ago_s, a
     with pytest.raises((Refused, Unavailable)) as caught:
         asyncio.run(shard._trace(calls.Trace("oslo", bytes(16)), None))
     assert caught.type is answer
+
+
+def test_a_trace_that_has_run_out_of_time_is_not_tried_again(monkeypatch):
+    clock = itertools.count(100, 10)
+    monkeypatch.setattr(worker, "monotonic", lambda: next(clock))
+    shard = object.__new__(worker._ShardWorker)
+    shard.mandate, shard._traces, shard._lapsed_at = SimpleNamespace(state=State()), 0, 120
+    shard.planner = SimpleNamespace(trace=lambda *_: SimpleNamespace(done=False))
+    with pytest.raises((Refused, Unavailable)) as caught:
+        asyncio.run(shard._trace(calls.Trace("oslo", bytes(16)), None))
+    assert caught.type is Refused

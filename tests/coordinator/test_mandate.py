@@ -20,15 +20,15 @@ HELD = 42  # the exit status of a worker that kept its role
 class Control(dict):
     """A control store in which the `fit` replicas say so before every read."""
 
-    def __init__(self, fit):
+    def __init__(self, fit, word=b"fit "):
         super().__init__({STATE_KEY: msgspec.json.encode(PROBING)})
-        self._fit = fit
+        self._fit, self._word = fit, word
 
     def control_store(self, _near):
         return self
 
     async def get_all(self, prefix):
-        self.update({f"fitness/{name}": b"fit " + secrets.token_bytes(4) for name in self._fit})
+        self.update({f"fitness/{name}": self._word + secrets.token_bytes(4) for name in self._fit})
         return {key: value for key, value in self.items() if key.startswith(prefix)}
 
     async def swap(self, expect, write):

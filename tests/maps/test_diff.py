@@ -153,6 +153,17 @@ def test_another_branch_of_an_uneven_balancer_is_no_change(compare):
     assert links(answer.not_looked_at) == [(2, 3), (3, 9)]
 
 
+def test_nor_is_it_in_doubt_once_both_rounds_have_met_both(compare):
+    old, new = traced([1, 2, 3, 9]), Sketch()
+    new.route(0, 0, [1, 2, 4, 5, 9], flow=1)
+    for sketch in old, new:
+        for flow, path in enumerate([[1, 2, 3, 9], [1, 2, 4, 5, 9]]):
+            sketch.probe(0, 0, path, flow=flow)
+            sketch.link(path)
+    answer = compare(old, new)
+    assert (answer.pairs_rerouted, answer.pairs_unconfirmed) == (0, 0)
+
+
 def test_a_branch_is_gone_once_the_balancer_was_enumerated_without_it(compare):
     old, new = traced([1, 2, 3, 9]), traced([1, 2, 4, 9])
     old.add("siblings", 3, 4, False)
@@ -175,9 +186,10 @@ def test_a_detour_that_another_pair_is_balanced_over_is_a_change(compare, other,
 
 
 def test_a_change_after_a_balancer_still_counts(compare):
-    old, new = traced([1, 3, 5, 6, 9]), traced([1, 4, 5, 7, 9])
+    old, new = traced([1, 3, 5, 6, 9]), Sketch()
+    new.route(0, 0, [1, 4, 5, 7, 9], flow=1)
     old.probe(0, 0, [1, 4, 5], flow=1)
-    new.probe(0, 0, [1, 3, 5], flow=1)
+    new.probe(0, 0, [1, 3, 5, 7])
     old.add("siblings", 3, 4, False)
     assert [change.after.address for change in compare(old, new).reroutes] == [ip(7)]
 

@@ -8,7 +8,6 @@ import pytest
 from hopfleet.core.addresses import parse
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Source
-from hopfleet.lab.simulator.run import ROUND_LIMIT_S
 from tests.support.scripted import Script
 
 
@@ -190,7 +189,7 @@ def test_a_steady_vantage_settles_ends_behind_a_rare_long_branch(tmp_path, seed)
 def test_per_packet_branches_of_unequal_length_end_no_path_early(tmp_path, seed):
     script = Script("v a", "a c", "a b c", "c d", vantages="v v", prefixes={"c": 30, "d": 60})
     job = {"settings": Settings(seed=seed)}
-    result = script.set("a", hashed=Hashed.PACKET).run(tmp_path, job=job, limit_s=ROUND_LIMIT_S)
+    result = script.set("a", hashed=Hashed.PACKET).run(tmp_path, job=job, limit_s=5400)
     assert result.run.finished
     assert result.score.targets.last_hops.share == 1
 

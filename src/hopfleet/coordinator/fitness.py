@@ -34,7 +34,8 @@ PATIENCE = 3  # checks in a row, before a flaw or a silence counts
 _PREFIX = "fitness/"
 _CRAMPED = "its disk is nearly full"
 _STALLS = "its machine keeps stalling"
-_FIT, _UNFIT = b"fit ", b"unfit "
+_FIT, _SLOW, _UNFIT = b"fit ", b"slow ", b"unfit "
+_ABLE = _FIT, _SLOW  # one that only stalls still gets the work done
 
 log = logging.getLogger(__name__)
 
@@ -50,14 +51,17 @@ class Fitness:
         self._stalled_s = 0.0  # since the last check
         self._stalls: str | None = None
         self._words: dict[str, bytes] = {}  # each peer's last
+        self._is_only_slow = False
         self._fit_for: Counter[str] = Counter()  # checks in a row with a new word that it is fit
+        self._able_for: Counter[str] = Counter()  # or at least able
         self._unreached: Counter[str] = Counter()  # checks in a row with a new word, but no answer
         self._silent: Counter[str] = Counter()  # checks since its last new word
 
     @property
     def stands_aside(self) -> bool:
         """Only for another's sake, so that a fleet with only full disks ends with their error."""
-        return self.flaw is not None and any(n >= PATIENCE for n in self._fit_for.values())
+        better = self._fit_for if self._is_only_slow else self._able_for
+        return self.flaw is not None and any(n >= PATIENCE for n in better.values())
 
     @property
     def is_too_far(self) -> bool:
@@ -82,7 +86,7 @@ class Fitness:
 
     async def _keep_checking(self) -> NoReturn:
         clock = asyncio.get_running_loop().time
-        failed, checked_at = 0, clock()
+        failed, hindered, checked_at = 0, 0, clock()
         while True:
             disk, store, callers, reached = await asyncio.gather(
                 self._check_disk(),
@@ -92,7 +96,11 @@ class Fitness:
             )
             self._stalls = _STALLS if 2 * self._stalled_s > clock() - checked_at else None
             self._stalled_s, checked_at = 0.0, clock()
-            flaw = disk or self._stalls or store or callers or self._check_distance()
+            # A stall can fail a single check of the others, so only a lasting failure counts.
+            hindrance = store or callers or self._check_distance()
+            hindered = hindered + 1 if hindrance else 0
+            flaw = disk or self._stalls or hindrance
+            self._is_only_slow = flaw == _STALLS and hindered < PATIENCE
             failed = failed + 1 if flaw else 0
             if failed == PATIENCE:
                 log.warning(
@@ -101,7 +109,8 @@ class Fitness:
             self.flaw = flaw if failed >= PATIENCE else None
             self.has_bad_disk = bool(self.flaw and disk) and disk != _CRAMPED
             with suppress(Unavailable):
-                word = (_UNFIT if flaw else _FIT) + secrets.token_hex(4).encode()
+                word = _SLOW if self._is_only_slow else _UNFIT if flaw else _FIT
+                word += secrets.token_hex(4).encode()
                 await self._view.control.swap({}, {_PREFIX + self._me.name: word})
             await self._hear(dict(zip(self._peers, reached, strict=True)))
             await asyncio.sleep(CHECK_S)
@@ -115,12 +124,13 @@ class Fitness:
             if word != self._words.get(_PREFIX + name, b""):
                 self._silent[name] = 0
                 self._fit_for[name] = self._fit_for[name] + 1 if word.startswith(_FIT) else 0
+                self._able_for[name] = self._able_for[name] + 1 if word.startswith(_ABLE) else 0
                 self._unreached[name] += 1
             else:
                 self._silent[name] += 1
             # Its checks may be as slow as their timeouts allow, while ours are quick.
             if self._silent[name] * CHECK_S > PATIENCE * ANSWER_S:
-                self._fit_for[name] = self._unreached[name] = 0
+                self._fit_for[name] = self._able_for[name] = self._unreached[name] = 0
             if reached[name]:
                 self._unreached[name] = 0
         self._words = words
@@ -160,7 +170,7 @@ class Fitness:
 
 
 class Lag:
-    """How often another replica has said that it is fit since this one last did.
+    """How often another replica has said that it is fit, or able, since this one last did.
 
     For a worker, whose replica may hang too hard to end it.
     """
@@ -168,15 +178,16 @@ class Lag:
     def __init__(self, replica: str) -> None:
         self._ours = _PREFIX + replica
         self._words: dict[str, bytes] = {}
-        self._since: Counter[str] = Counter()
+        self._since = {grade: Counter[str]() for grade in ((_FIT,), _ABLE)}
 
     async def read(self, control: ControlStore) -> int:
         before, self._words = self._words, await control.get_all(_PREFIX)
-        fit = [
-            k for k, word in self._words.items() if word != before.get(k) and word.startswith(_FIT)
-        ]
-        self._since = Counter() if self._ours in fit else self._since + Counter(fit)
-        return max(self._since.values(), default=0)
+        new = {key: word for key, word in self._words.items() if word != before.get(key)}
+        for grade, since in self._since.items():
+            since.update(said := [key for key, word in new.items() if word.startswith(grade)])
+            if self._ours in said:
+                since.clear()
+        return max((n for since in self._since.values() for n in since.values()), default=0)
 
 
 def _disk_flaw(directory: Path) -> str | None:

@@ -165,7 +165,8 @@ class ForkServer:
         return [*self._children.values(), *helpers]
 
     async def watch(self) -> NoReturn:
-        await asyncio.get_running_loop().sock_recv(self._orders, 1)
+        with suppress(ConnectionResetError):  # it has left an order unread
+            await asyncio.get_running_loop().sock_recv(self._orders, 1)
         if os.WIFSIGNALED((await asyncio.to_thread(os.waitpid, self._pid, 0))[1]):
             raise Struck("the fork server was killed")
         raise Died("the fork server died")

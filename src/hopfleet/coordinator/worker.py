@@ -260,8 +260,8 @@ class _ShardWorker(_Worker):
             return verdict
         if monotonic() + TERM_S < deadline:  # or it is too late for another try
             await self._await_renewal()
-        if began < self._lapsed_at + GRACE_S:
-            raise Unavailable("the shard has been cut off from the control store")
+            if began < self._lapsed_at + GRACE_S:
+                raise Unavailable("the shard has been cut off from the control store")
         raise Refused(str(verdict))
 
     async def _await_renewal(self) -> None:
