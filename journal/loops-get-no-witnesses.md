@@ -18,7 +18,7 @@ Loops are put to witnesses like any other end.
 
 ## Test
 
-`tests/planner/test_loop_witnesses.py`.
+`tests/planner/test_loop_witnesses.py`. `field` 1029 in `test_odd_loops.py`, which was expected to fail, passes with the new flows. Seed 2113 still shows that bug.
 
 ## Cost
 

@@ -83,7 +83,7 @@ def test_two_routers_that_hide_behind_one_address_are_told_apart_by_hop_limits(s
     [
         ("plain", 1102),
         ("plain", 1107),
-        pytest.param("field", 1029, marks=known_issue("a loop behind a hidden ingress")),
+        ("field", 1029),
         pytest.param("field", 2113, marks=known_issue("a loop behind a hidden ingress")),
     ],
 )
