@@ -5,14 +5,16 @@ from typing import NamedTuple
 
 import numpy as np
 
+from hopfleet.core import addresses
 from hopfleet.core.findings import Ending
-from hopfleet.core.probes import ADDRESS_UNREACHABLE, PORT_UNREACHABLE, Outcome
+from hopfleet.core.probes import ADDRESS_UNREACHABLE, LONG_LOOK, PORT_UNREACHABLE, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop
-from hopfleet.maps.arrays import NONE, Array, find
+from hopfleet.maps.arrays import NONE, distinct, find
 from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.paths import replies_of
+from hopfleet.maps.reader import Map
 
 LATE_MS = 1000  # a refusal after a failed search for the host, for which few probes wait
 
@@ -50,13 +52,14 @@ def ending_of(index: ix.Index, vantage: int, prefix: int, hops: Sequence[Hop]) -
     for each in sorted(_refusals(index, vantage, prefix), key=lambda each: not each.is_listed):
         own = _coded(ending_by(index, prefix, each.sender, each.outcome, each.code), each.code)
         if each.is_listed or not (is_traced_alone or _spares_target(index, prefix, each, own)):
-            return own
+            # An earlier release kept only the tracing vantage's code.
+            is_alike = each.code is None and own.ending == theirs.ending and not stops_short
+            return theirs if is_alike and _is_tracers(index, prefix, each.sender) else own
     return traced if is_traced_alone else theirs._replace(borrowed=True)
 
 
-def may_share_ending(index: ix.Index, prefix: int, last: Array) -> bool:
-    """Whether a pair that got to the address in `last`, if any, could have its prefix's ending
-    without the map showing that."""
+def may_share_ending(index: ix.Index, prefix: int) -> bool:
+    """Whether a pair could have its prefix's ending without its trace showing that."""
     prefixes, replies = index.prefixes, index.replies
     ending, last_hop = prefixes.ending[prefix], prefixes.last_hop[prefix]
     if ending == Ending.DARK or last_hop == NONE:
@@ -65,11 +68,35 @@ def may_share_ending(index: ix.Index, prefix: int, last: Array) -> bool:
         _, rows = replies_of(replies, prefixes.vantage[[prefix]], np.array([prefix]))
         times = replies.rtt_ms[rows[replies.outcome(rows) == Outcome.UNREACHABLE]]
         return bool(len(times) and times.min() > LATE_MS)
-    # Earlier releases' maps keep no pair's loop, and the first ones no arrivals.
-    is_unkept = ending == Ending.LOOP or (ending == Ending.REACHED and not len(index.arrivals.key))
+    return False
+
+
+def is_own_unkept(map_: Map, vantage: int, prefix: int, hops: Sequence[Hop]) -> bool:
+    """Whether a watched pair's trace bears out its prefix's ending, on an earlier release's map.
+    Those keep no pair's silence or loop as an ending, and the first ones no arrivals."""
+    index, replies = map_.index, map_.index.replies
+    ending, last_hop = index.prefixes.ending[prefix], index.prefixes.last_hop[prefix]
+    is_unkept = ending in (Ending.DARK, Ending.LOOP) or (
+        ending == Ending.REACHED and not len(index.arrivals.key)
+    )
+    if len(index.watched_ends.key) or not is_unkept:
+        return False
+    _, rows = replies_of(replies, np.array([vantage]), np.array([prefix]))
+    if not len(rows := rows[replies.outcome(rows) == Outcome.TIME_EXCEEDED]):
+        return False
+    top = int(replies.hop(rows).max())
+    if ending == Ending.LOOP:
+        senders = ix.high(distinct(ix.pair_key(replies.address[rows], replies.hop(rows))))
+        return top > len(hops) and len(distinct(senders)) < len(senders)
+    # Branches of unequal length come to the last hop at several distances.
+    passed = [addresses.parse(text) for hop in hops for text in hop.addresses]
+    ids = map_.address_ids(np.array(passed, "S16"))
     groups = index.addresses.router, index.nodes.node
-    is_there = any(group[last_hop] in group[last] for group in groups if len(group))
-    return bool(is_there and is_unkept and not len(index.watched_ends.key))
+    if last_hop != NONE and not any(g[last_hop] in g[ids] for g in groups if len(g)):
+        return False
+    after = np.arange(top + 1, top + 1 + LONG_LOOK)
+    silences = ix.reply_key(np.array([prefix]), vantage, after, Outcome.UNANSWERED)
+    return bool(ending == Ending.DARK or (find(index.dead_ends.key, silences) == NONE).any())
 
 
 def ending_by(index: ix.Index, prefix: int, sender: int, outcome: int, code: int | None) -> Ending:

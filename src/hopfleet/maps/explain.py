@@ -8,7 +8,7 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement, Miss
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
-from hopfleet.maps.endings import ending_of
+from hopfleet.maps.endings import ending_of, is_own_unkept
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.paths import Paths, hop_lists, published, replies_of
 from hopfleet.maps.reader import Map
@@ -52,6 +52,9 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         )
     prefixes = index.prefixes
     tree, own_end = prefixes.tree[prefix], ending_of(index, source, prefix, hops)
+    is_borrowed = own_end.borrowed
+    if is_borrowed and hops and hops[-1].evidence != "unknown" and (source, prefix) in map_.watched:
+        is_borrowed = not is_own_unkept(map_, source, prefix, hops)
     return DetailedRoute(
         vantage,
         prefix=map_.prefix_texts(np.array([prefix]))[0],
@@ -61,7 +64,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         code=own_end.code,
         like=None if tree in (prefix, NONE) else map_.prefix_texts(np.array([tree]))[0],
         hops=details,
-        borrowed=own_end.borrowed,
+        borrowed=is_borrowed,
     )
 
 

@@ -19,7 +19,7 @@ from hopfleet.maps.answers import (
     WatchedPath,
 )
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows
-from hopfleet.maps.endings import ending_of, may_share_ending
+from hopfleet.maps.endings import ending_of, is_own_unkept, may_share_ending
 from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.paths import replies_of, routes
@@ -131,7 +131,9 @@ def _own_trace(map_: Map, vantage: int, prefix: int, route: Route) -> _OwnTrace:
     if not is_borrowed:
         return own
     stops_short = bool(hops) and hops[-1].evidence == "unknown" and len(hops) in own.unmeasured
-    if stops_short or not may_share_ending(index, prefix, own.last):
+    if not stops_short and is_own_unkept(map_, vantage, prefix, hops):
+        return own
+    if stops_short or not may_share_ending(index, prefix):
         return own._replace(ending=Ending.INCONCLUSIVE)
     return own._replace(borrowed=True)
 

@@ -185,10 +185,14 @@ class _Trace:
     def _end_at(self, reply: Sighting) -> tuple[int, int, bool]:
         ending = self._ending_by(reply)
         top, far = max(self._routers, default=0), _distance(reply)
-        if reply.hop <= top or far < top + (ending == Ending.REACHED) or self._has_repeats():
+        is_host = ending == Ending.REACHED or reply.code == PORT_UNREACHABLE
+        is_short = far < top + (ending == Ending.REACHED) or (
+            0 < top <= far <= top + is_host and self._is_bypassed(top, reply)
+        )
+        if reply.hop <= top or is_short or self._has_repeats():
             self._is_fickle = True
             return ending, reply.code, top > 0 and self._is_last(top)
-        if ending == Ending.REACHED or reply.code == PORT_UNREACHABLE:  # such a reply is no hop
+        if is_host:  # such a reply is no hop
             return ending, reply.code, top > 0 and (far <= top + 1 or self._is_last(top))
         # One that lowers the hop limit before it refuses seems a hop further than it is.
         is_lowered = top > 0 and far == top + 1 and self._is_lowering(top, reply)
@@ -199,6 +203,12 @@ class _Trace:
         # A refusal in mid-path may be a passing fault's, and the path may go on.
         is_usual = ending == self._index.prefixes.ending[self._prefix]
         return ending, reply.code, is_usual or self._is_last(top) or self._is_dead_end(top)
+
+    def _is_bypassed(self, top: int, reply: Sighting) -> bool:
+        """Whether the reply's probe may have gone a shorter way than by the router at `top`, which
+        did not send it, is no last hop of the prefix, and passes other probes on."""
+        is_end = self._is_among(top, [reply.sender]) or self._is_last(top)
+        return not is_end and bool(self._links.goes_on[self._routers[top]])
 
     def _is_lowering(self, top: int, reply: Sighting) -> bool:
         router, senders = self._index.addresses.router, [self._last_hop, reply.sender]
