@@ -11,9 +11,9 @@ from hopfleet.core.probes import Method
 from hopfleet.lab.emulator import SIZES, generate
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, Quirk, Source
-from hopfleet.planner.census.loops import last_of_loop
 from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.probing import Flow
+from hopfleet.topology.loops import readings
 from tests.support.census import Count
 from tests.support.graphs import address
 
@@ -252,4 +252,4 @@ def test_a_few_ends_make_a_loops_router_new_only_at_the_same_hop(ends_at_c, last
     trace.routers = dict(enumerate(map(address, "abcbc"), 3))
     trace.turn = range(4, 6)
     ends = defaultdict(Counter, {address("c"): Counter(ends_at_c)})
-    assert last_of_loop(trace, ends.__getitem__) == last
+    assert readings(trace, ends.__getitem__)[0] == last

@@ -1,10 +1,11 @@
 """Every tuned number of the planner, each with its reason."""
 
 from hopfleet.core import probes
+from hopfleet.topology import loops, trace
 
 # The end of a path
 
-LONGEST_PATH = 48  # hops; few real paths reach 32
+LONGEST_PATH = trace.LONGEST_PATH
 
 # Proving a link
 
@@ -43,7 +44,7 @@ JOB_WITNESSES = 24_000  # over the prefixes: further vantages that each may brin
 WITNESSES_AT_ONCE = 4  # at one router, which no bucket minds
 STOPS_IN_A_ROW = 8  # that are set aside for one prefix; few origins have more providers
 HOST_TRIES = 8  # of which one would take the longer of two per-packet branches
-USUAL_ENDS = 16  # at a router, which make it likelier to be a loop's last than one that has none
+USUAL_ENDS = loops.USUAL_ENDS
 WAY_BACK_FLOWS = 4  # toward two addresses of one router, of which some enter it alike
 WAYS_INTO_LOOP = 8  # further flows into one that reads in two ways, of which most would tell
 TURN_FLOWS = 96  # of which one takes the same of 16 parallel links in two turns

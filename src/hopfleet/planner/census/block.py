@@ -12,13 +12,13 @@ from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.inquiry import Inquiry, Precedents
-from hopfleet.planner.census.loops import is_plain
 from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.stops import Stops
 from hopfleet.planner.census.trace import End, Trace, distance
 from hopfleet.planner.census.view import View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Unsent
+from hopfleet.topology.loops import is_plain
 
 SIFTED_AT_ONCE = 300  # ends, some 5 ms of work; a shard that stalls misses its slots
 _TWINS_AT = {constants.RECHECK_GROWTH**power for power in (1, 2, 3)}  # prefixes behind an address

@@ -11,12 +11,12 @@ from hopfleet.core.probes import MAX_FLOW
 from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
-from hopfleet.planner.census.loops import is_plain
 from hopfleet.planner.census.opinions import Jury, Opinion
 from hopfleet.planner.census.trace import End, WayBack
 from hopfleet.planner.census.view import Shunned, View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Unsent
+from hopfleet.topology.loops import is_plain
 
 Guess: TypeAlias = Callable[[int, int], End | None]  # by prefix and vantage
 

@@ -1,8 +1,6 @@
-"""Paths that loop, and their last router: the last one that is new to the path."""
+"""The probes that find a loop's first turn, and whether it ends in the router before it."""
 
 import math
-from collections import Counter
-from collections.abc import Callable
 from itertools import pairwise
 
 from hopfleet.core.addresses import Address, share_a_link
@@ -222,79 +220,3 @@ class Loops:
             await self._asker.ask_of(trace, asks, "loop", constants.LATE_REPLY_S * bool(misses))
             trace.drop_early()
         return trace.routers.get(hop)
-
-
-def last_of_loop(trace: Trace, ends_of: Callable[[Address], Counter[int]]) -> int:
-    """The hop of the last router that is new to the path.
-
-    In `a b c b c`, `c` is mostly the way back into the router of `a`. It is a new router if `b`
-    answers from one address whichever way a packet comes. Unless a probe has told, no one
-    sign does. `ends_of` counts, by hop, the other paths that have ended at a router. Those that
-    come to the way back through the last hop take another route, mostly of another length.
-    """
-    assert trace.turn
-    turn, routers = trace.turn, trace.routers
-    *earlier, last = (hop for hop in (turn[0] - 1, *turn) if hop in routers)
-    if (is_way_back := _is_way_back(trace)) is None:
-        ends_at_c = ends_of(routers[last])
-        is_new = last in ends_at_c or ends_at_c.total() >= constants.USUAL_ENDS
-        is_way_back = not is_new or (_fits(trace) and bool(ends_of(routers[earlier[-1]])))
-    return earlier[-1] if is_way_back else last
-
-
-def is_plain(trace: Trace) -> bool:
-    """Whether no other flow could show more of where its loop turns, if it has one."""
-    if not trace.turn:
-        return True
-    if trace.is_fickle or _is_unreadable(trace):
-        return False
-    if _is_way_back(trace) is not None:
-        return True
-    return trace.way_back is not WayBack.OPEN and _fits(trace)
-
-
-def is_a_guess(trace: Trace, ends_of: Callable[[Address], Counter[int]]) -> bool:
-    """Whether a loop still reads in two ways. Other prefixes decide by ending at just one of the
-    two routers, and as far away."""
-    if not (turn := trace.turn):
-        return False
-    if _is_unreadable(trace) or _is_way_back(trace) is not None:
-        return _is_unreadable(trace)
-    *_, before, last = (hop for hop in (turn[0] - 1, *turn) if hop in trace.routers)
-    chosen = last_of_loop(trace, ends_of)
-    if chosen == before and (_fits(trace) or not trace.names_router(trace.routers[last])):
-        return not _fits(trace)  # other prefixes say little of an address that many may share
-    other = before + last - chosen
-    return chosen not in ends_of(trace.routers[chosen]) or other in ends_of(trace.routers[other])
-
-
-def _is_unreadable(trace: Trace) -> bool:
-    """Whether its routers cannot be counted. They may all hide behind one address. Or some answer
-    a hop early, and per-packet branches leave open which."""
-    assert trace.turn
-    first, *others = (trace.routers.get(hop) for hop in trace.turn)
-    is_hidden = first is not None and {*others} == {first} and not trace.names_router(first)
-    return is_hidden or (trace.is_fickle and bool(trace.zeroes))
-
-
-def _is_way_back(trace: Trace) -> bool | None:
-    """Whether the first turn ends in the router before it, as far as the trace itself tells."""
-    assert trace.turn
-    first, last = trace.turn[0] - 1, trace.turn[-1]
-    if first not in trace.routers or last not in trace.routers:
-        return False
-    is_unlike = trace.come_back_alike(first, last) is False
-    if trace.way_back is WayBack.YES:
-        return None if is_unlike else True
-    return False if is_unlike or trace.way_back is WayBack.NO else None
-
-
-def _fits(trace: Trace) -> bool:
-    """Whether `b` and `c` look like the two ends of a link that is crossed there and back."""
-    assert trace.turn
-    if trace.way_back is WayBack.LIKELY:
-        return True
-    b, c = (trace.routers.get(hop) for hop in trace.turn[-2:])
-    if not (b and c) or trace.way_back not in (WayBack.UNTOLD, WayBack.OPEN):
-        return False
-    return len(trace.turn) > 2 or share_a_link(b, c)

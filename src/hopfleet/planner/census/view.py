@@ -12,15 +12,15 @@ from functools import partial
 from itertools import pairwise
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.core.tasks import Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker, Unheard
-from hopfleet.planner.census.loops import Loops, is_a_guess, last_of_loop
+from hopfleet.planner.census.loops import Loops
 from hopfleet.planner.census.records import Record
 from hopfleet.planner.census.trace import End, Trace, distance
 from hopfleet.planner.probing import Footprint, Unsent
+from hopfleet.topology import ends
 
 _NOBODY: Footprint = ((None, 0.9),)
 
@@ -61,16 +61,13 @@ class View:
         return record is not None and any(router(each) == router(far) for _, each in record.onward)
 
     def end_of(self, trace: Trace) -> End:
-        if not trace.turn:
-            return trace.end()
-        hop = last_of_loop(trace, partial(self._ends_of, trace))
-        address, turn = trace.routers[hop], trace.turn
-        if trace.names_router(address):  # a period may be a multiple of the true one
-            hop = next((h for h in turn if h < hop and trace.routers.get(h) == address), hop)
-        return End(Ending.LOOP, address, hop, self.vantage)
+        return ends.likeliest_end(trace, partial(self._ends_of, trace))
+
+    def verdict(self, trace: Trace) -> ends.Verdict:
+        return ends.verdict(trace, partial(self._ends_of, trace))
 
     def is_a_guess(self, trace: Trace) -> bool:
-        return is_a_guess(trace, partial(self._ends_of, trace))
+        return bool(trace.turn) and self.verdict(trace).basis is ends.Basis.AMBIGUOUS
 
     def _ends_of(self, trace: Trace, address: Address) -> Counter[int]:
         return self.record(trace, address, 0).end_hops

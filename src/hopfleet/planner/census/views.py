@@ -13,6 +13,7 @@ from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.view import View
 from hopfleet.planner.census.way_back import way_to
 from hopfleet.planner.probing import Unsent
+from hopfleet.topology.ends import likeliest_end
 
 
 class Views:
@@ -163,6 +164,6 @@ class Views:
                     if control.top or control.refusal or control.arrival:
                         break
                     await view.asker.pause()
-            if control.end().last_hop != end.last_hop:
+            if likeliest_end(control).last_hop != end.last_hop:
                 return False
         return True
