@@ -41,6 +41,8 @@ def hops(rows: int) -> Findings:
     for field in SCHEMAS["hops"]:
         if field.type == ADDRESS:
             columns[field.name] = [bytes(row) for row in random_addresses(rng, rows)]
+        elif field.type == pa.string():
+            columns[field.name] = ["census"] * rows
         elif pa.types.is_list(field.type):
             columns[field.name] = [[]] * rows
         else:

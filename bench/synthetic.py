@@ -135,6 +135,9 @@ class Synthetic:
             1,
             50,
             labels,
+            (1.8e9 + 4 * rtt_ms).round(3),
+            0.6,
+            pa.repeat("census", len(ids)),
         ]
 
     def _table(self, name: str, columns: list) -> pa.Table:

@@ -196,8 +196,8 @@ def test_receipts_hold_only_hops_and_survive_a_torn_line(tmp_path):
     file = ReceiptFile(tmp_path, "oslo")
     file.append(
         [
-            Result(1, Method.UDP, TARGET, 3, 4, Outcome.TIME_EXCEEDED, SOURCE, 1.234),
-            Result(2, Method.TCP, TARGET, 3, 5, Outcome.UNANSWERED),
+            Result(1, Method.UDP, TARGET, 3, 4, Outcome.TIME_EXCEEDED, SOURCE, 1.234, time=9.5),
+            Result(2, Method.TCP, TARGET, 3, 5, Outcome.UNANSWERED, time=9.5),
             Result(2, Method.TCP, TARGET, 3, 5, Outcome.LATE, SOURCE),
             Result(3, Method.UDP, TARGET, 3, 6, Outcome.NOT_SENT),
             Result(5, Method.UDP, TARGET, 3, 7, Outcome.UNANSWERED, live=True),
@@ -205,7 +205,7 @@ def test_receipts_hold_only_hops_and_survive_a_torn_line(tmp_path):
         ]
     )
     file.close()
-    probe = {"vantage": "oslo", "target": "2001:db8:f::1", "flow": 3}
+    probe = {"vantage": "oslo", "target": "2001:db8:f::1", "flow": 3, "time": 9.5}
     assert [json.loads(line) for line in (tmp_path / "oslo.jsonl").read_text().splitlines()] == [
         {"old": 1},
         probe | {"hop_limit": 4, "responder": "2001:db8:a::1", "rtt_ms": 1.234},

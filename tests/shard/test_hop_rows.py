@@ -14,8 +14,10 @@ def test_the_table_is_that_of_plain_rows():
         sent = (1 << 62) + n, Method.TCP, TARGET, 0xFFFF - n, n
         answer = Outcome(n % 3), [None, UNSPECIFIED, TARGET][n % 3], n / 7, 4, 1, 255
         labels = tuple(range(1 << 19, (1 << 19) + n % 4))
-        packed.add(600 + n, NO_PREFIX - n, Purpose.SAMPLE, Result(*sent, *answer, 9, labels))
-        rows.append((600 + n, NO_PREFIX - n, Purpose.SAMPLE, *sent, *answer, labels))
+        times, step = (1.8e9 + n / 1000, n / 3), ["census", None, "proof", "census"][n % 4]
+        result = Result(*sent, *answer, 9, labels, False, *times)
+        packed.add(600 + n, NO_PREFIX - n, Purpose.SAMPLE, result, step)
+        rows.append((600 + n, NO_PREFIX - n, Purpose.SAMPLE, *sent, *answer, labels, *times, step))
     table = packed.table()
     table.validate(full=True)
     assert len(packed) == 11 and table == to_findings({"hops": rows})["hops"]

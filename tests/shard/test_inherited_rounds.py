@@ -1,6 +1,7 @@
 """A successor does not build on what an earlier release has found."""
 
 import msgspec
+import pyarrow.parquet as pq
 import pytest
 
 from hopfleet.core.findings import Ending
@@ -19,6 +20,15 @@ def stored(findings, number):
     _, tables = msgspec.msgpack.decode(batches.encode(findings))
     payload = msgspec.msgpack.encode([number, tables])
     return list(map(batches.decode, batches.gather([payload] * 2, None)))
+
+
+def test_an_earlier_releases_results_have_no_time(tmp_path):
+    hops = gather(Round(NETWORK, NETWORK.job(), tmp_path / "first").run.batches)["hops"]
+    added = ["time", "wait_s", "step"]
+    saved = stored({"hops": hops.drop_columns(added)}, 6)
+    assert build(NETWORK.job(), saved, tmp_path / "old", 1, 0.0, 1.0).probes == len(hops)
+    table = pq.read_table(tmp_path / "old" / "hops.parquet", columns=added)
+    assert [column.null_count for column in table.columns] == [len(table)] * 3
 
 
 @pytest.mark.parametrize("has_begun_again", [False, True])

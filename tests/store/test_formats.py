@@ -56,10 +56,10 @@ def test_records_under_another_name_do_not_count(tmp_path):
 def test_neighbouring_batches_are_joined_in_order(monkeypatch, limit, count):
     monkeypatch.setattr(batches, "JOINED_BYTES", limit)
     labels = pa.table({"labels": [[1, 2], None, [], [3]]})
-    saved = [batch(n) | ({"hops": labels.slice(n - 1, 2)} if n % 2 else {}) for n in range(4)]
+    saved = [batch(n) | ({"labels": labels.slice(n - 1, 2)} if n % 2 else {}) for n in range(4)]
     found = list(map(batches.decode, batches.gather(map(batches.encode, saved), None)))
     assert (len(found), numbers(found)) == (count, [0, 1, 2, 3])
-    assert pa.concat_tables(each["hops"] for each in found if "hops" in each) == labels
+    assert pa.concat_tables(each["labels"] for each in found if "labels" in each) == labels
 
 
 def test_batches_say_that_the_second_release_cannot_read_them():

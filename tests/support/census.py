@@ -62,11 +62,15 @@ class TimedProber:
                 heard[hop_limit] = answer.router
             reply = answer.outcome, answer.responder, 1000 * took_s, answer.code
             result = Result(*asked, *reply, answer.quoted_hop_limit, answer.reply_hop_limit)
+        result.time, result.wait_s = self.now, max(wait_s, WAIT_S)
         self.at(self.now + took_s, self._answer, future, flow, result)
 
     def _answer(self, future, flow, result):
         flow.results[result.hop_limit] = result
         self.tasks.resolve(future, result)
+
+    def until(self, time):
+        return self.sleep(max(time - self.now, 0.0))
 
     def sleep(self, seconds):
         self.at(self.now + seconds, self.tasks.resolve, future := Future(), None)

@@ -35,9 +35,17 @@ class InstantProber:
     def probe(self, flow: Flow, hop_limit, footprint, like, wait_s=0.0):
         fields = self._answer(flow, hop_limit, self.now) or {"outcome": Outcome.UNANSWERED}
         result = Result(len(self.sent), flow.method, flow.target, flow.number, hop_limit, **fields)
+        result.time, result.wait_s = self.now, wait_s
         self.sent.append((flow, result))
         self._waiting.append((future := Future(), flow, result))
         return future
+
+    def until(self, time):
+        return self.tasks.spawn(self._sleep_until(time))
+
+    async def _sleep_until(self, time):
+        while self.now < time:
+            await self.sleep(ROUND_TRIP_S)
 
     def sleep(self, seconds):
         self._waiting.append((future := Future(), None, None))

@@ -75,6 +75,9 @@ class Sketch:
             "quoted_hop_limit": 1,
             "reply_hop_limit": 64,
             "mpls_labels": [],
+            "time": None,
+            "wait_s": None,
+            "step": None,
         }
         self.add("hops", *(row | changes).values())
 

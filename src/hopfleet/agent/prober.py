@@ -149,6 +149,8 @@ class Prober:
                 reply.fragment_id,
                 reply.mpls_labels,
                 probe.live,
+                _time(probe),
+                probe.wait_s,
             )
         )
 
@@ -190,9 +192,14 @@ def _key(target: Address, tag: int) -> bytes:
     return target + tag.to_bytes(2)
 
 
+def _time(probe: Probe) -> float:
+    return math.ceil(probe.slot * 1000) / 1000
+
+
 def _report_silence(flight: Flight, outcome: Outcome, code: int = 0) -> None:
     flight.reported = True
     probe = flight.probe
     result = Result(probe.id, probe.method, probe.target, probe.flow, probe.hop_limit, outcome)
     result.code, result.live = code, probe.live
+    result.time, result.wait_s = _time(probe), probe.wait_s
     flight.session.unsaved.append(result)

@@ -23,6 +23,7 @@ class Receipt(msgspec.Struct, frozen=True):
     hop_limit: int
     responder: str | None
     rtt_ms: float | None
+    time: float
 
 
 def is_hop(result: Result) -> bool:
@@ -38,6 +39,7 @@ def _receipts(vantage: str, results: list[Result]) -> list[Receipt]:
             result.hop_limit,
             addresses.text(result.responder) if result.responder else None,
             result.rtt_ms if result.responder else None,
+            result.time,
         )
         for result in results
         if is_hop(result)

@@ -9,7 +9,7 @@ from collections.abc import Callable, Coroutine
 from contextlib import AsyncExitStack, closing
 from functools import partial
 from pathlib import Path
-from time import monotonic
+from time import monotonic, time
 from typing import Any, NoReturn
 
 from hopfleet.control.tenure import TERM_S, Vacancy
@@ -202,7 +202,9 @@ class _ShardWorker(_Worker):
         duty, index, epoch = self.duty, self.place - 1, self.mandate.tenure.epoch
         self._log = None if duty.standby else await self.store.take_over(duty.round, index, epoch)
         saved = without_barred(self._log.saved if self._log else (), self.job)
-        self.planner = Shard(self.job, duty.round, index, epoch, monotonic(), saved, previous)
+        self.planner = Shard(
+            self.job, duty.round, index, epoch, monotonic(), saved, previous, unix_time=time()
+        )
         self._traces = 0
         self._waits: Counter[str] = Counter()
         self._ticked = asyncio.Event()

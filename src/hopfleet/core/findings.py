@@ -69,7 +69,8 @@ def _schema(**columns: pa.DataType) -> pa.Schema:
 
 _U8, _U16, _U32 = pa.uint8(), pa.uint16(), pa.uint32()
 
-# `gap` counts the confirmed silent hops between `near` and `far`.
+# `gap` counts the confirmed silent hops between `near` and `far`. A column that an earlier release
+# did not save is null.
 SCHEMAS: dict[str, pa.Schema] = {
     # Every packet sent. `id` tells repeated rows apart; the rest follows `Result`.
     "hops": _schema(
@@ -88,6 +89,9 @@ SCHEMAS: dict[str, pa.Schema] = {
         quoted_hop_limit=_U8,
         reply_hop_limit=_U8,
         mpls_labels=pa.list_(_U32),
+        time=pa.float64(),
+        wait_s=pa.float32(),
+        step=pa.string(),  # of the planner; null where `prefix` is lost too
     ),
     # Where a prefix's path ends, seen from one vantage. The last row of a prefix stands.
     "ends": _schema(prefix=_U32, ending=_U8, code=_U8, vantage=_U16, hop=_U8, last_hop=ADDRESS),

@@ -61,7 +61,7 @@ class Probe(msgspec.Struct, array_like=True, gc=False):
     target: Address
     flow: int  # probes with equal vantage, method, target and flow take one path
     hop_limit: int
-    slot: float  # when to send, on the shard's clock
+    slot: float  # when to send, on the shard's clock, which began at Unix time
     wait_s: float  # for the reply
     live: bool = False  # of a live trace: the result enters no map, and so gets no receipt
 
@@ -81,6 +81,8 @@ class Result(msgspec.Struct, array_like=True, gc=False):
     fragment_id: int | None = None
     mpls_labels: tuple[int, ...] = ()
     live: bool = False
+    time: float = 0.0  # its slot, in Unix seconds
+    wait_s: float = 0.0  # that its probe allowed for a reply
 
 
 class Ask(msgspec.Struct, array_like=True, gc=False):

@@ -294,12 +294,15 @@ def _write_part(
         "outcome": coded(shown, words(Outcome)),
         "code": table["code"].cast(pa.int32()),
         "mpls_labels": table["mpls_labels"],
+        "time": table["time"],
+        "wait_s": pc.round(table["wait_s"].cast(pa.float64()), 3),
+        "step": table["step"],
     }
     pq.write_table(
         pa.table(columns),
         path,
         compression="zstd",
-        use_dictionary=[name for name in columns if name != "rtt_ms"],
+        use_dictionary=[name for name in columns if name not in ("rtt_ms", "time")],
         store_schema=False,
     )
 

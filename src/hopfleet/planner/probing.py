@@ -48,7 +48,8 @@ class Prober(Protocol):
     def tasks(self) -> Tasks: ...
 
     @property
-    def now(self) -> float: ...
+    def now(self) -> float:
+        """Unix seconds, like `Result.time`. It never goes back, even across a takeover."""
 
     @property
     def blocklist(self) -> Blocklist:
@@ -83,6 +84,8 @@ class Prober(Protocol):
         """
 
     def sleep(self, seconds: float) -> Future[None]: ...
+
+    def until(self, time: float) -> Future[None]: ...
 
     def load_s(self, address: Address) -> float:
         """The time that a router needs for all that the fleet has asked of it, queued probes

@@ -83,7 +83,7 @@ class Dispatcher:
         self.counters[like[0]] += 1
         request = Request()
         request.flow, request.hop_limit, request.wait_s = flow, hop_limit, wait_s
-        request.footprint = tuple(footprint)
+        request.footprint, request.step = tuple(footprint), like[0]
         request.pools, request.flags = self._outlook.sort(flow, hop_limit, footprint, like)
         if not self._bounds.admit(flow, hop_limit):
             self.desk.counters["out_of_bounds"] += 1
@@ -101,8 +101,11 @@ class Dispatcher:
             self.note("forgone", *pair, False)
 
     def sleep(self, seconds: float) -> Future[None]:
+        return self.until(self.now + seconds)
+
+    def until(self, time: float) -> Future[None]:
         alarm: Future[None] = Future()
-        heapq.heappush(self._sleepers, (self.now + seconds, next(self._order), alarm))
+        heapq.heappush(self._sleepers, (time, next(self._order), alarm))
         return alarm
 
     def tick(self, now: float) -> None:
@@ -150,6 +153,7 @@ class Dispatcher:
             self.desk.lease(flow.vantage, probe)
 
     def deliver(self, vantage: int, results: Iterable[Result]) -> None:
+        hops = self._notebook.hops
         for result in results:
             if result.outcome in _NO_HOP:
                 self._take_failure(vantage, result)
@@ -163,10 +167,10 @@ class Dispatcher:
                 else:
                     self._hand_over(request, result)
                 if flow.purpose is not None:
-                    self._notebook.hops.add(vantage, flow.prefix, flow.purpose, result)
+                    hops.add(vantage, flow.prefix, flow.purpose, result, request.step)
             elif not result.live:
                 # Leased by an earlier owner, or given up on. The agent will be told it is saved.
-                self._notebook.hops.add(vantage, NO_PREFIX, Purpose.MAP, result)
+                hops.add(vantage, NO_PREFIX, Purpose.MAP, result)
 
     def _hand_over(self, request: Request, result: Result) -> None:
         request.flow.results[result.hop_limit] = result

@@ -9,8 +9,28 @@ from hopfleet.core.findings import SCHEMAS, Purpose
 from hopfleet.core.probes import Result
 
 _SCHEMA = SCHEMAS["hops"]
-_CODES = ["H", "I", "B", "q", "B", "16s", "H", "B", "B", "16s", "f", "B", "B", "B", "?"]
-_NAMES = [*_SCHEMA.names[:-1], "is_answered"]  # the labels are kept apart
+_CODES = [
+    "H",
+    "I",
+    "B",
+    "q",
+    "B",
+    "16s",
+    "H",
+    "B",
+    "B",
+    "16s",
+    "f",
+    "B",
+    "B",
+    "B",
+    "?",
+    "d",
+    "f",
+    "B",
+]
+# The labels are kept apart, and a step is its number in the batch.
+_NAMES = ["is_answered" if name == "mpls_labels" else name for name in _SCHEMA.names]
 _ROW = np.dtype([(n, "V16" if c == "16s" else c) for n, c in zip(_NAMES, _CODES, strict=True)])
 _pack = struct.Struct("=" + "".join(_CODES)).pack
 
@@ -20,11 +40,14 @@ class HopRows:
         self._packed = bytearray()
         self._labels: list[int] = []
         self._label_ends = [0]
+        self._steps: dict[str | None, int] = {}
 
     def __len__(self) -> int:
         return len(self._label_ends) - 1
 
-    def add(self, vantage: int, prefix: int, purpose: Purpose, result: Result) -> None:
+    def add(
+        self, vantage: int, prefix: int, purpose: Purpose, result: Result, step: str | None = None
+    ) -> None:
         self._packed += _pack(
             vantage,
             prefix,
@@ -41,6 +64,9 @@ class HopRows:
             result.quoted_hop_limit,
             result.reply_hop_limit,
             result.responder is not None,
+            result.time,
+            result.wait_s,
+            self._steps.setdefault(step, len(self._steps)),
         )
         if result.mpls_labels:
             self._labels += result.mpls_labels
@@ -49,12 +75,14 @@ class HopRows:
     def table(self) -> pa.Table:
         rows = np.frombuffer(self._packed, _ROW)
         answered = pa.py_buffer(np.packbits(rows["is_answered"], bitorder="little"))
-        columns = []
-        for name, kind in zip(_NAMES[:-1], _SCHEMA.types, strict=False):
-            buffers = [
-                answered if name == "responder" else None,
-                pa.py_buffer(rows[name].tobytes()),
-            ]
-            columns.append(pa.Array.from_buffers(kind, len(rows), buffers))
         ends, labels = pa.array(self._label_ends, pa.int32()), pa.array(self._labels, pa.uint32())
-        return pa.table([*columns, pa.ListArray.from_arrays(ends, labels)], schema=_SCHEMA)
+        columns = {
+            "mpls_labels": pa.ListArray.from_arrays(ends, labels),
+            "step": pa.array(list(self._steps), pa.string()).take(rows["step"]),
+        }
+        for field in _SCHEMA:
+            if (name := field.name) not in columns:
+                values = pa.py_buffer(rows[name].tobytes())
+                buffers = [answered if name == "responder" else None, values]
+                columns[name] = pa.Array.from_buffers(field.type, len(rows), buffers)
+        return pa.table(columns, schema=_SCHEMA)

@@ -22,11 +22,13 @@ class Request(Future[Result | None]):
         "is_twin",
         "pools",
         "slot",
+        "step",
         "wait_s",
     )
     flow: Flow
     hop_limit: int
     wait_s: float
+    step: str
     flags: int
     pools: Pools
     footprint: Chances

@@ -8,6 +8,7 @@ from pathlib import Path
 from random import Random
 from typing import TypeAlias
 
+import pyarrow.compute as pc
 from msgspec.structs import replace
 
 from hopfleet.core.addresses import Address, text
@@ -52,7 +53,11 @@ MakePlan: TypeAlias = Callable[[Prober, Job, int, Random, Findings, Path | None]
 
 
 class Shard:
-    """`saved` is every batch that earlier owners of this shard saved in this round, in order."""
+    """`saved` is every batch that earlier owners of this shard saved in this round, in order.
+
+    Callers give times on a monotonic clock. The shard's own runs with it from `unix_time`, or from
+    the last saved result if that is later, so that the times of all its owners' results compare.
+    """
 
     def __init__(
         self,
@@ -64,7 +69,12 @@ class Shard:
         saved: Iterable[Findings] = (),
         previous: Path | None = None,
         make_plan: MakePlan = Survey,
+        unix_time: float | None = None,
     ) -> None:
+        batches = list(map(without_inherited_verdicts, saved))
+        tables = gather(batches) | _since_afresh(batches)
+        self._ahead_s = max(unix_time or now, pc.max(tables["hops"]["time"]).as_py() or 0) - now
+        now += self._ahead_s
         self._job, self._index = job, index
         self._desk = Desk(job, round, epoch, now)
         self._notebook = Notebook()
@@ -76,8 +86,6 @@ class Shard:
         self._heard_all_at = math.inf
         self._may_probe = False
 
-        batches = list(map(without_inherited_verdicts, saved))
-        tables = gather(batches) | _since_afresh(batches)
         prober.sent = len(tables["hops"])
         prober.gauges.restore(tables["hops"])
         prober.attendance.expect(tables["hops"]["vantage"].unique().to_pylist())
@@ -115,7 +123,7 @@ class Shard:
 
     def tick(self, now: float, has_time: Callable[[], bool] = lambda: True) -> None:
         """Plan, while it `has_time`. Call every TICK_S, or at once if `busy`."""
-        self.prober.tick(now)
+        self.prober.tick(now + self._ahead_s)
         tasks = self.prober.tasks
         for _ in range(STEPS_PER_TICK // STEPS_AT_ONCE):
             tasks.run(STEPS_AT_ONCE)
@@ -132,17 +140,17 @@ class Shard:
         """For the calendar, after each tick. Hand the answer to `lease` before asking again."""
         self._may_probe = now < authority_until
         may_claim = self._may_probe and len(self._notebook) < MOST_UNSAVED
-        return self.prober.booking(now, may_claim)
+        return self.prober.booking(now + self._ahead_s, may_claim)
 
     def lease(self, slots: Slots, now: float, authority_until: float) -> None:
-        self.prober.lease(slots, now, authority_until)
+        self.prober.lease(slots, now + self._ahead_s, authority_until + self._ahead_s)
 
     def receive(self, ask: Ask, send: Callable[[Grant], None], now: float) -> None:
-        self.prober.deliver(*self._desk.receive(ask, send, now))
+        self.prober.deliver(*self._desk.receive(ask, send, now + self._ahead_s))
 
     def dispatch(self, now: float) -> None:
         """Send the Grants that are due. Call after every `tick` and `lease`."""
-        self._desk.dispatch(now)
+        self._desk.dispatch(now + self._ahead_s)
 
     def take_findings(self) -> Findings | None:
         """The next batch. Save it, call `mark_saved`, and only then take another."""
@@ -201,7 +209,7 @@ class Shard:
             hottest=self._liaison.loads,
             passes=progress.passes,
             blind=[names[vantage] for vantage in progress.blind],
-            deaf=[names[vantage] for vantage in prober.gauges.deaf(now)],
+            deaf=[names[vantage] for vantage in prober.gauges.deaf(now + self._ahead_s)],
         )
 
     def revise(self, job: Job) -> None:

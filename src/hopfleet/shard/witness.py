@@ -175,6 +175,7 @@ class Witness:
         elif silence and is_open:
             self._vain[router] += 1
             twin = Request()
+            twin.step = "twin"
             twin.flow = replace(flow, rank=-1, results={hop: silence})  # ahead of a flood
             twin.hop_limit, twin.wait_s, twin.footprint = hop, request.wait_s, ((address, 1.0),)
             twin.pools, twin.flags = self._outlook.sort(flow, hop, twin.footprint, ("twin",))

@@ -18,8 +18,8 @@ from hopfleet.store import segments
 from hopfleet.store.files import Scratch
 from hopfleet.store.logs import Location
 
-FORMAT = 6
-FIRST_READ = 5  # the same encoding, but 6 has rows that a reader of 5 would misread
+FORMAT = 7
+FIRST_READ = 5  # the same encoding, but later ones have rows and columns that it lacks
 
 # A round has a great many small batches, and Arrow's cost is mostly per table. So neighbours are
 # read as one, up to this size.
@@ -95,7 +95,14 @@ def _inherited() -> dict[str, tuple[_Frame, _Frame]]:
 
 
 def decode(streams: _Streams) -> Findings:
-    return {name: _join(frames) for name, frames in streams.items()}
+    return {name: _with_all_columns(name, _join(frames)) for name, frames in streams.items()}
+
+
+def _with_all_columns(name: str, table: pa.Table) -> pa.Table:
+    """Those that an earlier release did not save are null."""
+    for field in list(SCHEMAS.get(name, ()))[table.num_columns :]:
+        table = table.append_column(field, pa.nulls(len(table), field.type))
+    return table
 
 
 def _join(frames: list[_Frame]) -> pa.Table:

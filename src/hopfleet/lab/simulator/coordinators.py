@@ -18,6 +18,7 @@ from hopfleet.shard.reports import Advice, Report
 from hopfleet.shard.shard import REPORT_S, TICK_S, Shard
 
 TAKE_OVER_S = TERM_S * (1 + MAX_DRIFT)  # after the last renewal
+START = 1e5  # of every round, on the shards' clocks: the real time would change the rounding
 CALL_TIMEOUT_S = 1.0
 BUSY_TICK_S = 0.001
 SAVE_EVERY_S = 0.1
@@ -120,6 +121,8 @@ class ShardProcess(Holder):
     def __init__(self, post: Post["ShardProcess"], index: int) -> None:
         super().__init__(post.fleet, post.epoch, post.renew)
         fleet = self.fleet
+        self.offset = START - self.world.now * (self.rate - 1)
+        self.authority_until = self.clock() + TERM_S
         self._post, self._index, self._log = post, index, fleet.saved[index]
         self.shard = fleet.make_shard(
             fleet.job, fleet.round, index, self.epoch, self.clock(), self._log[:], fleet.previous

@@ -10,6 +10,7 @@ from functools import cached_property, partial
 from pathlib import Path
 
 import numpy as np
+import pyarrow.compute as pc
 
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
@@ -17,7 +18,7 @@ from hopfleet.core.reports import ShardStatus
 from hopfleet.lab.audit import Score, audit
 from hopfleet.lab.emulator import Counters, Network, Routers
 from hopfleet.lab.simulator.agents import AgentProcess
-from hopfleet.lab.simulator.coordinators import Fleet
+from hopfleet.lab.simulator.coordinators import START, Fleet
 from hopfleet.lab.simulator.faults import Conditions, Incident, Mishap
 from hopfleet.lab.simulator.world import Process, World
 from hopfleet.maps.build import build
@@ -95,12 +96,13 @@ def simulate(
                 progress(world.now, _statuses(fleet))
     cpu_s, batches = time.process_time() - cpu_before, fleet.batches
     cancelled = bool(fleet.unfinished)
+    dated = [_later(batch, began - START) for batch in batches]
     return Run(
         network=network,
         job=job,
         map_dir=out_dir,
         previous_map=previous_map,
-        manifest=build(job, batches, out_dir, round, began, began + world.now, cancelled),
+        manifest=build(job, dated, out_dir, round, began, began + world.now, cancelled),
         round_s=world.now,
         finished=not cancelled,
         cpu_s=cpu_s,
@@ -136,6 +138,13 @@ class _Stage:
 
     def _restart(self, vantage: int) -> None:
         self._agents[vantage] = self._start_agent(vantage)
+
+
+def _later(batch: Findings, seconds: float) -> Findings:
+    if (hops := batch.get("hops")) is None:
+        return batch
+    place = hops.schema.get_field_index("time")
+    return batch | {"hops": hops.set_column(place, "time", pc.add(hops["time"], seconds))}
 
 
 def _statuses(fleet: Fleet) -> list[ShardStatus]:
