@@ -101,12 +101,16 @@ class Asker:
         self.first: tuple[Flow, Result] | None = None  # the farthest router of its first answers
 
     def new_trace(self, prefix: int, *, roam: bool = False, is_begun: bool = False) -> Trace:
-        """A prefix that another vantage has begun goes first: a crash would lose that work."""
+        """The bulk of a block yields to its spanning, and goes before its grafts and searches.
+        A prefix that another vantage has begun goes first: a crash would lose that work."""
         self._traces += 1
         is_bulk = self._traces > 2 * constants.FIRST_ENDS  # which no other probe waits for
-        rank = self._rank + (constants.LAST_RANK - is_begun) * is_bulk
+        rank = self._rank + (2 - is_begun) * is_bulk
         flows = self.context.flows
         return Trace((flows.draw if roam else flows.steady)(self.vantage, prefix, rank))
+
+    def is_bulk(self, trace: Trace) -> bool:
+        return trace.flow.rank > self._rank
 
     async def ask(
         self,

@@ -103,7 +103,7 @@ class View:
             is_near = is_placed or (self._lengths and hop >= min(self._lengths) - 1)
             # Others wait for a view's first traces, and one short path is no guide for them.
             is_astray = len(trace.misses) > constants.HOPS_AT_ONCE and not is_placed
-            is_astray &= trace.flow.rank < constants.LAST_RANK
+            is_astray &= not self.asker.is_bulk(trace)
             count = 1 if is_near and not is_astray else constants.HOPS_AT_ONCE
             hops = range(hop, max(hop - count, 0), -1)
             await self.asker.ask(trace, hops, ("down", is_placed), at)
