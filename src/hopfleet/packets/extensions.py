@@ -11,16 +11,15 @@ _OBJECT = struct.Struct("!HBB")
 _LABEL_STACK = (1, 1)  # class and type
 
 
-def mpls_labels(message: bytes) -> tuple[int, ...]:
-    """The labels in a Time Exceeded or Destination Unreachable, top first."""
-    if len(message) <= 8 + _LEAST_QUOTE_BYTES:
-        return ()
-    stated = 8 * message[4]
-    if stated >= _LEAST_QUOTE_BYTES and _is_extension(message[8 + stated :], stated=True):
-        return _labels(message[8 + stated :])
+def quote_and_labels(message: bytes) -> tuple[bytes, tuple[int, ...]]:
+    """What a Time Exceeded or Destination Unreachable quotes, and its labels, top first."""
+    body, stated = message[8:], 8 * message[4]
+    if stated >= _LEAST_QUOTE_BYTES and _is_extension(body[stated:], stated=True):
+        return body[:stated], _labels(body[stated:])
     # Many routers state no length, or a wrong one, and pad the quote to 128 bytes.
-    guess = message[8 + _LEAST_QUOTE_BYTES :]
-    return _labels(guess) if _is_extension(guess, stated=False) else ()
+    if _is_extension(guess := body[_LEAST_QUOTE_BYTES:], stated=False):
+        return body[:_LEAST_QUOTE_BYTES], _labels(guess)
+    return body, ()
 
 
 def _is_extension(data: bytes, stated: bool) -> bool:

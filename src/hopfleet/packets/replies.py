@@ -8,7 +8,8 @@ import msgspec
 from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Outcome
 from hopfleet.packets import wire
-from hopfleet.packets.extensions import mpls_labels
+from hopfleet.packets.extensions import quote_and_labels
+from hopfleet.packets.headers import read_chain
 from hopfleet.packets.probes import KEY_BYTES, TCP_PORT, UDP_PORT
 
 _ERRORS = {
@@ -48,7 +49,7 @@ def parse(packet: bytes, vantage: Address, key: bytes) -> Reply | Discard:
     if len(packet) < wire.HEADER_BYTES or packet[0] >> 4 != 6:
         return Discard.MALFORMED
     end = wire.HEADER_BYTES + (packet[4] << 8 | packet[5])
-    protocol, start, fragment = _transport(packet)
+    protocol, start, fragment, _ = read_chain(packet)
     if end > len(packet) or start > end:
         return Discard.MALFORMED
     if packet[24:40] != vantage:
@@ -78,34 +79,35 @@ def parse(packet: bytes, vantage: Address, key: bytes) -> Reply | Discard:
     return reply
 
 
-def _transport(packet: bytes) -> tuple[int, int, bytes]:
-    """Skip extension headers: the protocol, its offset, and the Fragment header if any."""
-    protocol, start, fragment = packet[6], wire.HEADER_BYTES, b""
-    while protocol == wire.FRAGMENT or protocol in wire.OPTION_HEADERS:
-        header = packet[start : start + 8]
-        if len(header) < 8:
-            return protocol, start + 8, fragment
-        if protocol != wire.FRAGMENT:
-            start += 8 * header[1]
-        elif int.from_bytes(header[2:4]) >> 3:
-            break  # only the first fragment has a transport header
-        else:
-            fragment = header
-        protocol, start = header[0], start + 8
-    return protocol, start, fragment
-
-
 def _error(responder: Address, message: bytes, vantage: Address, key: bytes) -> Reply | Discard:
-    kind, code, quote = message[0], message[1], message[8:]
+    kind, code = message[0], message[1]
     if kind not in _ERRORS or (kind == wire.TIME_EXCEEDED and code != 0):
         return Discard.UNRELATED
+    quote, labels = (message[8:], ()) if kind == wire.PACKET_TOO_BIG else quote_and_labels(message)
     if len(quote) < wire.HEADER_BYTES:
         return Discard.UNMATCHABLE
     if quote[0] >> 4 != 6:
         return Discard.MALFORMED
-    if quote[8:24] != vantage:
+
+    # A router in a tunnel quotes the tunnel's headers too. Whatever they are, the probe's own
+    # header shows by its source.
+    verdict, source = Discard.FOREIGN, 7
+    while (source := quote.find(vantage, source + 1)) >= 0:
+        probe = quote[source - 8 :]
+        if not isinstance(name := _name(probe, key), Discard):
+            # A tunnel that shows its hops counts them in its own header, and else in neither.
+            hops_left = min(quote[7], probe[7])
+            return Reply(*name, _ERRORS[kind], responder, code, hops_left, mpls_labels=labels)
+        if name is Discard.UNMATCHABLE:
+            verdict = name
+    return verdict
+
+
+def _name(quote: bytes, key: bytes) -> tuple[Address, int, int] | Discard:
+    """The target, port and tag of the probe with which the quote begins."""
+    if quote[0] >> 4 != 6:
         return Discard.FOREIGN
-    protocol, start, _ = _transport(quote)
+    protocol, start, _, target = read_chain(quote)
     if len(quote) < start + 8:
         return Discard.UNMATCHABLE
 
@@ -118,12 +120,7 @@ def _error(responder: Address, message: bytes, vantage: Address, key: bytes) -> 
         port, ours = first, second == TCP_PORT and third.to_bytes(2) == key[:2]
     else:
         port, ours = third, keyed and protocol == wire.ICMPV6 and first == wire.ECHO_REQUEST << 8
-    if not ours:
-        return Discard.FOREIGN
-    reply = Reply(quote[24:40], port, tag, _ERRORS[kind], responder, code, quote[7])
-    if kind != wire.PACKET_TOO_BIG:
-        reply.mpls_labels = mpls_labels(message)
-    return reply
+    return (target, port, tag) if ours else Discard.FOREIGN
 
 
 def _echo(responder: Address, message: bytes, key: bytes) -> Reply | Discard:

@@ -10,7 +10,6 @@ MAX_QUOTE_BYTES = MIN_MTU - HEADER_BYTES - 8
 
 # Next Header values
 TCP, UDP, FRAGMENT, ICMPV6 = 6, 17, 44, 58
-OPTION_HEADERS = (0, 43, 60)  # hop-by-hop, routing, destination: all share one layout
 
 # ICMPv6 types
 UNREACHABLE, PACKET_TOO_BIG, TIME_EXCEEDED, ECHO_REQUEST, ECHO_REPLY = 1, 2, 3, 128, 129
