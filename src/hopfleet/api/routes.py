@@ -179,7 +179,7 @@ async def link_crossing(
 ) -> Traffic:
     """The vantages and prefixes with a branch across a link, and those with no other."""
     counts = await call.study(traffic.count_link, near, far)
-    return await call.ask(traffic.listed, f"{near} > {far}", counts, limit, offset, match)
+    return await call.ask(traffic.listed, f"{near} <> {far}", counts, limit, offset, match)
 
 
 @route(f"{_MAP}/diff")

@@ -113,6 +113,7 @@ class Traffic(Users):
     subject: str
     exact: bool  # else pairs are estimated from a sample, and the lists may lack some names
     sole: Users  # those of them with no other known branch
+    reverse: int = 0  # those that cross a link only from its far end to its near one
 
 
 class UnfinishedTarget(msgspec.Struct):

@@ -150,6 +150,9 @@ def traffic(answer: answers.Traffic) -> Iterator[str]:
     about, at_least = ("", "") if answer.exact else ("about ", "at least ")
     for heading, users in (answer.subject, answer), ("with no other known branch", answer.sole):
         yield f"{heading}: {about}{_count(users.pairs, 'path')}, {users.share:.2%} of all"
+        if users is answer and answer.reverse:
+            there = answer.pairs - answer.reverse
+            yield f"{there:,} in the direction given, and {answer.reverse:,} in the other"
         for what, count, shares in (
             (("vantage",), users.vantage_count, users.vantages),
             (("prefix", "prefixes"), users.prefix_count, users.prefixes),

@@ -11,6 +11,7 @@ from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.passing import ANY, Subject, mask
 from hopfleet.maps.reader import Map
 from hopfleet.maps.usage import Counts, count
+from hopfleet.maps.wires import same_router, ways_back
 
 
 def through_router(
@@ -20,8 +21,9 @@ def through_router(
 
 
 def through_link(map_: Map, near: str, far: str, limit: int = 100, exact: bool = False) -> Traffic:
-    """From `near`'s router to `far`, which is one interface, or a router's name for all of its."""
-    return listed(map_, f"{near} > {far}", count_link(map_, near, far, exact), limit)
+    """Both directions between `near`'s router and `far`, which is one interface, or a router's
+    name for all of its."""
+    return listed(map_, f"{near} <> {far}", count_link(map_, near, far, exact), limit)
 
 
 def count_router(map_: Map, name_or_address: str, exact: bool = False) -> Counts:
@@ -34,9 +36,16 @@ def count_link(map_: Map, near: str, far: str, exact: bool = False) -> Counts:
         after = _router(map_, far)
     else:
         after = mask(np.arange(len(map_.index.addresses.router)) == map_.address_id(far))
-    if not (before[links.near] & after[links.far]).any():
-        raise InputError(f"map {map_.manifest.version} has no link from {near} to {far}")
-    return count(map_.index, len(map_.vantages), Subject(after, before), exact)
+    index = map_.index
+    back = ways_back(index, np.flatnonzero(before), np.flatnonzero(after))
+    if not ((before[links.near] & after[links.far]).any() or len(back)):
+        raise InputError(f"map {map_.manifest.version} has no link between {near} and {far}")
+    ids = np.arange(len(index.addresses.router))
+    reverse = Subject(
+        mask(np.isin(ids, links.far[back])), mask(same_router(index, links.near[back]))
+    )
+    subject = Subject(after, before)
+    return count(index, len(map_.vantages), subject, exact, reverse if len(back) else None)
 
 
 def users(map_: Map, addresses: Array) -> tuple[Array, Array]:
@@ -65,7 +74,9 @@ def listed(
         )
 
     some, sole = map(part, counts.by_vantage, counts.by_prefix)
-    return Traffic(**asdict(some), subject=subject, exact=counts.exact, sole=sole)
+    return Traffic(
+        **asdict(some), subject=subject, exact=counts.exact, sole=sole, reverse=counts.reverse
+    )
 
 
 def _router(map_: Map, name_or_address: str) -> Array:

@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.deputies import Deputies
-from hopfleet.maps.passing import Judge, Subject
+from hopfleet.maps.passing import ANY, Judge, Subject
 from hopfleet.maps.sampled_usage import estimate
 
 MAX_PATHS = 50_000  # to work out unasked, which takes some seconds
@@ -20,23 +20,33 @@ class Counts:
     by_vantage: Array
     by_prefix: Array
     exact: bool
+    reverse: int = 0  # the pairs that cross a link only in its other direction
 
 
-def count(index: ix.Index, vantages: int, subject: Subject, exact: bool) -> Counts:
-    """A count over all paths, unless the map is large and `exact` is not asked for."""
-    prefixes = np.arange(len(index.prefixes.key))
+def count(
+    index: ix.Index, vantages: int, subject: Subject, exact: bool, back: Subject | None = None
+) -> Counts:
+    """A count over all paths, unless the map is large and `exact` is not asked for. `back` is a
+    link's other direction."""
+    prefixes, subjects = np.arange(len(index.prefixes.key)), [subject, back] if back else [subject]
     if exact or len(prefixes) <= MAX_PATHS:  # each prefix was probed, so it has a deputy of its own
         deputies = Deputies(index, np.arange(vantages), prefixes)
         exact |= len(deputies) <= MAX_PATHS
-    if not exact:
-        by_vantage, by_prefix = estimate(index, vantages, subject)
-        return Counts(by_vantage.astype(np.int64), by_prefix.astype(np.uint16), exact=False)
-    counts = Counts(
-        np.zeros((2, vantages), np.int64), np.zeros((2, len(prefixes)), np.uint16), exact=True
+    if not exact:  # only a loop takes both directions, so their estimates add up
+        estimates = zip(*(estimate(index, vantages, each) for each in subjects), strict=True)
+        senders, targets = (np.array(each, np.int64) for each in estimates)
+        by_prefix = targets.sum(axis=0).clip(max=vantages).astype(np.uint16)
+        by_vantage = senders.sum(axis=0).clip(max=len(prefixes))
+        return Counts(by_vantage, by_prefix, False, int(senders[1:, ANY].sum()))
+    by_vantage, by_prefix = (
+        np.zeros((2, vantages), np.int64),
+        np.zeros((2, len(prefixes)), np.uint16),
     )
-    judge = Judge(index, subject)
+    judges, reverse = [Judge(index, each) for each in subjects], 0
     for vantage, chosen, places in deputies:
-        found = judge.uses(np.full_like(chosen, vantage), chosen)[:, places]
-        counts.by_vantage[:, vantage] = found.sum(axis=1)
-        counts.by_prefix[:] += found
-    return counts
+        uses = np.array([each.uses(np.full_like(chosen, vantage), chosen) for each in judges])
+        found = uses.max(axis=0)[:, places]
+        by_vantage[:, vantage] = found.sum(axis=1)
+        by_prefix += found
+        reverse += int((found[ANY] & ~uses[0, ANY, places]).sum())
+    return Counts(by_vantage, by_prefix, True, reverse)
