@@ -9,8 +9,9 @@ import numpy as np
 
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import SCHEMAS, Ending
-from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.core.tasks import Future, Tasks
+from hopfleet.lab.audit.endings import Endings
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.routers import HOST
 from hopfleet.lab.emulator.truth import Flows as TrueFlows
@@ -130,10 +131,23 @@ class Count:
             if end.ending < Ending.NO_REPLY and not any(self._is_last(t, prefix) for t in truths)
         ]
 
-    def _is_last(self, truth, prefix):
-        end, network = self.ends[prefix], self.network
+    def misplaced(self):
+        """The prefixes whose last hop is never first met at the distance that they give."""
+        truth = Endings(TrueFlows(self.network), Method[self.job.settings.protocol.upper()])
+        return [
+            prefix
+            for prefix, end in self.ends.items()
+            if end.ending < Ending.NO_REPLY
+            and end.hop not in truth.distances(end.vantage, prefix, {self._router(prefix)})
+        ]
+
+    def _router(self, prefix):
+        end = self.ends[prefix]
         heard = self.prober.router_of.get((prefix, end.vantage, end.last_hop), {0: None})
-        router = heard.get(end.hop, heard[max(heard)])  # several may share the address
+        return heard.get(end.hop, heard[max(heard)])  # several may share the address
+
+    def _is_last(self, truth, prefix):
+        end, network, router = self.ends[prefix], self.network, self._router(prefix)
         if router == network.prefixes["router"][prefix]:
             return True
         layers = truth.layers(end.vantage, prefix)
