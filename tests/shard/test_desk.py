@@ -131,6 +131,20 @@ def test_only_results_in_a_saved_batch_are_acknowledged(bench):
     assert (bench.saved, bench.desk.unsaved_acks) == ([1], False)
 
 
+def test_live_results_leave_no_agent_waiting_for_word(bench):
+    bench.session.unsaved.append(result(0))
+    waits = []
+    for id in range(1, 400):
+        bench.lease(id + 1)
+        bench.session.unsaved.append(live := result(id))
+        live.live = True
+        bench.wait()
+        bench.save()
+        waits.append(bench.desk.unsaved_acks)
+    assert waits[0] and 0 in bench.saved
+    assert not any(waits[round(2 * bench.desk.beat_s / TICK_S) :])
+
+
 def test_a_repeated_ask_brings_no_result_twice(bench):
     bench.session.unsaved.append(result(1))
     ask = bench.session.ask(bench.now)

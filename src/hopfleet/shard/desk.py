@@ -43,9 +43,14 @@ class _Session:
     heard_at: float = 0.0
     received: int = 0
     saved: int = 0
+    owed: int = 0  # `received`, as of the last Ask with a result that gets a receipt
     told: int = 0  # how much of `saved` a Grant has carried
-    told_in: int = 0  # the serial of the first that did
+    told_in: int = 0  # the serial of the last that brought receipts
     serial: int = 0
+
+    @property
+    def has_receipts(self) -> bool:
+        return self.told < self.saved and self.told < self.owed
 
 
 @dataclass(slots=True, eq=False)
@@ -170,6 +175,8 @@ class Desk:
         fresh = ask.results[session.received - ask.first :] if ask.first <= session.received else []
         if fresh:
             session.received += len(fresh)
+            if not all(result.live for result in fresh):
+                session.owed = session.received
             self._uncut.add(session)
             if now < self._uncut_since:
                 self._uncut_since = now
@@ -213,9 +220,9 @@ class Desk:
 
     @property
     def unsaved_acks(self) -> bool:
-        """Whether a live agent has yet to learn that results of its own are saved."""
+        """Whether a live agent has yet to learn that its results for the map are saved."""
         sessions = (seat.session for seat in self._seats if seat.alive and seat.session)
-        return any(each.told < each.saved or each.ask.heard < each.told_in for each in sessions)
+        return any(each.has_receipts or each.ask.heard < each.told_in for each in sessions)
 
     def _switch(self, seat: _Seat, session: _Session, now: float) -> _Session:
         """The agent has restarted, so nothing that it was handed will be sent or answered."""
@@ -249,8 +256,9 @@ class Desk:
 
     def _next_grant(self, session: _Session, now: float) -> Grant:
         session.serial += 1
-        if session.told < session.saved:
-            session.told, session.told_in = session.saved, session.serial
+        if session.has_receipts:
+            session.told_in = session.serial
+        session.told = session.saved
         grant = self._grant(session, now)
         grant.saved = session.saved
         if session.ask.first > session.received:
@@ -334,7 +342,7 @@ class Desk:
         """Word of saved results rides on other Grants, until there are none to come."""
         idle = not any(seat.open for seat in living)
         for seat in living:
-            owed = idle and seat.session and seat.session.told < seat.session.saved
+            owed = idle and seat.session and seat.session.has_receipts
             if owed or now >= seat.sent_at + self.beat_s:
                 self._due.setdefault(seat, 0.0 if owed else BEAT_SPARE_S)
 
