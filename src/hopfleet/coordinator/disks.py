@@ -18,11 +18,17 @@ _BROKEN = errno.EROFS, errno.EIO, errno.EUCLEAN, errno.EBADMSG, errno.ESTALE
 _REMOTE = "nfs", "cifs", "smb"  # these refuse a lease whenever their server has not lent the file
 
 
-def try_writing(directory: Path) -> OSError | None:
-    """What keeps it from taking a file. Free space says nothing of quotas, inodes or faults."""
+def try_writing(directory: Path, *, durably: bool = False) -> OSError | None:
+    """What keeps it from taking a file. Free space says nothing of quotas, inodes or faults.
+
+    Only a write that is made `durably` gets past the page cache, and it hangs if the disk does.
+    """
     try:
         with tempfile.TemporaryFile(dir=directory) as trial:
             os.posix_fallocate(trial.fileno(), 0, TRIAL_BYTES)
+            if durably:
+                os.write(trial.fileno(), b".")
+                os.fsync(trial.fileno())
     except OSError as error:
         return error
     return None

@@ -191,7 +191,7 @@ class Lag:
 
 
 def _disk_flaw(directory: Path) -> str | None:
-    if error := try_writing(directory):
+    if error := try_writing(directory, durably=True):
         return f"its disk takes no writes ({error.strerror})"
     with suppress(OSError):
         if shutil.disk_usage(directory).free < ROOM_BYTES:
