@@ -6,6 +6,7 @@ from hopfleet.coordinator.config import JobFiles
 from hopfleet.coordinator.loading import revised
 from hopfleet.core.errors import InputError
 from hopfleet.inputs import watch
+from hopfleet.maps import questions
 from hopfleet.maps.explain import detailed_route
 from hopfleet.store.jobs import read_job, write_job
 from tests.support.maps import Sketch
@@ -39,7 +40,7 @@ def test_a_watched_row_means_the_longest_target_that_covers_it(load, tmp_path):
     ("row", "cause"),
     [
         ("v2,2001:db8:1::/48", "no vantage is named 'v2'"),
-        ("v0,2001:db8::/31", "no target covers 2001:db8::/31"),
+        ("*,2001:db8::/31", "more than 2 pairs"),
         ("*,2001:db8:2::/48", "more than 2 pairs"),
     ],
 )
@@ -47,6 +48,23 @@ def test_a_pair_that_cannot_be_watched_is_refused_with_its_line(load, monkeypatc
     monkeypatch.setattr(watch, "MAX_WATCHED", 2)
     with pytest.raises(InputError, match=f"watch, line 3: {cause}"):
         load(watch=f"vantage,prefix\nv0,2001:db8:1::/48\n{row}\n")
+
+
+def test_a_prefix_that_no_target_covers_is_reported_as_withdrawn(load, tmp_path):
+    write_job(load(watch="vantage,prefix\nv0,2001:db8:1::/48\n*,3fff:9::/32\n"), tmp_path / "job")
+    sketch = Sketch()
+    sketch.job = revised(read_job(tmp_path / "job"), load())
+    sketch.route(0, 1, [1, 2])
+    map_ = sketch.build(tmp_path / "map")
+    answer = questions.watched(map_)
+    assert [(each.vantage, each.prefix, each.ending == "withdrawn") for each in answer.paths] == [
+        ("v0", "3fff:9::/32", True),
+        ("v1", "3fff:9::/32", True),
+        ("v0", "2001:db8:1::/48", False),
+    ]
+    assert answer.count == 3 and answer.in_doubt >= 2
+    assert [questions.watched(map_, 1, n).paths for n in range(3)] == [[p] for p in answer.paths]
+    assert [questions.watched(map_, match=text).count for text in ("3FFF", "v1")] == [2, 1]
 
 
 def test_a_reload_keeps_the_watch_list_with_the_targets_that_it_numbers(load):

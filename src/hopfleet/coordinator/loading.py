@@ -115,6 +115,7 @@ def revised(job: Job, wanted: Job) -> Job:
         wanted,
         targets=confined(job.targets, Blocklist(wanted.blocklist)),
         watched=job.watched,
+        withdrawn=job.withdrawn,
         vantages=job.vantages + tuple(each for each in wanted.vantages if each.name not in names),
         departed=tuple(n for n, each in enumerate(job.vantages) if each.name not in staying),
         settings=replace(

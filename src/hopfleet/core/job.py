@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Literal, TypeAlias
 
 import msgspec
 
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, text
 
 if TYPE_CHECKING:  # agents import this module, and stay small without numpy
     import numpy as np
@@ -38,6 +38,9 @@ class Router(msgspec.Struct, frozen=True):
 class Prefix(msgspec.Struct, frozen=True):
     network: Address
     length: int
+
+    def __str__(self) -> str:
+        return f"{text(self.network)}/{self.length}"
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -126,6 +129,7 @@ class Job:
     origins: Origins = field(default_factory=Origins)
     standing: Standing | None = None
     departed: tuple[int, ...] = ()  # the vantages that the inputs no longer name
+    withdrawn: tuple[tuple[int, Prefix], ...] = ()  # watched from that vantage, but in no target
 
     def without_targets(self) -> Job:
         """For one shard that only serves others' needs, such as live traces."""

@@ -9,7 +9,7 @@ from hopfleet.core.job import Job, Origins, Settings
 from hopfleet.inputs.fields import parse_prefix
 from hopfleet.inputs.network import read_inventory, read_pairs, read_vantages
 from hopfleet.inputs.targets import read_blocklist, read_origins, read_targets
-from hopfleet.inputs.watch import read_watched
+from hopfleet.inputs.watch import WatchList, read_watched
 
 __all__ = [
     "RULES",
@@ -40,6 +40,6 @@ def load_job(
     inventory = read_inventory(routers, settings.budget) if routers else ()
     blocked = read_blocklist(blocklist) if blocklist else ()
     wanted = read_targets(targets, blocked)
-    watched = read_watched(watch, fleet, wanted) if watch else ()
+    watched, withdrawn = read_watched(watch, fleet, wanted) if watch else WatchList()
     routes = read_origins(origins) if origins else Origins()
-    return Job(wanted, fleet, inventory, blocked, settings, watched, routes)
+    return Job(wanted, fleet, inventory, blocked, settings, watched, routes, withdrawn=withdrawn)

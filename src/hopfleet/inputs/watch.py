@@ -1,9 +1,11 @@
 """The watch list: pairs of vantage and prefix that every round traces in full."""
 
+import logging
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
-from hopfleet.core.job import Targets, Vantage
+from hopfleet.core.job import Prefix, Targets, Vantage
 from hopfleet.core.prefix_table import NO_ROW, PrefixTable, keys_of, prefix_keys
 from hopfleet.inputs.fields import parse_name, parse_prefix
 from hopfleet.inputs.network import PAIRS
@@ -14,22 +16,37 @@ from hopfleet.inputs.table import Table
 MAX_WATCHED = 10_000
 EVERY_VANTAGE = "*"
 
+log = logging.getLogger(__name__)
 
-def read_watched(
-    path: Path, vantages: Sequence[Vantage], targets: Targets
-) -> tuple[tuple[int, int], ...]:
-    """Distinct (vantage id, prefix id), in order. A row means the longest target that covers it."""
+
+class WatchList(NamedTuple):
+    """Each is distinct and in order."""
+
+    pairs: tuple[tuple[int, int], ...] = ()  # vantage id and prefix id
+    withdrawn: tuple[tuple[int, Prefix], ...] = ()
+
+
+def read_watched(path: Path, vantages: Sequence[Vantage], targets: Targets) -> WatchList:
+    """A row means the longest target that covers it. A fresh routing table may have none."""
     ids = {EVERY_VANTAGE: range(len(vantages))}
     ids |= {vantage.name: range(n, n + 1) for n, vantage in enumerate(vantages)}
     table = PrefixTable(prefix_keys(targets.network, targets.length))
     pairs: set[tuple[int, int]] = set()
+    withdrawn: set[tuple[int, Prefix]] = set()
     with opened(path) as source:
         for cell, text in Table(source, PAIRS, ("vantage", "prefix")).rows():
             if (name := parse_name(cell, "vantage")) not in ids:
                 raise ValueError(f"no vantage is named {name!r}")
-            if (prefix := int(table.longest(keys_of([parse_prefix(text)]))[0])) == NO_ROW:
-                raise ValueError(f"no target covers {text.strip()}")
-            pairs.update((vantage, prefix) for vantage in ids[name])
-            if len(pairs) > MAX_WATCHED:
+            prefix = parse_prefix(text)
+            if (target := int(table.longest(keys_of([prefix]))[0])) == NO_ROW:
+                withdrawn.update((vantage, prefix) for vantage in ids[name])
+            else:
+                pairs.update((vantage, target) for vantage in ids[name])
+            if len(pairs) + len(withdrawn) > MAX_WATCHED:
                 raise ValueError(f"more than {MAX_WATCHED:,} pairs are watched")
-    return tuple(sorted(pairs))
+    gone = sorted(withdrawn, key=lambda pair: (pair[0], pair[1].network, pair[1].length))
+    if gone:
+        log.warning(
+            "%s: no target covers %d watched pairs, such as %s", path, len(gone), gone[0][1]
+        )
+    return WatchList(tuple(sorted(pairs)), tuple(gone))

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from hopfleet.core.findings import Ending
-from hopfleet.core.job import Job, Origins, Router, Settings, Vantage
+from hopfleet.core.job import Job, Origins, Prefix, Router, Settings, Vantage
 from hopfleet.core.probes import Outcome
 from hopfleet.maps.arrays import NONE, Array, distinct, find, to_arrow, to_numpy
 from hopfleet.maps.checksums import CheckedColumn, MapFiles, MappedFile
@@ -98,6 +98,7 @@ class Fleet(msgspec.Struct):
     watched: tuple[tuple[int, int], ...] = ()
     origins: Origins = Origins()
     tables: tuple[str, ...] = ()  # those of the index's optional tables that the map has
+    withdrawn: tuple[tuple[int, Prefix], ...] = ()
 
 
 @dataclass(frozen=True)
@@ -471,7 +472,15 @@ _OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is
 
 
 def write_fleet(map_dir: Path, job: Job) -> None:
-    fleet = Fleet(job.vantages, job.inventory, job.settings, job.watched, job.origins, _OPTIONAL)
+    fleet = Fleet(
+        job.vantages,
+        job.inventory,
+        job.settings,
+        job.watched,
+        job.origins,
+        _OPTIONAL,
+        job.withdrawn,
+    )
     (map_dir / INDEX).mkdir(exist_ok=True)
     (map_dir / INDEX / FLEET).write_bytes(msgspec.msgpack.encode(fleet))
 

@@ -104,9 +104,18 @@ def watched(map_: Map, limit: int = 100, offset: int = 0, match: str = "") -> Wa
     traced = is_traced(map_.index.prefixes.ending[prefixes])
     sure = is_traced(np.array([each.ending for each in own], np.int64))
     sure &= np.array([not each.unmeasured for each in own], bool)
-    shown = np.argsort(sure, kind="stable")[offset : offset + limit]
+    gone = [
+        WatchedPath(
+            map_.vantages[n].name, str(prefix), "unfinished", "withdrawn", 0, [], None, None
+        )
+        for n, prefix in map_.withdrawn
+        if named[n] or match.lower() in str(prefix)
+    ]
+    first, end = (max(row - len(gone), 0) for row in (offset, offset + limit))
+    shown = np.argsort(sure, kind="stable")[first:end]
     paths = [_watched(map_, found[n], own[n], traced[n]) for n in shown]
-    return Watched(len(found), int((~sure).sum()), paths)
+    in_doubt = len(gone) + int((~sure).sum())
+    return Watched(len(gone) + len(found), in_doubt, gone[offset : offset + limit] + paths)
 
 
 class _OwnTrace(NamedTuple):

@@ -48,7 +48,7 @@ class Map:
             index, fleet = read_index(self.files, lazy)
         self.index = replace(index, addresses=with_listed_locals(index.addresses, fleet.inventory))
         self.vantages, self.inventory = fleet.vantages, fleet.inventory
-        self.settings, self.watched = fleet.settings, fleet.watched
+        self.settings, self.watched, self.withdrawn = fleet.settings, fleet.watched, fleet.withdrawn
         self._targets = PrefixTable(self.index.prefixes.key, self.index.prefixes.order)
         routes = PrefixTable(np.frombuffer(fleet.origins.keys, KEY))
         self._routes = routes, np.frombuffer(fleet.origins.asns, ">u4")
