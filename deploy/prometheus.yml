@@ -7,9 +7,9 @@ scrape_configs:
     scrape_interval: 15s
     scheme: https
     authorization:
-      credentials_file: credentials/api.token
+      credentials_file: credentials/read.token
     tls_config:
-      ca_file: credentials/operator.pem
+      ca_file: credentials/ca.pem
       server_name: coordinator.hopfleet.invalid
     static_configs:
       - targets:

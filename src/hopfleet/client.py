@@ -5,12 +5,13 @@ for hop in client.path("oslo", "2001:db8::1").hops:
     print(hop.hop, hop.addresses, hop.evidence)
 """
 
+import ssl
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager
 from functools import partial
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from pathlib import Path
-from typing import TypeVar
+from typing import TypeAlias, TypeVar
 from urllib.parse import quote, urlencode, urlsplit
 
 import msgspec
@@ -22,10 +23,12 @@ from hopfleet.core.status import FleetStatus
 from hopfleet.maps import answers
 from hopfleet.maps.contents import check_files
 from hopfleet.maps.manifest import Manifest
-from hopfleet.net.identity import operator_file, token_file
-from hopfleet.net.network import is_loopback, tls_context
+from hopfleet.net.identity import operator_file, trust_file
+from hopfleet.net.network import is_loopback
+from hopfleet.net.tokens import Scope, token_file
 
 T = TypeVar("T")
+Version: TypeAlias = int | str | None
 
 _CHUNK_BYTES = 1 << 20
 _IN_PATHS = "/%:@!$&'()*+,;="  # RFC 3986, besides what is never quoted
@@ -43,8 +46,8 @@ class Unavailable(HopfleetError):
 class Client:
     """Asks one replica after another until one answers. Use one client for each thread.
 
-    A `version` of None means the latest map. Once the client has seen a version, it takes no
-    older one for the latest. A mistake in a question raises InputError.
+    A `version` is a map's number or id, or None for the latest. Once the client has seen one, it
+    takes no older one for the latest. A mistake in a question raises InputError.
     """
 
     def __init__(
@@ -66,25 +69,25 @@ class Client:
     def versions(self) -> list[int]:
         return self._call(Versions, "/v1/maps").versions
 
-    def manifest(self, version: int | None = None) -> Manifest:
+    def manifest(self, version: Version = None) -> Manifest:
         return self._ask(Manifest, version, "")
 
     def path(
-        self, vantage: str, target: str, explain: bool = False, version: int | None = None
+        self, vantage: str, target: str, explain: bool = False, version: Version = None
     ) -> answers.DetailedRoute:
         query = {"vantage": vantage, "target": target, "explain": int(explain)}
         return self._ask(answers.DetailedRoute, version, "/path", **query)
 
-    def neighbourhood(self, router: str, version: int | None = None) -> answers.Neighbourhood:
+    def neighbourhood(self, router: str, version: Version = None) -> answers.Neighbourhood:
         return self._ask(answers.Neighbourhood, version, "/neighbourhood", router=router)
 
     def through_router(
-        self, router: str, limit: int = 100, version: int | None = None
+        self, router: str, limit: int = 100, version: Version = None
     ) -> answers.Traffic:
         return self._ask(answers.Traffic, version, "/crossing/router", router=router, limit=limit)
 
     def through_link(
-        self, near: str, far: str, limit: int = 100, version: int | None = None
+        self, near: str, far: str, limit: int = 100, version: Version = None
     ) -> answers.Traffic:
         query = {"near": near, "far": far, "limit": limit}
         return self._ask(answers.Traffic, version, "/crossing/link", **query)
@@ -93,7 +96,7 @@ class Client:
         self,
         since: int = 0,
         limit: int = 100,
-        version: int | None = None,
+        version: Version = None,
         *,
         offset: int = 0,
         vantage: str = "",
@@ -105,28 +108,28 @@ class Client:
         only = {"vantage": vantage, "target": target, "router": router}
         return self._ask(answers.Diff, version, "/diff", **query, **only)
 
-    def history(self, vantage: str, target: str, version: int | None = None) -> answers.PathHistory:
+    def history(self, vantage: str, target: str, version: Version = None) -> answers.PathHistory:
         query = {"vantage": vantage, "target": target}
         return self._ask(answers.PathHistory, version, "/path/history", **query)
 
     def watched(
-        self, limit: int = 100, offset: int = 0, version: int | None = None
+        self, limit: int = 100, offset: int = 0, version: Version = None
     ) -> answers.Watched:
         return self._ask(answers.Watched, version, "/watched", limit=limit, offset=offset)
 
     def unfinished(
-        self, reason: str = "", limit: int = 100, offset: int = 0, version: int | None = None
+        self, reason: str = "", limit: int = 100, offset: int = 0, version: Version = None
     ) -> answers.Unfinished:
         query = {"reason": reason, "limit": limit, "offset": offset}
         return self._ask(answers.Unfinished, version, "/unfinished", **query)
 
-    def unseen(self, version: int | None = None) -> list[answers.UnseenRouter]:
+    def unseen(self, version: Version = None) -> list[answers.UnseenRouter]:
         return self._ask(list[answers.UnseenRouter], version, "/unseen")
 
     def trace(self, vantage: str, target: str) -> LiveTrace:
         return self._call(LiveTrace, "/v1/traces", body=TraceRequest(vantage, target))
 
-    def download(self, directory: Path, version: int | None = None) -> int:
+    def download(self, directory: Path, version: Version = None) -> int:
         """Copy one whole map into a new directory, which appears when complete."""
         with new_directory(directory) as root:
             listing = self._ask(Files, version, "/files")
@@ -143,12 +146,13 @@ class Client:
                 raise Unavailable(f"map {listing.version} did not arrive whole: {error}") from None
         return listing.version
 
-    def _ask(self, kind: type[T], version: int | None, question: str, **query: object) -> T:
+    def _ask(self, kind: type[T], version: Version, question: str, **query: object) -> T:
         name = "latest" if version is None else version
         answer = self._call(kind, f"/v1/maps/{name}{question}?{urlencode(query)}")
         # An outage's empty map has a number above the latest.
-        if (version or 0) > self.newest and not self._call(Manifest, f"/v1/maps/{name}").is_empty:
-            self.newest = version or 0
+        if isinstance(version, str) or (version or 0) > self.newest:
+            manifest = self._call(Manifest, f"/v1/maps/{name}")
+            self.newest = max(self.newest, 0 if manifest.is_empty else manifest.version)
         return answer
 
     def _call(self, kind: type[T], route: str, body: object = None) -> T:
@@ -201,11 +205,7 @@ class Client:
                 raise InputError(f"{url} would get the token in clear; write https://")
             if parts.scheme != "https" and not needs_tls:
                 return HTTPConnection(parts.hostname, parts.port or 80, self._timeout_s), root
-            context = None
-            if self._credentials:
-                # The fleet's authority lets only coordinators serve, whatever their host names.
-                context = tls_context(operator_file(self._credentials))
-                context.check_hostname = False
+            context = _trusting(self._credentials) if self._credentials else None
             host, port = parts.hostname, parts.port or 443
             return HTTPSConnection(host, port, timeout=self._timeout_s, context=context), root
         except (ValueError, HTTPException) as error:
@@ -231,10 +231,28 @@ class Client:
 
 
 def _token(credentials: Path) -> str:
+    """The one there that allows the most."""
+    held = (scope for scope in Scope if token_file(credentials, scope).exists())
     try:
-        return token_file(credentials).read_text("ascii").strip()
+        return token_file(credentials, max(held, default=Scope.READ)).read_text("ascii").strip()
     except (OSError, ValueError) as error:
         raise InputError(f"cannot read the token in {credentials}: {error}") from None
+
+
+def _trusting(credentials: Path) -> ssl.SSLContext:
+    """The fleet's authority lets only coordinators serve, whatever their host names."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version, context.check_hostname = ssl.TLSVersion.TLSv1_3, False
+    holders = trust_file(credentials), operator_file(credentials)
+    path = next(filter(Path.exists, holders), holders[0])
+    try:
+        context.load_verify_locations(path)
+    except OSError as error:
+        raise InputError(
+            f"{path}: not usable as a certificate ({error.strerror}); "
+            "`hopfleet credentials` makes it"
+        ) from None
+    return context
 
 
 @contextmanager

@@ -7,7 +7,7 @@ from playwright.sync_api import expect
 
 from hopfleet.api.backend import SavedMaps
 from hopfleet.core.findings import Ending
-from hopfleet.net.identity import token_file
+from hopfleet.net.tokens import Scope, token_file
 from tests.support.maps import Sketch, ip, prefix
 
 
@@ -120,7 +120,7 @@ def test_back_keeps_an_entrys_map_after_a_new_round(page, url, fleet):
 
 def test_it_works_over_https_with_the_token(page, serve, fleet, credentials):
     port = urlsplit(serve(fleet, "0.0.0.0:0")).port
-    login = {"username": "", "password": token_file(credentials).read_text().strip()}
+    login = {"username": "", "password": token_file(credentials, Scope.TRACE).read_text().strip()}
     context = page.context.browser.new_context(ignore_https_errors=True, http_credentials=login)
     (secure := context.new_page()).goto(f"https://127.0.0.1:{port}/#target={prefix(1)}")
     expect(secure.locator("#path")).to_contain_text(ip(7))

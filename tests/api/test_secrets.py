@@ -14,8 +14,9 @@ from hopfleet.api.backend import SavedMaps
 from hopfleet.client import Client, Unavailable
 from hopfleet.core.errors import InputError
 from hopfleet.net.authority import make_credentials
-from hopfleet.net.identity import agent_file, coordinator_file, token_file
+from hopfleet.net.identity import agent_file, coordinator_file
 from hopfleet.net.network import tls_context
+from hopfleet.net.tokens import Scope, token_file
 from tests.api.test_server import fetch
 from tests.support.released import unpack
 
@@ -100,7 +101,9 @@ def test_the_token_goes_only_to_a_coordinator(remote, tmp_path, server):
         heard = pool.submit(overhear, remote, context)
         with pytest.raises(Unavailable):
             Client("replica.invalid:8400", own).versions()
-    assert (token_file(own).read_bytes() in heard.result()) == (server == "coordinator")
+    assert (token_file(own, Scope.TRACE).read_bytes() in heard.result()) == (
+        server == "coordinator"
+    )
 
 
 def test_plain_http_beyond_loopback_is_refused_with_a_token(remote, credentials):

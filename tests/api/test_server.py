@@ -22,7 +22,7 @@ from hopfleet.client import Client
 from hopfleet.core.errors import HopfleetError, InputError
 from hopfleet.maps.manifest import read_manifest, write_manifest
 from hopfleet.net import Unavailable
-from hopfleet.net.identity import token_file
+from hopfleet.net.tokens import Scope, token_file
 from tests.support.maps import ip, prefix
 
 TRACE = json.dumps({"vantage": "v0", "target": "2001:db8:1::1"})
@@ -37,7 +37,7 @@ def fetch(url, route, body=None, **headers):
 
 
 def bearer(credentials):
-    return f"Bearer {token_file(credentials).read_text()}"
+    return f"Bearer {token_file(credentials, Scope.TRACE).read_text()}"
 
 
 def test_latest_is_404_then_the_manifest_and_503_in_a_fault(url, fleet, maps):
@@ -127,7 +127,10 @@ def test_a_map_stays_pinned_during_a_download(serve, new_fleet, maps, tmp_path):
 
 
 def test_only_reading_on_loopback_is_free(url, credentials):
-    basic = "Basic " + base64.b64encode(b"any:" + token_file(credentials).read_bytes()).decode()
+    basic = (
+        "Basic "
+        + base64.b64encode(b"any:" + token_file(credentials, Scope.TRACE).read_bytes()).decode()
+    )
     for wrong in "", "Bearer ", "Bearer é", "Basic %", basic:
         assert fetch(url, "/v1/traces", TRACE, Authorization=wrong).status == 401
     assert fetch(url, "/v1/maps", Host="localhost:1").status == 200
@@ -143,7 +146,7 @@ def test_beyond_loopback_needs_tls_and_the_token(serve, fleet, credentials, tmp_
     assert url.startswith("https://")
     assert Client(url, credentials).versions() == [1, 2]
     stranger = shutil.copytree(credentials, tmp_path / "stranger")
-    token_file(stranger).write_text("guess")
+    token_file(stranger, Scope.TRACE).write_text("guess")
     with pytest.raises(InputError, match="needs the token"):
         Client(url, stranger).versions()
 

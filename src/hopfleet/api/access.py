@@ -1,4 +1,4 @@
-"""Who may ask what. Reading on loopback is free; everything else needs the fleet's token."""
+"""Who may ask what. Reading on loopback is free; everything else needs a token that allows it."""
 
 import hmac
 import ssl
@@ -9,8 +9,9 @@ from pathlib import Path
 from aiohttp import web
 
 from hopfleet.core.errors import InputError
-from hopfleet.net.identity import coordinator_file, token_file
+from hopfleet.net.identity import coordinator_file
 from hopfleet.net.network import is_loopback, join_address, split_address, tls_context
+from hopfleet.net.tokens import Scope, accepted_tokens, token_file
 
 
 def api_url(listen: str, replica: str | None = None) -> str:
@@ -25,11 +26,9 @@ def api_url(listen: str, replica: str | None = None) -> str:
 class Access:
     def __init__(self, host: str, credentials: Path | None) -> None:
         self.tls: ssl.SSLContext | None = None
-        self._token = b""
-        if credentials and token_file(credentials).exists():
-            self._token = token_file(credentials).read_bytes().strip()
+        self._tokens = accepted_tokens(credentials) if credentials else {}
         if not is_loopback(host):
-            if not (credentials and self._token):
+            if not (credentials and self._tokens):
                 raise InputError(
                     f"listening on {host} needs credentials that include an API token; "
                     "`hopfleet credentials` makes them"
@@ -42,11 +41,17 @@ class Access:
         # The Host test keeps out a web page that points its own name at loopback.
         if reading and not self.tls and is_loopback(_named_host(request)):
             return
-        if not (self._token and hmac.compare_digest(_offered(request, reading), self._token)):
-            raise web.HTTPUnauthorized(
-                reason="this needs the token in the credentials' api.token",
-                headers={"WWW-Authenticate": 'Basic realm="hopfleet"' if reading else "Bearer"},
-            )
+        needed = Scope.READ if reading else Scope.TRACE
+        reason = f"this needs the token in the credentials' {token_file(Path(), needed)}"
+        if (scope := self._scope(_offered(request, reading))) is None:
+            challenge = 'Basic realm="hopfleet"' if reading else "Bearer"
+            raise web.HTTPUnauthorized(reason=reason, headers={"WWW-Authenticate": challenge})
+        if scope < needed:
+            raise web.HTTPForbidden(reason=reason)
+
+    def _scope(self, offered: bytes) -> Scope | None:
+        tokens = self._tokens.items()
+        return next((scope for each, scope in tokens if hmac.compare_digest(offered, each)), None)
 
 
 def _named_host(request: web.Request) -> str:

@@ -2,7 +2,7 @@
 
 import msgspec
 
-VERSION_HEADER = "Map-Version"  # on every answer that comes from a map
+VERSION_HEADER, ID_HEADER = "Map-Version", "Map-Id"  # on every answer that comes from a map
 
 
 class Problem(msgspec.Struct):

@@ -26,6 +26,9 @@ class Backend(Protocol):
     async def versions(self) -> Sequence[int]:
         """The published maps that are still kept, oldest first, and as fresh as `latest`."""
 
+    async def map_id(self, version: int) -> str:
+        """Of one of those."""
+
     def open_map(self, version: int) -> AbstractAsyncContextManager[Path]:
         """A map's directory, safe from pruning while open. Called for every question."""
 
@@ -61,6 +64,9 @@ class SavedMaps(_NoFleet):
 
     async def versions(self) -> list[int]:
         return sorted(self._maps)
+
+    async def map_id(self, version: int) -> str:
+        return self._maps[version][0].id
 
     @asynccontextmanager
     async def open_map(self, version: int) -> AsyncIterator[Path]:
@@ -99,6 +105,10 @@ class SavedState(_NoFleet):
 
     async def versions(self) -> list[int]:
         return await asyncio.to_thread(self._kept.versions)
+
+    async def map_id(self, version: int) -> str:
+        async with self.open_map(version) as directory:
+            return read_manifest(directory).id
 
     @asynccontextmanager
     async def open_map(self, version: int) -> AsyncIterator[Path]:

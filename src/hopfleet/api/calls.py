@@ -28,11 +28,13 @@ class Call:
     library: Library
     recorder: Recorder
     answered_from: int | None = None  # a map's version
+    map_id: str = ""
 
     async def version(self) -> int:
         """Resolved once, so that one answer never mixes two maps."""
         if self.answered_from is None:
-            self.answered_from = await self.library.resolve(self.request.match_info["version"])
+            name = self.request.match_info["version"]
+            self.answered_from, self.map_id = await self.library.identify(name)
         return self.answered_from
 
     async def ask(self, question: Callable[..., T], *arguments: object) -> T:

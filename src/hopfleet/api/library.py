@@ -3,10 +3,10 @@
 import asyncio
 from collections.abc import AsyncIterator, Callable, Hashable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from functools import lru_cache
 from pathlib import Path
-from typing import TypeVar, cast
+from typing import NamedTuple, TypeVar, cast
 
 from aiohttp import web
 
@@ -14,8 +14,9 @@ from hopfleet.api.backend import Backend
 from hopfleet.core.errors import HopfleetError
 from hopfleet.maps.checksums import stamp
 from hopfleet.maps.contents import check_files
-from hopfleet.maps.manifest import Manifest, read_manifest
+from hopfleet.maps.manifest import ID_DIGITS, Manifest, read_manifest
 from hopfleet.maps.reader import Map
+from hopfleet.store import NotKept
 
 T = TypeVar("T")
 
@@ -24,6 +25,11 @@ KEPT_ANSWERS = 32
 CHECKED_FILES = 1024
 LOOKUP_TIMEOUT_S = 3.0
 NO_MAP_YET = "no map has been published yet"
+
+
+class MapName(NamedTuple):
+    version: int
+    id: str
 
 
 class Lane:
@@ -63,15 +69,24 @@ class Library:
             raise web.HTTPNotFound(reason=NO_MAP_YET)
         return latest
 
-    async def resolve(self, version: str) -> int:
-        """The number of a published map, from a number or `latest`."""
-        if version == "latest":
-            return (await self.latest()).version
+    async def resolve(self, name: str) -> int:
+        return (await self.identify(name)).version
+
+    async def identify(self, name: str) -> MapName:
+        """A published map, from its number, its id or `latest`."""
+        if name == "latest":
+            latest = await self.latest()
+            return MapName(latest.version, latest.id)
         if not (versions := await self.versions()):
             raise web.HTTPNotFound(reason=NO_MAP_YET)
-        if int(version) not in versions:
-            raise web.HTTPNotFound(reason=f"map {version} is not published, or no longer kept")
-        return int(version)
+        if len(name) == ID_DIGITS:
+            for version in reversed(versions):
+                with suppress(NotKept):
+                    if await self._backend.map_id(version) == name:
+                        return MapName(version, name)
+        elif int(name) in versions:
+            return MapName(int(name), await self._backend.map_id(int(name)))
+        raise web.HTTPNotFound(reason=f"map {name} is not published, or no longer kept")
 
     async def manifest(self, version: int) -> Manifest:
         async with self._backend.open_map(version) as directory:

@@ -44,7 +44,7 @@ from hopfleet.maps.reader import Map
 MAX_ROWS = 10_000
 MAX_DOWNLOAD_S = 3600.0  # or a stalled reader would keep its map from being pruned for good
 
-_MAP = "/v1/maps/{version:latest|[0-9]{1,12}}"
+_MAP = "/v1/maps/{version:latest|[0-9]{1,12}|[0-9a-f]{32}}"
 
 Limit: TypeAlias = Annotated[int, Meta(ge=0, le=MAX_ROWS, description="The most rows in a list.")]
 Offset: TypeAlias = Annotated[int, Meta(ge=0, lt=1 << 32, description="Rows to skip in each list.")]
@@ -69,7 +69,7 @@ async def manifest(call: Call) -> Manifest:
     if call.request.match_info["version"] != "latest":
         return await call.library.manifest(await call.version())
     latest = await call.library.latest()
-    call.answered_from = latest.version
+    call.answered_from, call.map_id = latest.version, latest.id
     return latest
 
 

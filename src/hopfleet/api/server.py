@@ -13,7 +13,7 @@ from aiohttp.typedefs import Handler
 
 from hopfleet.api import openapi
 from hopfleet.api.access import Access
-from hopfleet.api.answers import VERSION_HEADER, Problem
+from hopfleet.api.answers import ID_HEADER, VERSION_HEADER, Problem
 from hopfleet.api.backend import Backend
 from hopfleet.api.calls import Call, Route
 from hopfleet.api.connections import IDLE_S, IdleConnections
@@ -118,6 +118,7 @@ class _Server:
             response = _problem(error)
         if call.answered_from is not None:  # a refusal, too, holds for that map alone
             response.headers[VERSION_HEADER] = str(call.answered_from)
+            response.headers[ID_HEADER] = call.map_id
         return response
 
 

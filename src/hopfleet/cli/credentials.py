@@ -34,6 +34,7 @@ def credentials(
         "  each replica    coordinator.pem, etcd.pem, etcd-trust.pem, api.token\n"
         f"  each agent      agents/NAME.pem ({len(list(directory.glob('agents/*.pem')))} there)\n"
         "  each operator   operator.pem, api.token\n"
+        "  each reader     ca.pem, read.token (Prometheus too)\n"
         "and make the user who runs hopfleet there their owner.\n"
         "Keep authority/ off the fleet's machines: it can issue any credential."
     )

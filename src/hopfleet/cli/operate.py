@@ -65,15 +65,31 @@ def status(
     config: ConfigFile = None,
     state: State = None,
     coordinator: Coordinators = None,
+    api: Apis = None,
     credentials: Credentials = None,
     identities: Annotated[
         bool, typer.Option("--identities", help="List every router identity, and its age.")
     ] = False,
     as_json: AsJson = False,
 ) -> None:
-    """Show a running fleet's round, agents, replicas and routers."""
-    from hopfleet.coordinator import calls, render
+    """Show a running fleet's round, agents, replicas and routers.
 
+    With --api, or with credentials that are only a reader's, it asks the HTTP API.
+    """
+    from hopfleet.client import Client
+    from hopfleet.coordinator import calls, render
+    from hopfleet.net import operator_file
+
+    if not (api or coordinator or identities):
+        found = _find(config, state, "--coordinator")
+        credentials = credentials or found.credentials
+        api = None if operator_file(credentials).exists() else found.apis
+    if api:
+        if identities:
+            raise InputError("--identities needs an operator's credentials, and not --api")
+        if not credentials and (config or state):
+            credentials = _find(config, state, "--api").credentials
+        return show([Client(api, credentials).status()], as_json, render.status)
     fleet = _operator(config, state, coordinator, credentials)
     if identities:
         loads = fleet.ask(calls.IDENTITIES, None)

@@ -30,6 +30,7 @@ class FleetBackend:
     def __init__(self, config: Config, name: str) -> None:
         self._view = View(config, name)
         self._catalogue = Catalogue(self._view.store)
+        self._ids: dict[int, str] = {}
 
     async def latest(self) -> Manifest | None:
         try:  # by the record if there is one, so that whoever sees a map finds its round over
@@ -43,6 +44,11 @@ class FleetBackend:
             return await self._view.store.versions((await self._view.current()).last_published)
         except Unavailable:
             return await self._catalogue.versions()
+
+    async def map_id(self, version: int) -> str:
+        if version not in self._ids:
+            self._ids[version] = (await self._catalogue.manifest(version)).id
+        return self._ids[version]
 
     def open_map(self, version: int) -> AbstractAsyncContextManager[Path]:
         return self._view.store.open_map(version)

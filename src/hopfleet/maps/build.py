@@ -30,7 +30,7 @@ from hopfleet.maps.inventory import with_listed_locals
 from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage
 from hopfleet.maps.limits import write_limits
 from hopfleet.maps.links import judge
-from hopfleet.maps.manifest import FORMAT, Manifest, write_manifest
+from hopfleet.maps.manifest import FORMAT, Manifest, new_id, write_manifest
 from hopfleet.maps.merges import find_merges
 from hopfleet.maps.omissions import (
     find_missing,
@@ -113,6 +113,7 @@ def build(
     manifest = Manifest(
         format=FORMAT,
         version=version,
+        id=new_id(),
         started=started,
         finished=finished,
         probes=int(tally.probes.sum()),

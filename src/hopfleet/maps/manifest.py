@@ -1,5 +1,7 @@
 """The manifest: what a map is, readable without opening anything else."""
 
+import hashlib
+import secrets
 from collections import Counter
 from collections.abc import Iterable
 from contextlib import suppress
@@ -12,6 +14,7 @@ from hopfleet.core.errors import InputError
 FORMAT = 2
 MANIFEST = "manifest.json"
 OUTAGE_PROBES = 16  # without one reply
+ID_DIGITS = 32
 
 
 class Interval(msgspec.Struct, frozen=True):
@@ -51,6 +54,7 @@ class Missing(msgspec.Struct, frozen=True):
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     format: int
     version: int
+    id: str = ""  # random. Another fleet, or a restored one, may use the same `version`
     started: float  # Unix time
     finished: float
     probes: int
@@ -66,6 +70,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     checksum: int | None = None  # of the list of the other files' checksums, if there is one
     missing: Missing = Missing()
     cancelled_in_outage: bool | msgspec.UnsetType = msgspec.UNSET
+
+    def __post_init__(self) -> None:
+        if not self.id:  # an earlier release's map, for which every reader derives the same one
+            facts = repr((self.version, self.started, self.finished, self.checksum)).encode()
+            msgspec.structs.force_setattr(self, "id", hashlib.sha256(facts).hexdigest()[:ID_DIGITS])
 
     @property
     def is_empty(self) -> bool:
@@ -85,6 +94,10 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
         if self.cancelled and not self.traced and has_sign:
             return msgspec.structs.replace(self, cancelled_in_outage=True)
         return self
+
+
+def new_id() -> str:
+    return secrets.token_hex(ID_DIGITS // 2)
 
 
 def latest_of(manifests: Iterable[Manifest]) -> Manifest | None:

@@ -23,9 +23,10 @@ from hopfleet.net.identity import (
     etcd_file,
     etcd_trust_file,
     operator_file,
-    token_file,
+    trust_file,
 )
 from hopfleet.net.network import LOOPBACK
+from hopfleet.net.tokens import Scope, accepted_tokens, token_file
 
 # Wide, so that a stepped wall clock cannot shut a machine out.
 NOT_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
@@ -58,13 +59,31 @@ def make_credentials(
             if serves:
                 names.append(x509.DNSName(SERVER_NAME))
             durable.replace(path, fleet.issue(peer.role, names, serves=serves))
-    if not token_file(directory).exists():
-        durable.replace(token_file(directory), secrets.token_hex().encode())
+    if not token_file(directory, Scope.TRACE).exists():
+        durable.replace(token_file(directory, Scope.TRACE), secrets.token_hex().encode())
+    _make_for_readers(directory)
     if hosts or not etcd_file(directory).exists():
         etcd = _Authority(fleet_path.with_stem("etcd"), issued=etcd_file(directory))
         names = [_host_name(host) for host in dict.fromkeys([LOOPBACK, *hosts])]
         durable.replace(etcd_trust_file(directory), etcd.certificate.public_bytes(_PEM))
         durable.replace(etcd_file(directory), etcd.issue("member", names, serves=True))
+
+
+def _make_for_readers(directory: Path) -> None:
+    """Both follow from other files, and are made again if those have been replaced."""
+    try:
+        *_, authority = x509.load_pem_x509_certificates(coordinator_file(directory).read_bytes())
+    except ValueError:
+        raise InputError(f"{coordinator_file(directory)}: not usable as credentials") from None
+    _update(trust_file(directory), authority.public_bytes(_PEM))
+    for token, scope in accepted_tokens(directory).items():
+        if scope is Scope.READ:
+            _update(token_file(directory, scope), token)
+
+
+def _update(path: Path, content: bytes) -> None:
+    if not (path.exists() and path.read_bytes() == content):
+        durable.replace(path, content)
 
 
 class _Authority:

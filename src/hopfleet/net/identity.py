@@ -50,9 +50,9 @@ def agent_file(directory: Path, vantage: str) -> Path:
     return directory / "agents" / f"{stem}.pem"
 
 
-def token_file(directory: Path) -> Path:
-    """The HTTP API's secret, which browsers and scrapers can present, unlike a certificate."""
-    return directory / "api.token"
+def trust_file(directory: Path) -> Path:
+    """The authority's certificate alone, to check a server with. It is no secret."""
+    return directory / "ca.pem"
 
 
 def etcd_file(directory: Path) -> Path:
