@@ -133,18 +133,10 @@ def test_vantages_that_fare_differently_at_one_last_hop_are_told_so(tmp_path, mo
             assert line.ending == route.ending
 
 
-def test_a_late_refusal_that_the_pair_did_not_wait_for_is_another_vantages(tmp_path):
-    network = drawn("core a# edge#", [Fate.LATE_UNREACHABLE] * 2).network()
-    found = list(answers(network, map_ := watch_all(network, tmp_path)))
-    assert {(line.ending, route.code) for _, _, line, route in found} == {("unreachable", 3)}
-    assert {(line.borrowed, route.borrowed) for _, _, line, route in found} == {
-        (False, False),
-        (True, True),
-    }
-    assert watched(map_).in_doubt == 0
+def test_each_pair_waits_for_its_own_late_refusal(tmp_path):
+    assert_true(drawn("core a# edge#", [Fate.LATE_UNREACHABLE] * 2), tmp_path)
 
 
-@known_issue("A late refusal for some vantages only")
 def test_a_vantage_that_alone_is_refused_late_is_not_dark(tmp_path, monkeypatch):
     fates = [(Fate.DARK, Fate.LATE_UNREACHABLE), (Fate.LATE_UNREACHABLE, Fate.DARK)] * 4
     network = by_source(monkeypatch, fates)
@@ -152,11 +144,10 @@ def test_a_vantage_that_alone_is_refused_late_is_not_dark(tmp_path, monkeypatch)
         assert line.ending != "dark" or fates[target][vantage > 1] == Fate.DARK
 
 
-@known_issue("A watched loop that is entered by a rare way")
-def test_a_loop_ends_at_its_last_hop_by_any_way_in(tmp_path):
+@pytest.mark.parametrize("seed", range(71, 77))
+def test_a_loop_ends_at_its_last_hop_by_any_way_in(tmp_path, seed):
     detours = "h0x# e0a# e0b# edge#", "core e1a# e1b# edge#"
-    network = drawn("core h0x#|h0y# edge#", [Fate.LOOP], *detours, seed=74).network()
-    assert watched(watch_all(network, tmp_path)).in_doubt == 0
+    assert_true(drawn("core h0x#|h0y# edge#", [Fate.LOOP], *detours, seed=seed), tmp_path)
 
 
 @pytest.mark.parametrize(

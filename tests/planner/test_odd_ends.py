@@ -208,7 +208,6 @@ def test_a_host_that_says_time_exceeded_and_nothing_else(tmp_path, monkeypatch):
     } == {"edge"}
 
 
-@known_issue("a lowered refusal from another address")
 def test_a_lowered_refusal_from_a_loopback_that_cannot_be_probed(tmp_path, monkeypatch):
     drawing = Drawing().sites("core agg edge", fates=[Fate.UNREACHABLE])
     network = (

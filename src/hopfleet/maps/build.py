@@ -102,7 +102,7 @@ def build(
 
         drafting = aside.submit(write_draft)
         index = with_branches(bare, identity, pool)
-        index = with_traces(index, own.traces(book))
+        index = with_traces(index, own.traces())
         writing = aside.submit(write_rest)
         cut_off = shortfalls.cut_off(index, len(job.vantages))
         missing = find_missing(

@@ -15,6 +15,7 @@ from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.paths import replies_of
 from hopfleet.maps.reader import Map
+from hopfleet.topology.trace import ending_by
 
 LATE_MS = 1000  # a refusal after a failed search for the host, for which few probes wait
 
@@ -50,7 +51,7 @@ def ending_of(index: ix.Index, vantage: int, prefix: int, hops: Sequence[Hop]) -
     if find(index.arrivals.key, pair)[0] != NONE:
         return PairEnding(Ending.REACHED)
     for each in sorted(_refusals(index, vantage, prefix), key=lambda each: not each.is_listed):
-        own = _coded(ending_by(index, prefix, each.sender, each.outcome, each.code), each.code)
+        own = _coded(ending_toward(index, prefix, each.sender, each.outcome, each.code), each.code)
         if each.is_listed or not (is_traced_alone or _spares_target(index, prefix, each, own)):
             # An earlier release kept only the tracing vantage's code.
             is_alike = each.code is None and own.ending == theirs.ending and not stops_short
@@ -99,19 +100,18 @@ def is_own_unkept(map_: Map, vantage: int, prefix: int, hops: Sequence[Hop]) -> 
     return bool(ending == Ending.DARK or (find(index.dead_ends.key, silences) == NONE).any())
 
 
-def ending_by(index: ix.Index, prefix: int, sender: int, outcome: int, code: int | None) -> Ending:
-    """What a reply other than Time Exceeded says. `sender` is NONE for the target."""
-    if outcome == Outcome.REACHED or sender == NONE:
-        return Ending.REACHED
-    if outcome == Outcome.PACKET_TOO_BIG:
-        return Ending.PACKET_TOO_BIG
-    if code not in (PORT_UNREACHABLE, None):
-        return Ending.UNREACHABLE
-    # A host may say that from another address, and so may a firewall. The census has told which.
-    theirs = Ending(index.prefixes.ending[prefix]) if _is_tracers(index, prefix, sender) else None
-    if theirs in (Ending.REACHED, Ending.UNREACHABLE):
-        return theirs
-    return Ending.UNREACHABLE if index.addresses.seen[sender] else Ending.REACHED
+def ending_toward(
+    index: ix.Index, prefix: int, sender: int, outcome: int, code: int | None
+) -> Ending:
+    """What a reply says, given what the round knows of its `sender`, which is NONE for the target.
+    The census has told whether one that refused it too is a router."""
+    theirs = index.prefixes.ending[prefix]
+    if theirs in (Ending.REACHED, Ending.UNREACHABLE) and _is_tracers(index, prefix, sender):
+        is_router = theirs == Ending.UNREACHABLE
+    else:
+        is_router = sender != NONE and index.addresses.seen[sender]
+    code = PORT_UNREACHABLE if code is None else code
+    return ending_by(outcome, code, from_target=sender == NONE, from_router=is_router)
 
 
 def _coded(ending: int, code: int | None) -> PairEnding:

@@ -1,15 +1,15 @@
 """The results that say how one pair fared: its refusals, and a watched pair's trace."""
 
 from collections import defaultdict
-from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
-from hopfleet.core.probes import Outcome, steady_flow
+from hopfleet.core.probes import Outcome, Result, steady_flow
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import (
     NONE,
@@ -27,18 +27,7 @@ from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.hops import flow_hashes, outdated_ids
 
 _REFUSAL = ["vantage", "prefix", "purpose", "id", "target", "outcome", "responder", "code"]
-_REPLY = "hop_limit", "outcome", "code", "quoted_hop_limit"
-
-
-class Sighting(NamedTuple):
-    """What some probes of a flow drew."""
-
-    hop: int
-    outcome: int
-    code: int
-    quoted: int
-    sender: int  # NONE if nobody answered, or the target did and with no Time Exceeded
-    rtt_ms: float  # the quickest
+_RESULT = Result.__struct_fields__[: Result.__struct_fields__.index("fragment_id")]
 
 
 class OwnResults:
@@ -72,17 +61,11 @@ class OwnResults:
         kept = kept[np.lexsort((to_numpy(rows["id"])[kept], key[kept]))]
         return ix.Refusals(*(column[kept] for column in columns))
 
-    def traces(self, book: AddressBook) -> dict[int, list[Sighting]]:
-        """By (prefix, vantage), in order of hop."""
-        rows = self._traced
-        columns = {name: rows[name] for name in (*_REPLY, "rtt_ms")}
-        columns |= {"key": _pairs(rows), "sender": _senders(rows, book)}
-        names = ["key", *_REPLY, "sender"]
-        alike = pa.table(columns).group_by(names, use_threads=False)
-        table = alike.aggregate([("rtt_ms", "min")]).select([*names, "rtt_ms_min"])
-        traces = defaultdict(list)
-        for key, *values in zip(*table.sort_by("hop_limit").to_pydict().values(), strict=True):
-            traces[key].append(Sighting(*values))
+    def traces(self) -> dict[int, list[Result]]:
+        """By (prefix, vantage), in the order of sending."""
+        rows, traces = self._traced.sort_by("id"), defaultdict(list)
+        for key, result in zip(_pairs(rows).tolist(), results_in(rows), strict=True):
+            traces[key].append(result)
         return traces
 
     def _current(self, hops: pa.Table) -> pa.Table:
@@ -108,6 +91,11 @@ class OwnResults:
         is_begun = np.isin(np.arange(len(first)), flow[is_steady & (hop == 1)])
         order = np.lexsort((-breadth, ~is_begun, pairs[first]))
         return hops.filter(np.isin(flow, order[run_starts(pairs[first[order]])]))
+
+
+def results_in(hops: pa.Table) -> list[Result]:
+    rows = zip(*(hops[name].to_pylist() for name in _RESULT), strict=True)
+    return msgspec.convert(list(rows), list[Result])
 
 
 def _pairs(hops: pa.Table) -> Array:

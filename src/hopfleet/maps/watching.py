@@ -1,5 +1,6 @@
 """A watched pair was traced in full. That flow, read to its own end, is its path."""
 
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import pairwise
@@ -7,17 +8,19 @@ from typing import NamedTuple
 
 import numpy as np
 
-from hopfleet.core.addresses import is_identity
+from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
-from hopfleet.core.probes import LONG_LOOK, MAX_HOP_LIMIT, PORT_UNREACHABLE, Outcome, distance_of
+from hopfleet.core.probes import LONG_LOOK, Outcome, Result
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, packed, search
+from hopfleet.maps.arrays import NONE, Array, find, search
 from hopfleet.maps.branching.arcs import rows_at, rows_under
 from hopfleet.maps.doubts import was_missed
-from hopfleet.maps.endings import ending_by
-from hopfleet.maps.own_results import Sighting
-from hopfleet.maps.paths import LEAST_TURNS, Paths, infer, replies_of
+from hopfleet.maps.endings import ending_toward
+from hopfleet.maps.paths import Paths, infer, replies_of
 from hopfleet.maps.walk import END, SILENT, UNKNOWN, WIDTH, chunks
+from hopfleet.topology import ends, rules
+from hopfleet.topology.ends import Basis
+from hopfleet.topology.trace import distance, is_about_a_port
 
 
 class _Reading(NamedTuple):
@@ -33,7 +36,7 @@ class _Reading(NamedTuple):
     leaves_tree: bool = False
 
 
-def with_traces(index: ix.Index, traces: Mapping[int, list[Sighting]]) -> ix.Index:
+def with_traces(index: ix.Index, traces: Mapping[int, list[Result]]) -> ix.Index:
     """`traces` is from `OwnResults`."""
     if not traces:
         return index
@@ -47,18 +50,16 @@ def with_traces(index: ix.Index, traces: Mapping[int, list[Sighting]]) -> ix.Ind
     owner, hop, cell, leaves = np.array(rows, np.int64).reshape(-1, 4).T
     key, cell = ix.reply_key(ix.high(owner), ix.low(owner), hop, 0), cell.astype(np.int32)
     types = np.uint8, np.uint8, np.uint8, np.int32, np.float32, bool
-    ends = (np.array([each[n] for each in readings], dtype) for n, dtype in enumerate(types))
+    columns = (np.array([each[n] for each in readings], dtype) for n, dtype in enumerate(types))
     return replace(
         index,
         traces=ix.Traces(key[leaves > 0], cell[leaves > 0]),
         watched=ix.Traces(key, cell),
-        watched_ends=ix.WatchedEnds(pairs, *ends),
+        watched_ends=ix.WatchedEnds(pairs, *columns),
     )
 
 
-def _read(
-    index: ix.Index, pairs: Array, traces: Mapping[int, list[Sighting]]
-) -> Iterator[_Reading]:
+def _read(index: ix.Index, pairs: Array, traces: Mapping[int, list[Result]]) -> Iterator[_Reading]:
     unheard = ix.Replies(*(column[:0] for column in vars(index.replies).values()))
     links = _Links(index)
     for chunk in chunks(len(pairs)):
@@ -95,29 +96,38 @@ class _Trace:
         links: _Links,
         pair: int,
         listed: list[list[int]],
-        seen: list[Sighting],
+        seen: list[Result],
     ) -> None:
         self._index, self._links, self._listed, self._seen = index, links, listed, seen
         self._prefix, self._vantage = divmod(pair, 1 << 32)
-        self._unanswered = {each.hop for each in seen if each.outcome == Outcome.UNANSWERED}
-        met = [(each.hop, each.sender) for each in seen if self._is_placed(each)]
-        self._routers = dict(reversed(met))
-        self._is_fickle = len(set(met)) > len(self._routers)
+        senders = list({each.responder for each in seen if each.responder})
+        ids = find(index.addresses.address, np.array(senders, "S16")).tolist()
+        self._ids: dict[Address | None, int] = dict(zip(senders, ids, strict=True))
+        self._theirs = index.prefixes.ending[self._prefix]
+        placed = [each for each in seen if not self._is_early(each)]
+        # Once the census has seen the loop go on, one turn shows it.
+        look = 1 if self._theirs == Ending.LOOP else LONG_LOOK
+        self._trace = ends.read(self._vantage, seen[0].target, placed, look)
+        self._routers = {hop: self._ids[each] for hop, each in self._trace.routers.items()}
+        met = {(r.hop_limit, r.responder) for r in placed if r.outcome is Outcome.TIME_EXCEEDED}
+        self._is_fickle = len(met) > len(dict(met))
         self._last_hop = int(index.prefixes.last_hop[self._prefix])
         self._has_end = bool(listed) and listed[-1][0] >= 0
         self._ends = [self._last_hop, *(listed[-1] if self._has_end else []), *self._tree_ends()]
 
     def read(self) -> _Reading:
-        ending, code, has_ended = self._find_end()
+        ending, code, has_ended = self._bear_out()
         reading, listed = _Reading(ending, code), self._listed
         if not (hops := sorted(self._routers)):
             return reading
         top, addresses = hops[-1], [self._routers[hop] for hop in hops]
         is_steady = not self._is_fickle and self._links.mixed.isdisjoint(pairwise(addresses))
-        is_whole = is_steady and (ending != ix.NO_ENDING or (has_ended and self._falls_silent()))
+        is_whole = is_steady and (
+            ending != ix.NO_ENDING or (has_ended and ends.falls_silent(self._trace))
+        )
         if is_whole:
-            last = [each for each in self._seen if each.sender == addresses[-1]]
-            times = [each.rtt_ms for each in [r for r in last if r.hop == top] or last]
+            last = [each for each in self._seen if self._ids.get(each.responder) == addresses[-1]]
+            times = [each.rtt_ms for each in [r for r in last if r.hop_limit == top] or last]
             length = top + (not has_ended)
             reading = reading._replace(length=length, last_hop=addresses[-1], rtt_ms=min(times))
         cells = self._cells(hops) + [UNKNOWN] * (not has_ended)
@@ -130,20 +140,15 @@ class _Trace:
             return reading
         return reading._replace(cells=cells, leaves_tree=leaves_tree, is_shown=is_whole)
 
-    def _is_placed(self, seen: Sighting) -> bool:
-        """Whoever answers in place of a router that forwards expired packets is not at that hop."""
-        if seen.outcome != Outcome.TIME_EXCEEDED or seen.hop > MAX_HOP_LIMIT:
-            return False
-        if seen.quoted:
-            return True
-        again = seen.hop + 1, seen.outcome, seen.sender
-        if any(
-            each.quoted and (each.hop, each.outcome, each.sender) == again for each in self._seen
-        ):
+    def _is_early(self, seen: Result) -> bool:
+        """Whoever answers in place of a router that forwards expired packets is not at that hop.
+        The index has left such replies out, by what all flows show of the router."""
+        if not rules.arrived_expired(seen.outcome, seen.quoted_hop_limit):
             return False
         replies = self._index.replies
         _, rows = replies_of(replies, np.array([self._vantage]), np.array([self._prefix]))
-        return seen.sender in replies.address[rows[replies.hop(rows) == seen.hop]]
+        placed = replies.address[rows[replies.hop(rows) == seen.hop_limit]]
+        return self._ids[seen.responder] not in placed
 
     def _tree_ends(self) -> list[int]:
         """Where its tree's flows end, and the last hop's fellows at a balancer."""
@@ -153,99 +158,71 @@ class _Trace:
         ends = ix.low(steps.key[rows[steps.arc[rows] == NONE]])
         return [*ends.tolist(), *siblings.b[twins[siblings.terminal[twins]]].tolist()]
 
-    def _find_end(self) -> tuple[int, int, bool]:
-        """Its ending and code, and whether `_routers` then reaches as far as its last hop."""
-        if last_words := [each for each in self._seen if each.outcome > Outcome.TIME_EXCEEDED]:
-            return self._end_at(min(last_words, key=self._rank))
-        if not self._routers:
-            return ix.NO_ENDING, 0, False
-        theirs, turn = self._index.prefixes.ending[self._prefix], self._turn()
-        last = self._last_of_loop(turn) if turn or theirs == Ending.LOOP else 0
-        if turn or (last and any(each.hop > last and each.outcome for each in self._seen)):
-            top = last or turn.stop - 1
+    def _bear_out(self) -> tuple[int, int, bool]:
+        """Its ending and code, and whether the map agrees that `_routers` reaches the last hop."""
+        trace = self._trace
+        if (refusal := trace.refusal) and self._ending_by(refusal) is Ending.REACHED:
+            trace.arrival = refusal
+        if trace.arrival:  # any refusal was a fault's
+            trace.refusal = None
+        self._verdict = end, code, basis, _ = ends.verdict(trace, self._ends_at)
+        if turn := trace.turn:
+            # A loop in mid-path may be a passing fault's, and the path may go on.
+            is_usual = self._theirs == Ending.LOOP or self._is_among(end.hop, self._ends)
+            has_ended = is_usual and basis is not Basis.AMBIGUOUS
+            top = end.hop if has_ended else turn[-1]
             self._routers = {hop: each for hop, each in self._routers.items() if hop <= top}
-            return Ending.LOOP, 0, bool(last)
-        top = max(self._routers)
-        has_ended = self._is_last(top) or (self._falls_silent() and self._is_dead_end(top))
+            return Ending.LOOP, 0, has_ended
+        if reply := trace.arrival or trace.refusal:
+            return self._ending_by(reply), reply.code, self._reaches(end, reply)
+        if not (top := trace.top):
+            return ix.NO_ENDING, 0, False
+        is_silent = ends.falls_silent(trace) and end.ending is Ending.DARK
+        has_ended = self._is_last(top) or (is_silent and self._is_dead_end(top))
         # A refusal may have been lost to a rate limit, and another site may drop all probes.
-        is_dark = theirs == Ending.DARK or (
-            theirs in (Ending.REACHED, Ending.LOOP) and self._is_among(top, [self._last_hop])
+        is_dark = self._theirs == Ending.DARK or (
+            self._theirs in (Ending.REACHED, Ending.LOOP) and self._is_among(top, [self._last_hop])
         )
-        is_dark &= has_ended and self._falls_silent()
-        return Ending.DARK if is_dark else ix.NO_ENDING, 0, has_ended
+        return Ending.DARK if is_dark and has_ended and is_silent else ix.NO_ENDING, code, has_ended
 
-    def _rank(self, reply: Sighting) -> tuple[int, ...]:
-        """A refusal may be from a fault that passed, so the flow's best reply comes first."""
-        is_refusal, top = self._ending_by(reply) != Ending.REACHED, max(self._routers, default=0)
-        return is_refusal, reply.hop <= top, not reply.quoted, _distance(reply)
+    def _ending_by(self, reply: Result) -> Ending:
+        sender = NONE if reply.responder == reply.target else self._ids[reply.responder]
+        return ending_toward(self._index, self._prefix, sender, reply.outcome, reply.code)
 
-    def _ending_by(self, reply: Sighting) -> int:
-        return ending_by(self._index, self._prefix, reply.sender, reply.outcome, reply.code)
+    def _ends_at(self, address: Address) -> Counter[int]:
+        """The prefix's own last hop says more of a loop than where its tree's flows end."""
+        turn = self._trace.turn or range(0)
+        has_last_hop = any(self._is_among(hop, [self._last_hop]) for hop in (turn.start - 1, *turn))
+        known = [self._last_hop] if has_last_hop else self._ends
+        hops = (hop for hop, each in self._trace.routers.items() if each == address)
+        return Counter(hop for hop in hops if self._is_among(hop, known))
 
-    def _end_at(self, reply: Sighting) -> tuple[int, int, bool]:
-        ending = self._ending_by(reply)
-        top, far = max(self._routers, default=0), _distance(reply)
-        is_host = ending == Ending.REACHED or reply.code == PORT_UNREACHABLE
-        is_short = far < top + (ending == Ending.REACHED) or (
-            0 < top <= far <= top + is_host and self._is_bypassed(top, reply)
+    def _reaches(self, end: ends.End, reply: Result) -> bool:
+        """Whether the probe that drew the last reply went the way of the others, and to the end."""
+        top, far = self._trace.top, distance(reply)
+        is_reached = end.ending is Ending.REACHED
+        is_no_hop = is_reached or is_about_a_port(reply)
+        is_short = far < top + is_reached or (
+            0 < top <= far <= top + is_no_hop and self._is_bypassed(top, reply)
         )
-        if reply.hop <= top or is_short or self._has_repeats():
+        if reply.hop_limit <= top or is_short or self._has_repeats():
             self._is_fickle = True
-            return ending, reply.code, top > 0 and self._is_last(top)
-        if is_host:  # such a reply is no hop
-            return ending, reply.code, top > 0 and (far <= top + 1 or self._is_last(top))
-        # One that lowers the hop limit before it refuses seems a hop further than it is.
-        is_lowered = top > 0 and far == top + 1 and self._is_lowering(top, reply)
-        if far > MAX_HOP_LIMIT:
-            return ending, reply.code, False
-        if far > top and not is_lowered:
-            self._routers[top := far] = reply.sender
+            return top > 0 and self._is_last(top)
+        if is_no_hop:
+            return top > 0 and (far <= top + 1 or self._is_last(top))
+        self._routers.setdefault(top := end.hop, self._ids[end.last_hop])
         # A refusal in mid-path may be a passing fault's, and the path may go on.
-        is_usual = ending == self._index.prefixes.ending[self._prefix]
-        return ending, reply.code, is_usual or self._is_last(top) or self._is_dead_end(top)
+        return end.ending == self._theirs or self._is_last(top) or self._is_dead_end(top)
 
-    def _is_bypassed(self, top: int, reply: Sighting) -> bool:
+    def _is_bypassed(self, top: int, reply: Result) -> bool:
         """Whether the reply's probe may have gone a shorter way than by the router at `top`, which
         did not send it, is no last hop of the prefix, and passes other probes on."""
-        is_end = self._is_among(top, [reply.sender]) or self._is_last(top)
+        is_end = self._is_among(top, [self._ids[reply.responder]]) or self._is_last(top)
         return not is_end and bool(self._links.goes_on[self._routers[top]])
 
-    def _is_lowering(self, top: int, reply: Sighting) -> bool:
-        router, senders = self._index.addresses.router, [self._last_hop, reply.sender]
-        return any(each != NONE and router[each] == router[self._routers[top]] for each in senders)
-
     def _has_repeats(self) -> bool:
-        named = list(filter(self._is_named, self._routers.values()))
+        named = list(filter(self._trace.names_router, self._trace.routers.values()))
         return len(set(named)) < len(named)
-
-    def _turn(self) -> range:
-        """The hops of a loop's first turn, if it has one. Per-packet branches of two lengths bring
-        a router up twice as well."""
-        hops = sorted(self._routers)
-        addresses = [self._routers[hop] for hop in hops]
-        loops = self._index.prefixes.ending[self._prefix] == Ending.LOOP
-        if not loops and (self._is_fickle or not self._links.wavering.isdisjoint(addresses)):
-            return range(0)
-        for hop, address in zip(hops, addresses, strict=True):
-            first = hops[addresses.index(address)]
-            is_again = self._is_named(address) or addresses.count(address) >= LEAST_TURNS
-            if is_again and first < hop - 1:  # as the planner tells a loop
-                return range(first, hop)
-        return range(0)
-
-    def _last_of_loop(self, turn: range) -> int:
-        """The hop at which it first came to its last hop, or 0. The router at which a loop is
-        entered may answer from another interface in later turns."""
-        entry, passed = turn.start - 1, [each for hop in self._listed for each in hop]
-        hops = [*(hop for hop in sorted(self._routers) if hop > entry), entry]
-        known = (
-            h for ends in ([self._last_hop], self._ends) for h in hops if self._is_among(h, ends)
-        )
-        last = next(known, 0)
-        if not (turn and last == turn.stop - 1 and entry in self._routers):
-            return last
-        is_new = self._has_end and not any(self._is_among(h, passed) for h in range(entry, last))
-        return entry if is_new or self._is_among(entry, self._ends) else last
 
     def _is_last(self, hop: int) -> bool:
         """It may have come to another of the last hop's interfaces."""
@@ -255,10 +232,6 @@ class _Trace:
     def _is_dead_end(self, hop: int) -> bool:
         """Whether no flow got past it, though this vantage's others get to an end."""
         return self._has_end and not self._links.goes_on[self._routers[hop]]
-
-    def _falls_silent(self) -> bool:
-        top = max(self._routers)
-        return self._unanswered.issuperset(range(top + 1, top + 1 + LONG_LOOK))
 
     def _cells(self, hops: list[int]) -> list[int]:
         cells: list[int] = []
@@ -272,16 +245,7 @@ class _Trace:
             cells += [SILENT if is_silent else UNKNOWN] * len(between) + [address]
         return cells
 
-    def _is_named(self, address: int) -> bool:
-        """Whether one router alone answers from it."""
-        own, target = self._index.addresses.address[[address]], self._index.prefixes.address
-        return own[0] != target[self._prefix] and all(map(is_identity, packed(own)))
-
     def _is_among(self, hop: int, others: Iterable[int]) -> bool:
         known = [each for each in others if each >= 0]
         groups = self._index.nodes.node, self._index.addresses.router
         return hop in self._routers and any(g[self._routers[hop]] in g[known] for g in groups)
-
-
-def _distance(reply: Sighting) -> int:
-    return distance_of(reply.hop, reply.quoted)

@@ -1,18 +1,18 @@
 """What one flow's results say so far: who is at each hop, and whether its path has ended."""
 
-from collections import Counter
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.planner import constants
-from hopfleet.planner.census.trace import is_from_host
 from hopfleet.planner.graph import THE_TARGET, Interface
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.proving import router_of
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Tree, network_of
+from hopfleet.topology import ends
+from hopfleet.topology.trace import Trace, is_from_host
 
 
 class Reading:
@@ -45,10 +45,15 @@ class Reading:
         self.replies, self.nameless = replies, nameless
 
     def loop(self) -> list[Interface]:
-        """Those that have come round again more often than branches of unequal length explain."""
-        if len(self.replies) - len({*self.replies.values()}) < constants.TRIES:
+        """Its routers, if the flow goes round."""
+        if len({*self.replies.values()}) == len(self.replies):
             return []
-        return [each for each, n in Counter(self.replies.values()).items() if n > constants.TRIES]
+        return [self.replies[hop] for hop in self._trace().turn or () if hop in self.replies]
+
+    def _trace(self, before: int = constants.LONGEST_PATH + 1) -> Trace:
+        flow = self._flow
+        results = (result for hop, result in flow.results.items() if hop < before)
+        return ends.read(flow.vantage, flow.target, results)
 
     def ends_at(self, at: Interface, hop: int, free: int, last: int) -> bool:
         """Whether the path seems to end at a router. `free` is the next hop that was not asked,
@@ -61,8 +66,11 @@ class Reading:
             return after.node in passed or self._is_way_back(at, after)
         if last or at.node in tree.next:
             return False
-        named = [h for h in range(hop + 1, free) if self.nameless[h]]
-        return free >= self.beyond or free - max(named, default=hop) > self.look(at)
+        if free >= self.beyond or free == hop + 1:
+            return free >= self.beyond
+        trace = self._trace(before=free)
+        trace.top = max(trace.top, hop)  # a walk may come there by inference
+        return ends.falls_silent(trace, self.look(at))
 
     def look(self, at: Interface | None) -> int:
         """The silent hops that end a path after a router: as many as the census can see past,

@@ -12,7 +12,6 @@ from dataclasses import replace
 from itertools import pairwise
 from random import Random
 
-import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
@@ -21,14 +20,16 @@ from hopfleet.core.findings import Findings, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
+from hopfleet.maps.own_results import results_in
 from hopfleet.planner import constants
-from hopfleet.planner.census.trace import Trace, is_from_host
 from hopfleet.planner.probing import Flow, Footprint, Unsent
 from hopfleet.planner.proving import router_of
 from hopfleet.planner.tracer import Tracer
-from hopfleet.topology import rules
+from hopfleet.topology import ends, rules
+from hopfleet.topology.trace import Trace, is_from_host
 
-_SAVED_FIELDS = Result.__struct_fields__[: Result.__struct_fields__.index("fragment_id")]
+# For the repeats of a silent hop. A refusal may be late, and the first may find no token.
+_WATCHED_WAITS = (constants.DISCOVERY_S,) * 2 + (0.0,) * (rules.SILENCES - 3)
 
 
 def sample_of(job: Job) -> list[tuple[int, int]]:
@@ -81,9 +82,11 @@ class Sample:
             flow.rank = 0  # its hops are asked one after another, and those of the others at once
         branching = Group(self._prober.tasks)
         with suppress(Unsent):
-            await self._trace(flow, is_watched, branching)
+            trace = await self._trace(flow, is_watched, branching)
             await branching.finish()
-            if is_watched:  # its way may be one that no tree has
+            if not is_watched:
+                await self._meet_target(flow, trace)
+            else:  # its way may be one that no tree has
                 hops = sorted(hop for hop, result in flow.results.items() if router_of(result))
                 proofs = (
                     self._proving.prove(flow, *ends)
@@ -96,48 +99,50 @@ class Sample:
         if self._failures[pair] < constants.FEW_TRIES:
             self._pairs.append(pair)
 
-    def _draw(self, vantage: int, prefix: int) -> Flow:
+    def _draw(self, vantage: int, prefix: int, *, roam: bool = True) -> Flow:
         """A predecessor's flows come first, in the order in which it drew them."""
-        flow = self._flows.draw(vantage, prefix, constants.LAST_RANK)
+        flow = self._flows.draw(vantage, prefix, constants.LAST_RANK, roam=roam)
         flow.purpose = Purpose.SAMPLE
-        if begun := self._begun.get((vantage, prefix)):
+        if roam and (begun := self._begun.get((vantage, prefix))):
             flow.target, flow.number = name = next(iter(begun))
             self._saved[flow] = begun.pop(name)
         return flow
 
-    async def _trace(self, first: Flow, is_watched: bool, branching: Group) -> None:
-        trace, flows = Trace(first), [first]
-        last_hop, last_responder = 0, None
+    async def _trace(self, first: Flow, is_watched: bool, branching: Group) -> Trace:
+        """At each hop it takes the result of a flow that goes on, if any does."""
+        trace, flows = Trace.of(first.vantage, first.target, ()), [first]
         for hop in range(1, constants.LONGEST_PATH + 1):
-            before: Hashable = last_responder or first.vantage, hop - last_hop
+            before: Hashable = trace.routers.get(trace.top, first.vantage), hop - trace.top
             footprint = _shares(self._after[before])
-            if not is_watched and footprint and self._is_hot(footprint[0][0]):
-                last_hop, last_responder = hop, footprint[0][0]
+            if not is_watched and footprint and (hot := footprint[0][0]) and self._is_hot(hot):
+                trace.routers[hop], trace.top = hot, hop
                 continue
             results = await self._ask([first], hop, footprint, before)
-            if hop == last_hop + 1:
-                for _ in range(rules.SILENCES - 1 if is_watched else 1):
-                    if not results[-1].responder:
-                        results += await self._ask([first], hop, footprint, before)
-            trace.take(results[-1])
-            self._after[before][_spender(results[-1])] += 1
-            if not is_watched and hop <= last_hop + 2:
-                results = results[-1:]
+            for wait_s in (_WATCHED_WAITS if is_watched else (0.0,)) * (hop == trace.top + 1):
+                if not results[0].responder:
+                    results = await self._ask([first], hop, footprint, before, wait_s)
+            self._after[before][_spender(results[0])] += 1
+            if not is_watched and hop <= trace.top + 2:
                 work = self._branch_out(flows, hop, results, before)
-                if _is_hop(results[0]):
+                if results[0].outcome is Outcome.TIME_EXCEEDED:
                     branching.start(work)
                 else:
                     await work  # another flow may go on
-            if hops := list(filter(_is_hop, results)):
-                last_hop, last_responder = hop, hops[0].responder
-            elif hop - last_hop == constants.LONG_LOOK or all(
-                result.responder for result in results
-            ):
-                return
-            if _runs_dry(results):
-                return
-            if trace.top == hop and trace.names_router(trace.routers[hop]) and trace.period():
-                return
+            trace.take(min(results, key=_finality))
+            trace.turn = ends.find_turn(trace, constants.LONG_LOOK if is_watched else 1)
+            if ends.has_ended(trace) or _runs_dry(results):
+                break
+        return trace
+
+    async def _meet_target(self, first: Flow, trace: Trace) -> None:
+        """A path ends before the target's own address. If that is a router's, the flows to the
+        prefix's other addresses have gone past it."""
+        for hop in range(0 if trace.arrival else trace.top, 0, -1):
+            for count in 1, constants.SAMPLE_WAVE:  # the others for branches of other lengths
+                flows = [self._draw(first.vantage, first.prefix, roam=False) for _ in range(count)]
+                results = await self._ask(flows, hop, [(trace.routers.get(hop), 1.0)], "target")
+                if not any(all(_finality(each)) and is_from_host(each) for each in results):
+                    return
 
     async def _branch_out(
         self, flows: list[Flow], hop: int, results: list[Result], before: Hashable
@@ -167,7 +172,12 @@ class Sample:
         return address is not None and self._prober.heat(address) > constants.SAMPLED_HEAT
 
     async def _ask(
-        self, flows: list[Flow], hop: int, footprint: Footprint, before: Hashable
+        self,
+        flows: list[Flow],
+        hop: int,
+        footprint: Footprint,
+        before: Hashable,
+        wait_s: float = 0.0,
     ) -> list[Result]:
         like = "sample", before, len(flows) > 1
         saved = [self._saved.get(flow, {}).pop(hop, None) for flow in flows]
@@ -175,7 +185,7 @@ class Sample:
         results = list(filter(None, saved))
         for _ in range(constants.TRIES):
             since = self._prober.now
-            futures = [self._prober.probe(flow, hop, footprint, like) for flow in unasked]
+            futures = [self._prober.probe(flow, hop, footprint, like, wait_s) for flow in unasked]
             fresh = [result for each in futures if (result := await each)]
             if len(fresh) < len(unasked):
                 break
@@ -184,7 +194,7 @@ class Sample:
                 if each.responder:
                     self._vantages.heard(check, each)
             if all(each.responder for each in fresh) or await self._vantages.was_hearing(
-                check, since
+                check, since, wait_s
             ):
                 return results + fresh
             if not await self._vantages.recovers(check):
@@ -200,9 +210,10 @@ def _begun(
     if hops := saved.get("hops"):
         hops = hops.filter(pc.field("purpose") == Purpose.SAMPLE.value)
         hops = hops.filter(pc.is_in(hops["prefix"], pa.array(prefixes, pa.uint32())))
-        for row in hops.sort_by("id").to_pylist():
-            result = msgspec.convert([row[name] for name in _SAVED_FIELDS], Result)
-            flows = begun.setdefault((row["vantage"], row["prefix"]), {})
+        hops = hops.sort_by("id")
+        pairs = zip(hops["vantage"].to_pylist(), hops["prefix"].to_pylist(), strict=True)
+        for pair, result in zip(pairs, results_in(hops), strict=True):
+            flows = begun.setdefault(pair, {})
             flows.setdefault((result.target, result.flow), {})[result.hop_limit] = result
     return begun
 
@@ -213,6 +224,10 @@ def _is_blank(flow: Flow, near_hop: int, far_hop: int) -> bool:
 
 def _is_hop(result: Result) -> bool:
     return bool(rules.is_hop(result.outcome, result.code, result.quoted_hop_limit))
+
+
+def _finality(result: Result) -> tuple[bool, bool]:
+    return result.outcome is not Outcome.TIME_EXCEEDED, result.responder is not None
 
 
 def _is_refusal(result: Result) -> bool:

@@ -1,15 +1,17 @@
 """A traceroute on demand, under the same budget as the round and ahead of it."""
 
-from itertools import pairwise, takewhile
+from itertools import takewhile
 
 from hopfleet.core.addresses import text
 from hopfleet.core.bookings import TRACE_TIMEOUT_S
 from hopfleet.core.errors import HopfleetError
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future
-from hopfleet.planner.constants import DISCOVERY_S, FEW_TRIES, LONG_LOOK, LONGEST_PATH
+from hopfleet.planner.constants import DISCOVERY_S, LONG_LOOK, LONGEST_PATH
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.dispatcher import Dispatcher
+from hopfleet.topology import ends
+from hopfleet.topology.trace import Trace
 
 PATIENCE_S, POLL_S = 0.5, 0.05  # between the hops that are asked past a silent one
 WITNESSES = 2  # earlier hops that are asked, twice each, whether the vantage still hears
@@ -58,7 +60,7 @@ def _sent(result: Result | None) -> Result:
 async def _walk(prober: Dispatcher, flow: Flow, until: float) -> list[Result]:
     asked: list[Future[Result | None]] = []
     retried: set[int] = set()
-    asked_at, may_loop = 0.0, True
+    asked_at = 0.0
     while prober.now <= until:
         known = [_sent(each.value) for each in asked if each.done]
         answers = [each for each in known if each.responder]
@@ -68,15 +70,9 @@ async def _walk(prober: Dispatcher, flow: Flow, until: float) -> list[Result]:
             if hop <= last + 1:
                 retried.add(hop)
                 asked[hop - 1] = _ask(prober, flow, hop)
-        results: list[Result] = []
-        for each in takewhile(lambda each: each.done, asked):
-            results.append(_sent(each.value))
-            if len(results) == LONGEST_PATH or _has_ended(results):
-                return results
-            if may_loop and _seems_to_loop(results):
-                if await _never_arrives(prober, flow):
-                    return results
-                may_loop = False
+        results = [_sent(each.value) for each in takewhile(lambda each: each.done, asked)]
+        if ends.has_ended(trace := ends.read(flow.vantage, flow.target, results)):
+            return _up_to_end(results, trace)
         goes_on = all(each.outcome is Outcome.TIME_EXCEEDED for each in answers)
         # Only a silence is looked past: a probe that is merely queued may be the last router's.
         is_due = len(asked) == last or (last + 1 in retried and prober.now > asked_at + PATIENCE_S)
@@ -87,23 +83,14 @@ async def _walk(prober: Dispatcher, flow: Flow, until: float) -> list[Result]:
     raise TimeoutError
 
 
-def _has_ended(results: list[Result]) -> bool:
-    responders = [each.responder for each in results]
-    if not results or responders[-1] is None:
-        return len(results) >= LONG_LOOK and not any(responders[-LONG_LOOK:])
-    return results[-1].outcome is not Outcome.TIME_EXCEEDED
-
-
-def _seems_to_loop(results: list[Result]) -> bool:
-    """A loop repeats its steps. So may routers that share an address, or follow a balancer."""
-    steps = list(pairwise(each.responder for each in results))
-    return bool(steps and results[-1].responder) and steps[-1] in steps[:-1]
-
-
-async def _never_arrives(prober: Dispatcher, flow: Flow) -> bool:
-    """Several hop limits are tried, since some of a loop's routers may be silent."""
-    asked = [_ask(prober, flow, LONGEST_PATH - n) for n in range(FEW_TRIES)]
-    return Outcome.TIME_EXCEEDED in [_sent(await each).outcome for each in asked]
+def _up_to_end(results: list[Result], trace: Trace) -> list[Result]:
+    """Two turns show a loop, unless its routers hide behind one address."""
+    if turn := trace.turn:
+        turns = results[: turn[-1] + len(turn)]
+        is_shown = ends.read(trace.flow.vantage, trace.flow.target, turns, look=1).turn == turn
+        return turns if is_shown else results
+    final = (each for each in results if each.outcome > Outcome.TIME_EXCEEDED)
+    return results[: next(final, results[-1]).hop_limit]
 
 
 async def _stays_silent(prober: Dispatcher, flow: Flow, results: list[Result]) -> bool:

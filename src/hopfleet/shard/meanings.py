@@ -19,10 +19,8 @@ from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.probes import MAX_HOP_LIMIT, Method, Outcome, Result
 from hopfleet.core.tasks import Task, Work
 from hopfleet.planner import constants
-from hopfleet.planner.census.trace import distance, is_from_host
 from hopfleet.planner.probing import Flow, Footprint, Prober
-
-_NO_ROUTE = 0  # the code
+from hopfleet.topology.trace import distance, is_from_host, is_hosts_own, may_be_refuser
 
 _Test: TypeAlias = Callable[[Flow, Result], Work[bool]]
 
@@ -71,17 +69,18 @@ class Meanings:
         after = await self._ask(flow, hop + 1, [], 0.0, tries=2)
         if flow.method is Method.UDP:
             if after is not None:
-                return is_from_host(after) and _said(after)[1:] == (Outcome.UNREACHABLE, 2)
+                return is_hosts_own(reply, after)
             flow.method, flow.results = Method.ICMP, {}
             after = await self._ask(flow, hop + 1, [], 0.0, tries=2)
-            return _is_reached(after) and _are_alike(await self._ask(flow, hop, [], 0.0), after)
-        if not _is_reached(after):
+            expired = await self._ask(flow, hop, [], 0.0) if _is_reached(after) else None
+            return bool(expired and after and is_hosts_own(expired, after))
+        if not (after and _is_reached(after)):
             return False
         # Such an answer quotes nothing. UDP may take a branch of another length.
         flow.method, flow.results = Method.UDP, {}
         far = await self._ask(flow, min(hop + constants.LONG_LOOK, MAX_HOP_LIMIT), [], 0.0)
         if far is None or not is_from_host(far) or far.outcome is not Outcome.UNREACHABLE:
-            return _are_alike(reply, after)
+            return is_hosts_own(reply, after)
         return _said(await self._ask(flow, distance(far), [], 0.0)) == (target, reply.outcome, 1)
 
     async def _lowers(self, flow: Flow, refusal: Result) -> bool:
@@ -97,21 +96,16 @@ class Meanings:
         before = await self._ask(flow, hop - 1, [(address, 0.5)], constants.REFILL_S)
         if before is None or _said(before)[1:] != (Outcome.TIME_EXCEEDED, 1):
             return False
-        if before.responder == address:
-            return True
-        # A route is looked up before any hop limit, so that refusal may be the next router's.
-        is_alike = before.reply_hop_limit == refusal.reply_hop_limit and refusal.code != _NO_ROUTE
-        return is_alike and address is not None and await self._lies_at(flow, address, hop - 1)
+        if address is None or not may_be_refuser(before, refusal):
+            return False
+        return before.responder == address or not await self._lies_past(flow, address, hop - 1)
 
-    async def _lies_at(self, flow: Flow, address: Address, hop: int) -> bool:
-        """Whether the way to an address ends at that hop, after the router that the flow passes.
-        Were it further, even an Echo that it ignores would draw a Time Exceeded there."""
+    async def _lies_past(self, flow: Flow, address: Address, hop: int) -> bool:
+        """Then even an Echo that it ignores draws a Time Exceeded at that hop. Without such proof,
+        a refusal that looks like the last router's makes no further hop, and so no link."""
         way = Flow(flow.vantage, Method.ICMP, address, flow.number, purpose=Purpose.ALIAS)
         echo = await self._ask(way, hop, [], constants.REFILL_S, tries=constants.FEW_TRIES)
-        if hop == 1 or (echo and not _is_reached(echo)):
-            return _is_reached(echo)
-        own = await self._ask(flow, hop - 1, [], 0.0, tries=2)
-        return own is not None and _said(own) == _said(await self._ask(way, hop - 1, [], 0.0))
+        return echo is not None and echo.outcome is Outcome.TIME_EXCEEDED
 
     async def _ask(
         self,
@@ -133,14 +127,6 @@ class Meanings:
 
 def _is_reached(answer: Result | None) -> bool:
     return answer is not None and answer.outcome is Outcome.REACHED
-
-
-def _are_alike(expired: Result | None, answer: Result | None) -> bool:
-    """Whether one node has sent both. A host's answer crosses one router more than its last hop's
-    Time Exceeded does."""
-    if not (expired and answer) or _said(expired) != (answer.target, Outcome.TIME_EXCEEDED, 1):
-        return False
-    return expired.reply_hop_limit == answer.reply_hop_limit
 
 
 def _said(answer: Result | None) -> tuple[Address | None, Outcome, int]:

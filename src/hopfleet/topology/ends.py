@@ -5,15 +5,16 @@ only in what they ask, and in what they know of other paths.
 """
 
 from collections import Counter
+from collections.abc import Iterable, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
-from hopfleet.core.probes import LONG_LOOK, Outcome
+from hopfleet.core.probes import LONG_LOOK, Outcome, Result
 from hopfleet.topology import loops
 from hopfleet.topology.loops import EndsAt
-from hopfleet.topology.trace import LONGEST_PATH, Trace, distance, is_about_a_port
+from hopfleet.topology.trace import LONGEST_PATH, Trace, distance, is_about_a_port, is_hosts_own
 
 
 class Basis(IntEnum):
@@ -86,6 +87,22 @@ def likeliest_end(trace: Trace, ends_at: EndsAt = _no_others) -> End:
     if top >= LONGEST_PATH:
         return End(Ending.HOP_LIMIT, routers[top], top, vantage)
     return End(Ending.REACHED if trace.arrival else Ending.DARK, routers[top], top, vantage)
+
+
+def read(vantage: int, target: Address, results: Iterable[Result], look: int = LONG_LOOK) -> Trace:
+    """The trace of a flow that was asked hop by hop, from its results in the order of sending."""
+    trace = Trace.of(vantage, target, results)
+    if trace.arrival and trace.top and is_hosts_own(trace.flow.results[trace.top], trace.arrival):
+        del trace.routers[trace.top]
+    trace.drop_early()
+    trace.turn = find_turn(trace, look)
+    return trace
+
+
+def read_finished(target: Address, results: Sequence[Result]) -> Trace:
+    """One that has come to no other end was stopped after two turns of a loop."""
+    trace = read(0, target, results)
+    return trace if has_ended(trace) else read(0, target, results, look=1)
 
 
 def find_turn(trace: Trace, look: int = LONG_LOOK) -> range | None:

@@ -6,10 +6,12 @@ from enum import Enum, auto
 from typing import Protocol
 
 from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.findings import Ending
 from hopfleet.core.probes import PORT_UNREACHABLE, Method, Outcome, Result, distance_of
 
 LONGEST_PATH = 48  # hops; few real paths reach 32
 
+_NO_ROUTE = 0  # the code
 _SUBNET_BYTES = 8
 _AS_SILENT = 3  # misses, after which nobody asks a hop again
 
@@ -42,36 +44,61 @@ class WayBack(Enum):
         return self in (WayBack.YES, WayBack.NO)
 
 
+def ending_by(outcome: int, code: int, *, from_target: bool, from_router: bool) -> Ending:
+    """What a reply other than Time Exceeded says. A host may say from any of its addresses that a
+    port is unreachable. But so may a firewall, which gives itself away by acting as a router."""
+    if outcome == Outcome.REACHED or from_target:
+        return Ending.REACHED
+    if outcome == Outcome.PACKET_TOO_BIG:
+        return Ending.PACKET_TOO_BIG
+    return Ending.REACHED if code == PORT_UNREACHABLE and not from_router else Ending.UNREACHABLE
+
+
 def is_from_host(result: Result, flow: Flow | None = None) -> bool:
-    """For a reply other than Time Exceeded. A host may answer from any of its addresses. But a
-    firewall may say that a port is unreachable too, and the `flow` may have met it as a router."""
-    if result.outcome is Outcome.REACHED or result.responder == result.target:
-        return True
-    if not is_about_a_port(result) or result.method is not Method.UDP:
-        return False
-    return not (flow and any(_is_refuser(each, result) for each in flow.results.values()))
+    """The `flow` may have met its sender as a router. Hosts refuse only UDP in that way."""
+    from_target, from_router = result.responder == result.target, result.method is not Method.UDP
+    if flow and is_about_a_port(result) and not (from_target or from_router):
+        from_router = any(may_be_refuser(each, result) for each in flow.results.values())
+    ending = ending_by(
+        result.outcome, result.code, from_target=from_target, from_router=from_router
+    )
+    return ending is Ending.REACHED
 
 
 def is_about_a_port(result: Result) -> bool:
     return result.outcome is Outcome.UNREACHABLE and result.code == PORT_UNREACHABLE
 
 
-def _is_refuser(router: Result, refusal: Result) -> bool:
-    """Whether a Time Exceeded and a Port Unreachable are one router's, from whichever addresses.
+def may_be_refuser(router: Result, refusal: Result) -> bool:
+    """Whether a Time Exceeded and an Unreachable look like one router's, from any addresses.
 
     They come back alike, and from equally far, or one hop apart if it lowers the hop limit before
-    it refuses. A host's reply has crossed one more router.
+    it refuses. A reply from further on has crossed one more router. But a route is looked up
+    before any hop limit, so the lack of one may be the next router's.
     """
     if router.outcome is not Outcome.TIME_EXCEEDED or refusal.responder is None:
         return False
     if router.responder == refusal.responder:
         return True
-    if not (is_about_a_port(refusal) and router.quoted_hop_limit and refusal.quoted_hop_limit):
+    if refusal.outcome is not Outcome.UNREACHABLE or refusal.code == _NO_ROUTE:
         return False
-    if refusal.responder[:_SUBNET_BYTES] == refusal.target[:_SUBNET_BYTES]:
+    is_beside_target = refusal.responder[:_SUBNET_BYTES] == refusal.target[:_SUBNET_BYTES]
+    is_hosts = is_about_a_port(refusal) and is_beside_target
+    if is_hosts or not (router.quoted_hop_limit and refusal.quoted_hop_limit):
         return False
     gap = distance(refusal) - router.hop_limit
     return gap in (0, 1) and router.reply_hop_limit == refusal.reply_hop_limit
+
+
+def is_hosts_own(expired: Result, answer: Result) -> bool:
+    """Of a Time Exceeded from the target's address, given the host's answer to a higher hop limit.
+    A router that borrows the address is nearer than the host, and its replies cross fewer."""
+    if expired.outcome is not Outcome.TIME_EXCEEDED or expired.responder != expired.target:
+        return False
+    if answer.outcome is Outcome.UNREACHABLE:
+        return is_from_host(answer) and distance(answer) == expired.hop_limit
+    is_alike = expired.reply_hop_limit == answer.reply_hop_limit
+    return answer.outcome is Outcome.REACHED and expired.quoted_hop_limit == 1 and is_alike
 
 
 def distance(result: Result) -> int:
@@ -151,7 +178,7 @@ class Trace:
             if routers.get(hop) in placed:
                 del routers[hop]
                 self.misses[hop] = _AS_SILENT
-        self.top = max(routers)
+        self.top = max(routers, default=0)
 
     @property
     def has_two_lengths(self) -> bool:
