@@ -1,13 +1,13 @@
 """The seam between the planner and its shard: flows, footprints, and what each side offers."""
 
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.blocklist import Blocklist
-from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.findings import NO_PREFIX, Findings, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Method, Result, steady_flow
 from hopfleet.core.tasks import Future, Tasks
@@ -99,6 +99,9 @@ class Prober(Protocol):
 
     def note(self, table: str, *row: object) -> None:
         """Add a row to the next batch of findings."""
+
+    def subscribe(self, reader: Callable[[Findings], None]) -> None:
+        """Hand over each batch when it is taken, even an empty one."""
 
 
 class Progress(NamedTuple):

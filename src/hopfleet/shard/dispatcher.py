@@ -47,6 +47,7 @@ class Dispatcher:
         self.booker, self.gauges = Booker(index, desk.epoch), Gauges(len(job.vantages))
         self.heat, self.load_s, self.note = self.gauges.heat, self.gauges.load_s, notebook.note
         self.learned_rate = self.gauges.learned_rate
+        self.subscribe = notebook.subscribe
         self.sent = 0
         self.forgone: set[tuple[int, int]] = set()
         self.counters: defaultdict[str, int] = defaultdict(int)  # of probes, by step

@@ -1,7 +1,7 @@
 """Findings that wait for the next batch."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import pyarrow as pa
 
@@ -25,6 +25,7 @@ class Notebook:
     def __init__(self) -> None:
         self.hops = HopRows()
         self._rows: defaultdict[str, list[Row]] = defaultdict(list)  # of the other tables
+        self._readers: list[Callable[[Findings], None]] = []
 
     def __len__(self) -> int:
         return len(self.hops) + sum(map(len, self._rows.values()))
@@ -32,11 +33,17 @@ class Notebook:
     def note(self, table: str, *row: object) -> None:
         self._rows[table].append(row)
 
+    def subscribe(self, reader: Callable[[Findings], None]) -> None:
+        self._readers.append(reader)
+
     def take(self) -> tuple[Findings, dict[str, list[Row]]]:
         """A batch, and its rows but for the hops."""
         hops, rows = self.hops, self._rows
         self.hops, self._rows = HopRows(), defaultdict(list)
-        return ({"hops": hops.table()} if hops else {}) | to_findings(rows), rows
+        batch = ({"hops": hops.table()} if hops else {}) | to_findings(rows)
+        for reader in self._readers:
+            reader(batch)
+        return batch, rows
 
 
 def to_findings(rows: dict[str, list[Row]]) -> Findings:
