@@ -31,6 +31,7 @@ class TimedProber:
         self.routers, self.rows = Routers(network, seed), defaultdict(list)
         self.kinds, self.unforeseen = Counter(), Counter()
         self.router_of, self.replied = {}, defaultdict(set)
+        self._load_s, self._hottest_s = defaultdict(float), 1.0
         self.blocklist = Blocklist(job.blocklist)
         self._events, self._order, self._free_at = [], itertools.count(), defaultdict(float)
 
@@ -43,6 +44,10 @@ class TimedProber:
             if key is not None and chance > 0:
                 self._free_at[key] = max(self._free_at[key], self.now) + chance / RATE
                 slot = max(slot, self._free_at[key])
+        for address, chance in footprint:
+            if address:
+                self._load_s[address] += chance / RATE
+                self._hottest_s = max(self._hottest_s, self._load_s[address])
         future = Future()
         self.at(slot, self._send, future, flow, hop_limit, footprint, like, wait_s)
         return future
@@ -77,8 +82,14 @@ class TimedProber:
         self.at(self.now + seconds, self.tasks.resolve, future := Future(), None)
         return future
 
+    def load_s(self, address):
+        return self._load_s[address]
+
     def heat(self, address):
-        return 0.0
+        return self._load_s[address] / self._hottest_s
+
+    def learned_rate(self, address):
+        return None
 
     def note(self, table, *row):
         assert len(row) == len(SCHEMAS[table])

@@ -100,6 +100,17 @@ SCHEMAS: dict[str, pa.Schema] = {
     "settled": _schema(prefixes=pa.list_(_U32), settled=pa.bool_()),
     # One vantage's silent end, which has had its long look and still awaits a second opinion.
     "glimpses": _schema(prefix=_U32, ending=_U8, vantage=_U16, hop=_U8, last_hop=ADDRESS),
+    # The probe that is repeated to show that an end outlasts an outage, and `since` when that end
+    # is known. That is null once it has lasted. The last row of a prefix stands.
+    "repeats": _schema(
+        prefix=_U32,
+        ending=_U8,
+        last_hop=ADDRESS,
+        flow=_U16,
+        hop_limit=_U8,
+        responder=ADDRESS,
+        since=pa.float64(),
+    ),
     # Its Unreachables with this code quote a hop limit that it has already lowered.
     "lowering": _schema(address=ADDRESS, code=_U8),
     # Its hosts say Time Exceeded to a probe that reaches them with a hop limit of 1.

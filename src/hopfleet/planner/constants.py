@@ -41,6 +41,7 @@ REFILL_S = 1.0  # the tightest common limit gains a token in this time
 OPINIONS = 3  # vantages, the fewest that have a majority
 MOST_OPINIONS = 32  # vantages, for a last hop or a block without any; a tenth may differ
 JOB_WITNESSES = 24_000  # over the prefixes: further vantages that each may bring to its last hop
+WITNESS_PROBES = 8  # that one sends, as a rule, to find where its path ends
 WITNESSES_AT_ONCE = 4  # at one router, which no bucket minds
 STOPS_IN_A_ROW = 8  # that are set aside for one prefix; few origins have more providers
 HOST_TRIES = 8  # of which one would take the longer of two per-packet branches
