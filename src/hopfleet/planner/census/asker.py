@@ -8,7 +8,7 @@ from random import Random
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
-from hopfleet.core.tasks import Tasks, Turnstile
+from hopfleet.core.tasks import Future, Tasks, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.census.trace import End, Trace, WayBack, is_from_host
 from hopfleet.planner.census.vantages import Vantages
@@ -39,6 +39,10 @@ class Context:
     ways_back: dict[tuple[Address, Address], WayBack] = field(default_factory=dict)  # if sure
     # By a loop's last two addresses: the routers before the first, on ways to the second.
     before_loops: dict[tuple[object, ...], set[Address | None]] = field(default_factory=dict)
+    # By a way into a loop: how it reads if no other flow has told more, and None if one has.
+    unread_loops: dict[Hashable, Future[WayBack | None]] = field(default_factory=dict)
+    # By an address in a loop that no flow entered sooner: all that they met, by hops from the turn.
+    first_turns: dict[Address, set[tuple[int, Address | None]]] = field(default_factory=dict)
     firewalls: set[Address] = field(default_factory=set)  # that refuse from another address
     passers: set[int] = field(default_factory=set)  # vantages that have got past others' stops
     reviewed: set[int] = field(default_factory=set)  # keys of blocks and of last hops that are done

@@ -4,19 +4,29 @@ A router in a loop may rewrite the flow label. The first turn then crosses other
 later ones, and looks like the way in. Some other flow takes the same links in every turn.
 """
 
-from itertools import pairwise
+from dataclasses import replace
+from itertools import compress, pairwise
 
 from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.probes import MAX_FLOW
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker
 from hopfleet.planner.census.trace import Trace
+from hopfleet.planner.census.waves import doubling, together
 
 
 async def earlier_flow(asker: Asker, loop: Trace, turn: range) -> int | None:
     """The number of a flow that is in the loop a whole turn earlier."""
     before = range(turn[0] - len(turn), turn[0])
     if before[0] < 1:
+        return None
+    whole, first_turns = range(before[0], turn.stop), asker.context.first_turns
+
+    def places(trace: Trace) -> set[tuple[int, Address | None]]:
+        return {(hop - turn[0], trace.routers.get(hop)) for hop in whole}
+
+    seen = places(loop)
+    if any(seen <= first_turns.get(each, set()) for each in _members(loop, seen)):
         return None
     back = range(max(before[0] - constants.HOPS_AT_ONCE, 1), turn[0])
     unasked = [hop for hop in back if hop not in loop.routers and hop not in loop.misses]
@@ -30,17 +40,28 @@ async def earlier_flow(asker: Asker, loop: Trace, turn: range) -> int | None:
         await asker.ask_of(trace, asks, "turn")
         return [trace.routers.get(hop) for hop in hops]
 
-    own, varies = [loop.routers.get(hop) for hop in before], False
-    for tries in range(constants.TURN_FLOWS):
-        if tries == constants.WAYS_INTO_LOOP and not varies:
-            break
-        other = Trace(loop.flow.again())
-        other.flow.number = asker.context.random.randint(0, MAX_FLOW)
+    own = [loop.routers.get(hop) for hop in before]
+    repeats: dict[int, bool] = {}  # by the number of each flow that comes another way
+
+    async def compare(number: int) -> None:
+        other = Trace(replace(loop.flow.again(), number=number))
         if (met := await ask(other, before)) != own and any(met):
-            varies = True
-            if met == await ask(other, turn):
-                return other.flow.number
+            repeats[number] = met == await ask(other, turn)
+            seen.update(places(other))
+
+    for flows in doubling(constants.TURN_FLOWS, constants.WAYS_INTO_LOOP):
+        numbers = [asker.context.random.randint(0, MAX_FLOW) for _ in flows]
+        await together(asker.context.prober.tasks, map(compare, numbers))
+        if any(repeats.values()):
+            return next(compress(repeats, repeats.values()))
+        if not repeats:
+            break
+    first_turns.update(dict.fromkeys(_members(loop, seen), seen))
     return None
+
+
+def _members(loop: Trace, places: set[tuple[int, Address | None]]) -> list[Address]:
+    return [each for hops, each in places if hops >= 0 and each and loop.names_router(each)]
 
 
 def _may_have_turned(loop: Trace, back: range, turn: range) -> bool:

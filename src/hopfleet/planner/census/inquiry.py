@@ -7,20 +7,17 @@ from typing import TypeAlias
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
-from hopfleet.core.probes import MAX_FLOW
 from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Jury, Opinion
-from hopfleet.planner.census.trace import End, WayBack
+from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.view import Shunned, View
 from hopfleet.planner.census.views import Views
+from hopfleet.planner.census.ways_in import WaysIn
 from hopfleet.planner.probing import Unsent
-from hopfleet.topology.loops import is_plain
 
 Guess: TypeAlias = Callable[[int, int], End | None]  # by prefix and vantage
-
-_OPEN_THEN_TORN = WayBack.OPEN, WayBack.TORN
 
 
 class Precedents:
@@ -61,8 +58,8 @@ class Inquiry:
             if verdict := first if first.is_certain else await self._confirm(first):
                 self._views.vouch(verdict.view)
                 verdict.trace.is_refused_elsewhere = self._is_refused
-                verdict = await self._enter_sooner(verdict)
-                return verdict if is_plain(verdict.trace) else await self._enter_again(verdict)
+                ways_in = WaysIn(self._context, self._views, lambda v, n: self._trace(v, None, n))
+                return await ways_in.clearest(verdict)
         return End(self._failure, None, 0, self._tried[0] if self._tried else 0)
 
     async def canvass(self) -> Opinion | End:
@@ -92,34 +89,6 @@ class Inquiry:
                 if (opinion := Opinion.of(view, trace)) and opinion.end == saved:
                     return opinion
         return await self.run()
-
-    async def _enter_sooner(self, loop: Opinion) -> Opinion:
-        with suppress(Unsent):
-            while (number := loop.trace.earlier_flow) is not None:
-                other = await self._trace(loop.view, None, number)
-                if not (other and other.trace.turn and other.end.hop < loop.end.hop):
-                    break
-                loop = other
-        return loop
-
-    async def _enter_again(self, loop: Opinion) -> Opinion:
-        """A loop that reads in two ways may read in one to a flow that comes another way."""
-        tried = [loop.view.vantage]
-        # A fickle loop takes hundreds of probes, and its balancer may lie on every way.
-        for _ in range(constants.FEW_TRIES if loop.trace.is_fickle else constants.WAYS_INTO_LOOP):
-            view = self._views.best(tried, None) or self._views.best(tried := [], None)
-            if view is None:
-                break
-            tried.append(view.vantage)
-            with suppress(Unsent):
-                other = await self._trace(view, None, self._context.random.randint(0, MAX_FLOW))
-                other = other and await self._enter_sooner(other)
-                is_better = other and other.trace.turn and is_plain(other.trace)
-                if other and is_better and not await self._views.is_blind(other):
-                    return other
-                if other and (loop.trace.way_back, other.trace.way_back) == _OPEN_THEN_TORN:
-                    loop.trace.way_back = WayBack.TORN  # so a shared subnet settles nothing
-        return loop
 
     async def _confirm(self, first: Opinion) -> Opinion | None:
         jury, disputes, end = self._jury, self._precedents.disputes, first.end

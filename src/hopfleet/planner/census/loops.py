@@ -2,14 +2,18 @@
 
 import math
 from itertools import pairwise
+from typing import TypeAlias
 
 from hopfleet.core.addresses import Address, share_a_link
 from hopfleet.core.probes import Outcome
+from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker
 from hopfleet.planner.census.first_turn import earlier_flow
 from hopfleet.planner.census.trace import Trace, WayBack
 from hopfleet.planner.census.way_back import is_second_turn, way_back
+
+_Members: TypeAlias = tuple[Address | None, ...]
 
 
 class Loops:
@@ -17,7 +21,8 @@ class Loops:
 
     def __init__(self, asker: Asker) -> None:
         self._asker = asker
-        self._walked: dict[tuple[Address | None, ...], tuple[range, Trace]] = {}
+        self._walked: dict[_Members, tuple[range, Trace]] = {}
+        self._walking: dict[_Members, Future[None]] = {}
 
     def forget(self) -> None:
         self._walked.clear()
@@ -37,6 +42,8 @@ class Loops:
         members = tuple(routers.get(top - (top - phase) % period) for phase in range(period))
         # A loop answers every probe. Branches of two lengths can look like a known one.
         is_unbroken = not trace.arrival and max(trace.misses, default=0) < top - period
+        if members in self._walking:
+            await self._walking[members]
         if members in self._walked:
             turn, walked = self._walked[members]
             if await self._enters_alike(trace, walked, turn):
@@ -46,6 +53,15 @@ class Loops:
                     trace.way_back = walked.way_back
                     trace.flow.results |= walked.flow.results
                 return
+        walk: Future[None] = Future()
+        self._walking.setdefault(members, walk)
+        try:
+            await self._walk(trace, top, members)
+        finally:
+            self._asker.context.prober.tasks.resolve(walk, None)
+
+    async def _walk(self, trace: Trace, top: int, members: _Members) -> None:
+        period = len(members)
         entry = await self._entry(trace, top - period, period, set())
         if await self._goes_on(trace, top, range(entry, entry + period)):
             turn, fickle = await self._first_turn(trace, entry)
@@ -158,7 +174,9 @@ class Loops:
         Silent routers and lost replies can make a period seem a multiple of the true one, so it
         is taken from a stretch in which every hop was asked."""
         routers = trace.routers
-        for hop in range(start, min(start + constants.MOST_TRIES, constants.LONGEST_PATH)):
+        stretch = range(start, min(start + constants.MOST_TRIES, constants.LONGEST_PATH))
+        await self._ask_once(trace, stretch, start, trace.period() or 2)
+        for hop in stretch:  # what a router has dropped is asked at its own pace
             await self._router(trace, hop, routers.get(hop - 2))
         seen = sorted((address, hop) for hop, address in routers.items() if hop >= start)
         gaps = [b[1] - a[1] for a, b in pairwise(seen) if a[0] == b[0]]
@@ -172,12 +190,26 @@ class Loops:
         for hop in list(range(trace.top - period + 1, trace.top + 1)) * is_fickle:
             members |= await self._sample(trace, hop, members)
         entry = await self._entry(trace, start, period, members if is_fickle else set())
+        for hop in range(entry, entry + period):
+            await self._in_phase(trace, hop, period)
         before = await self._router(trace, entry - 2, None) if entry > 2 else None
         if before and before in members and trace.names_router(before):  # one took its turn late
             return await self._first_turn(trace, entry - 2)
         if (first := routers.get(entry)) and not (is_fickle or trace.names_router(first)):
             entry += trace.come_back_alike(entry, entry + period) is False  # another hides so too
         return range(entry, entry + period), members if is_fickle else set()
+
+    async def _ask_once(self, trace: Trace, hops: range, entry: int, period: int) -> None:
+        """In one wave, those that have not been asked. `entry` is a hop in the loop."""
+        routers, asks = trace.routers, []
+        phases = {hop % period: routers[hop] for hop in sorted(routers) if hop >= entry}
+        for hop in hops:
+            if hop > 0 and hop not in routers and hop not in trace.misses:
+                likely, chance = phases.get(hop % period), 1 if hop >= entry else constants.PASSING
+                asks.append((hop, [(likely, chance)] if likely else []))
+        if asks and not trace.refusal:
+            await self._asker.ask_of(trace, asks, "loop")
+            trace.drop_early()
 
     async def _entry(self, trace: Trace, entry: int, period: int, fickle: set[Address]) -> int:
         """Go back from a hop in the loop, for as long as its routers answer. `fickle` has all
@@ -187,6 +219,13 @@ class Loops:
             await self._in_phase(trace, hop, period)
         members = fickle | {address for hop, address in routers.items() if hop >= entry}
         while entry > 1:
+            if entry - 1 not in routers:
+                wave = range(entry - 1, entry - 1 - constants.HOPS_AT_ONCE, -1)
+                await self._ask_once(trace, wave, entry, period)
+            earlier = routers.get(entry - 2)
+            if entry - 1 not in routers and earlier in members and trace.names_router(earlier):
+                entry -= 1  # a silence within the loop needs no retries
+                continue
             expected, found = await self._in_phase(trace, entry - 1, period)
             if found not in members and fickle:
                 found = min(await self._sample(trace, entry - 1, members) & members, default=found)

@@ -6,6 +6,7 @@ to `c` is that to `a` and two hops more, or another altogether.
 
 from collections import defaultdict
 from contextlib import suppress
+from itertools import product, starmap
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address, is_unique_local, share_a_link
@@ -14,6 +15,7 @@ from hopfleet.core.probes import Method
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.trace import Trace, WayBack, distance
+from hopfleet.planner.census.waves import doubling, together
 from hopfleet.planner.probing import Flow, Unsent
 
 _End: TypeAlias = tuple[int, Address]  # a way's last router, after its hop
@@ -65,14 +67,13 @@ class _Ways:
         """By the signs that leave no doubt."""
         a, c = self._a, self._c
         to_a, to_c = self._to[a], self._to[c]
-        for number in range(constants.WAY_BACK_FLOWS):
-            await self._follow(a, number)
-            await self._follow(c, number)
+        for numbers in doubling(constants.WAY_BACK_FLOWS):
+            await self._follow([a, c], numbers)
             if self._passes(c, a) or self._passes(a, c) or a in self._before:
                 return WayBack.NO
             if _sources(to_a) & _sources(to_c):
                 return WayBack.YES
-            if number and not any(way.top or way.arrival for way in to_a + to_c):
+            if numbers[0] and not any(way.top or way.arrival for way in to_a + to_c):
                 return WayBack.UNTOLD
         return WayBack.OPEN
 
@@ -99,12 +100,17 @@ class _Ways:
         is_untested = not is_named and not _distances(to_a + to_c)
         return WayBack.LIKELY if is_as_traced and is_untested else WayBack.OPEN
 
-    async def _follow(self, address: Address, number: int) -> Trace:
+    async def _follow(self, addresses: list[Address], numbers: range) -> list[Trace]:
         """Many routers answer only Echoes, and some only the round's own probes."""
-        method = Method.ICMP if number % 2 else None
-        way = await way_to(self._context, self._loop, address, self._hop, number, method)
-        self._to[address].append(way)
-        return way
+
+        async def follow(address: Address, number: int) -> Trace:
+            method = Method.ICMP if number % 2 else None
+            way = await way_to(self._context, self._loop, address, self._hop, number, method)
+            self._to[address].append(way)
+            return way
+
+        ways = starmap(follow, product(addresses, numbers))
+        return await together(self._context.prober.tasks, ways)
 
     def _passes(self, toward: Address, router: Address) -> bool:
         return any(router in way.routers.values() for way in self._to[toward])
@@ -118,13 +124,17 @@ class _Ways:
                 before.add(way.routers.get(way.top - 1) or await _ask(context, way, way.top - 1))
         if self._a in before:
             return True
-        for _ in range(constants.MOST_TRIES):
+
+        async def enters_by_twin() -> bool:
             other = Trace(context.flows.draw(own.vantage, own.prefix, own.rank))
-            twin = await _ask(context, other, hop, self._a)
-            if twin in before - {None, b, self._c}:
-                turn = [await _ask(context, other, hop + n, each) for n, each in self._turn]
-                if turn == [each for _, each in self._turn]:
-                    return True
+            if await _ask(context, other, hop, self._a) not in before - {None, b, self._c}:
+                return False
+            turn = [await _ask(context, other, hop + n, each) for n, each in self._turn]
+            return turn == [each for _, each in self._turn]
+
+        for flows in doubling(constants.MOST_TRIES, constants.WAY_BACK_FLOWS):
+            if any(await together(context.prober.tasks, (enters_by_twin() for _ in flows))):
+                return True
         return False
 
     async def _leads_to_one_router(self, end: _End) -> bool:
@@ -142,8 +152,9 @@ class _Ways:
         if distances and share_a_link(b, self._c):
             return True
         # Both also end alike at a hub, or at a border that guards them. Then `b` is no further.
-        for number in range(constants.WAY_BACK_FLOWS):
-            if (await self._follow(b, number)).top >= min(distances, default=top + 1):
+        for numbers in doubling(constants.WAY_BACK_FLOWS):
+            ways = await self._follow([b], numbers)
+            if max(way.top for way in ways) >= min(distances, default=top + 1):
                 return True
         return False
 
@@ -196,7 +207,8 @@ async def _ask(
     context: Context, way: Trace, hop: int, likely: Address | None = None
 ) -> Address | None:
     footprint = [(likely, constants.PASSING)] if likely else []
-    if not (result := await context.prober.probe(way.flow, hop, footprint, ("census", "loop"))):
+    like = "census", way.flow.target[: constants.NETWORK_BYTES], "loop"
+    if not (result := await context.prober.probe(way.flow, hop, footprint, like)):
         raise Unsent
     way.take(result)
     return way.routers.get(hop)

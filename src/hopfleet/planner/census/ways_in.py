@@ -1,0 +1,85 @@
+"""Other flows into a loop, where the first has not shown how it begins."""
+
+from collections.abc import Callable
+from contextlib import suppress
+
+from hopfleet.core.probes import MAX_FLOW
+from hopfleet.core.tasks import Future, Work
+from hopfleet.planner import constants
+from hopfleet.planner.census.asker import Context
+from hopfleet.planner.census.opinions import Opinion
+from hopfleet.planner.census.trace import WayBack
+from hopfleet.planner.census.view import View
+from hopfleet.planner.census.views import Views
+from hopfleet.planner.census.waves import doubling
+from hopfleet.planner.probing import Unsent
+from hopfleet.topology.loops import is_plain
+
+
+class WaysIn:
+    """`trace` follows one prefix in a view, by the flow of a number."""
+
+    def __init__(
+        self, context: Context, views: Views, trace: Callable[[View, int], Work[Opinion | None]]
+    ) -> None:
+        self._context, self._views, self._trace = context, views, trace
+
+    async def clearest(self, opinion: Opinion) -> Opinion:
+        loop = await self._sooner(opinion)
+        return loop if is_plain(loop.trace) else await self._again(loop)
+
+    async def _sooner(self, loop: Opinion) -> Opinion:
+        with suppress(Unsent):
+            while (number := loop.trace.earlier_flow) is not None:
+                other = await self._trace(loop.view, number)
+                if not (other and other.trace.turn and other.end.hop < loop.end.hop):
+                    break
+                loop = other
+        return loop
+
+    async def _again(self, loop: Opinion) -> Opinion:
+        """A loop that reads in two ways may read in one to a flow that comes another way. If none
+        has for the first prefix that enters it, the others send none."""
+        context, trace = self._context, loop.trace
+        assert trace.turn
+        met = [trace.routers.get(hop) for hop in (trace.turn[0] - 1, *trace.turn)]
+        if not any(each and trace.names_router(each) for each in met):
+            return await self._search(loop)
+        search: Future[WayBack | None] = Future()
+        first = context.unread_loops.setdefault((loop.view.vantage, trace.turn, *met), search)
+        if first is not search and (verdict := await first):
+            _doubt(loop, verdict)
+            return loop
+        best = await self._search(loop)
+        context.prober.tasks.resolve(search, trace.way_back if best is loop else None)
+        return best
+
+    async def _search(self, loop: Opinion) -> Opinion:
+        views, tried = self._views, [loop.view.vantage]
+        # A fickle loop takes hundreds of probes, and its balancer may lie on every way.
+        most = constants.FEW_TRIES if loop.trace.is_fickle else constants.WAYS_INTO_LOOP
+        for flows in doubling(most):
+            wave = []
+            for _ in flows:
+                if view := views.best(tried, None) or views.best(tried := [], None):
+                    tried.append(view.vantage)
+                    wave.append(self._enter(loop, view))
+            if better := next(filter(None, await self._context.prober.tasks.gather(wave)), None):
+                return better
+        return loop
+
+    async def _enter(self, loop: Opinion, view: View) -> Opinion | None:
+        """A new flow's opinion, if that reads in one way."""
+        with suppress(Unsent):
+            if other := await self._trace(view, self._context.random.randint(0, MAX_FLOW)):
+                other = await self._sooner(other)
+                is_better = other.trace.turn and is_plain(other.trace)
+                if is_better and not await self._views.is_blind(other):
+                    return other
+                _doubt(loop, other.trace.way_back)
+        return None
+
+
+def _doubt(loop: Opinion, others: WayBack) -> None:
+    if loop.trace.way_back is WayBack.OPEN and others is WayBack.TORN:
+        loop.trace.way_back = WayBack.TORN  # so a shared subnet settles nothing
