@@ -125,7 +125,7 @@ def test_diff_and_export(run, tmp_path):
     later.build(tmp_path / "later", version=2)
     line = ["diff", str(tmp_path / "map"), str(tmp_path / "later")]
     result = CliRunner().invoke(app, line)
-    assert f"1 link gone\n  {ip(2)} ([core] 1)  > {ip(3)}\n" in result.output
+    assert f"to 1 prefix\n  {ip(2)} ([core] 1)  > {ip(3)}\n" in result.output
     assert f"was {ip(3)}, now {ip(4)}" in result.output
     assert f"hop 4 toward {prefix(0)} was answered by {ip(3)}, and now by {ip(4)}" in result.output
     assert "0 of 0 paths" in CliRunner().invoke(app, [*line, "--vantage=v1"]).output

@@ -4,7 +4,6 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
 from hopfleet.maps import traffic
 from hopfleet.maps.changes.history import path_history
-from hopfleet.maps.changes.links import ENOUGH_FLOWS
 from hopfleet.maps.changes.scope import Only
 from hopfleet.maps.diff import diff
 from tests.support.maps import Sketch, ip, prefix, short
@@ -167,7 +166,7 @@ def test_nor_is_it_in_doubt_once_both_rounds_have_met_both(compare):
 def test_a_branch_is_gone_once_the_balancer_was_enumerated_without_it(compare):
     old, new = traced([1, 2, 3, 9]), traced([1, 2, 4, 9])
     old.add("siblings", 3, 4, False)
-    for flow in range(ENOUGH_FLOWS):
+    for flow in range(16):
         new.probe(0, 0, [1, 2, 4], flow=flow)
     assert links(compare(old, new).gone) == [(2, 3)]
 

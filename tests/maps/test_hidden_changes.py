@@ -9,7 +9,7 @@ from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Hashed, Source
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps import render
+from hopfleet.maps.changes import render
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.diff import diff
 from hopfleet.maps.reader import Map
@@ -112,11 +112,12 @@ def test_a_link_with_another_gap_is_not_gone_without_a_proof(tmp_path):
     assert (answer.gone.count, answer.appeared.count) == (0, 0)
 
 
-def test_a_silence_that_ends_at_a_new_interface_of_one_router_is_unconfirmed(tmp_path):
-    old, new = traced([1, None, 2, 8, 9]), traced([1, None, 3, 8, 9])
+@pytest.mark.parametrize(("flow", "change"), [(0, "rerouted"), (1, "unconfirmed")])
+def test_a_silence_that_ends_at_a_new_interface_of_one_router_is_a_change(tmp_path, flow, change):
+    old, new = traced([1, None, 2, 8, 9]), traced([1, None, 3, 8, 9], flow=flow)
     old.add("aliases", 2, 1, 3)
     maps = sketched(tmp_path, old, new)
-    assert path_history(maps, "v0", prefix(0)).versions[0].change == "unconfirmed"
+    assert path_history(maps, "v0", prefix(0)).versions[0].change == change
 
 
 def test_a_flow_that_moves_to_a_new_branch_is_rerouted_though_the_spine_stays(tmp_path):
@@ -134,6 +135,7 @@ def test_a_prefix_that_moves_between_two_branches_proves_nothing_of_a_balanced_o
         sketch.route(0, 0, [1, branch, 5, 8])
         sketch.route(0, 1, [1, branch, 5, 9], flow=branch)
     old.probe(0, 1, [1, 4, 5], flow=4)
+    new.route(0, 2, [1, 3, 5, 7])  # the branch itself is still there
     old.add("siblings", 3, 4, False)
     answer = diff(*sketched(tmp_path, old, new))
     assert [(change.prefix, change.pairs) for change in answer.reroutes] == [(prefix(0), 1)]
@@ -156,6 +158,7 @@ def test_a_history_tells_of_another_ending_after_the_same_hops(tmp_path):
     rounds = [traced([1, 2, 9], ending=ending) for ending in (Ending.REACHED, Ending.DARK)]
     history = path_history(sketched(tmp_path, *rounds), "v0", prefix(0))
     lines = list(render.path_history(history, every_path=False))
-    assert lines[1].endswith(": the same hops, but for balancers")
+    assert lines[1].endswith(": another ending; the same hops, but for balancers")
+    assert history.versions[0].changes == ["ending"]
     assert lines[2] == "  nothing answers after the last hop"
     assert "  the target answered" in lines[3:]

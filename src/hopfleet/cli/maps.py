@@ -12,6 +12,10 @@ app = typer.Typer()
 
 Router = Annotated[str, typer.Argument(help="An inventory name, or any of its addresses.")]
 Limit = Annotated[int, typer.Option(min=0, help="The most entries to show in each list.")]
+Pairs = Annotated[
+    Path | None,
+    typer.Option(metavar="FILE", help="A CSV file with the columns vantage and prefix."),
+]
 
 
 @app.command()
@@ -23,10 +27,7 @@ def path(
     vantage: Annotated[
         str | None, typer.Option(metavar="NAME", help="Where the path starts.")
     ] = None,
-    pairs: Annotated[
-        Path | None,
-        typer.Option(metavar="FILE", help="A CSV file with the columns vantage and prefix."),
-    ] = None,
+    pairs: Pairs = None,
     explain: Annotated[
         bool, typer.Option("--explain", help="Show the replies behind each hop.")
     ] = False,
@@ -103,17 +104,28 @@ def diff(
         str, typer.Option(metavar="PREFIX", help="Only the targets in or around this.")
     ] = "",
     router: Annotated[str, typer.Option(metavar="NAME", help="Only what touches this.")] = "",
+    pairs: Pairs = None,
     limit: Limit = 20,
     as_json: AsJson = False,
 ) -> None:
-    """Show what changed between two maps. What balancers explain is left out."""
-    from hopfleet.maps import render
+    """Show what changed between two maps, and why. With --pairs, show how each pair changed."""
+    from hopfleet.inputs import read_pairs
+    from hopfleet.maps.changes import render
     from hopfleet.maps.changes.scope import Only
-    from hopfleet.maps.diff import diff
+    from hopfleet.maps.diff import diff, pair_changes
     from hopfleet.maps.reader import Map
 
-    answer = diff(Map(old), Map(new), limit, only=Only(vantage, target, router))
-    show([answer], as_json, render.diff)
+    if not pairs:
+        answer = diff(Map(old), Map(new), limit, only=Only(vantage, target, router))
+        return show([answer], as_json, render.diff)
+    if vantage or target or router:
+        raise InputError("--pairs goes with none of --vantage, --target and --router")
+    maps, wanted = (Map(old), Map(new)), read_pairs(pairs)
+    try:
+        changes = pair_changes(*maps, wanted)
+    except InputError as error:
+        raise InputError(f"{pairs}: {error}") from None
+    show(changes, as_json, render.pair_changes)
 
 
 @app.command()
@@ -129,7 +141,7 @@ def history(
 ) -> None:
     """Show when one path changed, and to what."""
     from hopfleet.coordinator.config import kept_maps
-    from hopfleet.maps import render
+    from hopfleet.maps.changes import render
     from hopfleet.maps.changes.history import path_history
     from hopfleet.maps.reader import Map
 

@@ -8,6 +8,10 @@ Evidence: TypeAlias = Literal["measured", "inferred", "silent", "unknown"]
 # Of a path since the last whole one. It is `absent` from a map without its vantage or prefix, and
 # `unknown` where a part of it is.
 Change: TypeAlias = Literal["first", "same", "rerouted", "unconfirmed", "unknown", "absent"]
+# How a pair differs between two maps: no old way is left; one is, but another went or came; it ends
+# otherwise; its round trip differs; or the maps cannot tell whether it has changed.
+Kind: TypeAlias = Literal["path", "branch", "ending", "latency", "unconfirmed"]
+CauseKind: TypeAlias = Literal["link_down", "link_up", "router_down", "router_up"]
 
 
 class Hop(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
@@ -187,22 +191,62 @@ class Reroute(msgspec.Struct):
     gap_after: int = 0
 
 
+class Cause(msgspec.Struct):
+    """A wire or a router that went out of use, or into it, and that other changes follow from."""
+
+    kind: CauseKind
+    links: list[Link]  # in each direction that was seen
+    alternatives: list[Link]  # on just the same paths, so that packets cannot tell which it was
+    moved: Users  # among the pairs compared
+
+
+class EndingChange(msgspec.Struct):
+    before: str
+    after: str
+    code_before: int | None  # of a Destination Unreachable
+    code_after: int | None
+    count: int
+    prefixes: list[str]
+
+
+class PairChanges(msgspec.Struct, omit_defaults=True, gc=False):
+    """One line of `hopfleet diff --pairs`."""
+
+    vantage: str
+    prefix: str
+    changes: list[Kind]
+    rtt_ms_before: float | None = None  # only with `latency`
+    rtt_ms_after: float | None = None
+
+
 class Diff(msgspec.Struct):
     """Lists are cut to a limit; counts are not."""
 
     old: int
     new: int
+    cause_count: int
+    causes: list[Cause]  # the one that moved the most pairs first
     appeared: LinkChanges  # the old map looked there, and saw something else
     first_seen: LinkChanges  # the old map did not look
-    gone: LinkChanges
+    gone: LinkChanges  # those of the causes
+    bypassed: LinkChanges  # that only lost their traffic
     not_looked_at: LinkChanges
+    ending_count: int  # prefixes that end otherwise
+    endings: list[EndingChange]
     moved_count: int
     moved: list[Move]  # prefixes with another last router
+    vantages_added: list[str]
+    vantages_removed: list[str]
     targets_added: int
     targets_removed: int
     newly_unfinished: int
     newly_traced: int
+    sampled: bool  # the pairs below are a random part of all
     pairs_compared: int
+    pairs_unknown: int  # not compared, as a part of the path is unknown
+    pairs_by_change: dict[Kind, int]
+    changed: Users  # in any way that is confirmed
+    changed_pairs: list[PairChanges]
     pairs_rerouted: int
     reroute_count: int
     reroutes: list[Reroute]
@@ -219,6 +263,12 @@ class PathVersion(msgspec.Struct):
     proof: Contradiction | None = None
     route: DetailedRoute | None = None
     measurements: list[Measurement] = []  # every reply to this vantage toward this prefix
+    since: int | None = None  # the map that it is compared with
+    changes: list[Kind] = []  # as in `diff`; `change` speaks of the hops alone
+    lost: list[str] = []  # addresses, where the hops differ
+    gained: list[str] = []
+    rtt_ms_before: float | None = None  # only with `latency`
+    rtt_ms_after: float | None = None
 
 
 class PathHistory(msgspec.Struct):

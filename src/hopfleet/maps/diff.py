@@ -4,135 +4,148 @@ Two rounds rarely probe the same flows, so a difference counts only where a bala
 gap in the probing cannot explain it.
 """
 
-from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterator, Sequence
+from itertools import chain
 
 import numpy as np
 
-from hopfleet.maps.answers import Diff, LinkChanges, Move, Reroute
+from hopfleet.core.findings import Ending
+from hopfleet.core.job import Prefix
+from hopfleet.core.prefix_table import keys_of
+from hopfleet.maps import answers
 from hopfleet.maps.arrays import NONE, Array
-from hopfleet.maps.changes.alignment import Alignment, Side
-from hopfleet.maps.changes.links import missing_links
-from hopfleet.maps.changes.reroutes import Parting, contradiction, partings
+from hopfleet.maps.changes.alignment import Side
+from hopfleet.maps.changes.causes import find_causes
+from hopfleet.maps.changes.endings import end_otherwise
+from hopfleet.maps.changes.moves import have_moved
+from hopfleet.maps.changes.pairs import KINDS, Comparison
 from hopfleet.maps.changes.scope import Only, Scope
-from hopfleet.maps.labels import is_traced
+from hopfleet.maps.changes.tally import Tally
+from hopfleet.maps.labels import ending_word, is_traced, prefix_texts
 from hopfleet.maps.reader import Map
 
 EVERYTHING = Only()
+_UNTOLD: answers.Kind = "unconfirmed"
 
 
-def diff(old: Map, new: Map, limit: int = 100, offset: int = 0, only: Only = EVERYTHING) -> Diff:
+def diff(
+    old: Map, new: Map, limit: int = 100, offset: int = 0, only: Only = EVERYTHING
+) -> answers.Diff:
     """Each list has `limit` entries at most, from `offset` on."""
-    both, page = Alignment(old, new), slice(offset, offset + limit)
-    scope = Scope(both, only)
-    gone, not_looked_at = missing_links(both, both.old, both.new)
-    appeared, first_seen = missing_links(both, both.new, both.old)
+    comparison, page = Comparison(old, new), slice(offset, offset + limit)
+    both, missing = comparison.both, comparison.missing
+    scope, findings = Scope(both, only), find_causes(comparison)
+    tally = Tally(comparison, scope, findings)
 
     counterparts = new.exact(old.index.prefixes.key)
     common = np.flatnonzero((counterparts != NONE) & scope.old_targets)
     common = common[scope.new_targets[counterparts[common]]]
     was = is_traced(old.index.prefixes.ending[common])
     now = is_traced(new.index.prefixes.ending[counterparts[common]])
-    moved = _moved(both, common[was & now], counterparts[common[was & now]])
-    before = old.index.prefixes.last_hop[moved]
-    after = new.index.prefixes.last_hop[counterparts[moved]]
-    moves = scope.moves(counterparts[moved], both.old.router[before], both.new.router[after])
-    shown = moves[page]
-    ends = old.interfaces(before[shown]), new.interfaces(after[shown])
+    traced = common[was & now]
+    moved = traced[have_moved(both, traced, counterparts[traced])]
+    moved = moved[scope.concerns(comparison, moved, lambda found: found.has_moved)]
+    ended = traced[end_otherwise(both, traced, counterparts[traced])]
+    ended = ended[scope.concerns(comparison, ended, lambda found: found.kinds["ending"])]
 
-    parted = partings(both, scope.pairs)
-    proven = _by_place(both, (parting for parting in parted if parting.proof))
-    unconfirmed = _by_place(both, (parting for parting in parted if not parting.proof))
+    ranked = sorted(enumerate(findings), key=lambda each: -len(tally.caused[each[0]]))
+    blamed, absent = {}, {}
+    for side in both.old, both.new:
+        rows = [each.culprit.rows for _, each in ranked if each.culprit.side is side]
+        blamed[side] = scope.links(side, np.array(list(dict.fromkeys(chain(*rows))), np.int64))
+        absent[side] = scope.links(side, missing[side].absent)
+    causes = [
+        (each, tally.caused[number])
+        for number, each in ranked
+        if tally.caused[number] or np.isin(each.culprit.rows, blamed[each.culprit.side]).any()
+    ]
 
-    def changes(side: Side, rows: Array) -> LinkChanges:
-        rows = scope.links(side, rows)
-        return LinkChanges(len(rows), side.map.links(rows[page]))
+    def links(side: Side, rows: Array) -> answers.LinkChanges:
+        return answers.LinkChanges(len(rows), side.map.links(rows[page]))
 
-    return Diff(
+    def others(side: Side, rows: Array) -> Array:
+        return np.compress(~np.isin(rows, blamed[side]), rows)
+
+    unsought = {side: others(side, scope.links(side, missing[side].unsought)) for side in blamed}
+    return answers.Diff(
         old=old.manifest.version,
         new=new.manifest.version,
-        appeared=changes(both.new, appeared),
-        first_seen=changes(both.new, first_seen),
-        gone=changes(both.old, gone),
-        not_looked_at=changes(both.old, not_looked_at),
-        moved_count=len(moves),
-        moved=list(map(Move, old.prefix_texts(moved[shown]), *ends)),
+        cause_count=len(causes),
+        causes=[tally.cause(finding, pairs, limit) for finding, pairs in causes[page]],
+        appeared=links(both.new, np.append(blamed[both.new], others(both.new, absent[both.new]))),
+        first_seen=links(both.new, unsought[both.new]),
+        gone=links(both.old, blamed[both.old]),
+        bypassed=links(both.old, others(both.old, absent[both.old])),
+        not_looked_at=links(both.old, unsought[both.old]),
+        ending_count=len(ended),
+        endings=_endings(old, new, ended, counterparts[ended], page),
+        moved_count=len(moved),
+        moved=_moves(old, new, moved[page], counterparts[moved[page]]),
+        vantages_added=[] if only.vantage else sorted(new.vantage_ids.keys() - old.vantage_ids),
+        vantages_removed=[] if only.vantage else sorted(old.vantage_ids.keys() - new.vantage_ids),
         targets_added=int(scope.new_targets.sum()) - len(common),
         targets_removed=int(scope.old_targets.sum()) - len(common),
         newly_unfinished=int((was & ~now).sum()),
         newly_traced=int((~was & now).sum()),
-        pairs_compared=len(scope.pairs),
-        pairs_rerouted=sum(map(len, proven)),
-        reroute_count=len(proven),
-        reroutes=[_reroute(both, group) for group in proven[page]],
-        pairs_unconfirmed=sum(map(len, unconfirmed)),
-        unconfirmed_count=len(unconfirmed),
-        unconfirmed=[_reroute(both, group) for group in unconfirmed[page]],
+        sampled=scope.is_sampled,
+        pairs_compared=tally.whole,
+        pairs_unknown=len(scope.prefixes) - tally.whole,
+        pairs_by_change={kind: tally.counts[kind] for kind in KINDS},
+        changed=tally.users(list(tally.changed), page),
+        changed_pairs=tally.changed_pairs(page),
+        pairs_rerouted=sum(len(group.pairs) for group in tally.rerouted.values()),
+        reroute_count=len(tally.rerouted),
+        reroutes=tally.reroutes(tally.rerouted, page),
+        pairs_unconfirmed=sum(len(group.pairs) for group in tally.unconfirmed.values()),
+        unconfirmed_count=len(tally.unconfirmed),
+        unconfirmed=tally.reroutes(tally.unconfirmed, page),
     )
 
 
-def _moved(both: Alignment, old_ids: Array, new_ids: Array) -> Array:
-    """The old ids of the prefixes whose last router is another one."""
-    old, new = both.old.index.prefixes, both.new.index.prefixes
-    named = _names_router(both.old, old_ids) & _names_router(both.new, new_ids)
-    old_ids, new_ids = old_ids[named], new_ids[named]
-    was, now = both.old.router[old.last_hop[old_ids]], both.new.router[new.last_hop[new_ids]]
-    rows = np.flatnonzero(was != now)
-    # Two vantages may meet one router on different interfaces, so compare from the same vantage.
-    vantages = both.old.vantages_in(both.new, old.vantage[old_ids[rows]])
-    has_left = vantages == NONE
-    vantages = np.where(has_left, new.vantage[new_ids[rows]], vantages)
-    successors = both.new.vantages_in(both.old, new.vantage[new_ids[rows]])
-    successors = np.where(successors == NONE, old.vantage[old_ids[rows]], successors)
-    paths = both.new.paths(vantages, new_ids[rows]), both.old.paths(successors, old_ids[rows])
-    moved = []
-    for before, after, gone, later, earlier in zip(
-        was[rows].tolist(), now[rows].tolist(), has_left.tolist(), *paths, strict=True
-    ):
-        if later and not gone:
-            is_same = both.alike(before, later.routers[-1])
-        else:
-            is_same = bool(earlier and both.alike(earlier.routers[-1], after))
-        moved.append(not (is_same or both.alike(before, after)))
-    # Before a silent last router, another vantage's flow may end at another branch.
-    is_other = (vantages != new.vantage[new_ids[rows]]).tolist()
-    branches = zip(
-        was[rows].tolist(), is_other, both.new.listed(vantages, new_ids[rows]), strict=True
-    )
-    is_branch = [other and before in listed for before, other, listed in branches]
-    ids: Array = old_ids[rows[np.array(moved, bool) & ~np.array(is_branch, bool)]]
-    return ids
+def pair_changes(
+    old: Map, new: Map, pairs: Sequence[tuple[str, Prefix]]
+) -> Iterator[answers.PairChanges]:
+    """One answer for each pair, in order. Of one that only one map has, nothing can be told."""
+    names, keys = [name for name, _ in pairs], keys_of([prefix for _, prefix in pairs])
+    for name in set(names) - old.vantage_ids.keys():
+        new.vantage_id(name)
+    vantages = np.array([new.vantage_ids.get(name, NONE) for name in names], np.int64)
+    prefixes = new.longest(keys)
+    removed = np.flatnonzero(prefixes == NONE)
+    keys[prefixes != NONE] = new.index.prefixes.key[prefixes[prefixes != NONE]]
+    keys[removed] = old.index.prefixes.key[old.covering([pairs[n][1] for n in removed.tolist()])]
+    is_shared = (vantages != NONE) & (prefixes != NONE) & (old.exact(keys) != NONE)
+    is_shared &= np.array([name in old.vantage_ids for name in names], bool)
+    verdicts = Comparison(old, new).judge(vantages[is_shared], prefixes[is_shared])
+    found = chain.from_iterable(each.changes() for each in verdicts)
+    changes = (next(found) if shared else [_UNTOLD] for shared in is_shared.tolist())
+    return map(answers.PairChanges, names, prefix_texts(keys), changes)
 
 
-def _names_router(side: Side, prefixes: Array) -> Array:
-    """Some routers answer from the probe's target, and refuse from an address of their own."""
-    table = side.index.prefixes
-    last_hops = table.last_hop[prefixes]
-    named: Array = last_hops != NONE
-    named[named] = side.index.addresses.address[last_hops[named]] != table.address[prefixes[named]]
-    return named
+def _moves(old: Map, new: Map, old_ids: Array, new_ids: Array) -> list[answers.Move]:
+    before = old.interfaces(old.index.prefixes.last_hop[old_ids])
+    after = new.interfaces(new.index.prefixes.last_hop[new_ids])
+    return list(map(answers.Move, old.prefix_texts(old_ids), before, after))
 
 
-def _by_place(both: Alignment, parted: Iterable[Parting]) -> list[list[Parting]]:
-    """Grouped by the routers at which the paths part, the largest group first."""
-    groups = defaultdict(list)
-    for parting in parted:
-        routers = both.old.router[parting.before], both.new.router[parting.after]
-        groups[routers, parting.gaps].append(parting)
-    return sorted(groups.values(), key=len, reverse=True)
-
-
-def _reroute(both: Alignment, group: list[Parting]) -> Reroute:
-    pair, at, before, after, gaps, proof = group[0]
-    old, new = both.old.map, both.new.map
-    return Reroute(
-        at=None if at == NONE else old.interfaces(np.array([at]))[0],
-        before=old.interfaces(np.array([before]))[0],
-        after=new.interfaces(np.array([after]))[0],
-        pairs=len(group),
-        vantage=new.vantages[pair.vantage].name,
-        prefix=new.prefix_texts(np.array([pair.prefix]))[0],
-        proof=contradiction(both, proof) if proof else None,
-        gap_before=gaps[0],
-        gap_after=gaps[1],
-    )
+def _endings(
+    old: Map, new: Map, old_ids: Array, new_ids: Array, page: slice
+) -> list[answers.EndingChange]:
+    """Every kind of change, the commonest first, each with a page of its prefixes."""
+    columns = []
+    for table, ids in (old.index.prefixes, old_ids), (new.index.prefixes, new_ids):
+        ending, code = table.ending[ids], table.code[ids].astype(int)
+        columns += [ending, np.where(ending == Ending.UNREACHABLE, code, NONE)]
+    kinds, kind = np.unique(np.column_stack(columns), axis=0, return_inverse=True)
+    found = [
+        answers.EndingChange(
+            before=ending_word(before, cancelled=False),
+            after=ending_word(after, cancelled=False),
+            code_before=None if old_code == NONE else old_code,
+            code_after=None if new_code == NONE else new_code,
+            count=int((kind == number).sum()),
+            prefixes=old.prefix_texts(old_ids[kind == number][page]),
+        )
+        for number, (before, old_code, after, new_code) in enumerate(kinds.tolist())
+    ]
+    return sorted(found, key=lambda each: -each.count)

@@ -110,6 +110,10 @@ class Map:
             raise InputError(f"no target of map {self.manifest.version} covers {text}")
         return ids
 
+    def longest(self, keys: Array) -> Array:
+        """The longest target that covers each prefix key, or NONE."""
+        return self._targets.longest(keys)
+
     def exact(self, keys: Array) -> Array:
         """The target with each prefix key, or NONE."""
         return self._targets.exact(keys)

@@ -62,20 +62,33 @@ def listed(
     matching = matching_names(names, match), matching_prefixes(map_, match)
 
     def part(by_vantage: Array, by_prefix: Array) -> Users:
-        vantages, prefixes = map(_busiest, (by_vantage, by_prefix), matching)
-        page = prefixes[offset : offset + limit]
-        return Users(
-            pairs=int(by_vantage.sum()),
-            share=float(by_vantage.sum() / max(len(by_vantage) * len(by_prefix), 1)),
-            vantage_count=len(vantages),
-            prefix_count=len(prefixes),
-            vantages=[Share(names[v], int(by_vantage[v])) for v in vantages[offset:][:limit]],
-            prefixes=list(map(Share, map_.prefix_texts(page), by_prefix[page].tolist())),
-        )
+        total, page = len(by_vantage) * len(by_prefix), slice(offset, offset + limit)
+        return users_of(map_, by_vantage, by_prefix, total, page, matching)
 
     some, sole = map(part, counts.by_vantage, counts.by_prefix)
     return Traffic(
         **asdict(some), subject=subject, exact=counts.exact, sole=sole, reverse=counts.reverse
+    )
+
+
+def users_of(
+    map_: Map,
+    by_vantage: Array,
+    by_prefix: Array,
+    total: int,
+    page: slice,
+    matching: tuple[Array | bool, Array | bool] = (True, True),
+) -> Users:
+    """From the counts of some pairs, among `total`."""
+    vantages, prefixes = map(_busiest, (by_vantage, by_prefix), matching)
+    shown = prefixes[page]
+    return Users(
+        pairs=int(by_vantage.sum()),
+        share=float(by_vantage.sum() / max(total, 1)),
+        vantage_count=len(vantages),
+        prefix_count=len(prefixes),
+        vantages=[Share(map_.vantages[v].name, int(by_vantage[v])) for v in vantages[page]],
+        prefixes=list(map(Share, map_.prefix_texts(shown), by_prefix[shown].tolist())),
     )
 
 
@@ -88,6 +101,6 @@ def _router(map_: Map, name_or_address: str) -> Array:
     return mask(own)
 
 
-def _busiest(pairs: Array, matching: Array) -> Array:
+def _busiest(pairs: Array, matching: Array | bool) -> Array:
     rows = np.flatnonzero((pairs > 0) & matching)
     return rows[np.argsort(pairs.max(initial=0) - pairs[rows], kind="stable")]

@@ -7,10 +7,9 @@ import numpy as np
 from hopfleet.core.errors import InputError
 from hopfleet.core.prefix_table import keys_of
 from hopfleet.inputs import parse_prefix
-from hopfleet.maps.answers import Change, Contradiction, PathHistory, PathVersion
-from hopfleet.maps.arrays import NONE, Array
-from hopfleet.maps.changes.alignment import Alignment
-from hopfleet.maps.changes.reroutes import contradiction, pairs_of, partings
+from hopfleet.maps.answers import PathHistory, PathVersion
+from hopfleet.maps.arrays import NONE, Array, distinct
+from hopfleet.maps.changes.pairs import Comparison
 from hopfleet.maps.explain import detailed_route, measurements
 from hopfleet.maps.paths import replies_of
 from hopfleet.maps.reader import Map
@@ -34,9 +33,11 @@ def path_history(maps: Sequence[Map], vantage: str, target: str) -> PathHistory:
             continue
         entry.route = detailed_route(map_, vantage, prefix)
         entry.measurements = measurements(map_, replies_of(map_.index.replies, *pair)[1])
-        entry.change = "unknown"
-        if entry.route.status == "traced" and is_complete(walk(map_.index, *pair))[0]:
-            entry.change, entry.proof = _change(last, map_, pair) if last else ("first", None)
+        is_whole = entry.route.status == "traced" and is_complete(walk(map_.index, *pair))[0]
+        entry.change = "first" if is_whole else "unknown"
+        if last:
+            _compare(entry, last, map_, pair)
+        if is_whole:
             last = map_
     return PathHistory(vantage, prefix, versions[::-1])
 
@@ -59,10 +60,19 @@ def _pair(map_: Map, vantage: str, prefix: str) -> tuple[Array, Array] | None:
     return np.array([map_.vantage_ids[vantage]]), prefixes
 
 
-def _change(old: Map, new: Map, pair: tuple[Array, Array]) -> tuple[Change, Contradiction | None]:
-    both = Alignment(old, new)
-    for parting in partings(both, pairs_of(both, *pair)):
-        if parting.proof:
-            return "rerouted", contradiction(both, parting.proof)
-        return "unconfirmed", None
-    return "same", None
+def _compare(entry: PathVersion, old: Map, new: Map, pair: tuple[Array, Array]) -> None:
+    comparison = Comparison(old, new)
+    (verdicts,) = comparison.judge(*pair)
+    entry.since, (entry.changes,) = old.manifest.version, verdicts.changes()
+    entry.proof = comparison.repeats.contradiction(verdicts.proof[0])
+    if "latency" in entry.changes:
+        entry.rtt_ms_before, entry.rtt_ms_after = verdicts.rtt_ms[:, 0].round(3).tolist()
+    if verdicts.is_rerouted[0]:
+        entry.change = "rerouted"
+    elif verdicts.is_whole[0]:
+        entry.change = "unconfirmed" if "unconfirmed" in entry.changes else "same"
+    if entry.change in ("rerouted", "unconfirmed"):
+        entry.lost, entry.gained = (
+            each.ways.side.map.texts(distinct(each.ways.address[each.is_own]))
+            for each in (verdicts.lost, verdicts.gained)
+        )

@@ -1,110 +1,108 @@
-"""Links that only one of two maps has, and whether the other one looked for them."""
+"""Links that only one of two maps has, and whether the other round's packets show them absent."""
 
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
-from hopfleet.maps.changes.alignment import Alignment, Side, Step
-from hopfleet.maps.changes.reroutes import pairs_of, partings
-from hopfleet.maps.paths import replies_of
-from hopfleet.maps.walk import chunks, walk
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, search, spans
+from hopfleet.maps.changes.alignment import Alignment, Side
+from hopfleet.maps.changes.moves import have_moved
+from hopfleet.maps.changes.repeats import Repeats
+from hopfleet.maps.changes.ways import Ways
+from hopfleet.maps.sightings import link_key
+from hopfleet.maps.walk import chunks, is_complete, walk
 
-WITNESSES = 4  # pairs that saw a link, asked again in the other map
-# Flows past a balancer, after which a branch that none of them took is called gone.
-ENOUGH_FLOWS = 16
-
-
-def missing_links(both: Alignment, here: Side, there: Side) -> tuple[Array, Array]:
-    """The rows of links that only `here` has: those that `there` looked for, and the rest."""
-    links = here.index.links
-    rows = np.flatnonzero((links.doubt == 0) & here.lasted)
-    rows = _distinct_and_lacking(here, there, rows)
-    near, far = ix.high(here.links[rows]), ix.low(here.links[rows])
-    joined = map(there.joins, near.tolist(), far.tolist(), links.gap[rows].tolist())
-    absent = ~np.array(list(joined), bool)
-    rows, near, far = rows[absent], near[absent], far[absent]
-    if there.map.manifest.cancelled:  # perhaps before it had looked for balancers' branches
-        return rows[:0], rows
-
-    owners, vantages, prefixes = _witnesses(here, rows)
-    other_vantages, other_prefixes = (
-        here.vantages_in(there, vantages),
-        here.prefixes_in(there, prefixes),
-    )
-    is_shared = (other_vantages != NONE) & (other_prefixes != NONE)
-    # An interface that still answers is still reached, whichever router the trace came by.
-    asked = is_shared & ~there.saw(far)[owners]
-    replies = np.bincount(there.router, there.index.addresses.replies, near.max(initial=0) + 1)
-    looked = np.zeros(len(rows), bool)
-    for link, ours, theirs in zip(
-        owners[asked].tolist(),
-        here.paths(vantages[asked], prefixes[asked]),
-        there.paths(other_vantages[asked], other_prefixes[asked]),
-        strict=True,
-    ):
-        if ours is None or theirs is None or looked[link]:
-            continue
-        if near[link] in theirs.routers:
-            beyond = int(here.router[links.far[rows[link]]])
-            balanced = beyond in theirs.routers or len(both.branches(beyond)) > 1
-            looked[link] = not balanced or replies[near[link]] >= ENOUGH_FLOWS
-        else:
-            was, now = (ours, theirs) if here is both.old else (theirs, ours)
-            looked[link] = both.are_apart(was, now)
-
-    # Its ends are still joined, across another number of silent hops.
-    asked = is_shared & (find(there.forward, here.links[rows]) != NONE)[owners]
-    ids = (other_vantages, other_prefixes) if here is both.old else (vantages, prefixes)
-    proven = _displaced_steps(both, here, ids[0][asked], ids[1][asked])
-    steps = np.column_stack([near, here.router[links.far[rows]], links.gap[rows]]).tolist()
-    looked |= np.array([Step(*step) in proven for step in steps], bool)
-    return rows[looked], rows[~looked]
+# An interface that so many pairs met in one round is not missed by chance in the other.
+ENOUGH_PAIRS = 8
+MOST_WITNESSES = 32  # pairs that met an interface, whose path is looked up in the other map
 
 
-def _distinct_and_lacking(here: Side, there: Side, rows: Array) -> Array:
-    """One row for each link that `there` does not have with the same gap."""
-    gaps, found = here.index.links.gap[rows], [rows[:0]]
-    for gap in distinct(gaps).tolist():
-        own, theirs = rows[gaps == gap], there.lasted & (there.index.links.gap == gap)
-        own = own[~np.isin(here.links[own], there.links[theirs])]
-        found.append(own[first_rows(here.links[own])])
-    rows = np.concatenate(found)
-    return rows[here.links[rows].argsort(kind="stable")]
+class Missing:
+    """The links of one side that the other lacks, as rows of its table."""
+
+    def __init__(self, both: Alignment, repeats: Repeats, side: Side) -> None:
+        links, there = side.index.links, side.other
+        rows = _lacking(side)
+        near, far = links.near[rows], links.far[rows]
+        keys = link_key(side.node[near], far, links.gap[rows])
+        is_dead = ~side.answers_other[far]
+        crossed, proofs = _crossed(side, repeats.moved[side])
+        proofs = np.append(proofs, NONE)[find(crossed, keys)]
+        # Across another number of silent hops, its far end answers at another hop.
+        shifted = np.flatnonzero((proofs == NONE) & np.isin(side.links[rows], there.links))
+        instead = there.shared[repeats.senders[there]]
+        first = first_rows(instead)
+        proofs[shifted] = np.append(first, NONE)[find(instead[first], side.shared[far[shifted]])]
+        # If only its far end still answers, what now precedes that may be the same router.
+        has_near = np.isin(side.router[near], there.router[there.answers])
+        is_absent = (proofs != NONE) & (is_dead | has_near)
+        is_missed, self.witnesses = _would_have_answered(both, side, far[is_dead])
+        is_absent[is_dead] |= is_missed
+        # It may not have come to look for balancers' branches.
+        is_absent &= not there.map.manifest.cancelled
+        self.absent, self.unsought = rows[is_absent], rows[~is_absent]
+        self.proofs = proofs[is_absent]  # a flow that has left each, or NONE
+        self._keys = keys[is_absent]
+
+    def places(self, ways: Ways) -> Array:
+        """For each step, the position of its link in `absent`, or NONE."""
+        order = self._keys.argsort()
+        found = find(self._keys[order], link_key(ways.near, ways.address, ways.gap))
+        return np.asarray(np.append(order, NONE)[found])
 
 
-def _displaced_steps(both: Alignment, here: Side, vantages: Array, prefixes: Array) -> set[Step]:
-    """The steps in `here` where a probe proves that one of these pairs now has another
-    silence between the same routers. The pairs are by the new map's ids."""
-    found = set()
-    for parting in partings(both, pairs_of(both, vantages, prefixes)):
-        far = int(both.old.router[parting.before])
-        if parting.proof and parting.at != NONE and far == both.new.router[parting.after]:
-            found.add(Step(int(both.old.router[parting.at]), far, parting.gaps[here is both.new]))
-    return found
+def _lacking(side: Side) -> Array:
+    """One row for each link that the other map does not have with the same gap."""
+    links, there = side.index.links, side.other
+    rows = np.flatnonzero((links.doubt == 0) & side.lasted)
+    keys = link_key(side.node[links.near[rows]], links.far[rows], links.gap[rows])
+    is_kept = np.zeros(len(rows), bool)
+    for gap in distinct(links.gap[rows]).tolist():
+        own, theirs = links.gap[rows] == gap, there.lasted & (there.index.links.gap == gap)
+        is_kept[own] = np.isin(side.links[rows[own]], there.links[theirs])
+    ends = ix.high(side.links[rows]), ix.low(side.links[rows]), links.gap[rows]
+    is_kept[~is_kept] = list(map(there.joins, *(column[~is_kept].tolist() for column in ends)))
+    # The interface by which a path entered the near router makes no other link.
+    is_lacking = ~np.isin(keys, keys[is_kept])
+    return np.asarray(rows[is_lacking][first_rows(keys[is_lacking])])
 
 
-def _witnesses(side: Side, rows: Array) -> tuple[Array, Array, Array]:
-    """(position in `rows`, vantage, prefix) of a few pairs that saw each link."""
-    index = side.index
-    replies, far = index.replies, index.links.far[rows]
-    wanted = np.zeros(len(side.router), bool)
-    wanted[far] = True
-    seen = np.flatnonzero(wanted[replies.address])
-    seen = seen[replies.address[seen].argsort(kind="stable")]
-    start = replies.address[seen].searchsorted(far)
-    sizes = replies.address[seen].searchsorted(far, "right") - start
-    counts = np.minimum(sizes, WITNESSES)
-    owners, nth = spans(np.zeros_like(counts), counts)
-    picked = seen[start[owners] + nth * sizes[owners] // counts[owners]]
-    vantages, prefixes = replies.vantage(picked), ix.high(replies.key[picked])
+def _crossed(side: Side, moved: Array) -> tuple[Array, Array]:
+    """The sorted keys of the links that flows took into and out of these replies' hops, each with
+    the position of one such reply."""
+    replies = side.index.replies
+    pairs = distinct(replies.key[moved] >> 16) << 16
+    _, rows = spans(search(replies.key, pairs), search(replies.key, pairs + (1 << 16)))
+    flows = hashed(replies.key[rows] >> 16, replies.flow[rows])
+    order = flows.argsort(kind="stable")
+    rows, flows = rows[order], flows[order]
+    gaps = np.diff(replies.hop(rows)) - 1
+    is_step = (flows[1:] == flows[:-1]) & (gaps >= 0)
+    near, far, gaps = rows[:-1][is_step], rows[1:][is_step], gaps[is_step]
+    keys = np.tile(link_key(side.node[replies.address[near]], replies.address[far], gaps), 2)
+    order = moved.argsort()
+    proofs = np.append(order, NONE)[find(moved[order], np.append(far, near))]
+    keys, proofs = keys[proofs != NONE], proofs[proofs != NONE]
+    first = first_rows(keys)
+    return keys[first], proofs[first]
 
-    # The far end may have several routers before it: the pair must have passed this one.
-    near = side.router[index.links.near[rows[owners]]]
-    passed = np.zeros(len(owners), bool)
-    pairs, own = replies_of(replies, vantages, prefixes)
-    passed[pairs[side.router[replies.address[own]] == near[pairs]]] = True
-    for chunk in chunks(len(owners)):
-        cells = walk(index, vantages[chunk], prefixes[chunk])
-        pairs, columns = np.nonzero(cells >= 0)
-        passed[chunk][pairs[side.router[cells[pairs, columns]] == near[chunk][pairs]]] = True
-    return owners[passed], vantages[passed], prefixes[passed]
+
+def _would_have_answered(both: Alignment, side: Side, addresses: Array) -> tuple[Array, Array]:
+    """Of interfaces that only this side met: whether the other round traced many of the pairs that
+    met them, or found another last hop for one. Then those pairs' keys in the new map."""
+    replies, count = side.index.replies, len(side.router)
+    rows = np.flatnonzero(np.isin(np.arange(count), addresses)[replies.address])
+    rows = rows[first_rows(hashed(replies.address[rows], replies.key[rows] >> 16))]
+    rows = rows[replies.address[rows].argsort(kind="stable")]
+    senders = replies.address[rows]
+    rows = rows[np.arange(len(rows)) - senders.searchsorted(senders) < MOST_WITNESSES]
+    ours = ix.high(replies.key[rows])
+    vantages, theirs = side.other_vantages(replies.vantage(rows)), side.other_prefixes(ours)
+    is_known = (vantages != NONE) & (theirs != NONE)
+    shared = np.flatnonzero(is_known)
+    for some in map(shared.__getitem__, chunks(len(shared))):
+        is_known[some] = is_complete(walk(side.other.index, vantages[some], theirs[some]))
+    senders, ids = replies.address[rows[is_known]], [ours[is_known], theirs[is_known]]
+    is_told = np.bincount(senders, minlength=count) >= ENOUGH_PAIRS
+    is_told[senders[have_moved(both, *(ids if side is both.old else ids[::-1]))]] = True
+    pairs = (theirs, vantages) if side is both.old else (ours, replies.vantage(rows))
+    return is_told[addresses], ix.pair_key(*pairs)[is_known]

@@ -1,18 +1,24 @@
 """The part of two maps that a comparison is about."""
 
-from itertools import compress
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
 
 from hopfleet.core.errors import InputError
+from hopfleet.maps import index as ix
 from hopfleet.maps import traffic
-from hopfleet.maps.arrays import NONE, Array
+from hopfleet.maps.arrays import NONE, Array, distinct
 from hopfleet.maps.changes.alignment import Alignment, Side
-from hopfleet.maps.changes.reroutes import Pair, pairs_of, routers_listed
+from hopfleet.maps.changes.pairs import Comparison, Verdicts
+from hopfleet.maps.changes.ways import ways_of
+from hopfleet.maps.deputies import Deputies
 from hopfleet.maps.labels import is_traced
+from hopfleet.maps.listed import steps
+from hopfleet.maps.paths import infer
+from hopfleet.maps.walk import chunks
 
-PAIRS_COMPARED = 20_000
+MOST_PAIRS, SAMPLED_PAIRS = 100_000, 20_000  # of more than the first, the second are compared
 
 
 class Only(msgspec.Struct, frozen=True):
@@ -30,17 +36,20 @@ class Scope:
         if only.target and not (self.old_targets.any() or self.new_targets.any()):
             raise InputError(f"neither map has a target in or around {only.target}")
         self._router = self._shared_router() if only.router else NONE
-        self.pairs = self._draw_pairs()
+        self.vantages, self.prefixes, self.is_sampled = self._draw_pairs()
 
-    def moves(self, prefixes: Array, before: Array, after: Array) -> Array:
-        """Of the new map's prefixes with these last routers, the places of those that count."""
-        kept = self._has_router(before, after)
-        if self._only.vantage:
-            vantages = np.full_like(prefixes, self._both.new.map.vantage_id(self._only.vantage))
-            pairs = pairs_of(self._both, vantages, prefixes)
-            moved = [pair.prefix for pair in pairs if pair.was.routers[-1] != pair.now.routers[-1]]
-            kept &= np.isin(prefixes, moved)
-        return np.flatnonzero(kept)
+    def concerns(
+        self, comparison: Comparison, old_ids: Array, verdict: Callable[[Verdicts], Array]
+    ) -> Array:
+        """Whether each changed prefix counts: the router ends or ended it, and the verdict on the
+        vantage's pair agrees."""
+        old, new = self._both.old, self._both.new
+        ids = {old: old_ids, new: old.other_prefixes(old_ids)}
+        kept = self._has_router(*(s.router[s.index.prefixes.last_hop[ids[s]]] for s in ids))
+        if self._only.vantage and kept.any():
+            found = comparison.judge(self._vantages(new).repeat(kept.sum()), ids[new][kept])
+            kept[kept] = np.concatenate(list(map(verdict, found)))
+        return kept
 
     def _has_router(self, *routers: Array) -> Array:
         """Whether the router asked for, if any, is in one of these columns of shared ids."""
@@ -53,7 +62,7 @@ class Scope:
         kept = self._has_router(near, far)
         targets = self.old_targets if side is self._both.old else self.new_targets
         if self._only.vantage or not targets.all():
-            kept[kept] = side.on_paths(rows[kept], self._vantages(side), np.flatnonzero(targets))
+            kept[kept] = _on_paths(side, rows[kept], self._vantages(side), np.flatnonzero(targets))
         chosen: Array = rows[kept]
         return chosen
 
@@ -76,25 +85,44 @@ class Scope:
         except InputError:
             return int(old.router[old.map.router_id(self._only.router)])
 
-    def _draw_pairs(self) -> list[Pair]:
-        """All of them, or a random sample."""
+    def _draw_pairs(self) -> tuple[Array, Array, bool]:
+        """The new map's ids of all that both maps have traced, or of a random sample, and which."""
         old, new = self._both.old, self._both.new
         _, vantages = map(self._vantages, (old, new))  # both maps must know it
+        vantages = vantages[new.other_vantages(vantages) != NONE]
         prefixes = np.flatnonzero(self.new_targets & is_traced(new.index.prefixes.ending))
+        earlier = new.other_prefixes(prefixes)
+        prefixes, earlier = prefixes[earlier != NONE], earlier[earlier != NONE]
+        prefixes = prefixes[is_traced(old.index.prefixes.ending[earlier])]
         if self._router != NONE:
             (was_from, was_to), (now_from, now_to) = (
                 traffic.users(side.map, side.router == self._router) for side in (old, new)
             )
-            vantages = np.intersect1d(vantages, [*old.vantages_in(new, was_from), *now_from])
-            prefixes = prefixes[np.isin(prefixes, np.append(old.prefixes_in(new, was_to), now_to))]
+            vantages = np.intersect1d(vantages, [*old.other_vantages(was_from), *now_from])
+            prefixes = prefixes[np.isin(prefixes, np.append(old.other_prefixes(was_to), now_to))]
         total = len(vantages) * len(prefixes)
-        drawn = np.random.default_rng(0).choice(total, min(total, PAIRS_COMPARED), replace=False)
+        count = SAMPLED_PAIRS if total > MOST_PAIRS else total
+        drawn = np.random.default_rng(0).choice(total, count, replace=False)
         rows, columns = np.divmod(np.sort(drawn), max(len(vantages), 1))
-        earlier = new.prefixes_in(old, prefixes[rows])
-        kept = earlier != NONE
-        kept[kept] = is_traced(old.index.prefixes.ending[earlier[kept]])
-        pairs = pairs_of(self._both, vantages[columns[kept]], prefixes[rows[kept]])
-        if self._router == NONE:
-            return pairs
-        crossing = (was | now for was, now in routers_listed(self._both, pairs))
-        return list(compress(pairs, (self._router in routers for routers in crossing)))
+        vantages, prefixes = vantages[columns].astype(np.int64), prefixes[rows]
+        kept = np.full(count, self._router == NONE)
+        for chunk in chunks(count * (self._router != NONE)):
+            later = vantages[chunk], prefixes[chunk]
+            same = new.other_vantages(later[0]), new.other_prefixes(later[1])
+            for ways in ways_of(old, *same), ways_of(new, *later):
+                own = ways.side.shared[ways.side.router == self._router]
+                kept[chunk][ix.high(ways.met[np.isin(ix.low(ways.met), own)])] = True
+        return vantages[kept], prefixes[kept], count < total
+
+
+def _on_paths(side: Side, rows: Array, vantages: Array, prefixes: Array) -> Array:
+    """Which of these links a path from those vantages to those prefixes lists."""
+    links, found = side.index.links, np.zeros(len(rows), bool)
+    chosen = np.zeros(len(side.router), bool)
+    chosen[links.far[rows]] = True
+    for vantage, deputies, _ in Deputies(side.index, vantages, prefixes) if len(rows) else ():
+        for chunk in chunks(len(deputies)):
+            paths = infer(side.index, np.full_like(deputies[chunk], vantage), deputies[chunk])
+            _, near, far = steps(paths, distinct(links.gap[rows]), chosen)
+            found |= np.isin(side.links[rows], ix.pair_key(side.router[near], side.shared[far]))
+    return found

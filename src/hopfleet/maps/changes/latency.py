@@ -1,0 +1,43 @@
+"""A pair's round trip in two maps, to the furthest router that answered its vantage in both."""
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, find, hashed, last_rows, run_starts
+from hopfleet.maps.changes.ways import Ways
+
+LEAST_MS, LEAST_SHARE = 10.0, 0.2  # by which the slower exceeds the quicker
+LEAST_REPLIES = 3  # that show it, if the path is the same: one may just have been queued
+
+
+def compare_times(was: Ways, now: Ways, is_rerouted: Array) -> tuple[Array, Array]:
+    """The quickest times, in a row for each map or NaN, and whether each pair's have changed."""
+    (old_keys, *old), (new_keys, *new) = _times(was, is_rerouted), _times(now, is_rerouted)
+    keys, ours, theirs = np.intersect1d(old_keys, new_keys, True, return_indices=True)
+    times, counts, hops = (np.array([a[ours], b[theirs]]) for a, b in zip(old, new, strict=True))
+    pairs, order = ix.high(keys), hops[0].argsort(kind="stable")
+    differs = abs(times[1] - times[0]) >= np.maximum(LEAST_MS, LEAST_SHARE * times.min(axis=0))
+    slow = np.where(times[1] > times[0], counts[1], counts[0]) * differs
+    has_changed = is_rerouted | (np.bincount(pairs, slow, len(is_rerouted)) >= LEAST_REPLIES)
+    furthest = order[last_rows(pairs[order])]
+    has_changed &= np.bincount(pairs[furthest], differs[furthest], len(is_rerouted)) > 0
+    rtt_ms = np.full((2, len(is_rerouted)), np.nan)
+    rtt_ms[:, pairs[furthest]] = times[:, furthest]
+    return rtt_ms, has_changed
+
+
+def _times(ways: Ways, is_rerouted: Array) -> tuple[Array, Array, Array, Array]:
+    """The sorted keys (pair, what was timed), each with its quickest time, its count of replies and
+    a hop. Branches differ in delay, so on the same path each flow is timed apart."""
+    side, replies = ways.side, ways.side.index.replies
+    is_timed = ~side.index.prefixes.loops(ways.prefixes)[ways.replies[0]]  # or from any turn
+    pairs, rows = (column[is_timed] for column in ways.replies)
+    senders = replies.address[rows]
+    is_last = find(np.sort(ways.keys[ways.is_last]), ix.pair_key(pairs, side.shared[senders]))
+    flows = replies.flow[rows] * ~is_rerouted[pairs] if len(replies.flow) else np.zeros_like(rows)
+    timed = hashed(np.where(is_last == NONE, side.router[senders], NONE), flows) >> 32
+    keys = ix.pair_key(pairs, timed.astype(np.int64))
+    order = np.lexsort((replies.rtt_ms[rows], keys))
+    starts = run_starts(keys[order])
+    quickest, counts = rows[order[starts]], np.diff(starts, append=len(order))
+    return keys[order[starts]], replies.rtt_ms[quickest], counts, replies.hop(quickest)

@@ -1,0 +1,160 @@
+"""How each pair has changed. `diff` and `history` both ask this."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import get_args
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.answers import Kind
+from hopfleet.maps.arrays import NONE, Array, find, first_rows, hashed
+from hopfleet.maps.branching.arcs import rows_at
+from hopfleet.maps.changes.alignment import Alignment, Side
+from hopfleet.maps.changes.endings import compare_endings
+from hopfleet.maps.changes.latency import compare_times
+from hopfleet.maps.changes.links import Missing
+from hopfleet.maps.changes.moves import have_moved
+from hopfleet.maps.changes.repeats import Repeats
+from hopfleet.maps.changes.ways import Ways, ways_of
+from hopfleet.maps.labels import is_traced
+from hopfleet.maps.reader import Map
+from hopfleet.maps.walk import chunks
+
+KINDS: tuple[Kind, ...] = get_args(Kind)
+
+
+@dataclass(frozen=True)
+class Difference:
+    """One map's ways against the other's. Each column has a row for each step."""
+
+    ways: Ways
+    is_own: Array  # the other map lacks it for this pair
+    is_parting: Array  # so it does, but has a way up to it
+    link: Array  # its position among the links that the other round shows absent, or NONE
+    proof: Array  # a probe that tells of it, or NONE
+    has_shared_way: Array  # by pair
+
+    @property
+    def is_proved(self) -> Array:
+        return np.asarray((self.link != NONE) | (self.proof != NONE))
+
+
+@dataclass(frozen=True)
+class Verdicts:
+    """For a chunk of pairs, by the new map's ids."""
+
+    vantages: Array
+    prefixes: Array
+    is_whole: Array  # both maps know all of its path
+    has_moved: Array  # its prefix has another last router
+    kinds: dict[Kind, Array]
+    proof: Array
+    rtt_ms: Array  # a row for each map; NaN where the two cannot be compared
+    lost: Difference
+    gained: Difference
+
+    @property
+    def is_rerouted(self) -> Array:
+        return np.asarray(self.kinds["path"] | self.kinds["branch"])
+
+    def changes(self) -> list[list[Kind]]:
+        found: list[list[Kind]] = [[] for _ in self.prefixes]
+        for kind in KINDS:
+            for pair in np.flatnonzero(self.kinds[kind]).tolist():
+                found[pair].append(kind)
+        return found
+
+
+class Comparison:
+    def __init__(self, old: Map, new: Map) -> None:
+        self.both = both = Alignment(old, new)
+        self.repeats = Repeats(both)
+        self.missing = {side: Missing(both, self.repeats, side) for side in (both.old, both.new)}
+
+    def judge(self, vantages: Array, prefixes: Array) -> Iterator[Verdicts]:
+        """Both maps must have the pairs, which are by the new one's ids."""
+        return (self._judge(vantages[chunk], prefixes[chunk]) for chunk in chunks(len(prefixes)))
+
+    def _judge(self, vantages: Array, prefixes: Array) -> Verdicts:
+        old, new = self.both.old, self.both.new
+        earlier = new.other_vantages(vantages), new.other_prefixes(prefixes)
+        was, now = ways_of(old, *earlier), ways_of(new, vantages, prefixes)
+        has_ends = is_traced(old.index.prefixes.ending[earlier[1]])
+        has_ends &= is_traced(new.index.prefixes.ending[prefixes])
+        is_whole = has_ends & was.is_whole & now.is_whole
+        lost, gained = self._difference(was, now), self._difference(now, was)
+
+        proof = self._moved_flows(vantages, prefixes)
+        is_apart = ~(lost.has_shared_way & gained.has_shared_way)
+        has_moved = is_apart & is_whole
+        has_moved[has_moved] = have_moved(self.both, earlier[1][has_moved], prefixes[has_moved])
+        is_rerouted = (proof != NONE) | has_moved
+        for each in lost, gained:
+            is_rerouted |= each.ways.pairs_with(each.is_proved) & is_whole
+            steps = np.flatnonzero((each.proof != NONE) & (proof[each.ways.pair] == NONE))
+            proof[each.ways.pair[steps]] = each.proof[steps]
+        ends_otherwise, may_end_otherwise = compare_endings(
+            self.both, earlier, (vantages, prefixes)
+        )
+        is_open = ~is_whole | ~(lost.has_shared_way | gained.has_shared_way)
+        is_open |= self._is_untested(lost) | self._is_untested(gained)
+        rtt_ms, has_other_time = compare_times(was, now, is_rerouted)
+        kinds: dict[Kind, Array] = {
+            "path": is_rerouted & is_apart,
+            "branch": is_rerouted & ~is_apart,
+            "ending": ends_otherwise & has_ends,
+            "latency": has_other_time,
+            "unconfirmed": (is_open & ~is_rerouted) | may_end_otherwise,
+        }
+        proof[~is_rerouted] = NONE
+        return Verdicts(vantages, prefixes, is_whole, has_moved, kinds, proof, rtt_ms, lost, gained)
+
+    def _difference(self, ours: Ways, theirs: Ways) -> Difference:
+        side, missing = ours.side, self.missing[ours.side]
+        is_kept, link = ours.kept_in(theirs), missing.places(ours)
+        proof = np.append(missing.proofs, NONE)[link]
+        steps = np.flatnonzero(~is_kept)
+        senders, toward = self.repeats.pairs(side)
+        instead = side.other.shared[self.repeats.senders[side.other]]
+        # A probe has left the step for one that is new to the pair. Its vantage sent it, or it went
+        # to a prefix that is routed alike.
+        for own, sent in (
+            (ours.vantages, senders),
+            (_classes(side, ours.prefixes), _classes(side, toward)),
+        ):
+            keys = hashed(sent, self.repeats.senders[side])
+            proofs = first_rows(hashed(keys, instead))
+            proofs = proofs[keys[proofs].argsort(kind="stable")]
+            owners, rows = rows_at(keys[proofs], hashed(own[ours.pair[steps]], ours.address[steps]))
+            taken = ix.pair_key(ours.pair[steps[owners]], instead[proofs[rows]])
+            counts = (find(theirs.met, taken) != NONE) & (find(ours.met, taken) == NONE)
+            proof[steps[owners[counts]]] = proofs[rows[counts]]
+        is_next = ours.come_to(is_kept)
+        has_shared_way = ours.pairs_with(is_next & is_kept & ours.is_last)
+        return Difference(ours, ~is_kept, is_next & ~is_kept, link, proof, has_shared_way)
+
+    def _moved_flows(self, vantages: Array, prefixes: Array) -> Array:
+        """For each pair, a proof from its vantage toward a prefix that is routed alike, or NONE."""
+        new = self.both.new
+        senders, toward = self.repeats.pairs(new)
+        keys = hashed(senders, _classes(new, toward))
+        proofs = first_rows(keys)
+        found = find(keys[proofs], hashed(vantages, _classes(new, prefixes)))
+        return np.asarray(np.append(proofs, NONE)[found])
+
+    def _is_untested(self, difference: Difference) -> Array:
+        """By pair: whether it has a branch of its own at a router whose flows were not compared.
+        Where they were, and stayed as they had been, the other round has only missed the branch."""
+        ways = difference.ways
+        forks = ix.pair_key(ways.pair, ways.near + 1)
+        tested = forks[self.repeats.held[ways.side][ways.address]]
+        steps = np.flatnonzero(difference.is_parting)
+        return ways.pairs_with(steps[~np.isin(forks[steps], tested)])
+
+
+def _classes(side: Side, prefixes: Array) -> Array:
+    """Equal for prefixes that share a tree in both maps."""
+    ours = side.index.prefixes.tree[prefixes]
+    theirs = side.other.index.prefixes.tree[side.other_prefixes(prefixes)]
+    return hashed(ours, theirs, np.where((ours == NONE) | (theirs == NONE), prefixes, NONE))

@@ -1,0 +1,83 @@
+"""Where a pair's old and new ways part."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, find, first_rows
+from hopfleet.maps.changes.pairs import Difference, Verdicts
+from hopfleet.maps.changes.repeats import Repeats
+from hopfleet.maps.changes.ways import Ways
+
+
+class Parting(NamedTuple):
+    at: int  # an address of the old map, or NONE for the vantage
+    before: int  # the one that followed it
+    after: int  # and that of the new map which follows it now
+    gap_before: int  # the silent hops before those two
+    gap_after: int
+
+
+def partings(verdicts: Verdicts, repeats: Repeats, pairs: Array) -> Iterator[tuple[int, Parting]]:
+    """For those of the pairs that have steps in both maps. Any may also differ by a branch that one
+    round missed, so the fork is taken that the proof lies behind."""
+    lost, gained = verdicts.lost, verdicts.gained
+    was, now = lost.ways, gained.ways
+    entries = _entries(was)
+    # Forks are named by the old map's nodes. The vantage's is 0, and one that it lacks is NONE.
+    old_forks = ix.pair_key(was.pair, was.near + 1)
+    new_forks = _as_forks(now, was)
+    old_scores, new_scores = (_scores(each, verdicts.proof, repeats) for each in (lost, gained))
+    left, taken = _best(old_forks, old_scores), _best(new_forks, new_scores)
+    rows = find(new_forks[taken], old_forks[left])
+    left, taken = left[rows != NONE], taken[rows[rows != NONE]]
+    scores = old_scores[left] + new_scores[taken]
+    left, taken, scores = (column[scores > 0] for column in (left, taken, scores))
+
+    # Where there is no fork, one path goes on past the other's end.
+    steps = np.full((2, len(verdicts.prefixes)), NONE)
+    for row, ways in enumerate((was, now)):
+        steps[row, ways.pair[ways.is_last]] = np.flatnonzero(ways.is_last)
+    best = _best(was.pair[left], scores)
+    steps[:, was.pair[left[best]]] = left[best], taken[best]
+    pairs = pairs[(steps[:, pairs] != NONE).all(axis=0)]
+    left, taken = steps[:, pairs]
+    columns = entries[left], was.address[left], now.address[taken], was.gap[left], now.gap[taken]
+    return zip(pairs.tolist(), map(Parting, *(each.tolist() for each in columns)), strict=True)
+
+
+def _scores(difference: Difference, proof: Array, repeats: Repeats) -> Array:
+    """By step: how surely the change begins with it."""
+    ways = difference.ways
+    is_sender = ways.address == np.append(repeats.senders[ways.side], NONE)[proof[ways.pair]]
+    is_told = difference.is_own & (difference.is_proved | is_sender)
+    leads_there = is_told | ways.go_on(difference.is_own, ends=is_told)
+    return np.asarray(difference.is_parting * (1 + 4 * leads_there) + 2 * is_sender)
+
+
+def _best(keys: Array, scores: Array) -> Array:
+    """The row with the highest score for each key, in order of key."""
+    order = np.argsort(-scores, kind="stable")
+    return np.asarray(order[first_rows(keys[order])])
+
+
+def _entries(ways: Ways) -> Array:
+    """By step: an address of its near end, or NONE for the vantage."""
+    heads = ix.pair_key(ways.pair, ways.node + 1)
+    first = first_rows(heads)
+    rows = find(heads[first], ix.pair_key(ways.pair, ways.near + 1))
+    return np.asarray(np.append(ways.address[first], NONE)[rows])
+
+
+def _as_forks(ours: Ways, theirs: Ways) -> Array:
+    """By step: its near end as the other ways have it, if they share an address or a router."""
+    keys = ix.pair_key(theirs.pair, theirs.side.router[theirs.address])
+    first = first_rows(keys)
+    rows = find(keys[first], ix.pair_key(ours.pair, ours.side.router[ours.address]))
+    heads = ix.pair_key(ours.pair, ours.node + 1)[rows != NONE]
+    names = ix.pair_key(theirs.pair, theirs.node + 1)[first[rows[rows != NONE]]]
+    order = heads.argsort()
+    forks = np.append(names[order], NONE)[find(heads[order], ix.pair_key(ours.pair, ours.near + 1))]
+    return np.where(ours.near == NONE, ours.pair.astype(np.int64) << 32, forks)

@@ -1,0 +1,164 @@
+"""How `diff` says that each pair has changed, and what it blames."""
+
+import json
+from itertools import product
+
+import numpy as np
+import pytest
+from typer.testing import CliRunner
+
+from hopfleet.cli import app
+from hopfleet.core.errors import InputError
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Outcome
+from hopfleet.inputs import parse_prefix
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.simulator import simulate
+from hopfleet.maps.changes import render
+from hopfleet.maps.changes.history import path_history
+from hopfleet.maps.diff import diff, pair_changes
+from hopfleet.maps.reader import Map
+from tests.support.maps import Sketch, prefix, short
+
+
+def built(directory, *sketches):
+    return [each.build(directory / str(n), n) for n, each in enumerate(sketches, 1)]
+
+
+def traced(*paths, **probe):
+    sketch = Sketch(len(paths), vantages=1)
+    for number, path in enumerate(paths):
+        sketch.route(0, number, path, **probe)
+    return sketch
+
+
+def changes(maps, *pairs):
+    asked = [(f"v{vantage}", parse_prefix(prefix(number))) for vantage, number in pairs]
+    return [each.changes for each in pair_changes(*maps, asked)]
+
+
+def ends(links):
+    return [(short(link.near.address), short(link.far.address)) for link in links]
+
+
+def test_prefixes_that_become_unreachable_are_reported(tmp_path):
+    rounds = [traced(*[[1, 2, 9]] * 3, ending=e) for e in (Ending.REACHED, Ending.UNREACHABLE)]
+    answer = diff(*(maps := built(tmp_path, *rounds)), limit=2)
+    (change,) = answer.endings
+    assert (answer.ending_count, change.count, change.prefixes) == (3, 3, [prefix(0), prefix(1)])
+    lines = list(render.diff(answer))
+    assert lines[0] == "map 1 to map 2: 3 of 3 paths changed"
+    assert "3 prefixes went from reached to unreachable (no route)" in lines
+    assert changes(maps, (0, 2)) == [["ending"]]
+
+
+def test_an_ending_that_differs_only_by_its_vantage_is_no_change(tmp_path):
+    old, new = Sketch(1), Sketch(1)
+    old.route(0, 0, [1, 2, 9], Ending.REACHED)
+    new.route(1, 0, [3, 2, 9], Ending.DARK)
+    new.hop(0, 0, 4, "2001:db8:1::1", outcome=Outcome.REACHED)
+    assert diff(*built(tmp_path, old, new)).ending_count == 0
+
+
+def test_what_a_map_lacks_is_unconfirmed_and_never_the_same(tmp_path):
+    old, new = Sketch(3, vantages=3), Sketch(2, vantages=2)
+    for sketch in old, new:
+        sketch.route(0, 0, [1, 2, 9])
+    old.route(0, 1, [1, 2, 8])
+    maps = built(tmp_path, old, new)
+    assert changes(maps, (0, 0), (1, 0), (0, 1), (2, 0), (0, 2)) == [[], *[["unconfirmed"]] * 4]
+    assert "1 vantage removed: v2" in render.diff(diff(*maps))
+    assert diff(*maps[::-1]).vantages_added == ["v2"]
+    for pair in (3, 0), (0, 3):
+        with pytest.raises(InputError):
+            changes(maps, pair)
+
+
+@pytest.mark.parametrize(("flow", "expected"), [(0, []), (2, ["unconfirmed"])])
+def test_a_missed_branch_is_no_change_only_if_a_flow_held_at_its_fork(tmp_path, flow, expected):
+    old, new = traced([1, 2, 3, 8, 9]), traced([1, 2, 3, 8, 9], flow=flow)
+    old.probe(0, 0, [1, 2, 4, 7, 9], flow=1)
+    old.link([2, 4, 7, 9])
+    assert changes(built(tmp_path, old, new), (0, 0)) == [expected]
+
+
+@pytest.mark.parametrize(("flow", "expected"), [(0, ["latency"]), (1, [])])
+def test_the_same_flow_has_become_slower(tmp_path, flow, expected):
+    old, new = traced([1, 2, 9], rtt_ms=130), traced([1, 2, 9], rtt_ms=255, flow=flow)
+    maps = built(tmp_path, old, new)
+    history = path_history(maps, "v0", prefix(0))
+    assert changes(maps, (0, 0)) == [expected] == [history.versions[0].changes]
+    text = "\n".join(render.path_history(history, every_path=False))
+    assert ("round trip 130.0 ms, now 255.0 ms" in text) == bool(expected)
+
+
+def test_one_slow_reply_is_no_change(tmp_path):
+    old, new = traced([1, 2, 9]), traced([1, 2, 9], flow=1)
+    new.hop(0, 0, 3, 9, rtt_ms=80)
+    assert changes(built(tmp_path, old, new), (0, 0)) == [[]]
+
+
+def test_a_link_is_blamed_for_paths_that_now_stop_before_it(tmp_path):
+    maps = built(tmp_path, traced([1, 2, 3, 8], [1, 2, 3, 9]), traced([1, 2], [1, 2]))
+    answer = diff(*maps)
+    assert (ends(answer.gone.links), ends(answer.bypassed.links)) == ([(2, 3)], [(3, 8), (3, 9)])
+    assert changes(maps, (0, 0), (0, 1)) == [["path"]] * 2
+
+
+def test_links_on_just_the_same_paths_are_named_as_alternatives(tmp_path):
+    maps = built(tmp_path, traced([10, 20, 30, 90]), traced([10, 40, 50, 90]))
+    (cause,) = diff(*maps).causes
+    assert (ends(cause.links), ends(cause.alternatives)) == ([(10, 20)], [(20, 30)])
+
+
+def test_a_router_is_blamed_where_no_one_link_will_do(tmp_path):
+    rounds = (
+        traced([1, 10, via, out, 80], [1, 20, via, out + 10, 90])
+        for via, out in ((30, 40), (35, 60))
+    )
+    (cause,) = diff(*built(tmp_path, *rounds)).causes
+    assert (cause.kind, cause.moved.pairs) == ("router_down", 2)
+
+
+def test_the_command_gives_a_line_for_each_pair(tmp_path):
+    built(tmp_path, traced([1, 2, 9], [1, 3, 8]), traced([1, 2, 9], [1, 4, 8]))
+    (pairs := tmp_path / "pairs.csv").write_text(
+        f"vantage,prefix\nv0,{prefix(1)}\nv0,{prefix(0)}\n"
+    )
+    arguments = "diff", tmp_path / "1", tmp_path / "2", "--pairs", pairs, "--json"
+    assert list(
+        map(json.loads, CliRunner().invoke(app, list(map(str, arguments))).output.splitlines())
+    ) == [
+        {"vantage": "v0", "prefix": prefix(1), "changes": ["path"]},
+        {"vantage": "v0", "prefix": prefix(0), "changes": []},
+    ]
+
+
+def test_a_failed_link_is_told_from_those_that_only_lost_their_traffic(tmp_path):
+    """Two sites have one branch each across x > y, and a third has none."""
+    drawing = Drawing(2, rate=2000, burst=200)
+    for site in range(2):
+        drawing.sites("core in# x y out# edge#", targets=3)
+        drawing.link(f"core p{site} q{site} r{site} s{site} edge{site}")
+    drawing.sites("core z edge#", targets=3).reroute("x y", "x spare y", at_s=1e6)
+    before = drawing.network()
+    after = before.without_link(int(np.unique(before.failures["link"])[0]))
+    old = Map(simulate(before, before.job(), tmp_path / "1").map_dir)
+    new = Map(simulate(after, after.job(), tmp_path / "2", old.directory).map_dir)
+
+    def routers(link):
+        found = (parse_prefix(end.address).network for end in (link.near, link.far))
+        return [drawing.names[before.router_of(address)] for address in found]
+
+    answer = diff(old, new)
+    assert [(each.kind, each.moved.pairs) for each in answer.causes] == [("link_down", 12)]
+    assert list(map(routers, answer.gone.links)) == [["x", "y"]]
+    assert answer.bypassed.count >= 6
+    assert [each.kind for each in diff(new, old).causes] == ["link_up"]
+    targets = [before.prefix_text(number) for number in range(9)]
+    pairs = list(product(["v000", "v001"], targets))
+    found = [
+        each.changes for each in pair_changes(old, new, [(v, parse_prefix(p)) for v, p in pairs])
+    ]
+    assert found == ([["branch"]] * 6 + [[]] * 3) * 2
+    assert found == [path_history([old, new], *pair).versions[0].changes for pair in pairs]
