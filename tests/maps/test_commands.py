@@ -128,7 +128,7 @@ def test_diff_and_export(run, tmp_path):
     assert f"to 1 prefix\n  {ip(2)} ([core] 1)  > {ip(3)}\n" in result.output
     assert f"was {ip(3)}, now {ip(4)}" in result.output
     assert f"hop 4 toward {prefix(0)} was answered by {ip(3)}, and now by {ip(4)}" in result.output
-    assert "0 of 0 paths" in CliRunner().invoke(app, [*line, "--vantage=v1"]).output
+    assert "0 of 1 path changed" in CliRunner().invoke(app, [*line, "--vantage=v1"]).output
     history = run("history", "--map", tmp_path / "later", "--vantage=v0", prefix(0)).splitlines()
     assert history[1] == "map 2, 2023-11-14 22:13:20 to 22:14:20 UTC: rerouted"
     assert f"     4  {ip(4)}     4.4 ms" in history
