@@ -52,6 +52,34 @@ def test_sagan_reads_atlas_and_finds_no_unprobed_hop_silent(exported):
     assert (second.paris_id, second.last_hop_errors) == (1, ["Administratively prohibited"])
 
 
+def test_atlas_has_the_fields_that_strict_readers_require(exported):
+    record = json.loads(exported("atlas").read_text().splitlines()[0])
+    assert (record["msm_name"], record["size"]) == ("Traceroute", 6)
+    extension = record["result"][1]["result"][0]["icmpext"]
+    assert extension.keys() == {"version", "rfc4884", "obj"}
+    stack = extension["obj"][0]["mpls"]
+    assert [(entry["s"], len(entry)) for entry in stack] == [(0, 4), (1, 4)]
+
+
+def test_each_record_has_the_time_of_its_own_probes(tmp_path):
+    sketch = Sketch([prefix(0)])
+    for flow, hop, time in (
+        (0, 1, 1.7e9 + 20),
+        (0, 2, 1.7e9 + 10.25),
+        (1, 1, 1.7e9 + 30),
+        (2, 1, None),
+    ):
+        sketch.hop(0, 0, hop, hop, flow=flow, time=time)
+    map_, records = sketch.build(tmp_path / "map"), {}
+    for format in "atlas", "scamper":
+        export(map_, format, tmp_path / format)
+        records[format] = list(map(json.loads, (tmp_path / format).read_text().splitlines()))
+    spans = [(each["timestamp"] - 1.7e9, each["endtime"] - 1.7e9) for each in records["atlas"]]
+    assert spans == [(10, 20), (30, 30), (0, 60)]
+    start = {"sec": 1.7e9 + 10, "usec": 250_000, "ftime": "2023-11-14 22:13:30"}
+    assert records["scamper"][0]["start"] == start
+
+
 def test_atlas_gives_a_packet_too_big_as_an_error_and_not_as_a_further_hop(tmp_path):
     sketch = Sketch([prefix(0)])
     sketch.hop(0, 0, 1, 2)

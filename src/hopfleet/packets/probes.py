@@ -66,6 +66,12 @@ def build(source: Address, key: bytes, probe: Probe, tag: int) -> bytes:
     return wire.ipv6(source, target, protocol, segment, probe.hop_limit, flow_label(probe.flow))
 
 
+def payload_bytes(method: Method) -> int:
+    """What follows a probe's transport header."""
+    packet = build(bytes(16), bytes(KEY_BYTES), Probe(0, method, bytes(16), 0, 1, 0.0, 0.0), 1)
+    return len(packet) - wire.HEADER_BYTES - (20 if method == Method.TCP else 8)
+
+
 def _balanced(source: Address, target: Address, protocol: int, segment: bytes) -> bytes:
     """Append the word that makes the checksum already in `segment` right."""
     return segment + wire.checksum(source, target, protocol, segment + b"\0\0").to_bytes(2)

@@ -17,7 +17,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 
 from hopfleet.core import addresses
-from hopfleet.core.probes import PORT_UNREACHABLE
+from hopfleet.core.probes import PORT_UNREACHABLE, Method
 from hopfleet.maps.arrays import Array, run_starts, to_numpy
 from hopfleet.maps.export.pieces import (
     contents,
@@ -32,12 +32,13 @@ from hopfleet.maps.export.pieces import (
 )
 from hopfleet.maps.hops import HOPS
 from hopfleet.maps.reader import Map
+from hopfleet.packets import probes
 
 PARTS_AT_ONCE = 4  # each in a thread, and with a few hundred MB
 FLOWS_AT_ONCE = 50_000  # about 35 MB of text
 
 _FLOW = ("vantage", "target", "method", "flow")
-_RESULT = ("hop_limit", "responder", "rtt_ms", "outcome", "code", "mpls_labels")
+_RESULT = ("hop_limit", "responder", "rtt_ms", "outcome", "code", "mpls_labels", "time")
 
 _ATLAS_FIRMWARE = 5080  # readers choose their parser by it
 _ATLAS_ERRORS = {0: "N", 1: "A", 2: "h", 3: "H"}
@@ -54,12 +55,13 @@ def _atlas_records(map_: Map, rows: pa.RecordBatch, opens: Array) -> memoryview:
     hop = to_numpy(rows["hop_limit"])
     target = quoted(rows["target"])
     head = each(partial(_atlas_head, map_), rows["vantage"], rows["method"])
+    began, ended = (times.astype(np.int64) for times in _spans(map_, rows, opens))
     start = head, ',"dst_addr":', target, ',"dst_name":', target, ',"paris_id":', rows["flow"]
     rtt_ms = pc.max_element_wise(rows["rtt_ms"], _ATLAS_LEAST_MS)
     remarks = each(_atlas_remarks, rows["outcome"], rows["code"], rows["mpls_labels"])
     reply = '{"from":', quoted(rows["responder"]), ',"rtt":', rtt_ms, remarks, "}"
     return contents(
-        where(opens, *start, ',"result":['),
+        where(opens, *start, ',"timestamp":', began, ',"endtime":', ended, ',"result":['),
         each(_atlas_step, np.where(opens, 0, np.roll(hop, 1)), hop),
         pc.fill_null(join(*reply), '{"x":"*"}'),
         where(np.roll(opens, -1), "]}]}\n"),
@@ -73,10 +75,10 @@ def _atlas_head(map_: Map, vantage: str, method: str) -> str:
         "type": "traceroute",
         "fw": _ATLAS_FIRMWARE,
         "msm_id": manifest.version,
+        "msm_name": "Traceroute",
         "prb_id": number + 1,
         "vantage": vantage,
-        "timestamp": int(manifest.started),
-        "endtime": int(manifest.finished),
+        "size": probes.payload_bytes(Method[method.upper()]),
         "af": 6,
         "proto": method.upper(),
         "src_addr": source,
@@ -99,8 +101,11 @@ def _atlas_remarks(outcome: str, code: int, labels: str) -> str:
         remarks["err"] = _ATLAS_ERRORS.get(code, code)
     if outcome == "packet_too_big":
         remarks["err"] = "F"  # as traceroute writes it; Atlas has only `mtu`, which a map lacks
-    if stack := [{"label": int(label)} for label in labels.split()]:
-        remarks["icmpext"] = {"version": 2, "obj": [{"class": 1, "type": 1, "mpls": stack}]}
+    # Readers require the fields that a map does not keep: `exp`, `ttl` and `rfc4884`.
+    if stack := [{"label": int(label), "exp": 0, "s": 0, "ttl": 0} for label in labels.split()]:
+        stack[-1]["s"] = 1
+        objects = [{"class": 1, "type": 1, "mpls": stack}]
+        remarks["icmpext"] = {"version": 2, "rfc4884": 0, "obj": objects}
     return members(remarks)
 
 
@@ -115,7 +120,16 @@ def _scamper_records(map_: Map, rows: pa.RecordBatch, opens_flow: Array) -> memo
     first = np.flatnonzero(opens)[opens.cumsum() - 1]  # of each row's trace
     replies_before = answered.cumsum() - answered
     head = each(partial(_scamper_head, map_), rows["vantage"], rows["method"])
-    start = head, ',"dst":', quoted(rows["target"]), ',"userid":', rows["flow"]
+    seconds, micros = np.divmod((_spans(map_, rows, opens)[0] * 1e6).astype(np.int64), 10**6)
+    start = (
+        head,
+        each(_scamper_start, seconds),
+        micros,
+        '},"dst":',
+        quoted(rows["target"]),
+        ',"userid":',
+        rows["flow"],
+    )
     kind = rows["method"], rows["outcome"], rows["code"], rows["mpls_labels"]
     reply = '{"addr":', quoted(rows["responder"]), ',"probe_ttl":', rows["hop_limit"]
     probes = pa.array(np.arange(len(hop)) - first + 1)
@@ -129,17 +143,19 @@ def _scamper_records(map_: Map, rows: pa.RecordBatch, opens_flow: Array) -> memo
 
 
 def _scamper_head(map_: Map, vantage: str, method: str) -> str:
-    started = datetime.fromtimestamp(map_.manifest.started, UTC)
-    start = {"sec": int(started.timestamp()), "usec": 0, "ftime": f"{started:%Y-%m-%d %H:%M:%S}"}
     head = {
         "type": "trace",
         "version": "0.1",
         "method": _SCAMPER_METHODS[method],
         "monitor": vantage,
         "src": addresses.text(map_.vantages[map_.vantage_ids[vantage]].address),
-        "start": start,
     }
     return opening(head)
+
+
+def _scamper_start(seconds: int) -> str:
+    text = f"{datetime.fromtimestamp(seconds, UTC):%Y-%m-%d %H:%M:%S}"
+    return f',"start":{opening({"sec": seconds, "ftime": text})},"usec":'
 
 
 def _scamper_remarks(method: str, outcome: str, code: int, labels: str) -> str:
@@ -165,6 +181,16 @@ def _stop(outcome: str, code: int) -> str:
     return members({"stop_reason": reason, "stop_data": data})
 
 
+def _spans(map_: Map, rows: pa.RecordBatch, opens: Array) -> tuple[Array, Array]:
+    """When each row's record began and ended. An older map has only the round's times."""
+    sent = rows["time"].to_numpy(zero_copy_only=False)
+    answered = sent + to_numpy(rows["rtt_ms"].fill_null(0)) / 1000
+    starts, record = np.flatnonzero(opens), opens.cumsum() - 1
+    began = np.nan_to_num(np.minimum.reduceat(sent, starts), nan=map_.manifest.started)
+    ended = np.nan_to_num(np.maximum.reduceat(answered, starts), nan=map_.manifest.finished)
+    return began[record], ended[record]
+
+
 def _in_parts(
     map_: Map, records: Callable[[Map, pa.RecordBatch, Array], memoryview]
 ) -> Iterator[memoryview]:
@@ -181,7 +207,9 @@ def _in_parts(
 
 def _flows(part: pa.BufferReader) -> Iterator[tuple[pa.RecordBatch, Array]]:
     """Results by flow and hop limit, silence first, and which of them open a flow."""
-    table = pq.read_table(part, columns=[*_FLOW, *_RESULT], filters=pc.field("purpose") != "alias")
+    schema = pa.unify_schemas([pq.read_schema(part), pa.schema({"time": pa.float64()})])
+    traced = pc.field("purpose") != "alias"
+    table = pq.read_table(part, columns=[*_FLOW, *_RESULT], schema=schema, filters=traced)
     columns = {name: table[name].combine_chunks() for name in table.column_names}
     columns["mpls_labels"] = spaced(columns["mpls_labels"]).fill_null("")
     rows = pa.record_batch(columns)
