@@ -14,6 +14,7 @@ import os
 import random
 import socket
 import statistics
+import sys
 import tempfile
 import time
 import timeit
@@ -42,6 +43,7 @@ from hopfleet.shard.desk import Desk
 SOURCE, TARGET, ROUTER = (addresses.parse(f"2001:db8:{n}::1") for n in "af1")
 WARM_UP_S, MEASURE_S, TICK_S, SAVE_S = 15.0, 10.0, 0.02, 0.6
 RELAYS, GATEWAYS = 3, 4
+LEAST_ANSWERED = 0.9  # of the probes asked for, or the cost of one means nothing
 NAMES = {-1: "expired"} | {outcome: outcome.name for outcome in Outcome}
 
 
@@ -75,7 +77,7 @@ async def serve_shard(home, address, job, rate, begin):
     def receive(ask, send):
         for result in desk.receive(ask, send, now := monotonic())[1]:
             if (at := leased_at.pop(result.id, 0)) > begin:
-                waits.append(now - at)
+                waits.extend([now - at] * (result.outcome is not Outcome.NOT_SENT))
                 outcomes[result.outcome] += 1
 
     trunks = Trunks(server, receive, lambda: True)
@@ -158,10 +160,13 @@ def measure(options, home):
         gathered_at = max(gathered_at, report[2])
     for pid in pids["agents"]:
         kill(pid)
+    print("outcomes:", {NAMES[int(outcome)]: count for outcome, count in outcomes.items()})
+    asked = options.agents * options.rate * MEASURE_S
+    if (answered := outcomes[str(Outcome.TIME_EXCEEDED.value)]) < LEAST_ANSWERED * asked:
+        sys.exit(f"only {answered:,} of {asked:,.0f} probes were sent and answered: lower --rate")
     rate = len(waits) / (MEASURE_S + 1 - statistics.fmean(waits))
     print(f"all agents were alive at every shard after {gathered_at - begin + WARM_UP_S:.1f} s")
     print(f"{rate:,.0f} probes a second; load {os.getloadavg()[0]:.0f}")
-    print("outcomes:", {NAMES[int(outcome)]: count for outcome, count in outcomes.items()})
     for kind, used in cores.items():
         print(f"{kind}: {used:.2f} cores, {1e6 * used / rate:.0f} us a probe")
     cuts = statistics.quantiles(waits, n=100)
