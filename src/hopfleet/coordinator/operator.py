@@ -4,18 +4,20 @@ import asyncio
 import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, closing, suppress
+from functools import cache
 from pathlib import Path
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.detours import Route
 from hopfleet.core.errors import HopfleetError
-from hopfleet.net import Method, TlsNetwork, Unavailable, operator_file
+from hopfleet.net import Method, RpcError, TlsNetwork, Unavailable, operator_file
 from hopfleet.net.wire import Reply, Request
 
 PATIENCE_S = 15.0  # outlasts a change of leader
 REACH_TIMEOUT_S = 3.0
 ANSWER_TIMEOUT_S = 600.0  # reading 20 million targets takes minutes
 RETRY_S = 0.25
+REFERRAL_S = 1.0  # without a leader, after which a follower is asked who leads
 
 _SAFE_TO_REPEAT = calls.Command.PAUSE, calls.Command.RESUME
 
@@ -54,16 +56,20 @@ class Operator:
 
     async def _ask(self, method: Method[Request, Reply], request: Request) -> Reply:
         with ExitStack() as stack:
-            clients = [Route(self._network, to, self._coordinators) for to in self._coordinators]
-            for client in clients:
-                stack.enter_context(closing(client))
+
+            @cache
+            def route_to(address: str) -> Route:
+                route = Route(self._network, address, self._coordinators)
+                return stack.enter_context(closing(route))
+
+            clients = list(map(route_to, self._coordinators))
             deadline = time.monotonic() + 2 * PATIENCE_S
             while True:
-                leader = await _find_leader(clients)
+                leader = await _find_leader(clients, route_to)
                 call = asyncio.create_task(leader.call(method, request, ANSWER_TIMEOUT_S))
                 others = [each for each in clients if each is not leader]
                 try:
-                    return await _unless_deposed(call, leader, others)
+                    return await _unless_deposed(call, leader, others, route_to)
                 except Unavailable as error:
                     if (
                         method in (calls.COMMAND, calls.RELOAD_FROM)
@@ -78,14 +84,17 @@ class Operator:
 
 
 async def _unless_deposed(
-    call: "asyncio.Task[Reply]", leader: Route, others: Sequence[Route]
+    call: "asyncio.Task[Reply]",
+    leader: Route,
+    others: Sequence[Route],
+    route_to: Callable[[str], Route],
 ) -> Reply:
     """A leader that is frozen or cut off never answers."""
 
     async def until_deposed() -> None:
         while True:
             await asyncio.sleep(1.0)
-            if await _find_leader([leader, *others]) is not leader:
+            if await _find_leader([leader, *others], route_to) is not leader:
                 raise Unavailable(f"{leader.address} stopped leading before it answered")
 
     watch = asyncio.create_task(until_deposed())
@@ -99,21 +108,38 @@ async def _unless_deposed(
         watch.cancel()
 
 
-async def _find_leader(clients: Sequence[Route]) -> Route:
+async def _find_leader(clients: Sequence[Route], route_to: Callable[[str], Route]) -> Route:
+    """It need not be among `clients`, if one of them can name it."""
     answers = {client.address: f"{client.address} does not answer" for client in clients}
+
+    async def leads(client: Route) -> bool:
+        return await client.call(calls.LEADS, None, REACH_TIMEOUT_S)
+
+    async def until_one_is_named(client: Route) -> Route:
+        while True:
+            await asyncio.sleep(REFERRAL_S)
+            with suppress(RpcError):
+                status = await client.call(calls.FLEET_STATUS, None, PATIENCE_S)
+                for named in (
+                    route_to(r.address) for r in status.replicas if r.leader and r.address
+                ):
+                    await named.find_way()
+                    if await leads(named):
+                        return named
 
     async def until_it_leads(client: Route) -> Route:
         await client.find_way()
         while True:
             try:
-                if await client.call(calls.LEADS, None, REACH_TIMEOUT_S):
+                if await leads(client):
                     return client
                 answers[client.address] = f"{client.address} is up"
             except Unavailable as error:
                 answers[client.address] = str(error)
             await asyncio.sleep(RETRY_S)
 
-    asking = [asyncio.create_task(until_it_leads(client)) for client in clients]
+    ways = until_it_leads, until_one_is_named
+    asking = [asyncio.create_task(way(client)) for way in ways for client in clients]
     try:
         return await next(asyncio.as_completed(asking, timeout=PATIENCE_S))
     except TimeoutError:

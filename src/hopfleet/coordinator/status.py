@@ -93,6 +93,7 @@ async def gather_status(view: View) -> FleetStatus:
                 shards=[n for n, seat in enumerate(seats) if seat and seat.replica == replica.name],
                 disk_free_bytes=health.disk_free_bytes,
                 disk_bytes=health.disk_bytes,
+                address=replica.address,
             )
             for replica, health in zip(config.replicas, healths, strict=True)
         ],

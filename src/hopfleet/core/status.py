@@ -12,6 +12,7 @@ class ReplicaStatus(msgspec.Struct, kw_only=True):
     shards: list[int] = []  # that it runs
     disk_free_bytes: int | None = None
     disk_bytes: int | None = None
+    address: str = ""  # as for --coordinator
 
 
 class AgentStatus(msgspec.Struct):
@@ -65,3 +66,4 @@ class Forecast(msgspec.Struct, kw_only=True):
     probes: int
     round_s: float
     hottest: list[RouterForecast]
+    growth: float = 1.0  # in targets since that map; the further from 1, the rougher the estimate
