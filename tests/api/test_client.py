@@ -90,6 +90,9 @@ def test_the_trace_command(url, credentials):
     ]
     refused = subprocess.run([*command, "--vantage", "v9"], capture_output=True, text=True)
     assert (refused.returncode, refused.stderr) == (2, "hopfleet: no agent v9\n")
+    several = [*command, "--vantage=v0", "--vantage=v9", "--vantage=v0"]
+    mixed = subprocess.run(several, capture_output=True, text=True)
+    assert (mixed.returncode, mixed.stdout, mixed.stderr) == (2, 2 * traced.stdout, refused.stderr)
 
 
 @pytest.mark.parametrize("target", ["ff02::1", "fe80::1", "::1", "::ffff:192.0.2.1"])

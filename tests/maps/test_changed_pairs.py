@@ -162,3 +162,12 @@ def test_a_failed_link_is_told_from_those_that_only_lost_their_traffic(tmp_path)
     ]
     assert found == ([["branch"]] * 6 + [[]] * 3) * 2
     assert found == [path_history([old, new], *pair).versions[0].changes for pair in pairs]
+
+
+def test_no_vantage_that_is_asked_for_is_dropped(tmp_path):
+    (map_,) = built(tmp_path, Sketch())
+    at, both = str(map_.directory), ["--vantage=v0", "--vantage=v1", "--json"]
+    lines = CliRunner().invoke(app, ["path", "--map", at, prefix(0), *both]).output.splitlines()
+    assert [json.loads(line)["vantage"] for line in lines] == ["v0", "v1"]
+    for command in ["diff", at, at], ["history", "--map", at, prefix(0)]:
+        assert "only once" in str(CliRunner().invoke(app, command + both).exception)

@@ -5,7 +5,15 @@ from typing import Annotated, Literal
 
 import typer
 
-from hopfleet.cli.options import AsJson, MapDir, MapDirs, SavedStateDir, require_one_source, show
+from hopfleet.cli.options import (
+    AsJson,
+    MapDir,
+    MapDirs,
+    SavedStateDir,
+    only_one,
+    require_one_source,
+    show,
+)
 from hopfleet.core.errors import InputError
 
 app = typer.Typer()
@@ -25,7 +33,8 @@ def path(
         str | None, typer.Argument(help="An address or prefix; the longest match is taken.")
     ] = None,
     vantage: Annotated[
-        str | None, typer.Option(metavar="NAME", help="Where the path starts.")
+        list[str] | None,
+        typer.Option(metavar="NAME", help="Where a path starts. Repeat it for each."),
     ] = None,
     pairs: Pairs = None,
     explain: Annotated[
@@ -50,8 +59,9 @@ def path(
         del wanted  # or the garbage collector would walk it again and again
         show(routes(map_, vantages, prefixes), as_json, render.route)
     elif vantage and target and not pairs:
-        answer = detailed_route(Map(map_dir, lazy=True), vantage, target, explain)
-        show([answer], as_json, lambda route: render.detailed_route(route, explain))
+        map_ = Map(map_dir, lazy=True)
+        answers = [detailed_route(map_, name, target, explain) for name in vantage]
+        show(answers, as_json, lambda route: render.detailed_route(route, explain))
     else:
         raise InputError("give either --vantage NAME ADDRESS [--explain], or --pairs FILE")
 
@@ -99,11 +109,15 @@ def router(
 def diff(
     old: Annotated[Path, typer.Argument(help="The earlier map's directory.")],
     new: Annotated[Path, typer.Argument(help="The later map's directory.")],
-    vantage: Annotated[str, typer.Option(metavar="NAME", help="Only this vantage's paths.")] = "",
+    vantage: Annotated[
+        list[str] | None, typer.Option(metavar="NAME", help="Only this vantage's paths.")
+    ] = None,
     target: Annotated[
-        str, typer.Option(metavar="PREFIX", help="Only the targets in or around this.")
-    ] = "",
-    router: Annotated[str, typer.Option(metavar="NAME", help="Only what touches this.")] = "",
+        list[str] | None, typer.Option(metavar="PREFIX", help="Only the targets in or around this.")
+    ] = None,
+    router: Annotated[
+        list[str] | None, typer.Option(metavar="NAME", help="Only what touches this.")
+    ] = None,
     pairs: Pairs = None,
     limit: Limit = 20,
     as_json: AsJson = False,
@@ -115,8 +129,10 @@ def diff(
     from hopfleet.maps.diff import diff, pair_changes
     from hopfleet.maps.reader import Map
 
+    filters = {"--vantage": vantage, "--target": target, "--router": router}
+    only = Only(*(only_one(values, option) or "" for option, values in filters.items()))
     if not pairs:
-        answer = diff(Map(old), Map(new), limit, only=Only(vantage, target, router))
+        answer = diff(Map(old), Map(new), limit, only=only)
         return show([answer], as_json, render.diff)
     if vantage or target or router:
         raise InputError("--pairs goes with none of --vantage, --target and --router")
@@ -131,7 +147,7 @@ def diff(
 @app.command()
 def history(
     target: Annotated[str, typer.Argument(help="An address or prefix.")],
-    vantage: Annotated[str, typer.Option(metavar="NAME", help="Where the path starts.")],
+    vantage: Annotated[list[str], typer.Option(metavar="NAME", help="Where the path starts.")],
     maps: MapDirs = None,
     state: SavedStateDir = None,
     every_path: Annotated[
@@ -152,7 +168,8 @@ def history(
         maps = [kept.directory(version, checked=False) for version in kept.versions()]
     if not maps:
         raise InputError(f"{state} has no map yet")
-    answer = path_history([Map(each, lazy=True) for each in maps], vantage, target)
+    opened = [Map(each, lazy=True) for each in maps]
+    answer = path_history(opened, only_one(vantage, "--vantage") or "", target)
     show([answer], as_json, lambda found: render.path_history(found, every_path))
 
 

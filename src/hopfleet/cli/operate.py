@@ -1,6 +1,7 @@
 """Commands against a running fleet."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal, NamedTuple
 
@@ -11,6 +12,8 @@ from hopfleet.core.errors import InputError
 
 if TYPE_CHECKING:
     from hopfleet.coordinator.operator import Operator
+
+TRACES_AT_ONCE = 8
 
 app = typer.Typer()
 
@@ -162,7 +165,9 @@ def round_(
 @app.command()
 def trace(
     target: Annotated[str, typer.Argument(help="An IPv6 address.")],
-    vantage: Annotated[str, typer.Option(help="The agent that sends the probes.")],
+    vantage: Annotated[
+        list[str], typer.Option(metavar="NAME", help="An agent to trace from. Repeat it for each.")
+    ],
     config: ConfigFile = None,
     state: State = None,
     api: Apis = None,
@@ -178,7 +183,12 @@ def trace(
         api, credentials = api or fleet.apis, credentials or fleet.credentials
     if not api:
         raise InputError("a live trace goes through the HTTP API, and this fleet serves none")
-    show([Client(api, credentials).trace(vantage, target)], as_json, live_trace)
+    with ThreadPoolExecutor(TRACES_AT_ONCE) as pool:
+        asked = [pool.submit(Client(api, credentials).trace, name, target) for name in vantage]
+        for answer in asked:
+            show([] if answer.exception() else [answer.result()], as_json, live_trace)
+    for answer in asked:  # one that failed has not held back the others
+        answer.result()
 
 
 @app.command()

@@ -42,6 +42,13 @@ def require_one_source(maps: list[Path] | None, state: Path | None) -> None:
         raise InputError("give either --state DIR, or --map DIR for each map")
 
 
+def only_one(values: list[T] | None, option: str) -> T | None:
+    """For an option whose earlier values must not be dropped without a word."""
+    if values and len(set(values)) > 1:
+        raise InputError(f"give {option} only once")
+    return values[0] if values else None
+
+
 def show(answers: Iterable[T], as_json: bool, render: Callable[[T], Iterable[str]]) -> None:
     remaining = iter(answers)
     while some := list(islice(remaining, ANSWERS_PER_WRITE)):
