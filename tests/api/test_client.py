@@ -87,6 +87,8 @@ def test_the_trace_command(url, credentials):
         f"1 {ip(1)} 1.5 ms",
         "2 *",
         "3 2001:db8:1::1 9.0 ms reached (port unreachable)",
+        f"ending: reached, last hop {ip(1)}",
+        "basis: single (only one vantage is known to end at the last hop)",
     ]
     refused = subprocess.run([*command, "--vantage", "v9"], capture_output=True, text=True)
     assert (refused.returncode, refused.stderr) == (2, "hopfleet: no agent v9\n")

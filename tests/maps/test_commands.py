@@ -38,6 +38,7 @@ def test_pairs_are_answered_in_order(run, tmp_path):
             {"hop": 3, "addresses": [ip(2), ip(7)], "evidence": "inferred"},
             {"hop": 4, "addresses": [ip(3)], "evidence": "inferred"},
         ],
+        "basis": None,
     }
     assert second["hops"] == [{"hop": 1, "addresses": [], "evidence": "unknown"}]
     assert "1  unknown  ?" in run("path", "--pairs", pairs)

@@ -50,6 +50,11 @@ class LiveTrace(msgspec.Struct):
     vantage: str
     target: str
     hops: list[LiveHop]  # one for each probe sent, so a retried hop appears again
+    ending: str | None = None  # as in a map
+    last_hop: str | None = None
+    basis: str | None = None  # what that rests on
+    candidates: list[str] = []  # for it, where two readings fit
+    loop: list[int] = []  # the hops of its first turn
 
 
 class LoadSeries(msgspec.Struct):

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from hopfleet.api.answers import LiveHop, LiveTrace
 from hopfleet.core.probes import PORT_UNREACHABLE
-from hopfleet.maps.render import milliseconds, table, unreachable
+from hopfleet.maps.render import basis, milliseconds, table, unreachable
 
 
 def live_trace(trace: LiveTrace) -> Iterator[str]:
@@ -19,6 +19,12 @@ def live_trace(trace: LiveTrace) -> Iterator[str]:
         )
         for hop in trace.hops
     )
+    if trace.ending:
+        turn = f" through hops {trace.loop[0]} to {trace.loop[-1]}" if trace.loop else ""
+        yield f"ending: {trace.ending}{turn}" + f", last hop {trace.last_hop}" * bool(
+            trace.last_hop
+        )
+    yield from basis(trace.basis, trace.candidates)
 
 
 def _remark(hop: LiveHop, target: str) -> str | None:

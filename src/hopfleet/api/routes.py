@@ -17,6 +17,7 @@ from hopfleet.api.calls import Call, Routes
 from hopfleet.api.library import LOOKUP_TIMEOUT_S
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
+from hopfleet.core.findings import Ending
 from hopfleet.core.job import Router, Vantage
 from hopfleet.core.probes import PORT_UNREACHABLE, Outcome, Result
 from hopfleet.core.status import FleetStatus
@@ -40,6 +41,7 @@ from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.manifest import Manifest
 from hopfleet.maps.reader import Map
+from hopfleet.topology import ends
 
 MAX_ROWS = 10_000
 MAX_DOWNLOAD_S = 3600.0  # or a stalled reader would keep its map from being pruned for good
@@ -248,7 +250,17 @@ async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
     results = await call.backend.trace(body.vantage, target)
     sent = [r for r in results if r.outcome not in (Outcome.NOT_SENT, Outcome.LATE)]
     hops = [_live_hop(result) for result in sorted(sent, key=lambda result: result.hop_limit)]
-    return answers.LiveTrace(body.vantage, addresses.text(target), hops)
+    end, _, basis, candidates = ends.verdict(read := ends.read_finished(target, sent))
+    return answers.LiveTrace(
+        body.vantage,
+        addresses.text(target),
+        hops,
+        ending=(Ending.LOOP if read.turn else end.ending).name.lower(),
+        last_hop=addresses.text(end.last_hop) if end.last_hop else None,
+        basis=basis.name.lower() if end.last_hop or read.turn else None,
+        candidates=list(map(addresses.text, candidates)),
+        loop=list(read.turn or ()),
+    )
 
 
 def _live_hop(result: Result) -> answers.LiveHop:

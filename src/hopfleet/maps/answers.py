@@ -27,6 +27,7 @@ class Route(msgspec.Struct, gc=False):
     vantage: str
     prefix: str
     hops: list[Hop]
+    basis: str | None = None  # what the prefix's last hop rests on
 
 
 class Interface(msgspec.Struct):
@@ -76,6 +77,8 @@ class DetailedRoute(msgspec.Struct):
     like: str | None  # the prefix whose traces stand for this one
     hops: list[DetailedHop]
     borrowed: bool = False  # only another vantage saw the ending
+    basis: str | None = None  # what the prefix's last hop rests on
+    candidates: list[str] = []  # for it, where two readings fit
 
 
 class Link(msgspec.Struct):
@@ -125,6 +128,7 @@ class UnfinishedTarget(msgspec.Struct):
     reason: str
     last_hop: str | None
     vantage: str | None
+    candidates: list[str] = []  # for its last hop, where two readings fit
 
 
 class Unfinished(msgspec.Struct):
@@ -148,6 +152,7 @@ class WatchedPath(msgspec.Struct):
     last_hop: Interface | None  # the last to answer this pair
     rtt_ms: float | None  # the quickest of those replies
     borrowed: bool = False  # only another vantage saw the ending
+    basis: str | None = None  # what `last_hop` rests on, if the pair's own trace came to its end
 
 
 class Watched(msgspec.Struct):

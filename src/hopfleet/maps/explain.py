@@ -8,6 +8,7 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement, Miss
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
+from hopfleet.maps.bases import basis_words, candidates_of
 from hopfleet.maps.endings import ending_of, is_own_unkept
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.paths import Paths, hop_lists, published, replies_of
@@ -65,6 +66,8 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         like=None if tree in (prefix, NONE) else map_.prefix_texts(np.array([tree]))[0],
         hops=details,
         borrowed=is_borrowed,
+        basis=basis_words(index.bases.basis, np.array([prefix]))[0],
+        candidates=map_.texts(candidates_of(index.bases, prefix)),
     )
 
 

@@ -135,6 +135,15 @@ class Prefixes:
 
 
 @dataclass(frozen=True)
+class Bases:
+    """By prefix: what its last hop rests on, and the last hops of two readings, if two fit."""
+
+    basis: Array = field(default_factory=_no_rows)  # NONE without any
+    likelier: Array = field(default_factory=_no_rows)
+    other: Array = field(default_factory=_no_rows)
+
+
+@dataclass(frozen=True)
 class Approaches:
     key: Array  # approach_key; repeats for each way there
     near: Array
@@ -415,6 +424,7 @@ class WatchedEnds:
     last_hop: Array = field(default_factory=_no_rows)  # of such a one
     rtt_ms: Array = field(default_factory=_no_rows)
     is_shown: Array = field(default_factory=_no_rows)  # it is such a one, and in `Index.watched`
+    basis: Array = field(default_factory=_no_rows)  # NONE without a last hop; a map may not say
 
     def are_shown(self, vantages: Array, prefixes: Array) -> Array:
         rows = find(self.key, pair_key(prefixes, vantages))
@@ -449,6 +459,7 @@ class Index:
     # A map may lack the tables from here on.
     stand_ins: StandIns = field(default_factory=StandIns)
     identities: Identities = field(default_factory=Identities)
+    bases: Bases = field(default_factory=Bases)
     dead_ends: DeadEnds = field(default_factory=DeadEnds)
     arrivals: Arrivals = field(default_factory=Arrivals)
     refusals: Refusals = field(default_factory=Refusals)

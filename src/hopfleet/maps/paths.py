@@ -10,6 +10,7 @@ from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
 from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts, search, spans
+from hopfleet.maps.bases import basis_words
 from hopfleet.maps.branching.layers import lay_out
 from hopfleet.maps.branching.vetoes import for_tree_or_base
 from hopfleet.maps.branching.widening import widen
@@ -313,4 +314,6 @@ def routes(
     for chunk in chunks(len(prefix_ids)):
         paths = published(map_.index, vantage_ids[chunk], prefix_ids[chunk])
         names = [map_.vantages[vantage].name for vantage in vantage_ids[chunk].tolist()]
-        yield from map(Route, names, map_.prefix_texts(prefix_ids[chunk]), hop_lists(map_, paths))
+        texts = map_.prefix_texts(prefix_ids[chunk])
+        bases = basis_words(map_.index.bases.basis, prefix_ids[chunk])
+        yield from map(Route, names, texts, hop_lists(map_, paths), bases)

@@ -19,6 +19,7 @@ from hopfleet.maps.answers import (
     WatchedPath,
 )
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows
+from hopfleet.maps.bases import basis_words, candidates_of
 from hopfleet.maps.endings import ending_of, is_own_unkept, may_share_ending
 from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
 from hopfleet.maps.listing import matching_names, matching_prefixes
@@ -62,7 +63,12 @@ def unfinished(
     wanted = [ending for ending, word in words.items() if reason in (None, word)]
     rows = np.flatnonzero(np.isin(prefixes.ending, wanted) & matching_prefixes(map_, match))
     shown = rows[offset : offset + limit]
-    columns = prefixes.ending[shown], prefixes.last_hop[shown], tracing_vantage(prefixes)[shown]
+    columns = (
+        shown,
+        prefixes.ending[shown],
+        prefixes.last_hop[shown],
+        tracing_vantage(prefixes)[shown],
+    )
     return Unfinished(
         count=len(rows),
         reasons={word: int(counts[ending]) for ending, word in words.items() if counts[ending]},
@@ -72,8 +78,9 @@ def unfinished(
                 words[ending],
                 last_hop=None if last_hop == NONE else map_.texts(np.array([last_hop]))[0],
                 vantage=None if vantage == NONE else map_.vantages[vantage].name,
+                candidates=map_.texts(candidates_of(map_.index.bases, row)),
             )
-            for prefix, ending, last_hop, vantage in zip(
+            for prefix, row, ending, last_hop, vantage in zip(
                 map_.prefix_texts(shown), *(column.tolist() for column in columns), strict=True
             )
         ],
@@ -125,6 +132,7 @@ class _OwnTrace(NamedTuple):
     times: Array  # of its replies
     ending: int
     borrowed: bool = False
+    basis: str | None = None
 
 
 def _own_trace(map_: Map, vantage: int, prefix: int, route: Route) -> _OwnTrace:
@@ -137,6 +145,7 @@ def _own_trace(map_: Map, vantage: int, prefix: int, route: Route) -> _OwnTrace:
         if ends.is_shown[row[0]]:
             unmeasured = [hop.hop for hop in hops if hop.evidence == "unknown"]
         own = _OwnTrace(length, unmeasured, ends.last_hop[row], ends.rtt_ms[row], ending)
+        own = own._replace(basis=basis_words(ends.basis, row)[0])
     if not is_borrowed:
         return own
     stops_short = bool(hops) and hops[-1].evidence == "unknown" and len(hops) in own.unmeasured
@@ -214,4 +223,5 @@ def _watched(map_: Map, route: Route, own: _OwnTrace, is_finished: bool) -> Watc
         last_hop=next(iter(map_.interfaces(own.last)), None),
         rtt_ms=round(float(own.times.min()), 3) if len(own.last) else None,
         borrowed=own.borrowed,
+        basis=own.basis,
     )

@@ -19,6 +19,13 @@ _ENDINGS = {
     "cancelled": "the round was cancelled before its turn",
     "no_result": "the round ended before its turn",
 }
+_BASES = {
+    "quoted": "the target's own answer puts it right behind the last hop",
+    "agreed": "several vantages end at the last hop",
+    "single": "only one vantage is known to end at the last hop",
+    "likely": "two readings fit, and the signs favour the first",
+    "ambiguous": "two readings fit, and nothing favours either",
+}
 # Destination Unreachable, by code (RFC 4443, 3.1).
 _UNREACHABLE = {
     0: "no route",
@@ -77,6 +84,12 @@ def ending(answer: answers.DetailedRoute) -> str:
     return words
 
 
+def basis(word: str | None, candidates: Sequence[str] = ()) -> Iterator[str]:
+    if word:
+        either = f": {' or '.join(candidates)}" if candidates else ""
+        yield f"basis: {word} ({_BASES[word]}){either}"
+
+
 def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str]:
     origin = f" ({_as(answer.asn)})" if answer.asn else ""
     yield f"{answer.vantage} to {answer.prefix}{origin}: {answer.status}, {ending(answer)}"
@@ -88,6 +101,7 @@ def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str
         yield from (next(lines) for _ in block)
         if explain:
             yield from (f"        {reason}" for reason in _reasons(hop))
+    yield from basis(answer.basis, answer.candidates)
 
 
 def hop_rows(hop: answers.DetailedHop) -> Iterator[Sequence[object]]:
@@ -173,6 +187,7 @@ def unfinished(answer: answers.Unfinished) -> Iterator[str]:
             target.reason,
             target.last_hop and f"after {target.last_hop}",
             target.vantage,
+            " or ".join(target.candidates),
         )
         for target in answer.targets
     )
@@ -197,6 +212,7 @@ def watched(answer: answers.Watched) -> Iterator[str]:
             counted(path.hops, "hop"),
             path.last_hop and named(path.last_hop),
             milliseconds(path.rtt_ms),
+            path.basis,
             f"unmeasured: {' '.join(map(str, path.unmeasured))}" if path.unmeasured else None,
         )
         for path in answer.paths

@@ -24,7 +24,7 @@ from hopfleet.topology.trace import distance, is_about_a_port
 
 
 class _Reading(NamedTuple):
-    """The first six are as in `WatchedEnds`."""
+    """The first seven are as in `WatchedEnds`."""
 
     ending: int
     code: int
@@ -32,6 +32,7 @@ class _Reading(NamedTuple):
     last_hop: int = NONE
     rtt_ms: float = 0.0
     is_shown: bool = False
+    basis: int = NONE
     cells: Sequence[int] = ()  # none if the tree's path is better
     leaves_tree: bool = False
 
@@ -49,7 +50,7 @@ def with_traces(index: ix.Index, traces: Mapping[int, list[Result]]) -> ix.Index
     ]
     owner, hop, cell, leaves = np.array(rows, np.int64).reshape(-1, 4).T
     key, cell = ix.reply_key(ix.high(owner), ix.low(owner), hop, 0), cell.astype(np.int32)
-    types = np.uint8, np.uint8, np.uint8, np.int32, np.float32, bool
+    types = np.uint8, np.uint8, np.uint8, np.int32, np.float32, bool, np.int8
     columns = (np.array([each[n] for each in readings], dtype) for n, dtype in enumerate(types))
     return replace(
         index,
@@ -117,7 +118,8 @@ class _Trace:
 
     def read(self) -> _Reading:
         ending, code, has_ended = self._bear_out()
-        reading, listed = _Reading(ending, code), self._listed
+        basis, listed = self._verdict.basis, self._listed
+        reading = _Reading(ending, code, basis=basis if basis is Basis.AMBIGUOUS else NONE)
         if not (hops := sorted(self._routers)):
             return reading
         top, addresses = hops[-1], [self._routers[hop] for hop in hops]
@@ -130,6 +132,9 @@ class _Trace:
             times = [each.rtt_ms for each in [r for r in last if r.hop_limit == top] or last]
             length = top + (not has_ended)
             reading = reading._replace(length=length, last_hop=addresses[-1], rtt_ms=min(times))
+        if is_whole and has_ended:
+            is_agreed = basis is not Basis.QUOTED and self._is_agreed(top)
+            reading = reading._replace(basis=Basis.AGREED if is_agreed else basis)
         cells = self._cells(hops) + [UNKNOWN] * (not has_ended)
         is_listed = top <= len(listed) and all(self._routers[h] in listed[h - 1] for h in hops)
         is_as_long = top == len(listed) and [UNKNOWN] not in listed
@@ -139,6 +144,13 @@ class _Trace:
         if not leaves_tree and (has_holes or not is_steady):
             return reading
         return reading._replace(cells=cells, leaves_tree=leaves_tree, is_shown=is_whole)
+
+    def _is_agreed(self, hop: int) -> bool:
+        index, prefix = self._index, self._prefix
+        is_tracer = self._vantage == index.prefixes.vantage[prefix]
+        theirs = index.bases.basis[prefix] if len(index.bases.basis) else NONE
+        is_borne_out = theirs == Basis.AGREED or not (is_tracer or theirs == Basis.LIKELY)
+        return bool(is_borne_out) and self._is_among(hop, [self._last_hop])
 
     def _is_early(self, seen: Result) -> bool:
         """Whoever answers in place of a router that forwards expired packets is not at that hop.
@@ -174,6 +186,8 @@ class _Trace:
             self._routers = {hop: each for hop, each in self._routers.items() if hop <= top}
             return Ending.LOOP, 0, has_ended
         if reply := trace.arrival or trace.refusal:
+            if self._may_be_proxied(reply):
+                return ix.NO_ENDING, 0, False
             return self._ending_by(reply), reply.code, self._reaches(end, reply)
         if not (top := trace.top):
             return ix.NO_ENDING, 0, False
@@ -184,6 +198,11 @@ class _Trace:
             self._theirs in (Ending.REACHED, Ending.LOOP) and self._is_among(top, [self._last_hop])
         )
         return Ending.DARK if is_dark and has_ended and is_silent else ix.NO_ENDING, code, has_ended
+
+    def _may_be_proxied(self, reply: Result) -> bool:
+        """Then `withdraw_proxied_arrivals` has left the pair out."""
+        pair = ix.pair_key(np.array([self._prefix]), np.array([self._vantage]))
+        return reply.outcome is Outcome.REACHED and find(self._index.arrivals.key, pair)[0] == NONE
 
     def _ending_by(self, reply: Result) -> Ending:
         sender = NONE if reply.responder == reply.target else self._ids[reply.responder]

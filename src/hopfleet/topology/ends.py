@@ -14,7 +14,14 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.probes import LONG_LOOK, Outcome, Result
 from hopfleet.topology import loops
 from hopfleet.topology.loops import EndsAt
-from hopfleet.topology.trace import LONGEST_PATH, Trace, distance, is_about_a_port, is_hosts_own
+from hopfleet.topology.trace import (
+    LONGEST_PATH,
+    Trace,
+    distance,
+    is_about_a_port,
+    is_hosts_own,
+    may_be_refuser,
+)
 
 
 class Basis(IntEnum):
@@ -42,6 +49,12 @@ class Verdict(NamedTuple):
     basis: Basis = Basis.SINGLE
     candidates: tuple[Address, ...] = ()  # the last hop by each of two readings
 
+    def row(self) -> tuple[object, ...]:
+        """As the table `ends` has it, after the prefix."""
+        ending, last_hop, hop, vantage = self.end
+        candidates = (*self.candidates, None, None)[:2]
+        return ending, self.code, vantage, hop, last_hop, self.basis, *candidates
+
 
 def _no_others(_: Address) -> Counter[int]:
     return Counter()
@@ -50,6 +63,8 @@ def _no_others(_: Address) -> Counter[int]:
 def verdict(trace: Trace, ends_at: EndsAt = _no_others) -> Verdict:
     end, code = likeliest_end(trace, ends_at), trace.refusal.code if trace.refusal else 0
     if not trace.turn:
+        if candidates := _rivals(trace, end):
+            return Verdict(end, code, Basis.LIKELY, candidates)
         is_quoted = end.ending is Ending.REACHED and trace.is_at_target() and trace.is_quoted()
         return Verdict(end, code, Basis.QUOTED if is_quoted else Basis.SINGLE)
     hop, *others = loops.readings(trace, ends_at)
@@ -58,9 +73,21 @@ def verdict(trace: Trace, ends_at: EndsAt = _no_others) -> Verdict:
         return Verdict(
             End(Ending.INCONCLUSIVE, None, 0, end.vantage), 0, Basis.AMBIGUOUS, candidates
         )
-    if others and not loops.is_borne_out(trace, hop, others[0], ends_at):
-        return Verdict(end, code, Basis.LIKELY, candidates)
-    return Verdict(end, code)
+    return Verdict(end, code, Basis.LIKELY if others else Basis.SINGLE, candidates)
+
+
+def _rivals(trace: Trace, end: End) -> tuple[Address, ...]:
+    """Its last hop and the router before it, if the former may be no router of its own: a host that
+    says Time Exceeded, or that router itself, which has lowered the hop limit and then refused."""
+    if end.last_hop is None:
+        return ()
+    before, refusal = trace.flow.results.get(trace.top), trace.refusal
+    may_be_host = end.ending is Ending.DARK and end.last_hop == trace.flow.target
+    may_be_twin = before and refusal and end.hop > trace.top and may_be_refuser(before, refusal)
+    other = trace.routers.get(end.hop - 1)
+    if other == end.last_hop or not (may_be_host or may_be_twin):
+        return ()
+    return (end.last_hop, other) if other else (end.last_hop,)
 
 
 def likeliest_end(trace: Trace, ends_at: EndsAt = _no_others) -> End:

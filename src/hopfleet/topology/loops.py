@@ -78,11 +78,8 @@ def is_a_guess(trace: Trace, ends_at: EndsAt) -> bool:
         return False
     if chosen < others[0] and (_fits(trace) or not trace.names_router(trace.routers[others[0]])):
         return not _fits(trace)  # other prefixes say little of an address that many may share
-    return not is_borne_out(trace, chosen, others[0], ends_at)
-
-
-def is_borne_out(trace: Trace, chosen: int, other: int, ends_at: EndsAt) -> bool:
-    return chosen in ends_at(trace.routers[chosen]) and other not in ends_at(trace.routers[other])
+    at = {hop: hop in ends_at(trace.routers[hop]) for hop in (chosen, *others)}
+    return not at[chosen] or at[others[0]]
 
 
 def _is_unreadable(trace: Trace) -> bool:

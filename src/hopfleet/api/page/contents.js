@@ -14,10 +14,10 @@ export function drawContents({ manifest }, [watched, unfinished, unseen]) {
     const answer = await ask(question, page, signal);
     return { total: answer[total], rows: answer[items].map(row) };
   };
-  const untraced = asked("unfinished", "count", "targets", ({ prefix, reason, last_hop: last }) => [
-    pathLink(prefix),
-    reason,
-    last && routerLink(last),
+  const untraced = asked("unfinished", "count", "targets", (target) => [
+    pathLink(target.prefix),
+    target.reason,
+    target.last_hop ? routerLink(target.last_hop) : target.candidates.join(" or "),
   ]);
   const byReason = (page) =>
     Object.hasOwn(unfinished.reasons, page.match) ? { ...page, match: "", reason: page.match } : page;
@@ -65,7 +65,7 @@ export function drawContents({ manifest }, [watched, unfinished, unseen]) {
   ];
 }
 
-function watchedRow({ vantage, prefix, status, ending, unmeasured, last_hop: last, rtt_ms: rtt }) {
+function watchedRow({ vantage, prefix, status, ending, unmeasured, basis, last_hop: last, rtt_ms: rtt }) {
   const gaps = unmeasured.length > 0 && `${plural(unmeasured.length, "hop")} unmeasured`;
   const doubt = status === "traced" ? gaps || (ending === "inconclusive" && ending) : ending;
   return [
@@ -73,7 +73,7 @@ function watchedRow({ vantage, prefix, status, ending, unmeasured, last_hop: las
     pathLink(prefix, { vantage }),
     last && interfaceLink(last),
     rtt !== null && milliseconds(rtt),
-    html("span", { class: `chip ${doubt ? "warn" : "good"}` }, doubt || "measured"),
+    html("span", { class: `chip ${doubt ? "warn" : "good"}`, title: `basis: ${basis ?? "none"}` }, doubt || "measured"),
   ];
 }
 

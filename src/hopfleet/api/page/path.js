@@ -60,9 +60,12 @@ function drawRoute(route) {
         html("b", { class: "address" }, route.prefix),
         route.asn && html("small", {}, `AS${route.asn}`),
         html("span", { class: `chip ${mood}` }, `${route.status}: ${route.ending}`, why, whose),
+        route.basis && html("small", {}, `basis: ${route.basis}`),
       ),
     ),
     html("div", { class: "legend" }, Object.keys(MEANINGS).map(key), key("likely")),
+    route.candidates?.length > 0 &&
+      note(`The packets fit two readings: the last hop is ${route.candidates.join(" or ")}.`),
     route.like && note("Inferred hops rest on traces toward ", pathLink(route.like), "."),
   ];
 }

@@ -53,6 +53,7 @@ class Targets(msgspec.Struct):
     last_hops: Ratio
     false_last_hops: int  # of targets that are called traced
     wrong_ends: int  # of those too: the ending, or the last hop's distance
+    by_basis: dict[str, Ratio] = {}  # the right last hops among the traced
 
 
 class Paths(msgspec.Struct):
@@ -150,6 +151,7 @@ class Score(msgspec.Struct):
             "last hops": self.targets.last_hops,
             "  false": f"{self.targets.false_last_hops:,}",
             "  wrong hop or ending": f"{self.targets.wrong_ends:,}",
+            **{f"  {basis}": right for basis, right in self.targets.by_basis.items()},
             "link recall": links.recall,
             **({"  by egress address": links.recall_by_address} if self.real_graphs else {}),
             "  the map's coverage": self.honesty.link_coverage,

@@ -1,5 +1,6 @@
 """Whether every target is accounted for, and its last hop measured rightly."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
@@ -51,7 +52,7 @@ def audit_targets(
         if (prefix := map_.prefix(target)) in claims and claims[prefix][0] == responder:
             measured[prefix] = True
 
-    right = 0
+    right = set()
     true_last = network.prefixes["router"]
     for prefix, (last_hop, vantage) in claims.items():
         if not measured[prefix]:
@@ -59,7 +60,7 @@ def audit_targets(
         elif map_.router(last_hop) == true_last[prefix] or any(
             _ends_at(map_, state, map_.vantages[vantage], prefix, last_hop) for state in states
         ):
-            right += 1
+            right.add(prefix)
             continue
         else:
             router, fate = network.prefixes[["router", "fate"]][prefix].item()
@@ -69,7 +70,17 @@ def audit_targets(
         claim = f"{last_hop} (router {map_.router(last_hop)}) from {vantage}"
         examples.add("wrong last hops", f"{network.prefix_text(prefix)}: {claim}, but {why}")
     wrong_ends = _wrong_ends(map_, [Endings(state, method) for state in states], examples)
-    return Targets(Ratio.of(accounted.sum(), count), Ratio.of(right, count), false, wrong_ends)
+    shares = Ratio.of(accounted.sum(), count), Ratio.of(len(right), count)
+    return Targets(*shares, false, wrong_ends, _by_basis(map_, right))
+
+
+def _by_basis(map_: Published, right: set[int]) -> dict[str, Ratio]:
+    if "basis" not in [name for name, *_ in map_.rows("DESCRIBE destinations")]:
+        return {}  # an earlier release's map
+    graded: defaultdict[str, list[bool]] = defaultdict(list)
+    for name, basis in map_.rows("SELECT prefix, basis FROM destinations WHERE status = 'traced'"):
+        graded[basis or "no basis"].append(map_.exact_prefix(name) in right)
+    return {basis: Ratio.of(sum(each), len(each)) for basis, each in sorted(graded.items())}
 
 
 def _wrong_ends(map_: Published, states: Sequence[Endings], examples: Examples) -> int:
