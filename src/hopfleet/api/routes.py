@@ -15,11 +15,10 @@ from msgspec import Meta
 from hopfleet.api import answers, metrics
 from hopfleet.api.calls import Call, Routes
 from hopfleet.api.library import LOOKUP_TIMEOUT_S
+from hopfleet.api.live import live_trace
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
-from hopfleet.core.findings import Ending
 from hopfleet.core.job import Router, Vantage
-from hopfleet.core.probes import PORT_UNREACHABLE, Outcome, Result
 from hopfleet.core.status import FleetStatus
 from hopfleet.inputs.targets import UNROUTABLE
 from hopfleet.maps import questions, traffic
@@ -41,7 +40,6 @@ from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.manifest import Manifest
 from hopfleet.maps.reader import Map
-from hopfleet.topology import ends
 
 MAX_ROWS = 10_000
 MAX_DOWNLOAD_S = 3600.0  # or a stalled reader would keep its map from being pruned for good
@@ -247,34 +245,7 @@ async def trace(call: Call, body: answers.TraceRequest) -> answers.LiveTrace:
         raise InputError(str(error)) from None
     if target in UNROUTABLE:
         raise InputError(f"{addresses.text(target)} is local or multicast, so no path leads to it")
-    results = await call.backend.trace(body.vantage, target)
-    sent = [r for r in results if r.outcome not in (Outcome.NOT_SENT, Outcome.LATE)]
-    hops = [_live_hop(result) for result in sorted(sent, key=lambda result: result.hop_limit)]
-    end, _, basis, candidates = ends.verdict(read := ends.read_finished(target, sent))
-    return answers.LiveTrace(
-        body.vantage,
-        addresses.text(target),
-        hops,
-        ending=(Ending.LOOP if read.turn else end.ending).name.lower(),
-        last_hop=addresses.text(end.last_hop) if end.last_hop else None,
-        basis=basis.name.lower() if end.last_hop or read.turn else None,
-        candidates=list(map(addresses.text, candidates)),
-        loop=list(read.turn or ()),
-    )
-
-
-def _live_hop(result: Result) -> answers.LiveHop:
-    outcome = result.outcome
-    if result.responder == result.target and result.code == PORT_UNREACHABLE:
-        outcome = Outcome.REACHED  # as a map has it
-    return answers.LiveHop(
-        result.hop_limit,
-        addresses.text(result.responder) if result.responder else None,
-        round(result.rtt_ms, 3) if result.responder else None,
-        outcome.name.lower(),
-        result.code,
-        result.mpls_labels,
-    )
+    return live_trace(body.vantage, target, await call.backend.trace(body.vantage, target))
 
 
 @route("/metrics", timeout_s=2 * LOOKUP_TIMEOUT_S)

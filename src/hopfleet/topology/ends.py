@@ -68,7 +68,7 @@ def verdict(trace: Trace, ends_at: EndsAt = _no_others) -> Verdict:
         is_quoted = end.ending is Ending.REACHED and trace.is_at_target() and trace.is_quoted()
         return Verdict(end, code, Basis.QUOTED if is_quoted else Basis.SINGLE)
     hop, *others = loops.readings(trace, ends_at)
-    candidates = (trace.routers[hop], trace.routers[others[0]]) if others else ()
+    candidates = tuple({trace.routers[each]: None for each in (hop, *others)} if others else ())
     if loops.is_a_guess(trace, ends_at):
         return Verdict(
             End(Ending.INCONCLUSIVE, None, 0, end.vantage), 0, Basis.AMBIGUOUS, candidates
