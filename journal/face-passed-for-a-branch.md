@@ -1,4 +1,4 @@
-# A last hop's face can pass for a branch (open)
+# A last hop's face can pass for a branch
 
 ## Who found it
 
@@ -11,17 +11,16 @@ That was one of about a hundred seeds.
 
 ## Cause
 
-Not found for certain. In that round only three of the four faces had a proven link to the next router, though every vantage had met its own face over 200 times. So nothing seems to have tied the fourth to the others.
-`_pass_routers` in `planner/faces.py` is meant to prove those links, and is the place to look.
+The fourth face's link to the next router had been seen but not proved. Many replies to each viewer, and none in common, tied two addresses only if nothing followed either.
 
 ## Fix
 
-None was tried.
+That sign now holds if nothing follows one of the two. Both must have answered toward one tree, behind one router.
 
 ## Test
 
-`test_few_prefixes_lie_beyond_it_whatever_flows_are_drawn` in `tests/planner/test_faces.py`, an expected failure. It goes on to further seeds, so that another drawing does not hide the bug.
+`test_a_face_from_which_no_link_was_proved_is_no_branch` in `tests/planner/test_faces.py`.
 
 ## Cost
 
-None so far.
+No probes.

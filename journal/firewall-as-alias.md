@@ -24,3 +24,7 @@ Time Exceeded would settle it. That was not built: wherever ways back differ in 
 
 ## Cost
 One Echo Request for each address with a common source, and one more error where it is unanswered. A lost reply to that loses the alias.
+
+## Later: a second sign
+The builder now makes that comparison (`maps/common_sources.py`), and the open case passes. The budget still joins such addresses, which costs only time.
+On four `small` rounds, 25 of 798 true common sources were lost to ways back of unequal length. No probes were added.

@@ -21,7 +21,7 @@ between those two. With tight and lossy routers in the silence's place, 12 drawn
 That map now has 91% of paths right, with a second fix: a balancer's silent next hop hides how many links lead to it, so a bundle of over 4
 beside it may be cut short. Only the links that the tree's flows took are listed there, which gave 2 of those points.
 
-Still open: a silence whose two ends answer from one address, of which the builder can form no pair.
+A silence whose two ends answer from one address stayed `unknown` for longer, since the builder formed no pair of an address with itself. It now does across a gap, if the address names no router.
 
 ## Test
 

@@ -81,15 +81,6 @@ class Refusing(World):
         ("refused", False),
         ("refused", True),
         ("dropped", True),
-        pytest.param(
-            "dropped",
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="known issue: a firewall that drops Echoes can pass for an alias",
-            ),
-        ),
     ],
 )
 def test_a_firewall_is_no_alias_of_the_routers_behind_it(behind, echo, lowers):
@@ -103,11 +94,14 @@ def test_a_routers_own_refusals_still_join_its_addresses(echo):
 
 
 @pytest.mark.parametrize("is_silent", [False, True])
-def test_a_firewall_that_drops_echoes_is_no_alias_in_the_map(tmp_path, monkeypatch, is_silent):
-    """It refuses UDP before it checks the hop limit, so only the links give it away."""
+@pytest.mark.parametrize("hidden", ["a b edge", "a b"])
+def test_a_firewall_that_drops_echoes_is_no_alias_in_the_map(
+    tmp_path, monkeypatch, is_silent, hidden
+):
+    """It refuses UDP before it checks the hop limit, so only the traces give it away."""
     drawing = Drawing().sites("core wall a|b edge").widen("core wall", 2)
     network = drawing.set("core wall", port_reply=PortReply.COMMON).network()
-    [wall], behind = drawing.routers("wall"), drawing.routers("a b edge")
+    [wall], behind = drawing.routers("wall"), drawing.routers(hidden)
     network.routers["silent"][wall] = is_silent
     draft = Routers.draft
 

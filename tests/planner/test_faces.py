@@ -5,7 +5,7 @@ import pytest
 
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.tables import Source
-from tests.support.known import known_issue
+from tests.support.maps import Sketch, path_of
 from tests.support.scripted import Script
 
 
@@ -41,8 +41,15 @@ def test_nothing_lies_beyond_it_and_the_fleet_is_small(tmp_path, seed, vantages,
     assert accuracy(tmp_path, seed, ["a b c"], {"c": prefixes}, "c", vantages) == 1
 
 
-@known_issue("A last hop's face can pass for a branch")
-def test_few_prefixes_lie_beyond_it_whatever_flows_are_drawn(tmp_path):
-    for seed in range(25, 425):  # about one drawing in a hundred goes wrong, as the first does
-        counts = {"c": 30, "d": 2}
-        assert accuracy(tmp_path / str(seed), seed, ["a b c d"], counts, "c", vantages=4) == 1
+def test_a_face_from_which_no_link_was_proved_is_no_branch(tmp_path):
+    """Router 3 is the last hop of prefix 0. Vantage 3 has not gone on from it toward prefix 1."""
+    sketch = Sketch(vantages=4)
+    for vantage in range(4):
+        way = [10 + vantage, 2, 30 + vantage]
+        sketch.route(vantage, 0, way)
+        for flow in range(12):
+            sketch.hop(vantage, 0, 3, way[-1], flow=flow)
+        if vantage < 3:
+            sketch.route(vantage, 1, [*way, 4])
+    map_ = sketch.build(tmp_path)
+    assert [path_of(map_, v, 0).split()[-1] for v in range(4)] == ["30!", "31!", "32!", "33!"]

@@ -11,7 +11,6 @@ from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from tests.planner.test_path_ends import play
-from tests.support.known import known_issue
 
 seeds = pytest.mark.parametrize("seed", range(3))
 
@@ -55,7 +54,6 @@ def test_a_silent_router_before_a_last_hop_without_an_identity_misses_no_gate(tm
     assert paths.accuracy.part + paths.unknown == paths.accuracy.whole
 
 
-@known_issue("a silence between two routers with one address")
 def test_a_silent_router_between_two_that_answer_from_one_address(tmp_path):
     result = beside_link_local("core X0 quiet0 X1 agg# edge#", tmp_path)
     assert result.score.paths.accuracy.share == 1

@@ -6,9 +6,9 @@ from typing import Protocol
 from hopfleet.aliases.counters import Reading
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.probes import MAX_HOP_LIMIT, PORT_UNREACHABLE, Method, Outcome, Result
+from hopfleet.topology.rules import way_back
 
 MAX_UNSENT = 4  # missed slots or absent agents, before a probe is given up
-FIRST_HOP_LIMITS = 64, 128, 255  # with which replies start
 
 
 class Prober(Protocol):
@@ -74,7 +74,8 @@ async def _has_arrived(prober: Prober, refusal: Result, vantage: int) -> bool:
     """
     echo = await _send(prober, Method.ICMP, refusal.target, vantage)
     if echo and echo.responder:
-        return echo.outcome == Outcome.REACHED and _way_back(echo) == _way_back(refusal)
+        is_as_far = way_back(echo.reply_hop_limit) == way_back(refusal.reply_hop_limit)
+        return echo.outcome == Outcome.REACHED and is_as_far
     # Linux lowers the hop limit before it filters, so this one would expire at the firewall.
     if (short := MAX_HOP_LIMIT - refusal.quoted_hop_limit) <= 0:
         return True
@@ -82,12 +83,6 @@ async def _has_arrived(prober: Prober, refusal: Result, vantage: int) -> bool:
     if before is None or before.outcome != Outcome.TIME_EXCEEDED:
         return False
     return before.responder != refusal.responder
-
-
-def _way_back(reply: Result) -> int:
-    """The routers that it has passed."""
-    left = reply.reply_hop_limit
-    return next(first - left for first in FIRST_HOP_LIMITS if first >= left)
 
 
 async def read_id(prober: Prober, address: Address, vantage: int) -> Reading | None:

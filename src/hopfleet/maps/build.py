@@ -16,6 +16,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, gather, strings
 from hopfleet.maps.branching.learning import with_branches
 from hopfleet.maps.checksums import write_checksums
+from hopfleet.maps.common_sources import corroborate
 from hopfleet.maps.compact import AddressBook
 from hopfleet.maps.estimate import estimate
 from hopfleet.maps.hops import (
@@ -76,6 +77,7 @@ def build(
         numbering = aside.submit(AddressBook, dict(found), job, pool)
         found["hops"] = recognise_hosts(found["hops"], found["expiring"])
         found["hops"] = restore_quotes(found["hops"], found["lowering"])
+        found["aliases"] = corroborate(found["aliases"], found["hops"])
         own = OwnResults(found["hops"], found["outdated"], job)
         selection = select(found.pop("hops"), job, pool)
         book, labels = numbering.result(), labelling.result()

@@ -22,6 +22,9 @@ def judge(
     sightings: Sightings, habits: Habits, found: Findings, book: AddressBook, router: Array
 ) -> ix.Links:
     """Every pair with its doubt."""
+    # An address that names a router and follows itself is in a loop. Any other may be two routers'.
+    near, far, _ = link_of(sightings.key)
+    sightings = Sightings(*(each[(near != far) | ~book.is_identity[far]] for each in sightings))
     seen, noted, noted_doubt = _with_verdicts(sightings, found["links"], book)
     near, far, gap = link_of(seen.key)
     wavering, quoting = (

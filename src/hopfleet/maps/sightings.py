@@ -143,7 +143,7 @@ class _Hops:
         ways, b = self._replies(far[pair])
         pair, a = pair[ways], a[ways]
         is_link = (self.responder[a] >= 0) & (self.responder[b] >= 0)
-        is_link &= self.responder[a] != self.responder[b]
+        is_link &= (self.responder[a] != self.responder[b]) | (far - near > 1)[pair]
         pair, a, b = pair[is_link], a[is_link], b[is_link]
         # Otherwise the route may have changed between the two, or the vantage gone deaf.
         overlap = (self.since[a] < self.until[b]) & (self.since[b] < self.until[a])

@@ -87,3 +87,8 @@ def flows_needed(branches: int, miss: float = MISSED_BRANCH) -> int:
     """To have met one more branch than these, if there were one and all were equally likely.
     This is the stopping rule of the multipath detection algorithm (Veitch et al., 2009)."""
     return math.ceil(math.log(miss / (branches + 1)) / math.log(branches / (branches + 1)))
+
+
+def way_back(reply_hop_limit: int) -> int:
+    """The routers that a reply has passed. It starts with one of three hop limits."""
+    return next(first - reply_hop_limit for first in (64, 128, 255) if first >= reply_hop_limit)

@@ -173,7 +173,7 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     is_one = identity[a] == identity[b]
     kept = is_one | (viewers[a] * viewers[b] >= LEAST_OVERLAP * viewers.max(initial=1))
     is_end = np.bincount(near, minlength=len(router)) == 0  # and so has no way out to share
-    kept |= (is_busy & is_end)[a] & (is_busy & is_end)[b]
+    kept |= is_busy[a] & is_busy[b] & (is_end[a] | is_end[b])
     kept[~kept] = _in_common(way_out, a[~kept], b[~kept]) > 0
     kept[~kept] = _in_common(way_in, a[~kept], b[~kept]) > 1
     kept[kept] = _in_common(views, a[kept], b[kept]) == 0

@@ -9,7 +9,7 @@ import numpy as np
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, in_order, joined, run_starts
-from hopfleet.maps.branching.arcs import arcs_between, gap_of, near_of, rows_at
+from hopfleet.maps.branching.arcs import arcs_between, gap_of, near_of, rows_at, rows_under
 from hopfleet.maps.branching.nodes import heard_for
 
 REPLIES_PER_TASK = 1 << 20
@@ -45,14 +45,32 @@ def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
     key, bundles = index.replies.key, index.bundles.key
     inward = np.sort(ix.pair_key(ix.low(bundles), np.arange(len(bundles))))
     cuts = [*distinct(key.searchsorted(key[::REPLIES_PER_TASK] >> 16 << 16)), len(key)]
-    slices = list(map(slice, [0, *cuts], cuts))
+    slices, circling = list(map(slice, [0, *cuts], cuts)), _circling(index)
     parts = [
         part
         for trees in _servings(index.prefixes.tree)
-        for part in pool.map(partial(_taken, index, inward, trees), slices)
+        for part in pool.map(partial(_taken, index, inward, circling, trees), slices)
     ]
     taken, flows = map(np.concatenate, zip(*parts, strict=True))
     return ix.Taken(*counted(taken, flows))
+
+
+def _circling(index: ix.Index) -> Array:
+    """The sorted keys (prefix that loops, address whose replies may be from any turn). Those are
+    its last hop, and all that links lead to from there."""
+    replies, prefixes, node = index.replies, index.prefixes, index.nodes.node
+    looping = np.flatnonzero(prefixes.loops(np.arange(len(prefixes.key))))
+    owners, rows = rows_under(replies.key, looping)
+    heard = distinct(ix.pair_key(looping[owners], replies.address[rows]))
+    toward, address = ix.high(heard), ix.low(heard)
+    inward = distinct(ix.pair_key(index.links.far, node[index.links.near]))
+    far, rows = rows_under(inward, address)
+    near = ix.pair_key(toward[far], ix.low(inward[rows]))
+    place = ix.pair_key(toward, node[address])
+    circles = node[address] == node[prefixes.last_hop[toward]]
+    while (fresh := np.isin(near, place[circles]) & ~circles[far]).any():
+        circles[far[fresh]] = True
+    return np.compress(circles, heard)
 
 
 def _servings(tree: Array) -> list[Array]:
@@ -63,15 +81,18 @@ def _servings(tree: Array) -> list[Array]:
     return [tree, np.where(has_left, own, NONE)] if has_left.any() else [tree]
 
 
-def _taken(index: ix.Index, inward: Array, trees: Array, part: slice) -> tuple[Array, ...]:
+def _taken(
+    index: ix.Index, inward: Array, circling: Array, trees: Array, part: slice
+) -> tuple[Array, ...]:
     """An address with one link into it names that link. Otherwise the flow's hop before does."""
     replies, prefixes = index.replies, index.prefixes
     key, address, flow = replies.key[part], replies.address[part], replies.flow[part]
     tree = trees[ix.high(key)]
-    # A loop's replies may be from past its first turn.
-    usable = (key & 0xFF == Outcome.TIME_EXCEEDED) & (tree != NONE) & ~prefixes.loops(ix.high(key))
-    # A member may be in the wrong tree, and would then lend its way to all the others.
     toward = ix.high(key)
+    usable = (key & 0xFF == Outcome.TIME_EXCEEDED) & (tree != NONE)
+    looping = np.flatnonzero(prefixes.loops(toward))
+    usable[looping] &= find(circling, ix.pair_key(toward, address)[looping]) == NONE
+    # A member may be in the wrong tree, and would then lend its way to all the others.
     usable &= (toward == tree) | (address == prefixes.last_hop[toward])
     key, address, flow, tree = key[usable], address[usable], flow[usable], tree[usable]
 
