@@ -22,6 +22,7 @@ STEPS = {
     "Inquiry._confirm": "census 2nd vantage",
     "Inquiry._argue": "census 3rd vantage",
     "Stops.find": "census witnesses",
+    "Block._look_again": "census review",
     "Block._review": "census review",
     "Loops.follow": "census loops",
     "WaysIn.clearest": "census loops",

@@ -34,8 +34,8 @@ class Context:
     lossy_after: set[Address] = field(default_factory=set)  # silence past these has misled
     usual_start: float = constants.FIRST_GUESS
     own_loss: Loss = field(default_factory=Loss)  # of repeats, each at another router
+    last_id: int = 0  # of any result
     ended: set[int] = field(default_factory=set)  # prefixes
-    glimpses: dict[int, End] = field(default_factory=dict)  # a predecessor's, by prefix
     ways_back: dict[tuple[Address, Address], WayBack] = field(default_factory=dict)  # if sure
     # By a loop's last two addresses: the routers before the first, on ways to the second.
     before_loops: dict[tuple[object, ...], set[Address | None]] = field(default_factory=dict)
@@ -204,6 +204,7 @@ class Asker:
                 if wait_s >= constants.DISCOVERY_S:
                     trace.awaited = max(trace.awaited, hop)
             trace.take(result)
+            self.context.last_id = max(self.context.last_id, result.id)
             if odds:
                 odds.count(spender and router(spender), guess and router(guess))
         # A trace that is revisited has dropped its old results.

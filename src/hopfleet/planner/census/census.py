@@ -1,22 +1,18 @@
 """One shard's census."""
 
-from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from random import Random
 
-import numpy as np
-
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import Ending, Findings
+from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
-from hopfleet.maps.arrays import NONE, inverse, packed
-from hopfleet.maps.index import NO_ENDING
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import by_last_hop
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
+from hopfleet.planner.census.inheritance import Inheritance, last_ends
 from hopfleet.planner.census.latecomers import Latecomers
 from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.vantages import Vantages
@@ -42,16 +38,11 @@ class Census:
         self.vantages = vantages or Vantages(prober, len(job.vantages), random)
         self._context = Context(prober, job, flows, random, self.vantages, proofs_loss)
         self.lossy_after = self._context.lossy_after
-        self._hint = _last_ends(Map(previous), job) if previous else lambda _: None
+        self._hint = last_ends(Map(previous), job) if previous else lambda _: None
         self._blocks: dict[int, Block] = {}  # by first prefix
-        self._saved = _ends_in(saved, "ends")
-        glimpses = _ends_in(saved, "glimpses").items()
-        self._context.glimpses = {p: end for p, end in glimpses if p not in self._saved}
-        self._suspects = _suspects(self._saved, saved)
-        self.latecomers = Latecomers(self._context, saved, self._saved)
-        self._unsure = set(self._saved)
-        self._dark = _may_be_refused(self._saved)
-        is_resumed = self._saved and "searched" in saved
+        self._inherited = Inheritance(saved)
+        self.latecomers = Latecomers(self._context, saved, self._inherited.ends)
+        is_resumed = self._inherited.ends and "searched" in saved
         rows = saved["searched"].column(0).to_pylist() if is_resumed else ()
         self._context.reviewed = {key for keys in rows for key in keys}
 
@@ -66,18 +57,19 @@ class Census:
         """The live vantages that have not proved bad."""
         return self.vantages.trusted()
 
-    async def run(self, prefixes: list[int], rank: int, on_end: Callable[[int, End], None]) -> None:
-        """Find one block's ends. `on_end` hears of each at once, and again if it is revised."""
-        saved = {prefix: self._saved.pop(prefix) for prefix in prefixes if prefix in self._saved}
-        key, suspects = hash((prefixes[0], len(prefixes))), self._suspects.intersection(saved)
-        self._suspects -= suspects
-        # Ends are saved at once, and revised when the block is done.
-        is_reviewed = key in self._context.reviewed
-        open_ends = {} if is_reviewed else {p: saved.pop(p) for p in sorted(suspects)}
-        unsure = [] if is_reviewed else sorted(self._unsure.intersection(saved))
-        self._unsure.difference_update(prefixes)
+    async def run(
+        self,
+        prefixes: list[int],
+        rank: int,
+        on_end: Callable[[int, End], None],
+        on_traced: Callable[[], None] = lambda: None,
+    ) -> None:
+        """Find one block's ends. `on_end` hears of each at once, and again if it is revised.
+        `on_traced` hears when only revisions are left to come."""
+        if (key := hash((prefixes[0], len(prefixes)))) in self._context.reviewed:
+            self._inherited.unsure.difference_update(prefixes)
         block = self._blocks[prefixes[0]] = Block(self._context, prefixes, rank, self._hint, on_end)
-        await block.run(saved, open_ends, unsure, self._dark)
+        await block.run(self._inherited, on_traced)
         self._context.prober.note("searched", [key])
 
     async def regroup(
@@ -97,7 +89,7 @@ class Census:
             if (left := left - 1) in (int(constants.LATE_BLOCKS * len(blocks)), 0):
                 origins = by_last_hop({p: end.last_hop for p, end in ends.items() if end.last_hop})
                 # `run` traces each one's first prefix again, so that a route change will show.
-                self._saved |= {prefix: ends[prefix] for each in origins for prefix in each[1:]}
+                self._inherited.ends |= {p: ends[p] for each in origins for p in each[1:]}
                 ends.clear()
                 on_origins(origins)
 
@@ -119,51 +111,3 @@ class Census:
         """Whether a block's route has changed since its census began. Each block is asked once."""
         block = self._blocks.pop(prefixes[0], None)
         return block is not None and await block.has_rerouted()
-
-
-def _ends_in(saved: Findings, table: str) -> dict[int, End]:
-    if table not in saved:
-        return {}
-    columns = (saved[table][name].to_pylist() for name in ("prefix", *End._fields))
-    return {p: End(Ending(ending), *rest) for p, ending, *rest in zip(*columns, strict=True)}
-
-
-def _suspects(ends: dict[int, End], saved: Findings) -> set[int]:
-    """The prefixes that seemed to end at a router from which a link leads to another last hop."""
-    if not (ends and "links" in saved):
-        return set()
-    last_hops = {end.last_hop for end in ends.values()}
-    links = zip(saved["links"]["near"].to_pylist(), saved["links"]["far"].to_pylist(), strict=True)
-    passed = {near for near, far in links if far in last_hops}
-    return {p for p, end in ends.items() if end.ending <= Ending.REACHED and end.last_hop in passed}
-
-
-def _may_be_refused(ends: dict[int, End]) -> set[int]:
-    """The dark prefixes, but for those of a router that has left many dark and refused none."""
-    dark = {prefix: end.last_hop for prefix, end in ends.items() if end.ending is Ending.DARK}
-    counts = Counter(dark.values())
-    for end in ends.values():
-        if end.ending in (Ending.UNREACHABLE, Ending.PACKET_TOO_BIG):
-            del counts[end.last_hop]
-    return {prefix for prefix, router in dark.items() if counts[router] < constants.USUAL_ENDS}
-
-
-def _last_ends(last: Map, job: Job) -> Callable[[int], End | None]:
-    """Where each prefix's path ended in the last map, in this round's ids."""
-    old, targets = last.index.prefixes, job.targets
-    old_vantages, ids = last.ids_of(job)
-    vantages = inverse(old_vantages, len(last.vantages))
-    rows = np.flatnonzero(ids != NONE)
-    # A cancel leaves its unsettled dark ends without an ending.
-    endings = np.where(old.ending == NO_ENDING, np.uint8(Ending.DARK), old.ending)
-    rows = rows[(endings[ids[rows]] < Ending.NO_REPLY) & (old.last_hop[ids[rows]] != NONE)]
-    ids, addresses = ids[rows], packed(last.index.addresses.address)
-    ends = np.full((len(targets), len(End._fields)), NONE, np.int32)
-    columns = endings[ids], old.last_hop[ids], old.hop[ids], vantages[old.vantage[ids]]
-    ends[rows] = np.column_stack(columns)
-
-    def end_of(prefix: int) -> End | None:
-        ending, last_hop, hop, vantage = ends[prefix].tolist()
-        return None if vantage == NONE else End(Ending(ending), addresses[last_hop], hop, vantage)
-
-    return end_of

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from hopfleet.core.findings import Findings
 from hopfleet.planner import constants
+from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.stops import Stops
 from hopfleet.planner.census.trace import End
@@ -36,13 +37,15 @@ class Latecomers:
             nonlocal is_found
             ends, unasked = case
             if not is_found and (witnesses := unasked & back):
-                stops = Stops(context, Views(context, sorted(ends), 0))
+                stops = Stops(
+                    context, Views(context, sorted(ends), 0), Allowance(context.prober, len(ends))
+                )
                 if await stops.is_passed(ends, witnesses):
                     is_found = True
                 unasked -= witnesses.intersection(context.prober.alive)
 
         while not is_found and (back := self.awaited.intersection(context.prober.alive)):
             self._tries.update(back)
-            most = min(len(context.unasked), constants.REVIEWED_AT_ONCE)
+            most = min(len(context.unasked), constants.WIDEST_WINDOW)
             await context.prober.tasks.each(context.unasked, test, most)
         return is_found

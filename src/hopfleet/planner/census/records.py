@@ -24,8 +24,9 @@ class Record:
     has_host: bool = False  # a destination's own quote has put it right behind
     is_next_to_hosts: bool = False  # and has stayed there when it was asked again
     seems_at_host: bool = False  # or a destination's answer, where something may hide routers
-    refusals: int = 0  # prefixes
+    refusals: int = 0
     lost_refusals: int = 0  # of those, that a probe had found silent
+    has_late_look: bool = False  # a long one, an outage after the end that it was for
     quotes: bool = False  # a hop limit of 1 in its Time Exceeded, where some always quote 0
     is_passed: Task[bool] | None = None  # on the way to other blocks
     is_on_every_way: Task[bool] | None = None
@@ -33,6 +34,17 @@ class Record:
     @property
     def has_refused(self) -> bool:
         return self.refusals > 0
+
+    @property
+    def refuses_freely(self) -> bool:
+        """Whether so many refusals have come that none can have taken another's token."""
+        return self.refusals >= constants.USUAL_ENDS * (1 + self.lost_refusals)
+
+    def count_refusal(self, now: float, *, was_lost: bool) -> None:
+        self.refusals += 1
+        self.lost_refusals += was_lost
+        if not self.refuses_freely:  # it may have taken the token that a dark path needed
+            self.rested_at = now + constants.REFILL_S
 
     def silences(self) -> int:
         """That rule out a refusal, where some are lost."""

@@ -5,9 +5,10 @@ silent one. So the number of vantages says nothing, and only what shows an order
 """
 
 import math
-from collections import defaultdict
-from collections.abc import Container, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Mapping
 from contextlib import suppress
+from dataclasses import dataclass, field
 from enum import IntEnum, auto
 from itertools import cycle, islice
 
@@ -15,6 +16,7 @@ from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Result
 from hopfleet.planner import constants
+from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.blocks import ALLOCATION_BITS
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Opinion
@@ -33,123 +35,151 @@ class _Way(IntEnum):
     ENDS = auto()
 
 
+@dataclass(eq=False)
+class Case:
+    """The ends at one last hop that no target bears out."""
+
+    ends: dict[int, End] = field(default_factory=dict)
+    new: dict[int, End] = field(default_factory=dict)  # since its witnesses were last called
+    vantages: set[int] = field(default_factory=set)  # that found them
+    witnesses: set[int] = field(default_factory=set)
+    heard: set[Address] = field(default_factory=set)  # other last hops, which were compared with it
+    is_on: bool = False
+    lacks_witnesses: bool = False
+
+
 class Stops:
     """Puts a block's ends to witnesses, which are further vantages, one last hop at a time."""
 
-    def __init__(self, context: Context, views: Views) -> None:
+    def __init__(self, context: Context, views: Views, allowance: Allowance) -> None:
         self._context, self._views = context, views
-        self._ends: dict[int, End] = {}
+        self._cases: defaultdict[Address | int, Case] = defaultdict(Case)
+        self._case_of: dict[int, Case] = {}
+        self._due: dict[Case, None] = {}
         self._served: set[Address] = set()  # that have a target right behind them
         self._beaten: set[tuple[Address, Address]] = set()  # a stop, and the end beyond it
+        self._stopped: Counter[int] = Counter()  # by prefix
         self._witnesses: dict[int, View] = {}
-        self._share = max(constants.JOB_WITNESSES // len(context.job.targets), 1)  # of a prefix
+        self._share = max(allowance.each // constants.WITNESS_PROBES, 1)  # of a prefix
 
     def take(self, prefix: int, end: End, *, is_certain: bool = False) -> None:
-        self._ends.pop(prefix, None)
-        if end.last_hop and is_certain:
-            self._served.add(end.last_hop)
-        elif end.last_hop:
-            self._ends[prefix] = end
+        if (address := end.last_hop) and is_certain:
+            self._served.add(address)
+        elif address and self._stopped[prefix] < constants.STOPS_IN_A_ROW:
+            is_named = is_identity(address) and address != self._context.flows.address(prefix)
+            case = self._case_of[prefix] = self._cases[address if is_named else end.hop]
+            case.ends[prefix] = case.new[prefix] = end
+            case.vantages.add(end.vantage)
+            self._due[case] = None
 
-    async def find(self) -> dict[int, End | None]:
+    def drop(self, prefix: int) -> None:
+        if case := self._case_of.pop(prefix, None):
+            del case.ends[prefix]
+            case.new.pop(prefix, None)
+
+    def due(self) -> list[Case]:
+        """Those with new ends, each for one call of `find`."""
+        cases = [case for case in self._due if not case.is_on]
+        for case in cases:
+            case.is_on = True
+            del self._due[case]
+        return cases
+
+    async def find(self, case: Case) -> dict[int, End | None]:
         """The prefixes whose end does not hold, each with that of a vantage which gets further."""
-        context, ends, found = self._context, self._ends, dict[int, End | None]()
-        groups: defaultdict[Address | int, list[int]] = defaultdict(list)
-        for prefix, end in sorted(ends.items()):
-            address = end.last_hop
-            assert address
-            is_named = is_identity(address) and address != context.flows.address(prefix)
-            groups[address if is_named else end.hop].append(prefix)
-        self._ends = {}
-
-        async def test(prefixes: list[int]) -> None:
+        context, found = self._context, dict[int, End | None]()
+        ends, case.new = case.new, {}
+        if views := self._further_witnesses(case) if ends else []:
             # A successor goes on where this shard stopped.
-            key = hash((prefixes[0], prefixes[-1], len(prefixes), ends[prefixes[0]].hop))
-            if key not in context.reviewed:
-                present = set(context.prober.alive)
-                found.update(stopped := await self._test(prefixes, ends))
-                if not stopped:
-                    self._note_unasked(prefixes, ends, present.intersection(context.prober.alive))
-                    context.reviewed.add(key)
-                    context.prober.note("searched", [key])
-
-        most = min(len(groups), constants.REVIEWED_AT_ONCE)
-        await context.prober.tasks.each(groups.values(), test, most)
-        self._witnesses = {}
+            first = min(case.ends)
+            key = hash((first, max(case.ends), len(case.ends), case.ends[first].hop))
+            if key not in context.reviewed and not (found := await self._test(case, ends, views)):
+                context.prober.note("searched", [key])
+        if ends and not found:
+            self._note_unasked(case, ends)
+        self._stopped.update(found.keys())
+        case.is_on = False
         return found
 
     async def is_passed(self, ends: Mapping[int, End], witnesses: set[int]) -> bool:
         """Whether one of these gets past the last hop that the ends share."""
         views = [self._witness(vantage) for vantage in sorted(witnesses)]
-        return any((await self._test(sorted(ends), ends, views)).values())
+        return any((await self._test(Case(dict(ends)), ends, views)).values())
 
-    def _note_unasked(
-        self, prefixes: list[int], ends: Mapping[int, End], present: set[int]
-    ) -> None:
+    def _note_unasked(self, case: Case, ends: Mapping[int, End]) -> None:
         """Those who were away, or are added, are asked later, if the others were too few."""
-        context = self._context
+        context, present = self._context, case.witnesses | case.vantages
+        if case.lacks_witnesses or not case.ends or len(case.witnesses) >= self._earned(case):
+            return
         away = set(range(len(context.job.vantages))) - present
         # A large fleet does without a few, so that no restart can repeat its round.
-        enough = min(self._earned(prefixes, ends), max(constants.MOST_OPINIONS, len(away)))
-        if len(present - context.vantages.bad) <= enough:
-            few = prefixes[:: math.ceil(len(prefixes) / constants.MOST_OPINIONS)]
+        if len(present) <= max(constants.MOST_OPINIONS, len(away)):
+            case.lacks_witnesses = True
+            few = sorted(ends)[:: math.ceil(len(ends) / constants.MOST_OPINIONS)]
             context.prober.note("few_witnesses", few, sorted(present))
             if away:
                 context.unasked.append(({prefix: ends[prefix] for prefix in few}, away))
 
     async def _test(
-        self, prefixes: list[int], ends: Mapping[int, End], views: list[View] | None = None
-    ) -> Mapping[int, End | None]:
-        context, heard = self._context, set[Address]()
-        allowed = [p for p in prefixes if context.flows.address(p) not in context.prober.blocklist]
+        self, case: Case, ends: Mapping[int, End], views: list[View]
+    ) -> dict[int, End | None]:
+        """Have each view try one of these ends of the case."""
+        context, found = self._context, dict[int, End | None]()
+        allowed = [p for p in ends if context.flows.address(p) not in context.prober.blocklist]
         if not allowed:  # nobody can bear them out any more
-            return dict.fromkeys(prefixes)
+            case.witnesses.clear()
+            return dict.fromkeys(ends)
+        # A loop takes ten times the probes.
+        allowed = [p for p in allowed if ends[p].ending is not Ending.LOOP] or allowed
         context.random.shuffle(allowed)
-        found: dict[int, End | None] = {}
+        beyond: End | None = None
 
         async def ask(pair: tuple[View, int]) -> None:
+            nonlocal beyond
             view, prefix = pair
-            end = ends[prefix]
-            if len(found) == len(prefixes) or not (other := await self._hear(view, prefix, end)):
+            if beyond or case.ends.get(prefix) is not (end := ends[prefix]):
+                return case.witnesses.discard(view.vantage)
+            if not (other := await self._hear(view, prefix, end)):
+                if view.vantage not in context.prober.alive:
+                    case.witnesses.discard(view.vantage)
                 return
             is_reached = other.trace.arrival is not None and end.ending is not Ending.REACHED
             if other.address == end.last_hop:
                 found.update({prefix: other.end} if is_reached else {})
-            elif is_reached or other.address not in heard:
-                heard.add(other.address)
+            elif is_reached or other.address not in case.heard:
+                case.heard.add(other.address)
                 if is_reached or await self._lies_before(prefix, end, other):
                     self._set_aside(end, other)
-                    found.update({p: found.get(p) or other.end for p in prefixes})
+                    beyond = beyond or other.end
 
-        asks = self._asks(allowed, ends, views)
+        # Refusals often have a tight limit of their own.
+        silent = sum(ends[prefix].ending <= Ending.REACHED for prefix in allowed)
+        count = min(silent, constants.MOST_OPINIONS, constants.FEW_TRIES * len(views))
+        asks = list(islice(zip(cycle(views), cycle(allowed)), max(count, len(views))))
         await context.prober.tasks.each(asks, ask, min(len(asks), constants.WITNESSES_AT_ONCE))
+        if beyond:
+            case.witnesses, case.heard = set(), set()
+            return dict.fromkeys(case.ends, beyond) | found
         return found
 
-    def _earned(self, prefixes: list[int], ends: Mapping[int, End]) -> int:
+    def _earned(self, case: Case) -> int:
         """A stop ends every prefix behind it, so the more there are, the more vantages go. One
         with targets of its own may stop only some, so each of a few prefixes is asked too."""
-        first, least = ends[prefixes[0]], constants.MOST_OPINIONS
-        earned = len(prefixes) * self._share
-        return min(earned, least) if first.last_hop in self._served else max(earned, least)
+        earned, least = len(case.ends) * self._share, constants.MOST_OPINIONS
+        is_served = next(iter(case.ends.values())).last_hop in self._served
+        return min(earned, least) if is_served else max(earned, least)
 
-    def _asks(
-        self, prefixes: list[int], ends: Mapping[int, End], views: list[View] | None
-    ) -> list[tuple[View, int]]:
-        own, least = {ends[prefix].vantage for prefix in prefixes}, constants.MOST_OPINIONS
-        if views is None:
-            views = self._some_witnesses(self._earned(prefixes, ends), own if len(own) == 1 else ())
-        # Refusals often have a tight limit of their own.
-        silent = sum(ends[prefix].ending <= Ending.REACHED for prefix in prefixes)
-        count = max(len(views), min(silent, least, constants.FEW_TRIES * len(views)))
-        return list(islice(zip(cycle(views), cycle(prefixes)), count))
-
-    def _some_witnesses(self, count: int, other_than: Container[int]) -> list[View]:
+    def _further_witnesses(self, case: Case) -> list[View]:
         """Those that have got past any stop go first, and then those that know this block."""
         context, known = self._context, self._witnesses
-        vantages = sorted({*context.vantages.trusted()}.intersection(context.vantages.hearing()))
-        context.random.shuffle(vantages)
+        if (count := self._earned(case) - len(case.witnesses)) <= 0:
+            return []
+        free = {*context.vantages.trusted()}.intersection(context.vantages.hearing())
+        free -= case.witnesses | (case.vantages if len(case.vantages) == 1 else set())
+        context.random.shuffle(vantages := sorted(free))
         vantages.sort(key=lambda each: (each not in context.passers, each not in known))
-        return [self._witness(v) for v in [v for v in vantages if v not in other_than][:count]]
+        case.witnesses.update(vantages[:count])
+        return [self._witness(vantage) for vantage in vantages[:count]]
 
     def _witness(self, vantage: int) -> View:
         if vantage not in self._witnesses:
@@ -228,7 +258,7 @@ class Stops:
 
 async def _meet_silences(view: View, trace: Trace) -> None:
     """A path shows a silence as `unknown` if its pair has met only the router after it. In a small
-    job many pairs are witnesses. Going back further could mix per-packet branches."""
+    block many pairs are witnesses. Going back further could mix per-packet branches."""
     for hop in range(trace.top, max(trace.top - constants.USUAL_TAIL, 1), -1):
         await view.look_back(trace, hop, 1)
         if hop in trace.routers and hop - 1 in trace.routers:

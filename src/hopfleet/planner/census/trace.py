@@ -16,6 +16,7 @@ class Trace(trace.Trace):
         "awaited",
         "earlier_flow",
         "is_refused_elsewhere",
+        "long_looks",
         "looked_past",
         "sweeps",
         "twin",
@@ -27,6 +28,7 @@ class Trace(trace.Trace):
         super().__init__(flow)
         self.earlier_flow: int | None = None  # the number of one that is in its loop sooner
         self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
+        self.long_looks = 1  # past the top, once it is finished
         self.looked_past = 0  # a hop, after which a predecessor has taken the long look
         self.twin: Address | None = None  # another vantage's last hop, which may be this one's
         self.asked_at = 0.0  # when a silence past the top was last put to the test again

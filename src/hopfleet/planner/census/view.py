@@ -18,11 +18,13 @@ from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker, Unheard
 from hopfleet.planner.census.loops import Loops
 from hopfleet.planner.census.records import Record
+from hopfleet.planner.census.repeats import Repeat
 from hopfleet.planner.census.trace import End, Trace, distance
 from hopfleet.planner.probing import Footprint, Unsent
 from hopfleet.topology import ends
 
 _NOBODY: Footprint = ((None, 0.9),)
+_REFUSAL_S = constants.DISCOVERY_S + constants.LATE_REPLY_S  # for a late one, from a slow router
 
 
 class Shunned(Unsent):
@@ -44,7 +46,6 @@ class View:
         self._records: dict[Address | int, Record] = {}
         self._loops = Loops(asker)
         self._rested_at: dict[int, float] = {}  # by hop
-        self._doubted_at = -math.inf
         self._lossy_hops: set[int] = set()  # after which a router's refusals have been lost
 
     def record(self, trace: Trace, address: Address, hop: int) -> Record:
@@ -345,13 +346,15 @@ class View:
         if self.is_shunned or not self.silent_hops(trace):
             return self.is_shunned
         since = self._rested_at.get(self.end_of(trace).hop, -math.inf)
-        if widely and trace.asked_at < max(since, self._doubted_at):
+        if widely and trace.asked_at < since:
             return True
         if trace.turn:  # the loop's own probes may have kept a tight router from answering
             return trace.sweeps < constants.FEW_TRIES
         record = self._record_at_top(trace)
         if trace.asked_at < record.rested_at:
             trace.sweeps = 0
+            return True
+        if self._lacks_long_look(trace):
             return True
         return trace.sweeps < self._quiet_sweeps(trace) or bool(self._wanted(trace, 1, 1))
 
@@ -365,8 +368,13 @@ class View:
         record = self._record_at_top(trace)
         return record.silences() if record.has_refused and trace.top - 1 in self._lossy_hops else 1
 
-    def doubt_all(self) -> None:
-        self._doubted_at = self._prober.now
+    def _lacks_long_look(self, trace: Trace) -> bool:
+        """One lost reply may have hidden the rest of the path."""
+        loss = min(self._context.loss, 0.5)
+        if loss <= constants.SLIGHT_LOSS or trace.top == trace.looked_past:
+            return False
+        is_risky = loss**trace.long_looks > constants.FALSE_END_RISK
+        return is_risky and trace.long_looks <= constants.FEW_TRIES
 
     def doubt_ends_at(self, hops: Sequence[int]) -> None:
         """Until a router there has a token again."""
@@ -378,14 +386,12 @@ class View:
             heard = {0, *trace.routers, *trace.zeroes}
             return [] if trace.is_fickle else [h for h in (turn[0] - 1, *turn) if h not in heard]
         top, onward = trace.top, self._record_at_top(trace).onward
-        # One lost reply may have hidden the rest of the path.
-        if trace.asked_at < self._doubted_at and top != trace.looked_past:
-            return list(self._long_look(trace))
         further = {1, constants.SHORT_LOOK, *(further for further, _ in onward)}
         return [top + n for n in sorted(further) if n <= self._horizon(trace) - top]
 
-    async def ask_again(self, trace: Trace) -> bool:
-        """Whether the end still holds. If not, the trace goes on, or is void if it loops."""
+    async def ask_again(self, trace: Trace, *, is_late: bool) -> bool:
+        """Whether the end still holds. If not, the trace goes on, or is void if it loops.
+        It `is_late` if an outage could have passed since the end was found."""
         if self.is_shunned:
             raise Shunned
         top, record, hops = trace.top, self._record_at_top(trace), self.silent_hops(trace)
@@ -400,7 +406,11 @@ class View:
             self._loops.forget()
             self.doubt_ends_at(range(trace.turn[0] - 1, trace.turn.stop))
             raise Unheard
-        wait_s = 0 if trace.arrival else constants.DISCOVERY_S + constants.LATE_REPLY_S
+        if self._lacks_long_look(trace) or (is_late and not record.has_late_look):
+            hops = list(self._long_look(trace))
+            trace.long_looks += 1
+            record.has_late_look |= is_late
+        wait_s = 0 if trace.arrival else _REFUSAL_S
         await self._ask_past(trace, hops, wait_s)
         await self._insist(trace, top, 1, 1)
         if trace.ends_at(top):
@@ -408,7 +418,28 @@ class View:
             return True
         record.ends = max(record.ends - 1, 0)
         record.end_hops -= Counter([top])
+        if trace.top > top:  # what hid this router may have hidden the next ones
+            trace.misses = {hop: count for hop, count in trace.misses.items() if hop <= trace.top}
+            trace.long_looks = 1
         await self._climb(trace)
+        return False
+
+    async def meets_again(self, prefix: int, repeat: Repeat) -> bool:
+        """Whether a probe draws the answer that it once did."""
+        (number, hop, responder), router = repeat.answer, self._context.router
+        trace = self.asker.new_trace(prefix, is_begun=True)
+        trace.flow.number = number
+        is_random = self._is_fickle or self._is_patchy
+        wait_s = _REFUSAL_S if repeat.is_refusal else constants.LATE_REPLY_S
+        for tries in range(constants.MOST_TRIES if is_random else constants.FEW_TRIES):
+            [result] = await self.asker.ask_of(trace, [(hop, [(responder, 1.0)])], "repeat", wait_s)
+            if not (result.responder and repeat.is_like(result)):
+                continue
+            if router(result.responder) == router(responder) or (is_random and not trace.arrival):
+                if repeat.is_refusal:
+                    record = self.record(trace, repeat.last_hop, distance(result))
+                    record.count_refusal(self._prober.now, was_lost=tries > 0)
+                return True
         return False
 
     async def _ask_past(self, trace: Trace, hops: Sequence[int], wait_s: float = 0.0) -> None:
@@ -450,11 +481,9 @@ class View:
         record.has_host |= trace.is_at_target() and trace.is_quoted()
         record.seems_at_host |= trace.is_at_target() and not trace.is_rewritten()
         record.quotes |= end.hop == trace.top and end.hop not in trace.zeroes
-        record.refusals += trace.refusal is not None
-        if trace.refusal:  # it may have taken the token that a path which seems dark needed
-            record.rested_at = self._prober.now + constants.REFILL_S
+        if trace.refusal:
+            record.count_refusal(self._prober.now, was_lost=trace.has_lost_refusal())
         if trace.has_lost_refusal():
-            record.lost_refusals += 1
             self._lossy_hops.add(end.hop - 1)
         record.is_trusted |= trace.refusal is not None
         hops = trace.routers | {end.hop: end.last_hop}

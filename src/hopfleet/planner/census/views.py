@@ -52,6 +52,11 @@ class Views:
             return None
         return self._view_of(vantage)
 
+    def of(self, vantage: int) -> View | None:
+        """None if it is away, or has proved bad."""
+        is_usable = vantage in self._prober.alive and vantage not in self._vantages.bad
+        return self._view_of(vantage) if is_usable else None
+
     def apart(self, vantage: int) -> View:
         """One that the block neither keeps nor gives any prefix."""
         return self._new_view(vantage, lambda: False)

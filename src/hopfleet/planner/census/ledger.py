@@ -1,0 +1,46 @@
+"""One block's ends as they stand: saved, and handed on."""
+
+from bisect import bisect, insort
+from collections.abc import Callable
+
+from hopfleet.planner.census.asker import Context
+from hopfleet.topology.ends import End, Verdict
+
+
+class Ledger:
+    def __init__(self, context: Context, on_end: Callable[[int, End], None]) -> None:
+        self._context, self._on_end = context, on_end
+        self.ends: dict[int, End] = {}
+        self._in_order: list[int] = []  # of those
+        self._unsettled: list[int] = []  # to be noted so with the first end
+
+    def begin(self, prefixes: list[int]) -> None:
+        self._unsettled = prefixes.copy()
+
+    def save(self, prefix: int, verdict: Verdict) -> None:
+        note, end = self._context.prober.note, verdict.end
+        if self._unsettled:
+            note("settled", self._unsettled, False)
+            self._unsettled = []
+        if self.ends.get(prefix) != end:
+            note("ends", prefix, end.ending, verdict.code, end.vantage, end.hop, end.last_hop)
+            self.take_over(prefix, end)
+
+    def take_over(self, prefix: int, end: End) -> None:
+        """One that is saved already."""
+        if prefix not in self.ends:
+            insort(self._in_order, prefix)
+        if self.ends.get(prefix) != end:
+            self.ends[prefix] = end
+            self._context.ended.add(prefix)
+            self._on_end(prefix, end)
+
+    def between_neighbours(self, prefix: int, vantage: int) -> End | None:
+        """A prefix between two with one last hop often has it too."""
+        place, router = bisect(self._in_order, prefix), self._context.router
+        if not 0 < place < len(self._in_order):
+            return None
+        a, b = self.ends[self._in_order[place - 1]], self.ends[self._in_order[place]]
+        if not (a.last_hop and b.last_hop and a.vantage == b.vantage == vantage):
+            return None
+        return (a if a.hop > b.hop else b) if router(a.last_hop) == router(b.last_hop) else None

@@ -1,0 +1,115 @@
+"""Black holes, refusals and loops that pass. None is where a path ends."""
+
+import pytest
+
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Outcome
+from hopfleet.lab.emulator import Routers
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate
+from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from tests.support.census import Count
+from tests.support.scripted import Round
+
+ENDINGS = {
+    Fate.DARK: Ending.DARK,
+    Fate.ANSWERS: Ending.REACHED,
+    Fate.LATE_UNREACHABLE: Ending.UNREACHABLE,
+    Fate.LOOP: Ending.LOOP,
+}
+KINDS = ["hole", "no route", "loop"]
+
+
+def sites(targets=8, seed=0):
+    """Paths have 6 hops."""
+    return Drawing(seed=seed).sites("core agg# pop# edge#", 3, targets, list(ENDINGS))
+
+
+@pytest.fixture
+def disturb(monkeypatch):
+    """For a while, probes toward `prefixes` get no further than `hop`."""
+
+    def disturb(network, kind, prefixes, hop, at_s, for_s=30):
+        draft, space = Routers.draft, {network.target(prefix, 0)[:8] for prefix in prefixes}
+
+        def disturbed(self, vantage, method, target, label, ports, hop_limit, sent_s):
+            def ask(hops, toward=target):
+                return draft(self, vantage, method, toward, label, ports, hops, sent_s)
+
+            answer = ask(hop_limit)
+            # The audit asks at time 0 how paths truly end.
+            is_on = sent_s > 0 and 0 <= sent_s - self._began_s - at_s < for_s
+            if not (is_on and target[:8] in space and hop_limit > hop):
+                return answer
+            if kind == "loop":
+                return ask(hop - (hop_limit - hop) % 2)
+            if kind == "detour":
+                return ask(hop_limit, network.target(0, 0))
+            if kind == "no route" and (answer := ask(hop)):
+                answer.outcome, answer.quoted_hop_limit = Outcome.UNREACHABLE, hop_limit - hop + 1
+                return answer
+            return None
+
+        monkeypatch.setattr(Routers, "draft", disturbed)
+
+    return disturb
+
+
+def check(count):
+    assert not count.unfinished()
+    assert not count.wrong()
+    endings = [end.ending for _, end in sorted(count.ends.items())]
+    assert endings == [ENDINGS[fate] for fate in count.network.prefixes["fate"]]
+
+
+@pytest.mark.parametrize("at_s", [0, 1, 3, 8, 35, 45])
+@pytest.mark.parametrize("hop", [2, 4, 6])
+@pytest.mark.parametrize("prefixes", [[5], range(8), range(24)], ids=["one", "a site", "all"])
+@pytest.mark.parametrize("kind", KINDS)
+def test_an_end_outlasts_an_outage(disturb, kind, prefixes, hop, at_s):
+    network = sites().network()
+    disturb(network, kind, prefixes, hop, at_s)
+    check(Count(network))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_silent_routers_follow_the_outage(disturb, kind):
+    drawing = Drawing().sites("core agg s0 s1 s2 edge", 1, 8, [Fate.DARK])
+    network = drawing.set("s#", silent=True).network()
+    disturb(network, kind, range(8), 4, 0)
+    check(Count(network))
+
+
+def as_one_origin(drawing):
+    network = drawing.network()
+    network.routes["asn"] = network.routes["asn"][0]
+    return network
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_routers_own_prefixes_do_not_speak_for_those_behind_it(disturb, kind):
+    drawing = Drawing().sites("core agg", 1, 400, list(ENDINGS))
+    network = as_one_origin(drawing.sites("core agg edge", 1, 12, [Fate.DARK]))
+    disturb(network, kind, range(400, 412), 4, 0)
+    count = Count(network)
+    check(count)
+    assert count.revisions
+
+
+def test_a_covering_route_leads_to_another_last_hop(disturb):
+    network = as_one_origin(Drawing().sites("core agg# pop# edge#", 2, 8, [Fate.DARK]))
+    disturb(network, "detour", range(8, 16), 3, 0)
+    check(Count(network))
+
+
+@pytest.mark.parametrize(("at_s", "crash_s"), [(0, None), (3, None), (0, 25)])
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_map_keeps_nothing_of_an_outage(disturb, tmp_path, kind, at_s, crash_s):
+    drawing = sites()
+    network = drawing.network()
+    disturb(network, kind, range(8), 4, at_s)
+    crash = Conditions(incidents=(Incident(crash_s, Mishap.CRASH, "shard"),) * bool(crash_s))
+    result = Round(network, network.job(), tmp_path, drawing.names, conditions=crash)
+    targets = result.score.targets
+    assert (targets.last_hops.share, targets.wrong_ends) == (1, 0)
+    assert result.check_promises().score.paths.accuracy.share == 1
