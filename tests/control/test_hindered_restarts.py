@@ -14,7 +14,6 @@ from hopfleet.control.etcd import NO_OP
 from hopfleet.control.wal import read_log_end
 from hopfleet.net import Unavailable, free_addresses
 from tests.support.etcd import Cluster, etcd_pid, eventually, needs_etcd
-from tests.support.known import known_issue
 
 pytestmark = needs_etcd
 
@@ -113,7 +112,6 @@ def test_it_goes_back_to_its_disk_once_that_is_mended(tmp_path):
     asyncio.run(run())
 
 
-@known_issue("an etcd member on a temporary copy")
 def test_a_mended_disk_is_brought_up_to_date_while_another_member_is_away(tmp_path):
     async def run():
         async with Cluster(tmp_path) as cluster:
@@ -127,6 +125,11 @@ def test_a_mended_disk_is_brought_up_to_date_while_another_member_is_away(tmp_pa
             (tmp_path / name / "etcd.log").rmdir()
             await asyncio.sleep(3 * member.COMPARE_S)
             assert read_log_end(tmp_path / name / "etcd") != before
+            await cluster.put("k/afterwards", b".")
+            await cluster.kill(*cluster.running)
+            shutil.rmtree(tmp_path / min(cluster.members.keys() - {name, away}))
+            cluster.start()
+            assert len(await eventually(lambda: cluster.store.get_all("k/"))) == 3
 
     asyncio.run(run())
 

@@ -297,19 +297,22 @@ class _Guard:
             durable.replace(self._learner_mark, b"")
 
     async def _run_on_copy(self) -> None:
-        """Its disk grows old meanwhile, as any one may. The plan's other voters use theirs."""
+        """Its disk grows old until it is mended. The plan's other voters use theirs."""
 
-        async def until_relieved() -> None:
-            while True:
+        async def until_mended() -> None:
+            while not refuge.can_write(self._etcd_dir):
                 await asyncio.sleep(COMPARE_S)
-                voters = sum(status.voting for status in (await self._survey()).values())
-                if voters == len(self._members) and refuge.can_write(self._etcd_dir):
-                    return
 
         log.warning("%s cannot write, and runs its etcd on a temporary copy", self._me.name)
         with refuge.copy_of(self._etcd_dir) as copy:
             running = run_etcd(self._me, self._members, copy, self._credentials)
-            await _first(running, until_relieved())
+            if await _first(running, until_mended()) is not None:
+                return
+            returned = await asyncio.to_thread(refuge.bring_back, copy, self._etcd_dir)
+        self._empty_directory()
+        returned.replace(self._etcd_dir)
+        durable.sync(self._etcd_dir.parent)
+        await self._run_etcd()
 
     async def _wait_for_seat(self) -> bool:
         """An etcd without a log gives up at once if nobody can tell it its seat."""

@@ -8,8 +8,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from hopfleet.core import durable
+
 ROOM_BYTES = 128 << 20  # etcd sets aside two segments of its log
 MEMORY = Path("/dev/shm")
+
+_SPARE = shutil.ignore_patterns("*.tmp")
 
 
 def can_write(etcd_dir: Path) -> bool:
@@ -29,8 +33,22 @@ def copy_of(etcd_dir: Path) -> Iterator[Path]:
     has_room = MEMORY.is_dir() and shutil.disk_usage(MEMORY).free >= 4 * ROOM_BYTES
     with tempfile.TemporaryDirectory("", _prefix(etcd_dir), MEMORY if has_room else None) as folder:
         copy = Path(folder, etcd_dir.name)
-        shutil.copytree(etcd_dir, copy, ignore=shutil.ignore_patterns("*.tmp"))
+        shutil.copytree(etcd_dir, copy, ignore=_SPARE)
         yield copy
+
+
+def bring_back(copy: Path, etcd_dir: Path) -> Path:
+    """Return a synced directory beside `etcd_dir`, to take its place."""
+    returned = etcd_dir.with_suffix(".returned")
+    shutil.rmtree(returned, ignore_errors=True)
+    try:
+        shutil.copytree(copy, returned, ignore=_SPARE)
+        for path in *returned.rglob("*"), returned:
+            durable.sync(path)
+    except OSError:
+        shutil.rmtree(returned, ignore_errors=True)
+        raise
+    return returned
 
 
 def clear(etcd_dir: Path) -> None:
