@@ -62,3 +62,28 @@ def test_a_role_is_held_only_while_the_work_and_the_replica_go_on(fit, is_stuck,
     worker.start()
     worker.join()
     assert (worker.exitcode == HELD) == is_held
+
+
+def recover(is_busy, patience_s):
+    async def run():
+        control = Control("ab")
+        held = mandate.Mandate(control, Seat("a", "a:1", 1), PROBING.duty)
+        await held.claim(await wait_for_vacancy(control, KEEPER), Highest(1, False, False, 0, 0))
+        until = time.monotonic() + 3
+        while time.monotonic() < until:
+            sum(range(10_000)) if is_busy else time.sleep(1)
+
+    mandate.FOLLOW_S = mandate.EAGER_S = 0.05
+    mandate.STUCK_S, mandate.RECOVERY_S = 0.5, patience_s
+    asyncio.run(run())
+    raise SystemExit(HELD)
+
+
+@pytest.mark.parametrize(
+    ("is_busy", "patience_s", "is_held"), [(False, 60, False), (True, 60, True), (True, 1, False)]
+)
+def test_a_recovery_may_be_long_but_neither_idle_nor_endless(is_busy, patience_s, is_held):
+    worker = multiprocessing.get_context("fork").Process(target=recover, args=(is_busy, patience_s))
+    worker.start()
+    worker.join()
+    assert (worker.exitcode == HELD) == is_held

@@ -24,6 +24,8 @@ FOLLOW_S = 0.5
 EAGER_S = 0.05  # while the round has no keeper
 MOST_LAG = 20  # of its replica; the replica itself would have acted long before
 STUCK_S = 120.0  # far beyond a planner's longest step
+RECOVERY_S = 3600.0  # the same for a worker's start, while that keeps a core busy
+IDLE_SHARE = 0.02  # of a core: a process that only waits uses less
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +46,8 @@ class Mandate:
         self._config, self._seat, self._duty = config, seat, duty
         self._confirmed_until = -math.inf
         self._pause = Pause()  # the last order when the worker began
-        self._missed: int | None = None  # pulses in a row, once there has been one
+        self._missed = 0  # pulses in a row
+        self._is_recovering = True  # until the first
         self._claimed: Future[None] = Future()
 
     async def claim(self, vacancy: Vacancy, highest: Highest) -> None:
@@ -55,7 +58,7 @@ class Mandate:
     async def pulse(self) -> NoReturn:
         """Run beside the work, whose role is given up if that stops taking turns."""
         while True:
-            self._missed = 0
+            self._missed, self._is_recovering = 0, False
             await asyncio.sleep(FOLLOW_S)
 
     @property
@@ -83,13 +86,19 @@ class Mandate:
             _stop("another holds its role")
 
     async def _feel_pulse(self) -> NoReturn:
-        """In turns and not by the clock: a process that was frozen as a whole is not stuck."""
+        """In turns and not by the clock: a process that was frozen as a whole is not stuck.
+
+        Recovery is one long step without a pulse, so it is judged by the CPU that it uses.
+        """
+        turns, worked_s = round(STUCK_S / FOLLOW_S), _others_cpu_s()
         while True:
             await asyncio.sleep(FOLLOW_S)
-            if self._missed is not None:
-                self._missed += 1
-                if self._missed * FOLLOW_S > STUCK_S:
-                    log.error("stopping: its work has been stuck for %g s", STUCK_S)
+            self._missed = missed = self._missed + 1
+            if missed % turns == 0:
+                before_s, worked_s = worked_s, _others_cpu_s()
+                is_busy = worked_s - before_s > IDLE_SHARE * STUCK_S
+                if not (self._is_recovering and is_busy and missed * FOLLOW_S < RECOVERY_S):
+                    log.error("stopping: its work has been stuck for %g s", missed * FOLLOW_S)
                     os._exit(1)
 
     async def _watch(self, control: Mirror) -> None:
@@ -113,6 +122,11 @@ class Mandate:
                 seat = (await read_seats(control)).get(KEEPER)
                 self.keeper = seat.address if seat and seat.round == self._duty.round else None
             await asyncio.sleep(FOLLOW_S if self.keeper else EAGER_S)
+
+
+def _others_cpu_s() -> float:
+    """Of this process's other threads."""
+    return time.process_time() - time.thread_time()
 
 
 def _stop(reason: str) -> NoReturn:
