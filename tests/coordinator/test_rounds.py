@@ -67,7 +67,7 @@ def test_workers_of_one_phase_never_serve_another(tmp_path):
     manifest = Sketch().build(tmp_path, version=3).manifest
     published = PROBING.sealed().published(manifest)
     assert PROBING.duty.roles == ["keeper", "shard-0", "shard-1"]
-    assert PROBING.sealed().duty is None
+    assert PROBING.sealed().duty.standby and PROBING.sealed().duty != published.duty
     assert published.duty.standby and published.duty.round not in (3, 4)
     assert published.version == 3
 

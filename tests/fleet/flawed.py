@@ -100,6 +100,17 @@ def _in_whole_builds(strike):
     chores.build = struck
 
 
+def syncs_hang_on_the_replica_that_the_trigger_names():
+    sync = os.fsync
+
+    def hanging(descriptor):
+        while TRIGGER.exists() and f"--name={TRIGGER.read_text()}" in sys.argv:
+            time.sleep(0.1)
+        sync(descriptor)
+
+    os.fsync = os.fdatasync = hanging
+
+
 def c_is_far_away():
     if "--name=c" in sys.argv:
         TlsNetwork.round_trip_s = lambda *_: 0.6

@@ -7,7 +7,6 @@ import signal
 import subprocess
 import time
 from collections import Counter
-from contextlib import suppress
 
 import psutil
 import pytest
@@ -16,8 +15,9 @@ from hopfleet.coordinator.processes import MAX_FAILURES
 from hopfleet.core import addresses
 from hopfleet.core.errors import HopfleetError
 from tests.fleet.conftest import PATIENCE_S
+from tests.fleet.test_mishaps import flawed
 from tests.support.deployment import CONFIG, Deployment
-from tests.support.known import known_issue
+from tests.support.lab import host_that_answers
 
 
 def test_a_replica_starts_on_a_read_only_disk_and_catches_up_once_it_is_mended(site, capfd):
@@ -108,12 +108,23 @@ def test_a_replica_whose_files_hang_does_not_keep_stopping_a_restarted_fleet(sit
         os.close(os.open(hung, os.O_RDWR))
 
 
-@known_issue("no live trace without a shard")
-def test_a_live_trace_is_made_before_the_first_round(site):
+@pytest.mark.parametrize("is_reloaded", [True, False])
+def test_a_live_trace_is_made_before_the_first_round(site, is_reloaded):
     fleet = Deployment(site, "a", "embedded", every_hours=0)
     fleet.until_up()
-    fleet.round("reload")
-    hops = None
-    with suppress(HopfleetError):
-        hops = fleet.client.trace("v000", addresses.text(site.network.target(0)))
-    assert hops
+    (site.directory / "blocklist.txt").write_text("3fff:b::/32")
+    if is_reloaded:
+        fleet.round("reload")
+    assert fleet.client.trace("v000", host_that_answers(site.network)).hops
+    with pytest.raises(HopfleetError, match="on the blocklist"):
+        fleet.client.trace("v000", "3fff:b::1")
+
+
+def test_a_live_trace_is_made_while_the_map_is_built(site):
+    (site.directory / "trigger").write_text("hang")
+    fleet = flawed(site, "a", "builders_die_or_hang")
+    fleet.round("start")
+    fleet.round("cancel")
+    site.eventually((site.directory / "hanging").exists)
+    assert fleet.client.trace("v000", host_that_answers(site.network)).hops
+    assert fleet.client.status().round.phase == "publishing"

@@ -19,9 +19,11 @@ from tests.fleet.test_ways_out import short_round
 from tests.support.deployment import Deployment
 from tests.support.etcd import needs_etcd
 
+FLAWED = Path(__file__).with_name("flawed.py")
+
 
 def flawed(site, names, flaw, **job):
-    program = Path(__file__).with_name("flawed.py"), flaw
+    program = FLAWED, flaw
     (fleet := Deployment(site, names, "embedded", every_hours=0, program=program, **job)).until_up()
     return fleet
 

@@ -4,7 +4,9 @@ from functools import cache
 
 from msgspec.structs import replace
 
+from hopfleet.core import addresses
 from hopfleet.lab.emulator import SIZES, generate
+from hopfleet.lab.emulator.tables import Fate
 
 TINY = replace(
     SIZES["small"],
@@ -21,3 +23,8 @@ TINY = replace(
 @cache
 def tiny(seed=0, **changes):
     return generate(replace(TINY, **changes), seed)
+
+
+def host_that_answers(network):
+    """A live trace to it is quick."""
+    return addresses.text(network.target(network.prefixes["fate"].tolist().index(Fate.ANSWERS)))

@@ -8,6 +8,7 @@ import re
 import shutil
 import signal
 import socket
+import subprocess
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -20,6 +21,8 @@ from hopfleet.net.identity import etcd_file, etcd_trust_file
 from hopfleet.net.network import listen_host
 
 log = logging.getLogger(__name__)
+
+LEAST_VERSION = 3, 4  # the first with learners
 
 _PR_SET_PDEATHSIG = 1
 
@@ -56,6 +59,16 @@ def find_etcd() -> str:
     if path is None:
         raise InputError("etcd is not on PATH; on Debian, install etcd-server")
     return path
+
+
+def check_etcd() -> None:
+    """Refuse one that would form a cluster, but fail at a member's first restart."""
+    said = subprocess.run([path := find_etcd(), "--version"], capture_output=True).stdout
+    if not (found := re.search(rb"etcd Version: ((\d+)\.(\d+)\S*)", said)):
+        raise InputError(f"`{path} --version` gives no version of etcd")
+    if (int(found[2]), int(found[3])) < LEAST_VERSION:
+        least = ".".join(map(str, LEAST_VERSION))
+        raise InputError(f"{path} is etcd {found[1].decode()}; hopfleet needs {least} or later")
 
 
 async def run_etcd(

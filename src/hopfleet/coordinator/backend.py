@@ -2,13 +2,16 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, suppress
+from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.catalogue import Catalogue
 from hopfleet.coordinator.config import Config
+from hopfleet.coordinator.state import LEADER
 from hopfleet.coordinator.status import gather_status
 from hopfleet.coordinator.view import View
 from hopfleet.core import addresses
@@ -22,6 +25,8 @@ from hopfleet.net import Refused, Unavailable
 START_S = 15.0
 RETRY_S = 0.05
 REFUSAL_S = 5.0  # for a shard to say that a trace ran out of time, which is then not tried again
+
+T = TypeVar("T")
 
 
 class FleetBackend:
@@ -57,21 +62,35 @@ class FleetBackend:
         return await gather_status(self._view)
 
     async def trace(self, vantage: str, target: addresses.Address) -> list[Result]:
-        deadline = time.monotonic() + START_S
-        while time.monotonic() < deadline:
-            with suppress(Unavailable):  # shards restart whenever a round begins or ends
-                return await self._trace(vantage, target)
-            await asyncio.sleep(RETRY_S)
-        return await self._trace(vantage, target)
+        await _patiently(self._ask_for_workers)
+        return await _patiently(partial(self._trace, vantage, target))
+
+    async def _ask_for_workers(self) -> None:
+        await (view := self._view).refresh()
+        if view.state.duty:
+            return
+        leader = view.client(seat.address) if (seat := view.seats.get(LEADER)) else None
+        if leader is None or not await leader.call(calls.TAKE_INPUTS, None, TRACE_TIMEOUT_S):
+            raise Unavailable("the fleet has not read its input files yet")
 
     async def _trace(self, vantage: str, target: addresses.Address) -> list[Result]:
         await self._view.refresh()
         seat = next(filter(None, self._view.shards()), None)
         if seat is None:
             raise Unavailable("no shard is running just now, so nothing can lease the probes")
-        try:
-            return await self._view.client(seat.address).call(
-                calls.TRACE, calls.Trace(vantage, target), TRACE_TIMEOUT_S + REFUSAL_S
-            )
-        except Refused as error:
-            raise InputError(str(error)) from None
+        return await self._view.client(seat.address).call(
+            calls.TRACE, calls.Trace(vantage, target), TRACE_TIMEOUT_S + REFUSAL_S
+        )
+
+
+async def _patiently(attempt: Callable[[], Awaitable[T]]) -> T:
+    """Workers restart whenever a round begins or ends."""
+    deadline = time.monotonic() + START_S
+    try:
+        while time.monotonic() < deadline:
+            with suppress(Unavailable):
+                return await attempt()
+            await asyncio.sleep(RETRY_S)
+        return await attempt()
+    except Refused as error:
+        raise InputError(str(error)) from None

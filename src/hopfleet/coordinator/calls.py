@@ -96,6 +96,7 @@ REACHES = Method("replica.reaches", str, bool, callers=_STAFF)  # an address
 PASS_ON = Method("replica.pass_on", Passed, msgspec.Raw, callers=_STAFF, max_bytes=MAX_NEWS_BYTES)
 COPY = Method("replica.copy", type(None), Copy)
 STAGE = Method("replica.stage", int, str)
+TAKE_INPUTS = Method("replica.take_inputs", type(None), bool)  # whether workers are due
 
 # All that a replica passes on for an operator, since it does so with its own certificate.
 FOR_OPERATORS = COMMAND, RELOAD_FROM, FLEET_STATUS, FORECAST, IDENTITIES, LEADS

@@ -85,6 +85,10 @@ class Config(msgspec.Struct, frozen=True, kw_only=True):
     source: Path | None = None  # the file that this was read from
 
     @property
+    def names(self) -> tuple[str, ...]:
+        return tuple(replica.name for replica in self.replicas)
+
+    @property
     def addresses(self) -> list[str]:
         return [replica.address for replica in self.replicas]
 

@@ -13,7 +13,7 @@ from hopfleet.core.durable import opened
 
 TRIAL_BYTES = 1 << 20
 
-_FULL = errno.ENOSPC, errno.EDQUOT
+FULL = errno.ENOSPC, errno.EDQUOT
 _BROKEN = errno.EROFS, errno.EIO, errno.EUCLEAN, errno.EBADMSG, errno.ESTALE
 _REMOTE = "nfs", "cifs", "smb"  # these refuse a lease whenever their server has not lent the file
 
@@ -35,7 +35,7 @@ def try_writing(directory: Path, *, durably: bool = False) -> OSError | None:
 
 
 def is_full(directory: Path) -> bool:
-    return _fails_with(directory, _FULL)
+    return _fails_with(directory, FULL)
 
 
 def is_broken(directory: Path) -> bool:

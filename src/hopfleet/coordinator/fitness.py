@@ -13,12 +13,12 @@ import time
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from hopfleet.control.store import ControlStore
 from hopfleet.coordinator import calls
 from hopfleet.coordinator.detours import REACH_S, reaches
-from hopfleet.coordinator.disks import try_writing
+from hopfleet.coordinator.disks import FULL, try_writing
 from hopfleet.coordinator.view import View
 from hopfleet.core.probes import MAX_DOUBT_S
 from hopfleet.net import Client, RpcError, Unavailable
@@ -33,6 +33,7 @@ PATIENCE = 3  # checks in a row, before a flaw or a silence counts
 
 _PREFIX = "fitness/"
 _CRAMPED = "its disk is nearly full"
+_HANGS = "its disk does not answer"
 _STALLS = "its machine keeps stalling"
 _FIT, _SLOW, _UNFIT = b"fit ", b"slow ", b"unfit "
 _ABLE = _FIT, _SLOW  # one that only stalls still gets the work done
@@ -40,14 +41,19 @@ _ABLE = _FIT, _SLOW  # one that only stalls still gets the work done
 log = logging.getLogger(__name__)
 
 
+class _Trial(NamedTuple):
+    flaw: str | None = None
+    is_full: bool = False
+
+
 class Fitness:
     def __init__(self, view: View) -> None:
         self.flaw: str | None = None
-        self.has_bad_disk = False
+        self.has_bad_disk = self.has_full_disk = False
         self._view, self._me = view, view.config.replica(view.replica)
         others = (each for each in view.config.replicas if each != self._me)
         self._peers = {each.name: Client(view.network, each.address) for each in others}
-        self._trial: asyncio.Task[str | None] | None = None
+        self._trial: asyncio.Task[_Trial] | None = None
         self._stalled_s = 0.0  # since the last check
         self._stalls: str | None = None
         self._words: dict[str, bytes] = {}  # each peer's last
@@ -145,9 +151,10 @@ class Fitness:
         """One trial at a time, or a disk that hangs would take up every thread."""
         if self._trial is None or self._trial.done():
             directory = self._view.config.store_dir(self._me.name)
-            self._trial = asyncio.create_task(asyncio.to_thread(_disk_flaw, directory))
+            self._trial = asyncio.create_task(asyncio.to_thread(_try_disk, directory))
         await asyncio.wait([self._trial], timeout=ANSWER_S)
-        return self._trial.result() if self._trial.done() else "its disk does not answer"
+        flaw, self.has_full_disk = self._trial.result() if self._trial.done() else _Trial(_HANGS)
+        return flaw
 
     async def _check_store(self) -> str | None:
         try:
@@ -190,10 +197,10 @@ class Lag:
         return max((n for since in self._since.values() for n in since.values()), default=0)
 
 
-def _disk_flaw(directory: Path) -> str | None:
+def _try_disk(directory: Path) -> _Trial:
     if error := try_writing(directory, durably=True):
-        return f"its disk takes no writes ({error.strerror})"
+        return _Trial(f"its disk takes no writes ({error.strerror})", error.errno in FULL)
     with suppress(OSError):
         if shutil.disk_usage(directory).free < ROOM_BYTES:
-            return _CRAMPED
-    return None
+            return _Trial(_CRAMPED)
+    return _Trial()

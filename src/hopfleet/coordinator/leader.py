@@ -109,6 +109,15 @@ class Leader:
         log.info("the operator asked to %s", command)
         return Obeyed(self._state.latest_round, source, notes)
 
+    async def take_inputs(self) -> bool:
+        """A live trace before the first round needs budgets and a blocklist too."""
+        async with self._loading:
+            state = self._state
+            if not (state.duty or state.unchecked or self._config.only_round):
+                change, _ = await self._revise(state, loading.take_first)
+                await self._change(lambda state: replace(change(state), stands_by=True))
+        return self._state.duty is not None
+
     def _check_idle(self) -> None:
         if self._state.phase is not Phase.PUBLISHED:
             raise Refused(f"round {self._state.latest_round} is still running")
@@ -347,7 +356,7 @@ class Leader:
         if self._config.source and state.is_from_before(now, len(self._config.replicas)):
             state = replace(state, unchecked=True)
         # The last leader may have saved a job, and not lived to say so.
-        state = replace(state, incarnations=now, revision=secrets.randbits(63))
+        state = replace(state, incarnations=now, revision=secrets.randbits(63), stands_by=False)
         state = await squared(state, self._store, self._config)
         if self._config.source:
             state = await self._squared_with_agents(state)

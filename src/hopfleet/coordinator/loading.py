@@ -98,6 +98,14 @@ async def resume(config: Config, replica: str, epoch: int, state: State) -> Load
     return Loaded(state.round, saved.schedule, None, (), tuple(staged), loader.unread)
 
 
+async def take_first(config: Config, replica: str, epoch: int, state: State) -> Loaded:
+    """Before any round, store the inputs as its start would, unless a reload has stored some."""
+    loader = _Loader(config, replica, state)
+    if saved := await loader.saved():
+        return Loaded(None, saved.schedule, None)
+    return await loader.stage(None, await loader.wanted(None, asked=False), epoch)
+
+
 async def shows_files(client: Route) -> bool:
     """Whether a survey would hear from that replica. One whose files hang answers other calls."""
     try:
@@ -135,16 +143,17 @@ async def dry_run(config: Config, replica: str, state: State) -> Forecast:
         return forecast(Map(directory), job)
 
 
-async def stage(config: Config, replica: str, round: int) -> str:
+async def stage(config: Config, replica: str, round: int, *, has_bad_disk: bool = False) -> str:
     """Put this replica's files where the leader can take them. That alone changes nothing."""
     job = _read_files(config, replica)
     try:
-        return await config.store(replica).stage_job(round, job)
+        if not has_bad_disk:
+            return await config.store(replica).stage_job(round, job)
     except OSError as error:  # the others' disks make a majority, and this may be the only copy
         log.warning("staging the files from memory: %s", error)
     with (
         tempfile.TemporaryDirectory(dir=MEMORY) as cache,
-        closing(Store(config.network(), config.addresses, Path(cache))) as store,
+        closing(Store(config.network(), config.addresses, Path(cache), is_durable=False)) as store,
     ):
         return await store.stage_job(round, job)
 

@@ -5,6 +5,7 @@ import logging
 import shutil
 import time
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
 from typing import NoReturn, TypeVar
@@ -16,10 +17,10 @@ from hopfleet.coordinator import calls, loading
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import look
 from hopfleet.coordinator.detours import Junction
-from hopfleet.coordinator.disks import is_full
 from hopfleet.coordinator.fitness import ANSWER_S, FAR_S, Fitness
 from hopfleet.coordinator.leader import Leader
 from hopfleet.coordinator.processes import Died, ForkServer, Process
+from hopfleet.coordinator.roster import Basis, Roster, store_list
 from hopfleet.coordinator.state import LEADER, STATE_KEY, Duty, Seat, succession
 from hopfleet.coordinator.status import gather_identities, gather_status
 from hopfleet.coordinator.view import View
@@ -76,12 +77,15 @@ class _Replica:
         self._fitness = Fitness(self._view)
         self._leader: Leader | None = None
         self._map_dir: str | None = None
-        self._looking: asyncio.Task[Copy] | None = None
+        self._looking: asyncio.Future[Copy] | None = None
+        self._looker = ThreadPoolExecutor(1)  # a disk that hangs takes up the shared threads
+        self._roster = Roster(config, name, self._view.network, Basis.ADMITTED)
 
     async def run(self, tell: Callable[[Note], None]) -> None:
         view, store = self._view, self._store
         server = Server(view.network)
         store.mount(server)
+        self._roster.mount(server)
         relay = Relay(self._name, view.network, self._directory)
         relay.mount(server)
         Junction(view.network, self._config.addresses).mount(server)
@@ -89,13 +93,14 @@ class _Replica:
         server.handle(calls.SHOWN, self._note_shown)
         server.handle(calls.COPY, lambda *_: self._copy())
         server.handle(calls.CONTROL, lambda *_: self._config.control)
-        server.handle(calls.STAGE, lambda round, _: self._aside("stager", loading.stage, round))
+        server.handle(calls.STAGE, self._stage)
         server.handle(calls.FLEET_STATUS, lambda *_: gather_status(view))
         server.handle(calls.IDENTITIES, lambda *_: gather_identities(view))
         server.handle(calls.FORECAST, self._forecast)
         server.handle(calls.LEADS, lambda *_: bool(self._leader and self._leader.leads))
         server.handle(calls.COMMAND, lambda command, _: self._command(command))
         server.handle(calls.RELOAD_FROM, lambda name, _: self._command(calls.Command.RELOAD, name))
+        server.handle(calls.TAKE_INPUTS, lambda *_: self._as_leader(Leader.take_inputs))
         await server.listen(self._me.address)
         with closing(store):
             try:
@@ -104,6 +109,7 @@ class _Replica:
                         store.run(),
                         view.follow(),
                         relay.run(),
+                        self._keep_roster(),
                         self._fitness.run(),
                         self._watch_own_member(),
                         self._children.watch(),
@@ -123,6 +129,11 @@ class _Replica:
                 return
         log.error("stopping, and may lack something that the others hold: take no backup now")
 
+    async def _keep_roster(self) -> None:
+        if self._config.source:  # `hopfleet map` has one list for all, and checks it itself
+            storing = asyncio.to_thread(store_list, self._config, self._name)
+            await together([storing, self._roster.run()])
+
     def _directory(self) -> Directory | None:
         return None if self._fitness.is_too_far else self._view.directory()
 
@@ -132,7 +143,7 @@ class _Replica:
         serving = self._has_member and self._store.serving
         # etcd needs room for a whole log segment, and stops well before the disk is quite full.
         cramped = not serving and directory.exists() and not self._store.has_room
-        if cramped or await asyncio.to_thread(is_full, directory):
+        if cramped or self._fitness.has_full_disk:
             health = calls.Health("disk full")
         elif self._fitness.has_bad_disk:
             health = calls.Health("disk failing")
@@ -152,11 +163,15 @@ class _Replica:
         while self._looking and not self._looking.done():
             if not (await asyncio.wait([self._looking], timeout=loading.SURVEY_TIMEOUT_S))[0]:
                 raise Unavailable(f"the files on {self._name} do not answer")
-        self._looking = asyncio.create_task(asyncio.to_thread(look, self._config, self._name))
+        self._looking = asyncio.wrap_future(self._looker.submit(look, self._config, self._name))
         try:
             return await asyncio.shield(self._looking)
         except InputError as error:
             raise Refused(str(error)) from None
+
+    async def _stage(self, round: int, _peer: Peer) -> str:
+        stage = partial(loading.stage, has_bad_disk=self._fitness.has_bad_disk)
+        return await self._aside("stager", stage, round)
 
     async def _watch_own_member(self) -> NoReturn:
         """A read takes a distant member several round trips, longer than a caller would wait."""
@@ -170,10 +185,13 @@ class _Replica:
             await asyncio.sleep(MEMBER_POLL_S)
 
     async def _command(self, command: calls.Command, source: str | None = None) -> calls.Obeyed:
+        return await self._as_leader(lambda leader: leader.command(command, source))
+
+    async def _as_leader(self, act: Callable[[Leader], Awaitable[T]]) -> T:
         if self._leader is None or not self._leader.leads:
             raise Unavailable(f"{self._name} is not the leader")
         try:
-            return await self._leader.command(command, source)
+            return await act(self._leader)
         except (TenureLost, Fenced) as error:
             raise Unavailable(f"{self._name} is no longer the leader: {error}") from None
         except HopfleetError as error:
@@ -273,8 +291,7 @@ class _Replica:
                 await asyncio.sleep(TERM_S)  # its time to claim the role
 
     def _turn(self, duty: Duty, role: str) -> int:
-        names = [replica.name for replica in self._config.replicas]
-        return succession(duty, role, self._view.seats, names).index(self._name)
+        return succession(duty, role, self._view.seats, [*self._config.names]).index(self._name)
 
     async def _still_vacant(self, vacancy: Vacancy) -> bool:
         with suppress(Unavailable):

@@ -30,6 +30,7 @@ LEADER = "leader"
 KEEPER = "keeper"
 # Between rounds, one shard without targets serves live traces. It has a round number of its
 # own, so that agents never hand it a real round's results, or its results to a real round.
+# Another takes over once the map is built, to go by that.
 STANDBY = 1 << 30
 MOST_SKEW_S = 10.0  # between two replicas' wall clocks
 NAMED_VANTAGES = 3  # of those that a map lacks; all of them would not fit the control store
@@ -99,6 +100,7 @@ class State(msgspec.Struct, frozen=True):
     used: int = 0  # the number of the last round that agents know, which may be gone
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
+    stands_by: bool = False  # for live traces, even before the first round
 
     @property
     def version(self) -> int:
@@ -147,8 +149,10 @@ class State(msgspec.Struct, frozen=True):
 
     @property
     def duty(self) -> Duty | None:
-        if self.round is None or self.phase is Phase.SEALED:
-            return None
+        if self.round is None:
+            return Duty(STANDBY, 1) if self.stands_by else None
+        if self.phase is Phase.SEALED:
+            return Duty(2 * STANDBY + self.round.number, 1)
         if self.phase is Phase.PUBLISHED:
             return Duty(STANDBY + self.round.number, 1)
         return Duty(self.round.number, self.round.shards)

@@ -5,7 +5,7 @@ import gc
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from contextlib import AsyncExitStack, closing
 from functools import partial
 from pathlib import Path
@@ -20,10 +20,11 @@ from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.detours import Route
 from hopfleet.coordinator.mandate import Mandate
 from hopfleet.coordinator.processes import Died, Helper
-from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Seat
+from hopfleet.coordinator.state import KEEPER, STANDBY, Duty, Phase, Seat
 from hopfleet.core._heap import use_huge_pages
 from hopfleet.core.bookings import TRACE_TIMEOUT_S, Slots
 from hopfleet.core.errors import HopfleetError, InputError
+from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Ask, Grant, Result
 from hopfleet.core.reports import RouterLoad
@@ -158,12 +159,14 @@ class _KeeperWorker(_Worker):
     async def start(self, previous: Path | None) -> list[Coroutine[Any, Any, None]]:
         duty, epoch = self.duty, self.mandate.tenure.epoch
         if duty.standby:
-            self.planner = Keeper(self.job, epoch, monotonic(), (), previous)
+            saved: Iterable[Findings] = ()
+            if self.mandate.state.phase is Phase.SEALED:  # no map has the round's limits yet
+                saved = (await self.store.read(duty.round % STANDBY)).only(["identities", "limits"])
         else:
             # An empty log after the shards' own keeps the epoch if the control store is lost.
             await self.store.take_over(duty.round, duty.shards, epoch)
             saved = (await self.store.read(duty.round)).only(FOLLOWED)
-            self.planner = Keeper(self.job, epoch, monotonic(), saved, previous)
+        self.planner = Keeper(self.job, epoch, monotonic(), saved, previous)
         self.server.handle(calls.BOOK, self._book)
         self.server.handle(calls.CONSULT, self._advise)
         self.server.handle(calls.SHARD_IDENTITIES, self._identities)

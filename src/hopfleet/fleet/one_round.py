@@ -13,7 +13,7 @@ from typing import Literal
 import msgspec
 
 from hopfleet.agent.process import check_gateway
-from hopfleet.control.daemon import Member, find_etcd
+from hopfleet.control.daemon import Member, check_etcd
 from hopfleet.coordinator.config import Config, JobFiles, Replica
 from hopfleet.coordinator.logs import log_to_file
 from hopfleet.coordinator.processes import Process
@@ -124,7 +124,7 @@ def _check(order: Order, vantages: Sequence[Vantage]) -> None:
     for vantage in vantages:
         check_gateway(vantage, order.real_network, f"{order.job.vantages}:")
     if order.control == "etcd":
-        find_etcd()
+        check_etcd()
         if order.replicas % 2 == 0:
             raise InputError("--control etcd needs an odd number of --replicas")
     if order.api:

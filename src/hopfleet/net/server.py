@@ -39,7 +39,8 @@ class Server:
     """A plain handler runs inline, with no task. An async one runs to its end even if its
     caller gives up, unless the server closes."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, excuse: str | None = None) -> None:
+        self._excuse = excuse  # why calls that it has no handler for should be made again later
         self.accepted = 0  # connections, before their handshakes
         self._network = network
         self._handlers: dict[int, tuple[Method[Any, Any], Callable[..., Any], bool]] = {}
@@ -104,7 +105,9 @@ class _Connection(Framer):
         error: Exception
         if self.transport.is_closing():
             return False
-        if entry is None:
+        if entry is None and self._server._excuse:
+            error = Unavailable(self._server._excuse)
+        elif entry is None:
             error = Refused("unknown method: another kind of server, or another release")
         elif self._peer.role not in entry[0].callers:
             error = Denied(f"the {self._peer.role} role may not call {entry[0].name}")

@@ -76,10 +76,12 @@ class Store:
         addresses: Sequence[str],
         directory: Path,
         beside: Path | None = None,
+        *,
+        is_durable: bool = True,
     ) -> None:
         self._replicas = Replicas(network, addresses)
         self._logs = Logs(self._replicas, directory)
-        self._shelf = Shelf(directory)
+        self._shelf = Shelf(directory, is_durable=is_durable)
         self._beside = Shelf(beside) if beside else None
         self._marks = Marks()  # as last heard
         self._downloads: WeakValueDictionary[Bundle, asyncio.Lock] = WeakValueDictionary()

@@ -29,7 +29,8 @@ T = TypeVar("T")
 class Shelf:
     """Every method blocks."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, *, is_durable: bool = True) -> None:
+        self._is_durable = is_durable
         self._bundles = directory / "bundles"
         self._damaged = directory / DAMAGED
         self.scratch = directory / "scratch"
@@ -57,7 +58,12 @@ class Shelf:
         shutil.move(source, staged / _CONTENT)
         index = _describe(staged / _CONTENT)
         bundle = Bundle(kind, number, _digest(index))
-        self._shelve(Offer(bundle, index), staged)
+        if self._is_durable:
+            self._shelve(Offer(bundle, index), staged)
+        else:
+            (staged / _INDEX).write_bytes(msgspec.json.encode(index))
+            self._bundles.mkdir(exist_ok=True)
+            staged.rename(self.folder(bundle))
         return bundle
 
     def verify(self, bundle: Bundle, *, thoroughly: bool = False) -> Index:
