@@ -109,7 +109,10 @@ class Synthetic:
             hop = CROSSING_HOP + 1 + probe % 6
             responder = self._tail(prefix, hop) if hop <= 15 else NONE
             yield "hops", self._hops(prefix % self.vantages, prefix, 1 + probe // 6, hop, responder)
-        yield "ends", [prefix, 0, 0, prefix % self.vantages, 15, self._tail(prefix, 15)]
+        yield (
+            "ends",
+            [prefix, 0, 0, prefix % self.vantages, 15, self._tail(prefix, 15), 0, None, None],
+        )
 
     def _hops(self, vantage: Array, prefix: Array, flow: int, hop: int, responder: Array) -> list:
         target = self.network[prefix]

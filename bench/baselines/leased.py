@@ -45,7 +45,9 @@ class LeasedDoubletree:
                 )
                 if path and not end:
                     end = Ending.DARK, 0, vantage, max(path), path[max(path)]
-        self._prober.note("ends", prefix, *(end or (Ending.NO_REPLY, 0, None, 0, None)))
+        self._prober.note(
+            "ends", prefix, *(end or (Ending.NO_REPLY, 0, None, 0, None)), None, None, None
+        )
         self._ended.add(prefix)
 
     async def _trace(self, flow, global_stops):

@@ -52,6 +52,7 @@ def test_one_path_reads_like_a_traceroute(run):
         "   3  2001:db8:aaaa::2  [core] 1     3.3 ms  measured",
         "  or  2001:db8:aaaa::7",
         "   4  2001:db8:aaaa::3               4.4 ms  measured",
+        "basis: single (only one vantage is known to end at the last hop)",
     ]
     explained = run("path", "--vantage", "v0", prefix(1), "--explain")
     assert f"answered v0 at hop 4 toward {prefix(0)}" in explained

@@ -28,7 +28,8 @@ def count_right(drawing, seed=0, **options):
     assert not count.unfinished()
     assert not count.wrong()
     noted = {
-        prefix: (ending, last_hop) for prefix, ending, *_, last_hop in count.prober.rows["ends"]
+        prefix: (ending, last_hop)
+        for prefix, ending, _, _, _, last_hop, *_ in count.prober.rows["ends"]
     }
     assert noted == {prefix: end[:2] for prefix, end in count.ends.items()}
     return count

@@ -13,7 +13,6 @@ from hopfleet.maps.build import build
 from hopfleet.planner.census.trace import End
 from tests.planner.test_witnesses import stopped
 from tests.support.census import Count
-from tests.support.known import known_issue
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -29,7 +28,7 @@ def test_no_loop_is_saved_on_a_guess(seed):
         network, seed=seed, prepare=lambda c: c.census.identify(dict.fromkeys(own, own[0]))
     )
     assert len(count.ends) == 210
-    for prefix, ending, _, vantage, hop, last_hop in count.prober.rows["ends"]:
+    for prefix, ending, _, vantage, hop, last_hop, *_ in count.prober.rows["ends"]:
         count.ends = {prefix: End(Ending(ending), last_hop, hop, vantage)}
         assert not count.wrong()
 
@@ -44,16 +43,7 @@ def cancelled_maps(drawing, out):
         yield audit(network, out / str(cut), run.counters, pairs=10).targets
 
 
-@pytest.mark.parametrize(
-    "filters",
-    [
-        Filter.DROPS_PROBES,
-        pytest.param(
-            Filter.DROPS_PROBES | Filter.REJECTS,
-            marks=known_issue("vantages that are stopped at one router"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("filters", [Filter.DROPS_PROBES, Filter.DROPS_PROBES | Filter.REJECTS])
 def test_a_cancelled_round_takes_no_stop_for_a_last_hop(tmp_path, filters):
     drawing = stopped(5, combinations(range(5), 4), 3, Fate.DARK).set("pe#", filters=filters)
     audits = list(cancelled_maps(drawing, tmp_path))

@@ -14,6 +14,7 @@ from hopfleet.core.probes import Method, Outcome
 from hopfleet.maps.build import build
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
+from hopfleet.topology.ends import Basis
 
 
 def ip(short):
@@ -56,7 +57,7 @@ class Sketch:
         self.ids = count()
 
     def add(self, table, *values):
-        self.rows[table].append(values)
+        self.rows[table].append(values + (None,) * (len(SCHEMAS[table]) - len(values)))
 
     def hop(self, vantage, prefix, hop_limit, responder, **changes):
         row = {
@@ -117,7 +118,7 @@ class Sketch:
         self.add("crossings", prefix, vantage, len(path) - 1, path[-2])
         self.add("trees", prefix, None)
         self.add("members", prefix, prefix)
-        self.add("ends", prefix, ending, 0, vantage, len(path), path[-1])
+        self.add("ends", prefix, ending, 0, vantage, len(path), path[-1], Basis.SINGLE)
 
     def batches(self):
         """One row in each, as from the slowest of rounds."""

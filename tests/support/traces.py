@@ -56,7 +56,7 @@ class Survey:
                 prober.note("links", *link)
             near, near_hop, path[far] = far, hop, hop
         ending = Ending.DARK if near else Ending.NO_REPLY
-        prober.note("ends", prefix, ending, 0, flow.vantage, near_hop, near)
+        prober.note("ends", prefix, ending, 0, flow.vantage, near_hop, near, None, None, None)
         self._ended.add(prefix)
 
     async def catch_up(self) -> bool:

@@ -26,6 +26,7 @@ class Purpose(IntEnum):
     MAP = 0
     ALIAS = 1
     SAMPLE = 2  # full traces that test the inference, and so stay out of it
+    LINK = 3  # past a target that is a router's own address, where no path leads
 
 
 class Ending(IntEnum):
@@ -94,7 +95,18 @@ SCHEMAS: dict[str, pa.Schema] = {
         step=pa.string(),  # of the planner; null where `prefix` is lost too
     ),
     # Where a prefix's path ends, seen from one vantage. The last row of a prefix stands.
-    "ends": _schema(prefix=_U32, ending=_U8, code=_U8, vantage=_U16, hop=_U8, last_hop=ADDRESS),
+    # `basis` is that one trace's. `likelier` and `other` are the last hops of two readings.
+    "ends": _schema(
+        prefix=_U32,
+        ending=_U8,
+        code=_U8,
+        vantage=_U16,
+        hop=_U8,
+        last_hop=ADDRESS,
+        basis=_U8,
+        likelier=ADDRESS,
+        other=ADDRESS,
+    ),
     # Whether these prefixes' ends have had their block's review and witnesses. A prefix's last row
     # stands, and one without any has.
     "settled": _schema(prefixes=pa.list_(_U32), settled=pa.bool_()),

@@ -14,6 +14,7 @@ from hopfleet.core.job import Job
 from hopfleet.maps import compact, spines
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, gather, strings
+from hopfleet.maps.bases import graded
 from hopfleet.maps.branching.learning import with_branches
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.common_sources import corroborate
@@ -28,7 +29,7 @@ from hopfleet.maps.hops import (
     write_hops,
 )
 from hopfleet.maps.inventory import with_listed_locals
-from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage
+from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage, words
 from hopfleet.maps.limits import write_limits
 from hopfleet.maps.links import judge
 from hopfleet.maps.manifest import FORMAT, Manifest, new_id, write_manifest
@@ -41,9 +42,10 @@ from hopfleet.maps.omissions import (
 )
 from hopfleet.maps.own_results import OwnResults
 from hopfleet.maps.selection import Selection, select
-from hopfleet.maps.shortfalls import withdraw_short_ends
+from hopfleet.maps.shortfalls import withdraw_proxied_arrivals, withdraw_short_ends
 from hopfleet.maps.spelling import prefix_column
 from hopfleet.maps.watching import with_traces
+from hopfleet.topology.ends import Basis
 
 # Arrow and numpy release the GIL. A thread holds about 200 MB while it writes a part of the hops.
 MAX_THREADS = 16
@@ -88,6 +90,7 @@ def build(
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
             withdraw_unsettled_ends(bare.prefixes, found["settled"])
+        bare = replace(bare, bases=graded(bare))
 
         def write_draft() -> dict[str, pa.Table]:
             ix.write_fleet(out_dir, job)
@@ -104,6 +107,8 @@ def build(
 
         drafting = aside.submit(write_draft)
         index = with_branches(bare, identity, pool)
+        if job.settings.protocol == "tcp":
+            index = withdraw_proxied_arrivals(index)
         index = with_traces(index, own.traces())
         writing = aside.submit(write_rest)
         cut_off = shortfalls.cut_off(index, len(job.vantages))
@@ -158,7 +163,7 @@ def _index(
     numbered = aside.map(book.columns, [found[name] for name in NUMBERED_AHEAD])
     aliases = compact.aliases(found["aliases"], found["links"], book)
     router, inventory = compact.routers(job.inventory, aliases, book)
-    prefixes = compact.prefixes(job, found, book)
+    prefixes, bases = compact.prefixes(job, found, book)
     stand_ins = spines.stand_ins(found["stand_ins"], book)
     found = found | dict(zip(NUMBERED_AHEAD, map(pa.table, numbered), strict=True))
     identity = compact.identities(found["identities"], book)
@@ -181,6 +186,7 @@ def _index(
     index = ix.Index(
         addresses=ix.Addresses(book.address, seen, router, inventory, tally.errors),
         prefixes=prefixes,
+        bases=bases,
         approaches=approaches,
         onward=onward.result(),
         crossings=crossings.result(),
@@ -204,7 +210,7 @@ def _write_tables(
     out_dir: Path, index: ix.Index, book: AddressBook, labels: Labels, job: Job, cancelled: bool
 ) -> dict[str, pa.Table]:
     tables = {
-        "destinations": _destinations(index.prefixes, book, labels, cancelled),
+        "destinations": _destinations(index, book, labels, cancelled),
         "interfaces": _interfaces(with_listed_locals(index.addresses, job.inventory), book, job),
         **_links(index.links, book),
     }
@@ -213,25 +219,30 @@ def _write_tables(
     return tables
 
 
-def _destinations(
-    prefixes: ix.Prefixes, book: AddressBook, labels: Labels, cancelled: bool
-) -> pa.Table:
+def _destinations(index: ix.Index, book: AddressBook, labels: Labels, cancelled: bool) -> pa.Table:
+    prefixes, bases = index.prefixes, index.bases
     traced = is_traced(prefixes.ending)
     endings = np.array([*Ending, ix.NO_ENDING])
-    words = pa.array([ending_word(ending, cancelled) for ending in endings.tolist()])
+    names = pa.array([ending_word(ending, cancelled) for ending in endings.tolist()])
     word = endings.searchsorted(prefixes.ending)
     answered = prefixes.last_hop != NONE
+    candidates = np.column_stack([bases.likelier, bases.other])
+    offsets = np.append(0, (candidates != NONE).sum(axis=1).cumsum())
     return pa.table(
         {
             "prefix": labels.prefixes,
             "status": pa.array(["unfinished", "traced"]).take(traced.astype(np.int8)),
-            "reason": gather(words, np.where(traced, NONE, word)),
+            "reason": gather(names, np.where(traced, NONE, word)),
             "last_hop": gather(book.text, prefixes.last_hop),
             "vantage": gather(labels.vantages, tracing_vantage(prefixes)),
             "hop": pa.array(prefixes.hop, pa.int32(), mask=~answered),
-            "ending": words.take(word),
+            "ending": names.take(word),
             "code": pa.array(prefixes.code, pa.int32(), mask=prefixes.ending != Ending.UNREACHABLE),
             "asn": pa.array(prefixes.asn, pa.int64(), mask=prefixes.asn == 0),
+            "basis": gather(words(Basis), bases.basis),
+            "candidates": pa.ListArray.from_arrays(
+                offsets, book.text.take(candidates[candidates != NONE])
+            ),
         }
     )
 

@@ -32,6 +32,7 @@ from hopfleet.maps.arrays import (
     to_numpy,
 )
 from hopfleet.maps.spelling import address_column
+from hopfleet.topology.ends import Basis
 
 # Batches can be a few rows each, and an Arrow table costs kilobytes however small it is.
 MAX_LOOSE_BATCHES = 256
@@ -104,7 +105,7 @@ class AddressBook:
         }
 
 
-def prefixes(job: Job, found: Findings, book: AddressBook) -> ix.Prefixes:
+def prefixes(job: Job, found: Findings, book: AddressBook) -> tuple[ix.Prefixes, ix.Bases]:
     targets = job.targets
 
     def spread(table: str, name: str, dtype: type, absent: int = NONE) -> Array:
@@ -124,6 +125,10 @@ def prefixes(job: Job, found: Findings, book: AddressBook) -> ix.Prefixes:
         rows = last_rows(owners)
         standing[table] = owners[rows], rows
     key = strings(np.column_stack([targets.network, targets.length]).astype(np.uint8))
+    bases = ix.Bases(
+        spread("ends", "basis", np.int8, Basis.SINGLE.value),
+        *(spread("ends", name, np.int32) for name in ("likelier", "other")),
+    )
     return ix.Prefixes(
         key=key,
         order=key.argsort(kind="stable"),
@@ -137,7 +142,7 @@ def prefixes(job: Job, found: Findings, book: AddressBook) -> ix.Prefixes:
         vantage=spread("ends", "vantage", np.int32),
         hop=spread("ends", "hop", np.uint8, 0),
         last_hop=spread("ends", "last_hop", np.int32),
-    )
+    ), bases
 
 
 def aliases(table: pa.Table, links: pa.Table, book: AddressBook) -> ix.Aliases:

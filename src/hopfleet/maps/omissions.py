@@ -8,6 +8,7 @@ import pyarrow as pa
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.findings import Ending
 from hopfleet.core.job import Job, Vantage
+from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, last_rows, search
 from hopfleet.maps.labels import ending_word, is_traced
@@ -36,12 +37,26 @@ def withdraw_lifted_blocks(prefixes: ix.Prefixes, job: Job) -> None:
 
 
 def withdraw_unsettled_ends(prefixes: ix.Prefixes, settled: pa.Table) -> None:
-    """For a cancelled round: until its block is done, a dark end may be a stop, a lost reply or a
-    refusal that is still to come. It keeps the last router that has answered so far."""
+    """For a cancelled round: until its block is done, a silence, a refusal or a loop may be a
+    stop's or an outage's. It keeps the last router that has answered so far."""
     is_settled = np.ones(len(prefixes.key), bool)
     for some, value in zip(*settled.columns, strict=True):
         is_settled[some.values.to_numpy()] = value.as_py()
-    prefixes.ending[~is_settled & (prefixes.ending == Ending.DARK)] = ix.NO_ENDING
+    may_pass = is_traced(prefixes.ending) & (prefixes.ending != Ending.REACHED)
+    prefixes.ending[~is_settled & may_pass] = ix.NO_ENDING
+
+
+def seeming_endings(index: ix.Index) -> Array:
+    """For the next round's budget: an unsettled end with errors past it counts as refused."""
+    prefixes, keys = index.prefixes, index.replies.key
+    endings = np.array(prefixes.ending)
+    rows = np.flatnonzero((endings == ix.NO_ENDING) & (prefixes.last_hop != NONE))
+    past, stop = (
+        search(keys, ix.reply_key(rows, prefixes.vantage[rows], hop, Outcome.UNREACHABLE))
+        for hop in (prefixes.hop[rows], MAX_HOP_LIMIT)
+    )
+    endings[rows[past < stop]] = Ending.UNREACHABLE
+    return endings
 
 
 def find_missing(

@@ -49,7 +49,10 @@ def _columns(index: ix.Index, name: str) -> list[Array]:
         case "ends":
             rows = np.flatnonzero(prefixes.ending != ix.NO_ENDING)
             rest = prefixes.ending, prefixes.code, prefixes.vantage, prefixes.hop, prefixes.last_hop
-            return [rows, *(column[rows] for column in rest)]
+            bases = [
+                c[rows] if len(c) else np.full_like(rows, NONE) for c in vars(index.bases).values()
+            ]
+            return [rows, *(column[rows] for column in rest), *bases]
         case "links":
             links = index.links.take(index.links.doubt < ix.UNCONFIRMED)
             return [links.near, links.far, links.gap, links.doubt == ix.PER_PACKET]

@@ -148,7 +148,7 @@ class _Trace:
     def _is_agreed(self, hop: int) -> bool:
         index, prefix = self._index, self._prefix
         is_tracer = self._vantage == index.prefixes.vantage[prefix]
-        theirs = index.bases.basis[prefix] if len(index.bases.basis) else NONE
+        theirs = index.bases.basis[prefix]
         is_borne_out = theirs == Basis.AGREED or not (is_tracer or theirs == Basis.LIKELY)
         return bool(is_borne_out) and self._is_among(hop, [self._last_hop])
 

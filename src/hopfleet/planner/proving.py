@@ -9,6 +9,7 @@ from itertools import pairwise, product
 from typing import NamedTuple, TypeAlias
 
 from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Result
 from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
@@ -115,6 +116,11 @@ class Proving:
         running = self._prober.tasks.spawn(self._try(pair, flow, near_hop))
         self._running[pair] = running
         return await running
+
+    async def prove_all(self, flow: Flow) -> None:
+        """The links of a flow that was asked hop by hop."""
+        answered = sorted(hop for hop, result in flow.results.items() if result.responder)
+        await self._prober.tasks.gather(self.prove(flow, *hops) for hops in pairwise(answered))
 
     async def bear_out(self, flow: Flow, hops: range) -> bool:
         """Whether the silent ones of these hops stay so, where others have no identity and so
@@ -358,7 +364,8 @@ class Proving:
     def _note(self, pair: Pair, flow: Flow, near_hop: int, *, per_packet: bool) -> None:
         self._prober.note("links", *pair, per_packet)
         place = flow.vantage, flow.prefix, near_hop + pair[2] + 1
-        self._prober.note("passages", *pair, *place, flow.target, flow.number)
+        if flow.purpose is not Purpose.LINK:  # the next round would take it for a path's
+            self._prober.note("passages", *pair, *place, flow.target, flow.number)
 
     def _doubt_all(self, flow: Flow, near: _End, far: _End) -> None:
         nears, fars = [near.address, *near.others], [far.address, *far.others]

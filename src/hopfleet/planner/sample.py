@@ -9,7 +9,6 @@ from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable
 from contextlib import suppress
 from dataclasses import replace
-from itertools import pairwise
 from random import Random
 
 import pyarrow as pa
@@ -23,7 +22,6 @@ from hopfleet.core.tasks import Group
 from hopfleet.maps.own_results import results_in
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow, Footprint, Unsent
-from hopfleet.planner.proving import router_of
 from hopfleet.planner.tracer import Tracer
 from hopfleet.topology import ends, rules
 from hopfleet.topology.trace import Trace, is_from_host
@@ -87,13 +85,7 @@ class Sample:
             if not is_watched:
                 await self._meet_target(flow, trace)
             else:  # its way may be one that no tree has
-                hops = sorted(hop for hop, result in flow.results.items() if router_of(result))
-                proofs = (
-                    self._proving.prove(flow, *ends)
-                    for ends in pairwise(hops)
-                    if _is_blank(flow, *ends)
-                )
-                await self._prober.tasks.gather(proofs)
+                await self._proving.prove_all(flow)
             return self._prober.note("full_traces", *pair)
         self._failures[pair] += vantage in self._prober.alive
         if self._failures[pair] < constants.FEW_TRIES:
@@ -216,10 +208,6 @@ def _begun(
             flows = begun.setdefault(pair, {})
             flows.setdefault((result.target, result.flow), {})[result.hop_limit] = result
     return begun
-
-
-def _is_blank(flow: Flow, near_hop: int, far_hop: int) -> bool:
-    return not any(flow.results[hop].responder for hop in range(near_hop + 1, far_hop))
 
 
 def _is_hop(result: Result) -> bool:

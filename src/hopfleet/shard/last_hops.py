@@ -15,6 +15,7 @@ from hopfleet.core.probes import Outcome, Result
 from hopfleet.maps.arrays import NONE, distinct, packed
 from hopfleet.maps.index import high, low, pair_key
 from hopfleet.maps.limits import read_limits
+from hopfleet.maps.omissions import seeming_endings
 from hopfleet.maps.reader import Map
 from hopfleet.planner.probing import Flow
 
@@ -34,7 +35,7 @@ class TightLastHops:
 
         old, (vantages, prefixes) = index.prefixes, last.ids_of(job)
         self._ends = np.append(places[old.last_hop], np.int32(NONE))[prefixes]
-        self._endings = np.append(old.ending, np.uint8(Ending.DARK))[prefixes]
+        self._endings = np.append(seeming_endings(index), np.uint8(Ending.DARK))[prefixes]
 
         links = index.links.take(np.flatnonzero(places[index.links.far] != NONE))
         nears = [addresses[near] for near in links.near]

@@ -4,7 +4,7 @@ from bisect import bisect, insort
 from collections.abc import Callable
 
 from hopfleet.planner.census.asker import Context
-from hopfleet.topology.ends import End, Verdict
+from hopfleet.topology.ends import Basis, End, Verdict
 
 
 class Ledger:
@@ -22,8 +22,8 @@ class Ledger:
         if self._unsettled:
             note("settled", self._unsettled, False)
             self._unsettled = []
-        if self.ends.get(prefix) != end:
-            note("ends", prefix, end.ending, verdict.code, end.vantage, end.hop, end.last_hop)
+        if self.ends.get(prefix) != end or verdict.basis is Basis.AMBIGUOUS:
+            note("ends", prefix, *verdict.row())
             self.take_over(prefix, end)
 
     def take_over(self, prefix: int, end: End) -> None:
