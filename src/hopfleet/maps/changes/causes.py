@@ -23,8 +23,7 @@ from hopfleet.maps.changes.ways import Ways, ways_of
 from hopfleet.maps.wires import ways_back
 
 MOST_MOVED = 10_000  # pairs with a moved flow that are weighed, beside each link's own witnesses
-# Pairs that lack a branch leave any wire short of its router, which must beat it by more than that.
-BRANCHES_KNOWN = 0.9
+BRANCHES_KNOWN = 0.9  # so a suspect with this share of another's paths may really have as many
 
 
 @dataclass(eq=False)
@@ -69,22 +68,22 @@ def find_causes(comparison: Comparison) -> list[Finding]:
         suspects += _suspects(ways, comparison.missing[ways.side], places)
     stranded = cache(Suspect.stranded)
 
-    def weight(suspect: Suspect) -> float:
+    def weight(suspect: Suspect) -> int:
         steps = suspect.steps[is_open[suspect.side][suspect.steps]]
         if 2 * len(steps) <= len(suspect.steps):  # left over from a cause whose branch they lack
             return 0
-        return len(distinct(suspect.ways.pair[steps])) * (
-            BRANCHES_KNOWN if suspect.is_router else 1
-        )
+        return len(distinct(suspect.ways.pair[steps]))
 
-    def account(suspect: Suspect) -> int:
-        return int(is_open[suspect.side][stranded(suspect)].sum())
+    def account(suspect: Suspect) -> float:
+        """A router must clearly outdo each of its wires."""
+        steps = int(is_open[suspect.side][stranded(suspect)].sum())
+        return steps * (BRANCHES_KNOWN if suspect.is_router else 1)
 
     findings = []
     while weights := {each: found for each in suspects if (found := weight(each))}:
-        suspects, most = list(weights), max(weights.values())
+        suspects, least = list(weights), BRANCHES_KNOWN * max(weights.values())
         pairs = max(weights, key=weights.__getitem__).pairs
-        tied = [s for s in suspects if weights[s] == most and np.isin(s.pairs, pairs).any()]
+        tied = [s for s in suspects if weights[s] >= least and np.isin(s.pairs, pairs).any()]
         # If one way has replaced another, the old one has failed. But a shorter may have come back.
         sides = {each.side for each in tied}
         side = new if now.length[pairs].sum() < was.length[pairs].sum() else old
