@@ -131,20 +131,22 @@ def _moves(old: Map, new: Map, old_ids: Array, new_ids: Array) -> list[answers.M
 def _endings(
     old: Map, new: Map, old_ids: Array, new_ids: Array, page: slice
 ) -> list[answers.EndingChange]:
-    """Every kind of change, the commonest first, each with a page of its prefixes."""
+    """Every kind of change, the commonest first, with its part of one page of prefixes."""
     columns = []
     for table, ids in (old.index.prefixes, old_ids), (new.index.prefixes, new_ids):
         ending, code = table.ending[ids], table.code[ids].astype(int)
         columns += [ending, np.where(ending == Ending.UNREACHABLE, code, NONE)]
     kinds, kind = np.unique(np.column_stack(columns), axis=0, return_inverse=True)
+    counts = np.bincount(kind)
+    shown = np.lexsort((kind, -counts[kind]))[page]
     found = [
         answers.EndingChange(
             before=ending_word(before, cancelled=False),
             after=ending_word(after, cancelled=False),
             code_before=None if old_code == NONE else old_code,
             code_after=None if new_code == NONE else new_code,
-            count=int((kind == number).sum()),
-            prefixes=old.prefix_texts(old_ids[kind == number][page]),
+            count=int(counts[number]),
+            prefixes=old.prefix_texts(old_ids[shown[kind[shown] == number]]),
         )
         for number, (before, old_code, after, new_code) in enumerate(kinds.tolist())
     ]

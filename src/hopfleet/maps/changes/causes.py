@@ -7,7 +7,7 @@ and routers are sought that account for all the others.
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -39,7 +39,7 @@ class Suspect:
     def side(self) -> Side:
         return self.ways.side
 
-    @property
+    @cached_property
     def pairs(self) -> Array:
         return distinct(self.ways.pair[self.steps])
 
@@ -81,13 +81,12 @@ def find_causes(comparison: Comparison) -> list[Finding]:
 
     findings = []
     while weights := {each: found for each in suspects if (found := weight(each))}:
-        suspects, least = list(weights), BRANCHES_KNOWN * max(weights.values())
-        pairs = max(weights, key=weights.__getitem__).pairs
-        tied = [s for s in suspects if weights[s] >= least and np.isin(s.pairs, pairs).any()]
+        suspects, pairs = list(weights), max(weights, key=weights.__getitem__).pairs
+        rivals = [s for s in suspects if 2 * np.isin(pairs, s.pairs).sum() > len(pairs)]
         # If one way has replaced another, the old one has failed. But a shorter may have come back.
-        sides = {each.side for each in tied}
-        side = new if now.length[pairs].sum() < was.length[pairs].sum() else old
-        tied = [each for each in tied if each.side is side] or tied
+        sides = {each.side for each in _heaviest(rivals, weights)}
+        side = new if new in sides and now.length[pairs].sum() < was.length[pairs].sum() else old
+        tied = _heaviest([each for each in rivals if each.side is side] or rivals, weights)
         most = max(map(account, tied))
         culprit, *others = sorted((s for s in tied if account(s) == most), key=_unlikeliness)
         is_open[culprit.side][stranded(culprit)] = False
@@ -96,6 +95,11 @@ def find_causes(comparison: Comparison) -> list[Finding]:
             is_open[other.side][rows_at(other.pair, culprit.pairs)[1]] = False
         findings.append(Finding(culprit, [s for s in others if not (s.is_router or weight(s))]))
     return findings
+
+
+def _heaviest(suspects: list[Suspect], weights: dict[Suspect, int]) -> list[Suspect]:
+    least = BRANCHES_KNOWN * max(weights[each] for each in suspects)
+    return [each for each in suspects if weights[each] >= least]
 
 
 def _witnesses(comparison: Comparison) -> tuple[Array, Array]:
