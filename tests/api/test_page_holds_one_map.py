@@ -126,3 +126,31 @@ def test_it_works_over_https_with_the_token(page, serve, fleet, credentials):
     expect(secure.locator("#path")).to_contain_text(ip(7))
     secure.get_by_label("Map").select_option("1")
     expect(secure.locator("#path")).to_contain_text(ip(6))
+
+
+def test_a_map_that_was_overtaken_and_fails_leaves_no_data_under_its_heading(page, url, serve):
+    page.goto(f"{url}/#target={prefix(1)}")
+    expect(page.locator("#path")).to_contain_text(ip(7))
+    held = []
+    page.route("**/v1/maps/1?*", lambda route: held.append(route))
+    for version in "12":
+        page.get_by_label("Map").select_option(version)
+    expect(page.locator("#path")).to_contain_text(ip(7))
+    serve.stop()
+    held.pop().abort()
+    expect(page.locator("#trouble")).to_be_visible()
+    page.get_by_label("Map").select_option("1")
+    assert ip(7) not in page.locator("main").text_content()
+    page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_link_does_not_open_another_fleets_map_of_the_same_number(page, serve, tmp_path):
+    first, second = (
+        serve(SavedMaps([each])) for each in two_maps(tmp_path, [(1, 3, 5), (1, 2, 6)])
+    )
+    page.goto(first)
+    expect(page.locator("#path")).to_contain_text(ip(5))
+    page.goto(page.url.replace(first, second))
+    expect(page.locator("#no-map")).to_contain_text("another map 1")
+    page.get_by_label("Map").select_option("1")
+    expect(page.locator("#path")).to_contain_text(ip(6))

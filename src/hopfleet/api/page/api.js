@@ -18,8 +18,8 @@ export const isSame = (one, other) => JSON.stringify(one) === JSON.stringify(oth
 
 /** Questions about the map with this manifest. Another server may have another map by its number. */
 export const about = (manifest) => async (question, query, signal) => {
-  const answer = await get(`maps/${manifest.version}/${question}`, query, signal);
-  if (isSame(manifest, await get(`maps/${manifest.version}`, {}, signal))) return answer;
+  const answer = await get(`maps/${manifest.id}/${question}`, query, signal);
+  if (answer || (await get(`maps/${manifest.id}`, {}, signal))) return answer;
   throw new Error(`This map ${manifest.version} is no longer served.`);
 };
 
@@ -30,18 +30,26 @@ export const isRefusal = (error) => error instanceof TypeError;
 export class Panel {
   #question = null;
   #asking = new AbortController();
+  #answer = null;
 
   constructor(element, render) {
     this.element = element;
     this.render = render;
   }
 
-  /** `render` gets the question and then the result of `ask(signal)`, which a repeat does not call. */
-  async show(question, ask) {
+  /** `render` gets the question and then the result of `ask(signal)`, which a repeat does not call.
+   * Gives that result once it is shown, or nothing after a failure. */
+  show(question, ask) {
     const key = JSON.stringify(question);
-    if (key === this.#question) return;
-    this.clear();
-    this.#question = key;
+    if (key !== this.#question) {
+      this.clear();
+      this.#question = key;
+      this.#answer = this.#load(question, ask);
+    }
+    return this.#answer;
+  }
+
+  async #load(question, ask) {
     const { signal } = this.#asking;
     put(this.element, note("Loading…")).setAttribute("aria-busy", "true");
     const [{ value, reason }] = await Promise.allSettled([ask(signal)]);
@@ -49,6 +57,7 @@ export class Panel {
     if (reason) this.#question = null;
     put(this.element, reason ? complaint(reason) : this.render(question, value));
     this.element.removeAttribute("aria-busy");
+    return value;
   }
 
   /** Also gives up its question: a browser has few connections, and polls need one. */

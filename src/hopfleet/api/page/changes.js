@@ -2,54 +2,114 @@
 
 import { about } from "./api.js";
 import { html, note } from "./dom.js";
-import { count, plural } from "./format.js";
+import { count, milliseconds, plural } from "./format.js";
 import { tabs } from "./lists.js";
 import { interfaceLink, pathLink } from "./place.js";
+import { coded } from "./words.js";
 
-const links = (label, name) => ({
+const wire = ({ near, far, gap }) => html("div", {}, interfaceLink(near), " > ", "* > ".repeat(gap), interfaceLink(far));
+
+const links = (label, name, meaning) => ({
   label,
-  headings: ["From", "To", ">gap"],
+  meaning,
+  headings: ["From", "To", ">silent hops between"],
   pick: (diff) => [diff[name].count, diff[name].links],
   row: ({ near, far, gap }) => [interfaceLink(near), interfaceLink(far), gap],
 });
 
-const reroutes = (label, pairs, pick) => ({
+const reroutes = (label, total, pick, meaning) => ({
   label,
-  pairs,
-  headings: ["After", "Now through", "For example", ">paths"],
+  meaning,
+  total,
+  headings: ["After", "Was, and now", "For example", ">paths"],
   pick,
-  row: ({ at, after, vantage, prefix, pairs, proof, gap_after: gap }) => [
+  row: ({ at, before, after, vantage, prefix, pairs, proof, gap_before, gap_after }) => [
     at ? interfaceLink(at) : "the vantage",
-    html("span", { title: proof ? proofText(proof) : "" }, "* ".repeat(gap), interfaceLink(after)),
+    [
+      html("del", { class: "address" }, "* ".repeat(gap_before), before.address),
+      html("div", { title: proof ? proofText(proof) : "" }, "* ".repeat(gap_after), interfaceLink(after)),
+    ],
     pathLink(prefix, { vantage }),
     count(pairs),
   ],
 });
 
+// `pick` gives a list's length and one page of it. Its tab shows that length, or else `total`.
 const LISTS = [
-  links("links appeared", "appeared"),
-  links("links gone", "gone"),
+  {
+    label: "causes",
+    meaning: "Links and routers that went out of use, or into it, and that the other changes follow from.",
+    headings: ["What", "Links", ">paths moved"],
+    pick: (diff) => [diff.cause_count, diff.causes],
+    row: ({ kind, links, alternatives, moved }) => [
+      html("span", { class: `chip ${kind.endsWith("down") ? "bad" : "good"}` }, kind.replace("_", "\u00a0")),
+      [links.map(wire), alternatives.length > 0 && note("or else, on just the same paths:"), alternatives.map(wire)],
+      count(moved.pairs),
+    ],
+  },
+  {
+    label: "end otherwise",
+    meaning: "Prefixes with another ending. Dark means that nothing answers after the last hop.",
+    headings: ["Prefix", "Before", "Now"],
+    pick: (diff) => [
+      diff.ending_count,
+      diff.endings.flatMap((kind) => kind.prefixes.map((prefix) => ({ ...kind, prefix }))),
+    ],
+    row: (each) => [pathLink(each.prefix), coded(each.before, each.code_before), coded(each.after, each.code_after)],
+  },
+  {
+    label: "paths changed",
+    meaning: "Path: no old way is left. Branch: one of several went or came. Latency: its round trip differs.",
+    headings: ["Vantage", "Prefix", "Changes"],
+    pick: (diff) => [diff.changed.pairs, diff.changed_pairs],
+    row: ({ vantage, prefix, changes, ...times }) => [
+      vantage,
+      pathLink(prefix, { vantage }),
+      changes.map((kind) => (kind === "latency" ? timesText(times) : kind)).join(", "),
+    ],
+  },
+  reroutes(
+    "paths rerouted",
+    "pairs_rerouted",
+    (diff) => [diff.reroute_count, diff.reroutes],
+    "Paths that probes show to have moved, by where their ways part.",
+  ),
   {
     label: "prefixes moved",
+    meaning: "Their last router is another one.",
     headings: ["Prefix", "Last hop before", "Now"],
     pick: (diff) => [diff.moved_count, diff.moved],
-    row: ({ prefix, before, after }) => [pathLink(prefix), before.router, interfaceLink(after)],
+    row: ({ prefix, before, after }) => [
+      pathLink(prefix),
+      html("span", { class: "address" }, before.address),
+      interfaceLink(after),
+    ],
   },
-  reroutes("paths rerouted", "pairs_rerouted", (diff) => [diff.reroute_count, diff.reroutes]),
-  reroutes("unconfirmed", "pairs_unconfirmed", (diff) => [diff.unconfirmed_count, diff.unconfirmed]),
-  links("first seen", "first_seen"),
-  links("not looked at", "not_looked_at"),
+  links("links gone", "gone", "The links of the causes that are down."),
+  links("lost their traffic", "bypassed", "Links that probably still work, but that no path takes now."),
+  links("links appeared", "appeared", "Links that were not in use before."),
+  reroutes(
+    "unconfirmed",
+    "pairs_unconfirmed",
+    (diff) => [diff.unconfirmed_count, diff.unconfirmed],
+    "The maps show other ways, but no probe shows a change. Most are two branches of one balancer.",
+  ),
+  links("first seen", "first_seen", "Links that the earlier round may just have missed."),
+  links("not looked at", "not_looked_at", "Links that this round may just have missed."),
 ];
+
+export const timesText = ({ rtt_ms_before: before, rtt_ms_after: after }) =>
+  `${milliseconds(before)}, now ${milliseconds(after)}`;
 
 export const proofText = ({ vantage, prefix, hop, before, after }) =>
   `${vantage}'s probe to hop ${hop} toward ${prefix} was answered by ${before}, and now by ${after}.`;
 
 export function drawChanges({ manifest, only }, diff) {
   if (!diff) return note("There is no earlier map to compare with.");
-  const lists = LISTS.map(({ pick, row, pairs, ...list }) => ({
+  const lists = LISTS.map(({ pick, row, ...list }) => ({
     ...list,
     fixed: true, // the form above filters them all
-    total: diff[pairs] ?? pick(diff)[0],
+    total: diff[list.total] ?? pick(diff)[0],
     async load({ limit, offset }, signal) {
       const query = { ...only, since: diff.old, limit, offset };
       const [total, items] = pick(offset ? await about(manifest)("diff", query, signal) : diff);
@@ -59,9 +119,13 @@ export function drawChanges({ manifest, only }, diff) {
   return [
     tabs("changes", lists),
     note(
-      `Since map ${diff.old}, with ${plural(diff.pairs_compared, "path")} compared. Targets: `,
+      `Since map ${diff.old}, with ${plural(diff.pairs_compared, diff.sampled ? "sampled path" : "path")} compared`,
+      diff.pairs_unknown > 0 && ` and ${count(diff.pairs_unknown)} partly unknown`,
+      ". Targets: ",
       `${count(diff.targets_added)} added, ${count(diff.targets_removed)} removed, `,
       `${count(diff.newly_traced)} newly traced, ${count(diff.newly_unfinished)} newly unfinished.`,
+      diff.vantages_added.length > 0 && ` Vantages added: ${diff.vantages_added.join(", ")}.`,
+      diff.vantages_removed.length > 0 && ` Vantages removed: ${diff.vantages_removed.join(", ")}.`,
     ),
   ];
 }

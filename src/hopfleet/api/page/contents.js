@@ -5,11 +5,12 @@ import { html, note } from "./dom.js";
 import { count, exact, milliseconds, plural } from "./format.js";
 import { among, paged, tabs } from "./lists.js";
 import { interfaceLink, pathLink, routerLink } from "./place.js";
+import { ENDINGS } from "./words.js";
 
 export function drawContents({ manifest }, [watched, unfinished, unseen]) {
   const ask = about(manifest);
   const missing = Object.entries(manifest.missing.vantages);
-  const reasons = Object.entries(unfinished.reasons).map(([why, n]) => `${why}: ${count(n)}`);
+  const reasons = Object.entries(unfinished.reasons).map(([why, n]) => `${count(n)} ${why} (${ENDINGS[why]})`);
   const asked = (question, total, items, row) => async (page, signal) => {
     const answer = await ask(question, page, signal);
     return { total: answer[total], rows: answer[items].map(row) };
@@ -60,8 +61,10 @@ export function drawContents({ manifest }, [watched, unfinished, unseen]) {
         load: asked("names", "prefix_count", "prefixes", (prefix) => [pathLink(prefix)]),
       },
     ]),
-    reasons.length > 0 && note(`Unfinished targets by reason. ${reasons.join("; ")}.`),
-    fold("contents.files", "Download this map", (signal) => ask("files", {}, signal), drawFiles),
+    reasons.length > 0 && note(`Unfinished targets: ${reasons.join("; ")}.`),
+    fold("contents.files", "Download this map", (signal) => ask("files", {}, signal), (found) =>
+      drawFiles(manifest, found.files),
+    ),
   ];
 }
 
@@ -77,9 +80,9 @@ function watchedRow({ vantage, prefix, status, ending, unmeasured, basis, last_h
   ];
 }
 
-function drawFiles({ version, files }) {
+function drawFiles({ version, id }, files) {
   const row = ({ name, bytes }) => [
-    html("a", { href: `v1/maps/${version}/files/${name}`, download: "" }, name),
+    html("a", { href: `v1/maps/${id}/files/${name}`, download: "" }, name),
     exact(bytes),
   ];
   return [

@@ -30,6 +30,7 @@ export function drawCrossing(traffic, ask) {
       { class: "stats" },
       stat(count(traffic.pairs), "paths have a branch across it"),
       stat(percent(traffic.share), "of all"),
+      traffic.reverse > 0 && stat(count(traffic.reverse), "in the other direction"),
       stat(count(traffic.sole.pairs), "have no other known branch"),
     ),
     tabs("router.drain", [...lists("", (answer) => answer), ...lists(", no way round", (answer) => answer.sole)]),

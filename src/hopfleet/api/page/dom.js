@@ -14,6 +14,13 @@ export function put(element, ...children) {
   return element;
 }
 
+/** The same, but a link that had the focus hands it to its successor. */
+export function redraw(element, ...children) {
+  const { href } = element.contains(document.activeElement) ? document.activeElement : {};
+  const links = put(element, children).querySelectorAll("a");
+  [...links].find((link) => link.href === href)?.focus({ preventScroll: true });
+}
+
 export const byId = (id) => document.getElementById(id);
 
 export const html = (tag, attributes = {}, ...children) =>

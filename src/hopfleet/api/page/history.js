@@ -1,9 +1,10 @@
 // One path over the kept maps.
 
-import { proofText } from "./changes.js";
+import { proofText, timesText } from "./changes.js";
 import { html, note, table } from "./dom.js";
 import { clock, milliseconds, moment, plural } from "./format.js";
 import { leadsTo, routerLink } from "./place.js";
+import { coded, ENDINGS } from "./words.js";
 
 const CHANGES = {
   first: ["", "earliest"],
@@ -17,8 +18,18 @@ const CHANGES = {
 export const drawHistory = ({ versions }) =>
   html("ol", { class: "history" }, versions.map(entry));
 
-function entry({ version, started, finished, change, proof, measurements }) {
-  const [mood, words] = CHANGES[change];
+const chip = ([mood, words]) => html("span", { class: `chip ${mood}` }, words);
+
+const through = (words, addresses) =>
+  addresses.length > 0 && note(words, html("span", { class: "address" }, addresses.join(" ")));
+
+function entry(found) {
+  const { version, started, finished, change, changes, proof, route, lost, gained, measurements } = found;
+  const chips = [
+    (change !== "same" || !changes.length) && CHANGES[change],
+    changes.includes("ending") && ["bad", "another ending"],
+    changes.includes("latency") && ["warn", timesText(found)],
+  ];
   const replies = measurements.map(({ hop, address, rtt_ms: rtt }) => [
     hop,
     routerLink(address),
@@ -32,8 +43,11 @@ function entry({ version, started, finished, change, proof, measurements }) {
       {},
       html("a", leadsTo({ map: version }), `Map ${version}`),
       html("small", {}, `${moment(started)} to ${clock(finished)}`),
-      html("span", { class: `chip ${mood}` }, words),
+      chips.filter(Boolean).map(chip),
     ),
+    route && note("Ending: ", coded(ENDINGS[route.ending], route.code), "."),
+    through("No longer through ", lost),
+    through("Now through ", gained),
     proof && note(proofText(proof)),
     replies.length > 0 &&
       html(

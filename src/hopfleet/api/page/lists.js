@@ -5,7 +5,7 @@
 // `id` names the list, or the tabs, in the URL.
 
 import { Panel } from "./api.js";
-import { html, put, stat, table } from "./dom.js";
+import { html, note, put, stat, table } from "./dom.js";
 import { count, exact } from "./format.js";
 import { place, remember } from "./place.js";
 
@@ -58,7 +58,8 @@ export const among = (items, words, row) => ({ match, limit, offset }) => {
   return { total: found.length, rows: found.slice(offset, offset + limit).map(row) };
 };
 
-/** Lists with a `label` and a `total`, which open them. The first that has any starts open. */
+/** Lists with a `label` and a `total`, which open them. The first that has any starts open.
+ * Its `meaning`, if it has one, stands above it. */
 export function tabs(id, lists) {
   const body = html("div", { role: "tabpanel" });
   const buttons = lists.map(({ label, total }, n) =>
@@ -70,7 +71,8 @@ export function tabs(id, lists) {
   }
   function open(chosen) {
     buttons.forEach((button, n) => button.setAttribute("aria-selected", n === chosen));
-    put(body, lists[chosen].total > 0 && paged(id, lists[chosen]));
+    const { meaning, total } = lists[chosen];
+    put(body, meaning && note(meaning), total > 0 && paged(id, lists[chosen]));
   }
   const linked = place()[`${id}.tab`] - 1;
   open(lists[linked] ? linked : Math.max(0, lists.findIndex(({ total }) => total)));

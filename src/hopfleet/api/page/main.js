@@ -1,7 +1,7 @@
 import { about, get, isRefusal, isSame, Panel } from "./api.js";
 import { drawChanges } from "./changes.js";
 import { drawContents } from "./contents.js";
-import { byId, html, put, stat } from "./dom.js";
+import { byId, html, put, redraw, stat } from "./dom.js";
 import { drawRound } from "./fleet.js";
 import { count, duration, moment, percent } from "./format.js";
 import { PAGE } from "./lists.js";
@@ -25,8 +25,10 @@ let versions = [];
 let latest = null; // its number
 let shown = null; // the map on the page: its manifest and names
 let turn = 0; // of showMap, so that an overtaken call stops
+let hasFailed = false; // the last showMap, which the next poll repeats
 let heard = null; // when a poll last went well
 let hasFleet = false;
+let gestures = 0;
 let suggesting = new AbortController();
 
 /** A map's data goes with its heading, before the next map's is asked for. */
@@ -38,8 +40,8 @@ function putAway(why) {
   put(byId("no-map"), why).hidden = false;
 }
 
-async function showMap() {
-  const mine = ++turn;
+/** `settle` is called whenever a panel has taken its size. */
+async function showMap(mine, settle) {
   if (!versions.length) return;
   const version = followsLatest() ? latest : Number(place().map);
   byId("version").value = followsLatest() ? "" : version;
@@ -54,37 +56,43 @@ async function showMap() {
     shown = { manifest, names };
     drawMap(shown);
   }
+  const { manifest, names } = shown;
+  if (!followsLatest() && (place().id ?? manifest.id) !== manifest.id) {
+    byId("version").selectedIndex = -1;
+    return putAway(`This link is to another map ${version} than the one kept here. Choose one above.`);
+  }
+  remember({ id: manifest.id });
   byId("map").hidden = false;
   byId("no-map").hidden = true;
-  const { manifest, names } = shown;
   const ask = about(manifest);
   const { vantage = names.vantages[0], target = names.prefixes[0], router: named, far } = place();
   preset("path-form", { vantage, target });
-  const route = ask("path", { vantage, target, explain: true });
-  path.show({ manifest, vantage, target }, () => route.catch((error) => (error.isMistake ? error : route)));
-  contents.show({ manifest }, (signal) =>
+  const route = path.show({ manifest, vantage, target }, (signal) =>
+    ask("path", { vantage, target, explain: true }, signal).catch((error) =>
+      error.isMistake ? error : Promise.reject(error),
+    ),
+  );
+  const lists = contents.show({ manifest }, (signal) =>
     Promise.all(["watched", "unfinished", "unseen"].map((list) => ask(list, { limit: 0 }, signal))),
   );
-  showChanges(manifest);
+  for (const panel of [route, lists, showChanges(manifest)]) panel.then(settle);
 
-  const found = route.catch(() => null);
-  const hops = (named ? null : await found)?.hops.filter((hop) => hop.addresses.length) ?? [];
+  const hops = (named ? null : await route)?.hops?.filter((hop) => hop.addresses.length) ?? [];
   const name = named ?? hops[hops.length >> 1]?.interfaces[0].router;
   if (mine !== turn) return;
   preset("router-form", { router: name ?? "" });
   if (!name) return router.clear();
-  router.show({ manifest, name, far }, (signal) => ask("neighbourhood", { router: name }, signal));
+  router.show({ manifest, name, far }, (signal) => ask("neighbourhood", { router: name }, signal)).then(settle);
 }
 
 function showChanges(manifest) {
   const { only_vantage = "", only_target = "", only_router = "" } = place();
   preset("changes-form", { only_vantage, only_target, only_router });
   const only = { vantage: only_vantage, target: only_target, router: only_router };
-  changes.show({ manifest, only }, (signal) => about(manifest)("diff", { ...only, limit: PAGE }, signal));
+  return changes.show({ manifest, only }, (signal) => about(manifest)("diff", { ...only, limit: PAGE }, signal));
 }
 
 function drawMap({ manifest, names }) {
-  const accuracy = manifest.estimate?.path_accuracy.value;
   put(
     byId("summary"),
     stat(moment(manifest.finished), `took ${duration(manifest.finished - manifest.started)}`),
@@ -92,10 +100,16 @@ function drawMap({ manifest, names }) {
     stat(count(manifest.links), "links"),
     stat(count(manifest.routers), "routers"),
     stat(count(manifest.probes), "probes"),
-    accuracy !== undefined && stat(percent(accuracy), "of sampled paths right"),
+    manifest.estimate && manifest.traced > 0 && accuracy(manifest),
     manifest.partial && html("span", { class: "chip warn" }, "partial"),
   );
   for (const list of ["vantages", "routers", "prefixes"]) suggest(list, names[list]);
+}
+
+/** The manifest's is of all targets, and takes the paths of unfinished ones for wrong. */
+function accuracy({ estimate, targets, traced }) {
+  const [low, high] = ["low", "high"].map((end) => Math.min(1, (estimate.path_accuracy[end] * targets) / traced));
+  return stat(`${percent(low)} to ${percent(high)}`, `of their paths right, by ${count(estimate.pairs)} sampled`);
 }
 
 const suggest = (list, values) => put(byId(list), values.map((value) => html("option", { value })));
@@ -123,7 +137,7 @@ async function followMaps(signal) {
   const isReplaced = shown && shown.manifest === before && !isSame(before, now);
   if (isReplaced) putAway("");
   if (!found.length) putAway("The first map appears here when its round ends.");
-  if (!isReplaced && newest === latest && isSame(found, versions)) return;
+  if (!isReplaced && !hasFailed && newest === latest && isSame(found, versions)) return;
   [versions, latest] = [found, newest];
   put(
     byId("version"),
@@ -134,9 +148,12 @@ async function followMaps(signal) {
 }
 
 /** Not awaited: a map can take long to open, and polls must go on. The next one tries again. */
-function showMapOrRetry() {
-  showMap().catch((error) => {
-    versions = [];
+function showMapOrRetry(settle = () => {}) {
+  const mine = ++turn;
+  hasFailed = false;
+  showMap(mine, () => mine === turn && settle()).catch((error) => {
+    if (mine !== turn) return;
+    hasFailed = true;
     warn(error);
   });
 }
@@ -147,7 +164,7 @@ async function followFleet(signal) {
   byId("fleet").hidden = !status;
   if (!status) return;
   put(byId("round"), drawRound(status));
-  put(byId("hottest"), drawHottest(status, history));
+  redraw(byId("hottest"), drawHottest(status, history));
   put(byId("chart"), drawChart(status, history, byId("chart").clientWidth));
 }
 
@@ -169,6 +186,18 @@ async function poll() {
   setTimeout(poll, POLL_MS);
 }
 
+function reveal(section) {
+  const { top } = section.getBoundingClientRect();
+  if (top < 0 || top > innerHeight / 2) section.scrollIntoView();
+}
+
+/** A slow panel must not pull the page back from where the user has gone since. */
+function untilUserScrolls(scroll) {
+  const before = gestures;
+  return () => before === gestures && scroll();
+}
+
+for (const kind of ["wheel", "touchmove", "keydown", "pointerdown"]) addEventListener(kind, () => gestures++);
 for (const form of document.forms) {
   form.addEventListener("submit", (event) => {
     event.preventDefault();
@@ -179,13 +208,17 @@ for (const input of document.querySelectorAll("[list=prefixes]")) {
   input.addEventListener("input", suggestPrefixes);
 }
 byId("version").addEventListener("change", (event) => go({ map: event.target.value }));
-addEventListener("popstate", ({ isTrusted: isBrowsers }) => {
-  if (isBrowsers) {
-    // An earlier entry keeps its map, and has its own folds and pages open.
-    if (place().map && Number(place().map) !== latest) remember({}, false);
-    for (const panel of panels) panel.clear();
-  }
+addEventListener("go", ({ detail: panel }) => {
+  const form = byId(`${panel}-form`);
+  form?.reset();
+  showMapOrRetry(untilUserScrolls(() => form && reveal(form.parentElement)));
+});
+history.scrollRestoration = "manual"; // the browser's comes before the panels are filled
+addEventListener("popstate", ({ state }) => {
+  // An earlier entry keeps its map, and has its own folds and pages open.
+  if (place().map && Number(place().map) !== latest) remember({}, false);
+  for (const panel of panels) panel.clear();
   for (const form of document.forms) form.reset();
-  showMapOrRetry();
+  showMapOrRetry(untilUserScrolls(() => scrollTo(0, state?.scrollY ?? scrollY)));
 });
 poll();

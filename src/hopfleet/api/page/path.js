@@ -6,21 +6,11 @@ import { bar, elastic, html, note, svg } from "./dom.js";
 import { milliseconds, plural } from "./format.js";
 import { drawHistory } from "./history.js";
 import { pathLink, routerLink, toRouter } from "./place.js";
+import { BASES, coded, ENDINGS } from "./words.js";
 
 // Across a row, in percent.
 const SPINE = 10;
 const LANE = 16;
-
-// Destination Unreachable, by code (RFC 4443, 3.1).
-const UNREACHABLE = [
-  "no route",
-  "administratively prohibited",
-  "beyond the source's scope",
-  "address unreachable",
-  "port unreachable",
-  "source address refused",
-  "reject route",
-];
 
 const MEANINGS = {
   measured: "answered this vantage toward this prefix",
@@ -47,7 +37,6 @@ function drawRoute(route) {
   const slowest = Math.max(...route.hops.map((hop) => hop.rtt_ms ?? 0));
   const stopsShort = route.borrowed && route.hops.at(-1)?.evidence === "unknown";
   const mood = route.status === "traced" && !stopsShort ? "" : "warn";
-  const why = route.code !== null && ` (${UNREACHABLE[route.code] ?? `code ${route.code}`})`;
   const whose = route.borrowed && ", as seen from another vantage";
   return [
     html(
@@ -59,8 +48,8 @@ function drawRoute(route) {
         "finish",
         html("b", { class: "address" }, route.prefix),
         route.asn && html("small", {}, `AS${route.asn}`),
-        html("span", { class: `chip ${mood}` }, `${route.status}: ${route.ending}`, why, whose),
-        route.basis && html("small", {}, `basis: ${route.basis}`),
+        html("span", { class: `chip ${mood}` }, `${route.status}: `, coded(ENDINGS[route.ending], route.code), whose),
+        route.basis && html("small", {}, `basis: ${route.basis} (${BASES[route.basis]})`),
       ),
     ),
     html("div", { class: "legend" }, Object.keys(MEANINGS).map(key), key("likely")),
@@ -83,7 +72,7 @@ function row(hop, slowest) {
     html("span", { class: "evidence", title }, word),
     hop.rtt_ms !== null && [
       bar(hop.rtt_ms / slowest),
-      html("span", { class: "number" }, milliseconds(hop.rtt_ms)),
+      html("span", { class: "number time" }, milliseconds(hop.rtt_ms)),
     ],
   );
 }

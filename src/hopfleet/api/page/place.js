@@ -1,7 +1,7 @@
 // What is being looked at lives in the URL's fragment, so a view can be bookmarked or sent on.
 //
-// The fragment always names the map. That a tab follows the latest one is kept in its history
-// entry, which a reload keeps and a copied link does not. Names with a dot, such as `router.drain`,
+// The fragment names the map, by number and id. That a tab follows the latest one is kept in its
+// history entry, which a reload keeps and a copied link does not. Names with a dot, such as `router.drain`,
 // say which folds, tabs and pages of a panel are open.
 
 import { html } from "./dom.js";
@@ -23,22 +23,26 @@ const PANELS = {
 /** A panel that gets another question starts with nothing open. */
 function fragment(changes) {
   const now = place();
-  const asked = Object.keys(changes).filter((name) => (changes[name] || "") !== (now[name] ?? ""));
+  const asked = Object.keys(changes).filter((name) => String(changes[name] || "") !== (now[name] ?? ""));
   const isLeft = (name) => asked.some((each) => name.startsWith(`${PANELS[each]}.`));
+  if (asked.includes("map")) delete now.id;
   const kept = Object.entries({ ...now, ...changes }).filter(([name, value]) => value && !isLeft(name));
   return `#${new URLSearchParams(kept)}`;
 }
 
+/** The event `go` names the panel that was asked, if one was. */
 export function go(changes) {
   const follows = "map" in changes ? !changes.map : followsLatest();
   const isRetry = fragment(changes) === location.hash;
+  history.replaceState({ ...history.state, scrollY }, "");
   history[isRetry ? "replaceState" : "pushState"]({ follows }, "", fragment(changes));
-  dispatchEvent(new PopStateEvent("popstate"));
+  const panels = Object.keys(changes).map((name) => PANELS[name]);
+  dispatchEvent(new CustomEvent("go", { detail: panels.find(Boolean) }));
 }
 
 /** Put what is on the page already into the address bar, and the whole place into every link. */
 export function remember(changes, follows = followsLatest()) {
-  history.replaceState({ follows }, "", fragment(changes));
+  history.replaceState({ ...history.state, follows }, "", fragment(changes));
   for (const link of document.querySelectorAll("[data-changes]")) {
     link.setAttribute("href", fragment(JSON.parse(link.dataset.changes)));
   }
