@@ -1,11 +1,15 @@
 """The profiles, and the command that runs them side by side."""
 
+import os
+import signal
 import subprocess
 import sys
+from itertools import takewhile
 
 import numpy as np
 import pytest
 
+from hopfleet.client import Client
 from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
@@ -60,5 +64,15 @@ def test_a_run_that_breaks_off_is_a_row_with_its_cause():
 
 def test_a_drawing_runs_on_real_processes(tmp_path):
     Drawing().sites("core agg# edge#", 2, targets=4).network().save(tmp_path)
-    done = hopfleet("demo", f"--network={tmp_path}")
-    assert done.returncode == 0, done.stdout + done.stderr
+    command = [sys.executable, "-m", "hopfleet", "demo", f"--network={tmp_path}", "--serve"]
+    pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    with subprocess.Popen(command, env=os.environ | {"TMPDIR": str(tmp_path)}, **pipes) as demo:
+        try:
+            lines = list(takewhile(lambda line: "until Ctrl-C" not in line, demo.stdout))
+            (page,) = (line.split()[-1] for line in lines if line.startswith("Watch the round"))
+            assert Client(page).manifest().traced == 8
+        finally:
+            demo.send_signal(signal.SIGINT)
+    assert demo.returncode == 0, "".join(lines)
+    (suggested,) = (line.split() for line in lines if line.startswith("  hopfleet path"))
+    assert ": traced" in hopfleet(*suggested[1:]).stdout

@@ -1,9 +1,11 @@
 """`hopfleet demo`: the whole system on this machine, against emulated routers."""
 
+import shlex
+import shutil
 import signal
 import sys
 import tempfile
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -51,6 +53,10 @@ def demo(
     keep: Annotated[
         Path | None, typer.Option(metavar="DIR", help="Keep the inputs, logs and maps here.")
     ] = None,
+    serve: Annotated[
+        bool | None,
+        typer.Option(help="Go on serving the page until Ctrl-C.", show_default="on a terminal"),
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Map an emulated network, and audit the map.
@@ -72,6 +78,9 @@ def demo(
         asn=asn,
         address=bool(network.routers["filters"].any()),  # which may pass that address alone
         fault_every_s=fault_every if faults else None,
+        serves=sys.stdin.isatty() and sys.stdout.isatty() and not as_json
+        if serve is None
+        else serve,
         options=options,
     )
     print(
@@ -80,14 +89,44 @@ def demo(
         file=sys.stderr,
     )
     signal.signal(signal.SIGTERM, lambda number, _: sys.exit(128 + number))
-    passed, line = True, ProgressLine()
+    passed, line, kept = True, ProgressLine(), list[str]()
     with ExitStack() as stack:
-        directory = keep or Path(stack.enter_context(tempfile.TemporaryDirectory("", "hopfleet-")))
+        directory = keep or Path(tempfile.mkdtemp(prefix="hopfleet-"))
+        if not keep:
+            stack.callback(_tidy, directory, kept)
         for outcome in run_demo(scenario, directory, line.show):
             line.erase()
             _report(outcome, as_json)
             passed &= not outcome.failures
+            if not as_json:
+                kept.append(outcome.map)
+                print("", *_summary(outcome, kept), sep="\n", flush=True)
+            if scenario.serves and outcome.version == rounds:
+                with suppress(KeyboardInterrupt):
+                    print(f"\nServing {outcome.page} until Ctrl-C.", file=sys.stderr)
+                    signal.pause()
     raise typer.Exit(0 if passed else 1)
+
+
+def _tidy(directory: Path, maps: list[str]) -> None:
+    """The maps that the user has been told of stay, with their networks and inputs."""
+    shutil.rmtree(directory / "state" if maps else directory)
+
+
+def _summary(outcome: "Outcome", maps: list[str]) -> list[str]:
+    score, sample, maps = outcome.score, outcome.sample, list(map(shlex.quote, maps))
+    verdict = f"FAILED: {', '.join(outcome.failures)}" if outcome.failures else "passed every gate"
+    return [
+        f"Map {outcome.version} took {score.round_s:,.0f} s and {score.load.probes:,} probes, "
+        f"and {verdict}.",
+        f"It has {score.links.recall.share:.1%} of the links, and {score.paths.accuracy.share:.1%} "
+        f"of its paths are right. Routers overrun: {score.load.overruns:,}.",
+        "Try next:",
+        f"  hopfleet path --map {maps[-1]} --vantage {sample.vantage} {sample.prefix}",
+        f"  hopfleet diff {maps[-2]} {maps[-1]}"
+        if maps[1:]
+        else f"  hopfleet serve --map {maps[0]}",
+    ]
 
 
 def _report(outcome: "Outcome", as_json: bool) -> None:

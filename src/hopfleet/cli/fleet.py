@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from hopfleet.cli.options import ConfigFile, Control, Coordinators, Credentials, Protocol
+from hopfleet.cli.options import ConfigFile, Control, Coordinators, Credentials, Protocol, only_one
 from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Settings, Vantage
@@ -39,7 +39,7 @@ def map_(
         Path | None, typer.Option(metavar="FILE", help="CSV: router, address, rate, burst.")
     ] = None,
     blocklist: Annotated[
-        Path | None, typer.Option(metavar="FILE", help="Prefixes that are never probed.")
+        list[Path] | None, typer.Option(metavar="FILE", help="Prefixes that are never probed.")
     ] = None,
     watch: Annotated[
         Path | None, typer.Option(metavar="FILE", help="CSV: vantage, prefix. Traced in full.")
@@ -87,8 +87,8 @@ def map_(
     from hopfleet.maps.manifest import MANIFEST
     from hopfleet.maps.reader import Map
 
-    files = {"targets": targets, "vantages": vantages, "routers": routers, "blocklist": blocklist}
-    files |= {"watch": watch, "origins": origins}
+    files = {"targets": targets, "vantages": vantages, "routers": routers}
+    files |= {"blocklist": only_one(blocklist, "--blocklist"), "watch": watch, "origins": origins}
     for path in files.values():
         if path and path.exists() and not path.is_file():
             raise InputError(f"{path} is not a regular file, which a failover could read again")

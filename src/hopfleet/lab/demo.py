@@ -7,7 +7,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -47,11 +47,14 @@ class Scenario:
     asn: bool = True
     address: bool = False  # the targets list the address to probe
     fault_every_s: float | None = None
+    serves: bool = False  # the maps so far at the rounds' address, while none runs
     options: tuple[str, ...] = ()  # for `hopfleet map`
 
 
 class Outcome(msgspec.Struct):
     version: int
+    map: str  # its directory
+    page: str
     score: Score  # its round time is the whole of `hopfleet map`, start-up included
     failures: list[str]
     usage: Usage
@@ -65,10 +68,11 @@ def run_demo(scenario: Scenario, directory: Path, progress: Progress) -> Iterato
     network, maps = scenario.network, list[Path]()
     agents, prefixes = len(network.vantages), min(len(network.prefixes), BUSIEST_PREFIXES)
     hosts = math.ceil(max(agents / AGENTS_PER_HOST, prefixes / PREFIXES_PER_HOST))
+    (api,) = free_addresses(1)
     for version in range(1, scenario.rounds + 1):
         network = evolve(network) if maps else network
         network.save(network_dir := directory / f"network-{version}")
-        run = _Run(scenario, directory, version)
+        run = _Run(scenario, directory, version, api)
         with Emulator(network_dir, hosts=hosts) as emulator:
             network.write_inputs(
                 directory, emulator.gateways, asn=scenario.asn, address=scenario.address
@@ -76,33 +80,35 @@ def run_demo(scenario: Scenario, directory: Path, progress: Progress) -> Iterato
             round_s = run.run(emulator, progress)
             counters = emulator.counters()
         previous = maps[-1] if maps else None
-        score = audit(
-            network, run.out, counters, previous, inventory=scenario.inventory, round_s=round_s
-        )
-        verdicts = run.verdicts(counters, maps) if scenario.fault_every_s else []
-        yield Outcome(
-            version=version,
-            score=score,
-            failures=score.failures() + [each.promise for each in verdicts if not each.kept],
-            usage=run.meter.usage(),
-            sample=_sample(network, run.out),
-            faults=run.faults,
-            promises=verdicts,
-        )
+        with _serving([*maps, run.out], api) if scenario.serves else nullcontext():
+            score = audit(
+                network, run.out, counters, previous, inventory=scenario.inventory, round_s=round_s
+            )
+            verdicts = run.verdicts(counters, maps) if scenario.fault_every_s else []
+            yield Outcome(
+                version=version,
+                map=str(run.out),
+                page=f"http://{api}",
+                score=score,
+                failures=score.failures() + [each.promise for each in verdicts if not each.kept],
+                usage=run.meter.usage(),
+                sample=_sample(network, run.out),
+                faults=run.faults,
+                promises=verdicts,
+            )
         maps.append(run.out)
 
 
 class _Run:
     """One `hopfleet map`, and what is seen of it from outside."""
 
-    def __init__(self, scenario: Scenario, directory: Path, version: int) -> None:
+    def __init__(self, scenario: Scenario, directory: Path, version: int, api: str) -> None:
         self.out = directory / f"map-{version}"
         self.meter = Meter()
         self.faults: list[Fault] = []
         self._scenario, self._directory, self._version = scenario, directory, version
         self._state, self._receipts = directory / "state", directory / f"receipts-{version}"
-        (self._api,) = free_addresses(1)
-        self._readers = Readers(self._api)
+        self._api, self._readers = api, Readers(api)
 
     def run(self, emulator: Emulator, progress: Progress) -> float:
         """Return the seconds that it took."""
@@ -157,6 +163,19 @@ class _Run:
 def take_second_place() -> None:
     die_with_parent()
     os.nice(NICENESS)
+
+
+@contextmanager
+def _serving(maps: list[Path], api: str) -> Iterator[None]:
+    command = [sys.executable, "-m", "hopfleet", "serve", f"--listen={api}"]
+    command += [f"--map={each}" for each in maps]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, preexec_fn=die_with_parent) as server:
+        try:
+            assert server.stdout
+            server.stdout.readline()  # that it is serving
+            yield
+        finally:
+            server.terminate()
 
 
 @contextmanager

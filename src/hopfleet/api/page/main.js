@@ -207,7 +207,7 @@ for (const form of document.forms) {
 for (const input of document.querySelectorAll("[list=prefixes]")) {
   input.addEventListener("input", suggestPrefixes);
 }
-byId("version").addEventListener("change", (event) => go({ map: event.target.value }));
+byId("version").addEventListener("change", (event) => go({ map: event.target.value, id: "" }));
 addEventListener("go", ({ detail: panel }) => {
   const form = byId(`${panel}-form`);
   form?.reset();
