@@ -10,7 +10,7 @@ import pytest
 from hopfleet.control.tenure import ERA_KEY
 from hopfleet.coordinator import render
 from hopfleet.coordinator.config import read_config
-from hopfleet.coordinator.forecast import forecast
+from hopfleet.coordinator.forecast import PROBES_PER_TARGET, forecast
 from hopfleet.coordinator.loading import revised
 from hopfleet.coordinator.state import STATE_KEY, Phase, Round, State, read_state
 from hopfleet.coordinator.status import round_status
@@ -157,7 +157,17 @@ def test_a_dry_run_follows_targets_and_budgets(tmp_path):
     hottest = answer.hottest[0]
     assert (hottest.router, hottest.replies) == ("core", 16)
     assert hottest.needed_s == 16 / Settings().share
-    assert answer.round_s == pytest.approx(120 + hottest.needed_s, abs=1)
+    assert answer.round_s == pytest.approx(60 + hottest.needed_s, abs=1)
+
+
+def test_a_dry_run_does_not_charge_each_new_target_with_a_pilots_links(tmp_path):
+    sketch = Sketch(prefixes=1)
+    sketch.route(0, 0, [1, 2, 3])
+    for flow in range(199):
+        sketch.probe(0, 0, [1, 2, 3], flow=flow)
+    answer = forecast(sketch.build(tmp_path), Sketch(prefixes=1001).job)
+    assert answer.probes == 600 + 1000 * PROBES_PER_TARGET
+    assert "1001 times its targets" in list(render.forecast(answer))[1]
 
 
 def test_a_view_that_has_gone_stale_does_not_end_a_round_or_its_leader(tmp_path):

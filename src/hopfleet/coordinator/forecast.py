@@ -7,31 +7,43 @@ import numpy as np
 from hopfleet.core.job import Budget, Job, Router
 from hopfleet.core.status import Forecast, RouterForecast
 from hopfleet.maps.arrays import NONE, Array
+from hopfleet.maps.manifest import Manifest
 from hopfleet.maps.reader import Map
 
 MAX_ROUTERS = 10
+# What a target costs in a large round. A small one spends most of its probes on the network's
+# links, which further targets share. See journal/expected-end.md.
+PROBES_PER_TARGET = 50
+
+
+def work_ratio(last: Manifest, targets: int) -> float:
+    """The probes of a round with so many targets, as a multiple of the last round's."""
+    share = min(1.0, PROBES_PER_TARGET * last.targets / max(1, last.probes))
+    return 1 + share * (targets / max(1, last.targets) - 1)
 
 
 def forecast(last: Map, job: Job) -> Forecast:
-    """Assumes that every router is asked as often per target as in the last round.
+    """Assumes that every router gets the same share of the probes as in the last round.
 
     The last round's time is split into what its hottest router needed and the rest. The first
-    part is worked out anew under the job's budgets, and the rest grows with the targets.
+    part is worked out anew under the job's budgets. The rest is waiting, which targets do side by
+    side.
     """
     table, manifest = last.index.addresses, last.manifest
     replies = np.bincount(table.router, table.replies, len(table.router))
-    scale = len(job.targets) / max(1, manifest.targets)
+    scale = work_ratio(manifest, len(job.targets))
     before = replies / _rates(last, last.inventory, last.settings.budget) / last.settings.share
     rates = _rates(last, job.inventory, job.settings.budget)
     needed = replies * scale / rates / job.settings.share
     rest_s = max(0.0, manifest.finished - manifest.started - before.max(initial=0.0))
-    round_s = float(needed.max(initial=0.0) + rest_s * scale)
+    round_s = float(needed.max(initial=0.0) + rest_s)
     hottest = np.argsort(-needed)[: min(MAX_ROUTERS, np.count_nonzero(needed))]
     return Forecast(
         version=manifest.version,
         targets=len(job.targets),
         probes=round(manifest.probes * scale),
         round_s=round_s,
+        growth=len(job.targets) / max(1, manifest.targets),
         hottest=[
             RouterForecast(
                 router=interface.router,

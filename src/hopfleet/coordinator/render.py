@@ -8,6 +8,7 @@ from hopfleet.core.status import FleetStatus, Forecast, ReplicaStatus, RoundStat
 from hopfleet.maps.render import table
 
 MAX_ROWS = 10
+ROUGH_GROWTH = 3
 
 
 def status(fleet: FleetStatus) -> Iterator[str]:
@@ -61,6 +62,8 @@ def forecast(answer: Forecast) -> Iterator[str]:
         f"Going by map {answer.version}, a round of {answer.targets:,} targets would take about "
         f"{_span(answer.round_s)} and {answer.probes:,} probes."
     )
+    if not 1 / ROUGH_GROWTH < answer.growth < ROUGH_GROWTH:
+        yield f"That is {answer.growth:.4g} times its targets, so this may be off severalfold."
     rows = (
         (
             each.router,
