@@ -15,7 +15,7 @@ from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.maps.build import build
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
-from hopfleet.planner import constants
+from hopfleet.planner import allowance
 from hopfleet.shard.shard import Shard
 from tests.planner.test_path_ends import play
 from tests.support.known import known_issue
@@ -137,6 +137,6 @@ def test_each_prefix_lists_only_its_own_of_overlapping_last_hops(tmp_path, seed)
 
 
 @known_issue("a prefix that differs for few vantages")
-def test_a_job_that_affords_few_spots_tells_such_a_prefix_apart(tmp_path, monkeypatch):
-    monkeypatch.setattr(constants, "JOB_SPOTS", 0)  # as in a job of many prefixes
+def test_an_origin_that_affords_few_spots_tells_such_a_prefix_apart(tmp_path, monkeypatch):
+    monkeypatch.setattr(allowance, "BLOCK_PROBES", 0)  # as in a large origin
     test_one_vantage_takes_another_upstream_toward_one_prefix(tmp_path, 0, "east")

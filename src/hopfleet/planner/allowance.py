@@ -1,18 +1,21 @@
 """What optional steps may spend.
 
-A round owes each prefix's end, one spine for each routing class, and the proofs of its links.
-Whatever else it asks makes the map surer, and must not make the round much longer.
+A round owes each prefix's end, one spine for each routing class, and its links with their proofs.
+Whatever else it asks makes the map surer, and must not make the round much longer. A router's
+load is its replies over its rate, so an allowance counts replies, however late they come.
 """
 
+import math
 from collections import Counter
 
 from hopfleet.core.addresses import Address
 from hopfleet.planner.probing import Prober
 
-# A router gets optional probes until it has been asked for this share of the hottest one's load.
-# So what the hottest gives beyond LEAST_LOAD_S is all required.
-SHARE = 0.5
-LEAST_LOAD_S = 90.0  # of replies at the router's own rate; a round's round trips take as long
+# Of the hottest router's load: from which on a router gets no optional probe, and that one step of
+# one block may add to any router's.
+SHARE, STEP_SHARE = 0.5, 0.1
+# The least that those come to. A round's round trips and timeouts take longer anyway.
+LEAST_LOAD_S, LEAST_STEP_LOAD_S = 60.0, 30.0
 
 # For each step of a block. The second lets a small block have all its prefixes checked closely.
 PREFIX_PROBES, BLOCK_PROBES = 4, 512
@@ -24,19 +27,37 @@ def has_room(prober: Prober, router: Address) -> bool:
 
 
 class Allowance:
-    """One block's. Each step has its own, so that none can leave a later one without."""
+    """One block's. Each step has its own, so that none can leave a later one without.
 
-    def __init__(self, prober: Prober, prefixes: int) -> None:
-        self._prober = prober
-        self._spent: Counter[str] = Counter()
+    `rate` is the replies a second that the fleet takes from a usual router.
+    """
+
+    def __init__(self, prober: Prober, prefixes: int, rate: float = math.inf) -> None:
+        self._prober, self._prefixes, self._rate = prober, prefixes, rate
+        self._sent: Counter[str] = Counter()
+        self._drawn: Counter[tuple[str, Address]] = Counter()
         self.probes = BLOCK_PROBES + PREFIX_PROBES * prefixes
         self.each = self.probes // max(prefixes, 1)  # for a step that treats all prefixes alike
 
+    def allows(self, step: str, router: Address, *, is_last_hop: bool = False) -> bool:
+        """Whether a step may begin a test that this router would answer. A last hop gives a reply
+        for each prefix anyway, so it has a part of that to spare even if it is the hottest."""
+        prober, drawn = self._prober, self._drawn[step, router]
+        if not (has_room(prober, router) or (is_last_hop and drawn < self._prefixes)):
+            return False
+        hottest_s = prober.load_s(router) / heat if (heat := prober.heat(router)) else 0.0
+        rate = min(prober.learned_rate(router) or math.inf, self._rate)
+        return drawn < max(STEP_SHARE * hottest_s, LEAST_STEP_LOAD_S) * rate
+
+    def charge(self, step: str, router: Address) -> None:
+        """Count a reply. A test that has begun is finished, so it may draw many."""
+        self._drawn[step, router] += 1
+
     def take(self, step: str, *routers: Address, probes: int = 1) -> bool:
-        """Whether a step may send probes that these routers would answer. They count as sent."""
-        if self._spent[step] + probes > self.probes:
+        """Whether a step has so many probes left, and these routers room. They count as sent."""
+        if self._sent[step] + probes > self.probes:
             return False
         if not all(has_room(self._prober, router) for router in routers):
             return False
-        self._spent[step] += probes
+        self._sent[step] += probes
         return True

@@ -14,6 +14,7 @@ from hopfleet.core.addresses import is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Task, Work
 from hopfleet.planner import constants
+from hopfleet.planner.allowance import PREFIX_PROBES
 from hopfleet.planner.census import End
 from hopfleet.planner.graph import Interface, Link
 from hopfleet.planner.probing import Unsent
@@ -47,7 +48,8 @@ class Arrivals:
         self._looping: set[int] = set()  # prefixes that arrive again and again
         self._spots: Task[Spots] | None = None
         self._witnesses = 0
-        self._credit = 0  # probes that a hot router may still get: one for each prefix
+        self._credit = 0  # probes that any router gives once some prefix is known to differ
+        self._usual: set[_Arrival] = set()  # of flows toward its own prefix
         self._differences: list[_Difference] = []
 
     async def strangers(self, ends: Mapping[int, End]) -> dict[int, Spot | None]:
@@ -76,7 +78,7 @@ class Arrivals:
             self._own = own.pop(tree.prefix)
             self._tried.add(self._own)
         prefixes = tracer.random.sample(list(own), len(own))
-        self._credit += len(prefixes)
+        self._credit += PREFIX_PROBES * len(prefixes)
         self._met |= {own[prefix]: prefix for prefix in prefixes}
         tests: list[Work[None]] = []
         ways_in = self._ways_in()
@@ -162,13 +164,16 @@ class Arrivals:
     async def _arrives(self, prefix: int, arrival: _Arrival, most: int) -> bool:
         sent = 0
         while wave := min(sent + 1, most - sent):
-            if await self._hits(prefix, arrival, wave):
+            is_known = prefix == self._tree.prefix and arrival in self._usual
+            if is_known or await self._hits(prefix, arrival, wave):
                 return True
             sent += wave
         return False
 
     def _note(self, prefix: int, arrival: _Arrival) -> None:
         """It may be a last hop that the tree lacks."""
+        if prefix == self._tree.prefix:
+            self._usual.add(arrival)
         is_new = prefix != self._tree.prefix and arrival.at not in self._tree.answered
         if is_new and prefix not in self._looping and self._tracer.graph.is_leaf(arrival.at.node):
             self._met.setdefault(arrival, prefix)
@@ -177,14 +182,16 @@ class Arrivals:
         tracer, (vantage, hop, at) = self._tracer, arrival
         rank = tracer.rank(self._tree.destination, Stage.GRAFT)
         footprint = [(at.address, constants.PASSING)]
-        self._credit -= flows
-        if self._credit < 0 and not self._differences and tracer.is_hot(at):
-            raise Unsent
+        if not tracer.allows(self._tree, "arrive", at):
+            self._credit -= flows * bool(self._differences)
+            if self._credit < 0 or not self._differences:
+                raise Unsent
 
         async def meets() -> bool | None:
             with suppress(Unsent):
                 flow = tracer.flows.draw(vantage, prefix, rank)
                 reply = await tracer.ask(flow, hop, footprint, "arrive")
+                tracer.charge(self._tree, "arrive", flow)
                 if reply:
                     self._note(prefix, _Arrival(vantage, hop, reply))
                 return reply is at

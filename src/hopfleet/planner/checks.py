@@ -13,6 +13,7 @@ from hopfleet.planner.tree import Place, Tree
 from hopfleet.planner.walk import Walk
 
 _STEP = "step"
+_PROBES = 4  # that a check takes, with the flows that go astray
 
 
 async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
@@ -32,7 +33,8 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
                 checks.append(_check_step(tracer, tree, arc.links[0]))
             elif not tracer.is_hot(arc.links[0].far):
                 rest.append((worth * (1 + tree.is_guessed(arc)), arc.links[0]))
-    afforded = nlargest(prefixes * tracer.spots // constants.FEWEST_SPOTS, rest, key=itemgetter(0))
+    most = prefixes * tracer.allowance(tree.destination).each // _PROBES
+    afforded = nlargest(most, rest, key=itemgetter(0))
     await tracer.tasks.gather(checks + [_check_step(tracer, tree, link) for _, link in afforded])
 
 

@@ -46,7 +46,9 @@ class Effort:
         richness = math.pow(finds / usual, constants.RICHNESS)
         return max(min(smallness, constants.SMALLEST_MAP), min(richness, constants.MOST_CARE), 1)
 
-    def flows(self, tree: Tree, node: Node, cost: float = 1.0, *, is_new: bool = False) -> float:
+    def flows(
+        self, tree: Tree, node: Node, cost: float = 1.0, *, is_new: bool = False, care: float = 0
+    ) -> float:
         """For a router that begins a new stretch, or even a new arc. `cost` is what a flow that
         passes it takes, with those that go astray."""
         arcs = tree.next[node]
@@ -55,7 +57,7 @@ class Effort:
         if not tree.is_particular(node):
             crossings = min([arc.flows for arc in arcs]) * math.sqrt(self._shards)
             cost *= (1 + crossings / (constants.FAMILIAR * stopping_point(width))) ** 2
-        flows = constants.ZEAL * math.log2(self.care) - math.log2(cost)
+        flows = constants.ZEAL * math.log2(care or self.care) - math.log2(cost)
         flows += constants.NEW_ARC_FLOWS if is_new else constants.STRETCH_FLOWS
         flows += constants.FORK_FLOWS * any(arc.twins for arc in arcs) * (not is_new)
         # A branch beside a bundle is often a bundle too, and so draws more than one link's share.

@@ -7,7 +7,7 @@ from itertools import cycle, islice
 from hopfleet.planner import constants
 from hopfleet.planner.effort import stopping_point
 from hopfleet.planner.graph import Arc, Interface
-from hopfleet.planner.probing import Footprint, Unsent
+from hopfleet.planner.probing import Flow, Footprint, Unsent
 from hopfleet.planner.search import Aim
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
@@ -31,8 +31,7 @@ async def turn_back(tracer: Tracer, tree: Tree, prefix: int) -> None:
         if any(hash(_name(arc)) not in tracer.searched for arc in known):
             last_hop = node.interfaces[0]
             turns.append(_Turn(tracer, tree, prefix, last_hop, set()).run(last_hop, []))
-    await tracer.tasks.gather(turns)
-    await _circle(tracer, tree, prefix)
+    await tracer.tasks.gather([*turns, _circle(tracer, tree, prefix)])
 
 
 async def _circle(tracer: Tracer, tree: Tree, prefix: int) -> None:
@@ -54,6 +53,7 @@ async def _circle(tracer: Tracer, tree: Tree, prefix: int) -> None:
             likely = [*after.get(one, _beside(one)[1:])]
             if not (other := await tracer.ask(flow, hop + 1, _evenly(likely), "circle")):
                 return
+            tracer.charge(tree, "circle", flow)
             after.setdefault(one, {})[other] = after.setdefault(other, {})[one] = None
             await tracer.proving.prove(flow, hop, hop + 1)
             if (other.address, one.address, 0) not in tracer.proving.proven:
@@ -66,6 +66,8 @@ async def _circle(tracer: Tracer, tree: Tree, prefix: int) -> None:
         due = math.ceil(stopping_point(ways + 1) * math.sqrt(tracer.effort.care))
         wave = min(due - sent, constants.TRIES + sent, constants.WIDEST_WAVE)
         if wave <= 0 or (sent and not after):
+            return
+        if tree.goal and not tracer.allows(tree, "circle", tree.goal):
             return
         sent += wave
         await tracer.tasks.gather(map(send, islice(turns, wave)))
@@ -101,6 +103,8 @@ class _Turn:
         tracer, aim, asked = self._tracer, self._aim, 0
         hops = through is not self._last_hop
         for _ in range(constants.MOST_WAVES):
+            if not (keys or tracer.allows(self._tree, "loop", self._last_hop)):
+                break
             width = max(len(self._ways_back), len(self._entries) or 2)
             self._tree.refresh()
             places = []
@@ -115,8 +119,12 @@ class _Turn:
             tracer.finish_searches(keys)
 
     async def _send(self, place: Place, through: Interface) -> None:
-        tracer, entries, (vantage, hop) = self._tracer, self._entries, place
-        flow = tracer.flows.draw(vantage, self._prefix, self._tree.destination.rank)
+        flow = self._tracer.flows.draw(place[0], self._prefix, self._tree.destination.rank)
+        await self._follow(flow, place[1], through)
+        self._tracer.charge(self._tree, "loop", flow)
+
+    async def _follow(self, flow: Flow, hop: int, through: Interface) -> None:
+        tracer, entries = self._tracer, self._entries
         footprint = [(self._last_hop.address, constants.PASSING)]
         with suppress(Unsent):
             last = await tracer.ask(flow, hop, footprint, "loop")

@@ -48,11 +48,11 @@ class Origin:
         self._asides: dict[Hashable, Task[Route]] = {}  # for strangers
         self._has_ends: Future[None] = Future()
         destination.lossy_after = crew.census.lossy_after
+        destination.prefixes = len(prefixes)
         # They may cost about as many probes again as it takes to find the strangers.
-        affordable = len(prefixes) * crew.tracer.spots // constants.TREE_PROBES
+        affordable = crew.tracer.allowance(destination).probes // constants.TREE_PROBES
         affordable //= len(crew.tracer.graph.vantages)
         destination.spare_trees = constants.MOST_ROUTES + math.isqrt(len(prefixes)) + affordable
-        destination.spare_probes = max(len(prefixes), constants.LARGE_BLOCK) * crew.tracer.spots
         self._rerouted: Task[bool] | None = None
         self._census = self._tracer.tasks.spawn(self._count())
 

@@ -95,13 +95,16 @@ class Route:
         strangers: dict[int, Spot | None] = dict.fromkeys(ends)
         is_written = await site.written  # by when a tail has all its entrances
         looping = [prefix for prefix, end in ends.items() if end.ending is Ending.LOOP]
+        turning = None
         if looping and is_written and not site.has_loop:
             site.has_loop = True
-            await turn_back(self._tracer, site.tree, looping[0])
+            turning = self._tracer.tasks.spawn(turn_back(self._tracer, site.tree, looping[0]))
         for each in dict.fromkeys([self._first_like(site), site] if is_written else ()):
             if not await each.written:
                 continue
             strangers = {} if is_sure else await each.arrivals.strangers(ends)
+            if turning:  # a successor would leave the prefixes that are noted
+                await turning
             if each is site:  # a prefix whose end was revised may lead a tree already
                 leaders = site.tree.destination.leaders
                 strangers = {prefix: k for prefix, k in strangers.items() if prefix not in leaders}

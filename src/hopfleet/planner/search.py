@@ -11,9 +11,11 @@ from hopfleet.core.bookings import NAMELESS
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
+from hopfleet.planner.allowance import has_room
 from hopfleet.planner.effort import flows_due, stopping_point
 from hopfleet.planner.graph import THE_TARGET, Arc, Interface, Node, key_of
 from hopfleet.planner.probing import Flow, Unsent
+from hopfleet.planner.proving import router_of
 from hopfleet.planner.stepping import step_from
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
@@ -49,6 +51,7 @@ class _Tally(Aim):
     claimed: list[int] = field(default_factory=list)
     has_new_arc: bool = False
     is_running: bool = False
+    is_allowed: bool = True  # the routers that its flows meet have replies to spare
     missed: int = 0  # of those that were sent
     passed: int = 0  # flows, whatever they were sent for
     pending: int = 0
@@ -153,13 +156,23 @@ class Search:
     async def _tie(self, loose: Interface, known_to: Tree) -> None:
         """Find a way on from a router that one of the two trees leads to."""
         tracer, tree = self._tracer, self._tree
-        tally = _Tally(at=loose, promise=tracer.effort.care)
+        tally = self._tally(loose)
         for wanted in range(1, len(constants.AIMED_WAVES) + 1):  # each may wait out silences
             tree.refresh()
             if loose.node in tree.next or tally.hits >= constants.TRIES:
                 return
             places = [tracer.draw_place(known_to, loose.node) for _ in range(tally.wave(wanted))]
             await tracer.tasks.gather(self._send(tally, place) for place in places if place)
+
+    def _tally(self, at: Interface) -> _Tally:
+        fars = (arc.links[0].far for arc in self._tree.next.get(at.node, ()))
+        tally = _Tally(at=at, is_allowed=not any(map(self._tracer.is_hot, fars)))
+        tally.promise = self._care(tally)
+        return tally
+
+    def _care(self, tally: _Tally) -> float:
+        """The usual search is owed, and further care is optional."""
+        return self._tracer.effort.care if tally.is_allowed else 1.0
 
     def _keys(self, arc: Arc) -> tuple[int, int]:
         """Of the arc with its present links, and of the stretch that it begins."""
@@ -194,9 +207,9 @@ class Search:
                 continue
             own, stretch = self._keys(arc)
             is_new = own not in searched and arc.flows < stopping_point(len(arc.interfaces))
-            if is_new or (stretch not in searched and self._flows(node) >= 1):
+            if is_new or (stretch not in searched and self._flows(node, effort.care) >= 1):
                 if node not in tallies:
-                    tallies[node] = _Tally(at=arc.links[0].near, promise=effort.care)
+                    tallies[node] = self._tally(arc.links[0].near)
                     effort.tries += not is_new
                 elif is_new and not tallies[node].has_new_arc and len(tree.next[node]) > 1:
                     effort.finds += arc.flows <= tallies[node].passed
@@ -283,10 +296,10 @@ class Search:
             return 0
         if self._endless and not self._endless.isdisjoint(self._around(tally.at.node)):
             return 0
-        effort = self._tracer.effort
+        care = self._care(tally)
         spent = 0 if at_any_cost else tally.missed + tally.waste
-        cost = 1 + spent / (tally.hits + effort.care)
-        lacking = self._flows(tally.at.node, cost, is_new=tally.has_new_arc)
+        cost = 1 + spent / (tally.hits + care)
+        lacking = self._flows(tally.at.node, care, cost, is_new=tally.has_new_arc)
         lacking -= tally.passed
         width = sum([len(arc.interfaces) for arc in arcs])
         if tally.has_new_arc and tally.passed < 2 * stopping_point(width):
@@ -295,9 +308,9 @@ class Search:
                 flows = sum([arc.flows for arc in bundle])
                 lacking = max(lacking, (flows_due(bundle) - flows) * width / links)
                 if flows < stopping_point(links) / 2:
-                    tally.promise = max(tally.promise, 2 * links * effort.care)
+                    tally.promise = max(tally.promise, 2 * links * care)
         if unpaired := sum([not _leads_to(tally.at.node, far) for far in tally.lacks]):
-            due = tally.lacks_since + flows_needed(width + unpaired, constants.MISS / effort.care)
+            due = tally.lacks_since + flows_needed(width + unpaired, constants.MISS / care)
             lacking = max(lacking, due - tally.passed)
         return lacking - tally.pending
 
@@ -314,6 +327,9 @@ class Search:
         else:
             aimed.missed += 1
             aimed.waste += sum([self._surcharge(flow, each) for each in flow.results.values()])
+        met = filter(None, map(router_of, flow.results.values()))
+        if aimed.is_allowed and not all(has_room(tracer.prober, router) for router in met):
+            aimed.is_allowed, aimed.promise = False, 1
 
     def _surcharge(self, flow: Flow, result: Result) -> float:
         if reply := self._tracer.hear(flow, result):
@@ -329,10 +345,10 @@ class Search:
             return 1
         return 1 + constants.HEAT_PRICE * prober.heat(address) ** 2
 
-    def _flows(self, node: Node, cost: float = 1.0, *, is_new: bool = False) -> float:
+    def _flows(self, node: Node, care: float, cost: float = 1.0, *, is_new: bool = False) -> float:
         gaps = [each for arc in self._tree.next[node] for each in arc.between]
         cost *= max(map(self._toll, gaps), default=1) ** 2
-        return self._tracer.effort.flows(self._tree, node, cost, is_new=is_new)
+        return self._tracer.effort.flows(self._tree, node, cost, is_new=is_new, care=care)
 
     async def _follow(self, first: _Tally, flow: Flow, hop: int) -> set[Node]:
         """For as many hops as have a use for it. Returns the routers passed."""

@@ -20,6 +20,9 @@ from hopfleet.planner.probing import Footprint, Unsent
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Place, Tree
 
+TELLING_SPOTS, MOST_SPOTS = 8, 100  # for each prefix
+CERTAINTY = 5  # a spot on every step leaves no doubt, which is worth so many times the allowance
+
 
 @dataclass(eq=False)
 class Spot:
@@ -34,6 +37,7 @@ class Spot:
     others: Sequence["Spot"] = ()  # earlier on its corridor, which can take prefixes off it
     flows: Task[int] | None = None  # of which one meets the usual; 0 if too few do to tell
     has_told: bool = False
+    heard: Interface | None = None  # last
 
 
 def flows_to_meet(hits: int) -> int:
@@ -120,10 +124,17 @@ class _Way:
         return set(arc.interfaces)
 
 
-def _lay_out(tracer: Tracer, tree: Tree, most: int, is_wanted: Callable[[Arc], bool]) -> list[Spot]:
-    """On the wanted arcs, the most telling first."""
+def _lay_out(
+    tracer: Tracer, tree: Tree, worth: int, is_wanted: Callable[[Arc], bool]
+) -> list[Spot]:
+    """On the wanted arcs, the most telling first. Unless the block's allowance covers them all,
+    few are worth their probes: `worth` times the usual number."""
     tree.refresh()
-    base = tree.base or tree
+    each = tracer.allowance(tree.destination).each
+    few = worth * min(each, TELLING_SPOTS)
+    base, most = tree.base or tree, min(CERTAINTY * each, MOST_SPOTS)
+    if most < max(len(base.doors) * constants.OWN_HOPS, few):
+        most = few
     ways = [_Way(tracer, tree, vantage) for vantage in islice(_diverse(tracer, base), most)]
     spines = [(way, arcs) for way in ways if (arcs := [*filter(is_wanted, way.spine)])]
     lasts = [k.spot(arc, k.spine[arc]) for k, (*_, arc) in spines if tree.ends_at(arc.far)]
@@ -143,8 +154,8 @@ def _lay_out(tracer: Tracer, tree: Tree, most: int, is_wanted: Callable[[Arc], b
             entries.append(replace(way.spot(arc, way.spine[arc]), others=[*way.corridor(arc)]))
             steps.pop(arc, None)
     rest = (way.spot(arc, way.spine[arc]) for arc, way in steps.items())
-    turns = chain(*zip_longest(lasts, entries), branches, rest)
-    return list(islice(filter(None, turns), most))
+    turns = chain(*zip_longest(lasts[: few // 2], entries), branches, rest)
+    return list(islice(filter(None, turns), few))
 
 
 def _branches(ways: list[_Way], is_wanted: Callable[[Arc], bool]) -> Iterator[Spot]:
@@ -183,6 +194,7 @@ class Spots:
 
     def __init__(self, tracer: Tracer, tree: Tree, leader: int, spots: list[Spot]) -> None:
         self._tracer, self._leader, self._spots = tracer, leader, spots
+        self._tree = tree
         self._rank = tracer.rank(tree.destination, Stage.GRAFT)
         self._lasts = [spot for spot in spots if spot.is_last and not spot.is_branch]
         self._gate = Turnstile(tracer.tasks, constants.SPOTS_AT_ONCE)
@@ -196,21 +208,20 @@ class Spots:
         def is_wanted(arc: Arc) -> bool:
             return not (tree.loops and (arc.near in base.inside or arc.far in base.inside))
 
-        spots = cls(tracer, tree, tree.prefix, _lay_out(tracer, tree, tracer.spots, is_wanted))
-        if tracer.spots > constants.FEWEST_SPOTS and spots._lasts:
+        spots = cls(tracer, tree, tree.prefix, _lay_out(tracer, tree, 1, is_wanted))
+        if spots._lasts:
             await spots._part_last_hops(spots._lasts[0])
         return spots
 
     @classmethod
     def borrowed_by(cls, tracer: Tracer, tail: Tree, base: Tree) -> "Spots":
-        most = tracer.spots * constants.TAIL_SPOTS
-        spots = _lay_out(tracer, tail, most, lambda arc: arc.near not in tail.next)
+        spots = _lay_out(tracer, tail, constants.TAIL_SPOTS, lambda arc: arc.near not in tail.next)
         return cls(tracer, tail, base.prefix, spots)
 
     async def _part_last_hops(self, last: Spot) -> None:
         """The map lists each last hop that the leader has met. Its tree may lack some, or take
         them for one router, since a search serves all trees."""
-        if self._tracer.is_hot(last.at) or self._crawls(last):
+        if not self._is_allowed(last):
             return
         with suppress(Unsent):
             met = Counter(filter(None, await self._ask(self._leader, last, constants.AIMED_TRIES)))
@@ -230,7 +241,7 @@ class Spots:
             number, prefix = pair
             await gate.enter(number)
             spot = self._place(self._spots[number])
-            if prefix not in found and self._is_due(prefix, number, spot):
+            if prefix not in found and self._is_due(spot):
                 asked[pair] = spot
                 self._tracer.spotted[spot.at] += 1
                 with suppress(Unsent):
@@ -251,24 +262,18 @@ class Spots:
 
         def cost(each: Spot) -> tuple[int, ...]:
             turns = self._tracer.spotted[each.at] // constants.SPOTS_IN_A_TURN
-            return not each.has_told, self._tracer.is_hot(each.at), turns
+            return not each.has_told, not self._is_allowed(each), turns
 
         return min(spot, *spot.others, key=cost) if spot.others else spot
 
-    def _is_due(self, prefix: int, number: int, spot: Spot) -> bool:
-        """A hot router is spared, but for one spot at the last hop for each prefix."""
-        if (spot.flows and spot.flows.done and not spot.flows.value) or self._crawls(spot):
+    def _is_due(self, spot: Spot) -> bool:
+        """One that has shown a stranger is no longer a mere check."""
+        if spot.flows and spot.flows.done and not spot.flows.value:
             return False
-        if not self._tracer.is_hot(spot.at):
-            return True
-        if spot not in self._lasts:
-            return False
-        return number == self._spots.index(self._lasts[prefix % len(self._lasts)])
+        return self._is_allowed(spot) or (spot.has_told and not self._tracer.is_hot(spot.at))
 
-    def _crawls(self, spot: Spot) -> bool:
-        """A probe for each prefix would take minutes there. The hops before tell nearly as much."""
-        rate = self._tracer.prober.learned_rate(spot.at.address)
-        return rate is not None and rate < constants.SLOWEST_SPOTTED
+    def _is_allowed(self, spot: Spot) -> bool:
+        return all(self._tracer.allows(self._tree, "spot", k) for k in (spot.at, spot.heard) if k)
 
     async def _strays(self, prefix: int, spot: Spot) -> bool:
         if spot.fan:
@@ -350,6 +355,8 @@ class Spots:
                 if (beyond := spot.beyond) and not reply:
                     await tracer.ask(flow, beyond.place[1], beyond.footprint, "spot")
                 replies.append(reply)
+                tracer.charge(self._tree, "spot", flow)
+                spot.heard = reply
 
         await (ask() if flows == 1 else tracer.tasks.gather(ask() for _ in range(flows)))
         if len(replies) < flows:

@@ -13,6 +13,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
+from hopfleet.planner.allowance import Allowance, has_room
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.counts import Counts
 from hopfleet.planner.effort import Effort
@@ -73,6 +74,7 @@ class Tracer:
         spots = max(constants.JOB_SPOTS // max(len(job.targets), 1), constants.FEWEST_SPOTS)
         self.spots = min(spots, max(int(constants.SPOTS_BY_RATE * job.settings.budget.rate**2), 2))
         self.spotted = Counter[Interface]()  # prefixes that were compared at each
+        self._rate = job.settings.share * job.settings.budget.rate
         self._dear: set[Node] = set()
         self._priced_at = prober.now
 
@@ -176,8 +178,25 @@ class Tracer:
 
     def is_hot(self, at: Interface) -> bool:
         """Whether further checks at this router would hold the round up by much."""
-        is_long = self.prober.load_s(at.address) > constants.AFFORDED_S
-        return is_long and self.prober.heat(at.address) > constants.SAMPLED_HEAT
+        return not has_room(self.prober, at.address)
+
+    def allowance(self, destination: Destination) -> Allowance:
+        if destination.allowance is None:
+            destination.allowance = Allowance(self.prober, destination.prefixes, self._rate)
+        return destination.allowance
+
+    def allows(self, tree: Tree, step: str, at: Interface) -> bool:
+        """Whether an optional step may begin a test that this router would answer."""
+        allowance = self.allowance(tree.destination)
+        return allowance.allows(step, at.identity, is_last_hop=tree.ends_at(at.node))
+
+    def charge(self, tree: Tree, step: str, flow: Flow) -> list[Interface]:
+        """Count a flow's replies against a step's allowance, and return their senders."""
+        interfaces, allowance = self.graph.interfaces, self.allowance(tree.destination)
+        met = [at for k in flow.results.values() if (at := interfaces.get(k.responder or b""))]
+        for at in met:
+            allowance.charge(step, at.identity)
+        return met
 
     def grow(self, tree: Tree, link: Link, evidence: Evidence) -> bool:
         """Add a step to a tree, and say whether its arc is new there."""

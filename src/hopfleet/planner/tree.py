@@ -10,6 +10,7 @@ from typing import TypeAlias
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
 from hopfleet.planner import constants
+from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.graph import Arc, Graph, Interface, Link, Node
 
 Place: TypeAlias = tuple[int, int]  # a vantage, and a hop at which its flows may pass
@@ -34,7 +35,8 @@ class Destination:
     leaders: set[int] = field(default_factory=set)  # the prefixes that name its trees
     networks: set[bytes] = field(default_factory=set)  # that its own routers are numbered from
     spare_trees: int = 0  # that strangers may still get
-    spare_probes: int = 0  # that the branches of per-packet balancers may still get
+    prefixes: int = 1
+    allowance: Allowance | None = None  # see `Tracer.allowance`
 
     def take_tree(self) -> bool:
         if has_one := self.spare_trees > 0:

@@ -20,9 +20,9 @@ async def list_branches(tracer: Tracer, tree: Tree) -> None:
         for [(vantage, _)] in tree.doors.values()
         for step in _unsteady(tracer, tree, vantage)
     ]
-    if (probes := len(places) * constants.UNSTEADY_FLOWS) > tree.destination.spare_probes:
+    probes = len(places) * constants.UNSTEADY_FLOWS
+    if not tracer.allowance(tree.destination).take("unsteady", probes=probes):
         return
-    tree.destination.spare_probes -= probes
 
     async def ask(place: tuple[int, int, Interface]) -> None:
         vantage, hop, far = place
