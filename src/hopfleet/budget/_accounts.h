@@ -13,7 +13,6 @@
 #define REMOTE 0.15
 #define SLIGHT_S 0.002 /* a booking that costs less passes an account's queue */
 #define CALIBRATING_REPLIES 30
-#define BEAT_S 0.25
 #define ROUNDING_S 1e-7
 enum {
     MOST_NAMED = 16,
@@ -23,12 +22,11 @@ enum {
     FEW = 2, /* spans, or likely routers, which lie in the account and so cost no further fetch */
     MOST_ENTRIES = 384,
     MOST_WINDOWS = 5,
-    BEATS = 64,
     FREE_PASSES = 2, /* from queue to queue, after which a claim defers to no other queue */
     BOUNCES_PER_TURN = 4,
     MOST_BOUNCES = 64
 };
-enum { MOST_SENT = 1 << 18, MOST_SILENT = 1 << 15 };
+enum { MOST_SENT = 1 << 18, MOST_SILENT = 1 << 15, MOST_LOGGED = 1 << 21 };
 enum { LIVE = 1, ALIAS = 2, ECHO = 8 };
 
 typedef struct {
@@ -71,16 +69,23 @@ typedef struct {
     double replies, queued, review_replies, review_load, reserve;
     double room, tightness, rush, rush_at;
     Interface *face;
-    unsigned long long replied; /* a bit for each BEAT_S, from the latest backward */
-    long long beat;
-    double calm_replies;
 } Account;
 
 struct Interface {
     PyObject_HEAD PyObject *address;
     Account *router;
     double replies, queued;
+    long long logged; /* its last reply's number in the log, from 1 */
 };
+typedef struct {
+    double at; /* when its probe left */
+    float delay_s;
+    short vantage, is_refused;
+} Reply;
+typedef struct {
+    Reply reply;
+    long long before; /* the number of that interface's reply before it */
+} Logged;
 typedef struct {
     PyObject_HEAD PyObject *slots;
     Claim **sent, **silent; /* by id: until their answers, and then until any late ones */
@@ -99,7 +104,8 @@ typedef struct {
         *to_review, *watched;
     double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, scouting,
         least_narrow_doubt, ramp, tightness, frail_slot_s, reserve, until, replies, answering;
-    long long serial;
+    long long serial, logged;
+    Logged *log; /* a ring of the latest replies */
     Index by_address, by_hash; /* of `interfaces` and `pools` */
 } Clerk;
 
@@ -216,24 +222,6 @@ static double owed_s(const Account *a, double now) {
 
 static void owe(Account *a, double cost_s, double now) {
     if (cost_s > 0 && owed_s(a, now) < MOST_DEBT_S) take(a, now, cost_s, now);
-}
-
-/* A router's recent replies */
-
-static void note_reply(Account *a, double at) {
-    long long ago = a->beat - (long long)floor(at / BEAT_S);
-    if (ago < 0 || !a->replied)
-        a->replied = ago > -BEATS && ago < 0 ? a->replied << -ago : 0, a->beat -= ago, ago = 0;
-    if (ago < BEATS) a->replied |= 1ULL << ago;
-}
-
-/* Whether it gave none in the second before, and so had a token under any limit of 1 a second. */
-static int was_calm(const Account *a, double from, double to) {
-    for (long long beat = floor((from - 1) / BEAT_S); a->replied && beat <= to / BEAT_S; beat++) {
-        long long ago = a->beat - beat;
-        if (ago >= BEATS || (ago >= 0 && a->replied >> ago & 1)) return 0;
-    }
-    return 1;
 }
 
 /* Queues */

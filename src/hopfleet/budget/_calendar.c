@@ -179,6 +179,15 @@ static void learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries 
     }
 }
 
+static void log_reply(Clerk *clerk, Interface *responder, const Claim *claim, const Answer *answer) {
+    if (!clerk->log && !(clerk->log = PyMem_Calloc(MOST_LOGGED, sizeof(Logged))))
+        Py_FatalError("out of memory");
+    Reply reply = {claim->arrival - claim->delay_s, answer->delay_s, answer->vantage,
+                   answer->is_refused};
+    clerk->log[++clerk->logged % MOST_LOGGED] = (Logged){reply, responder->logged};
+    responder->logged = clerk->logged;
+}
+
 /* `claim` is NULL if it has been forgotten. */
 static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries *entries,
                 const Answer *answer, double now) {
@@ -202,9 +211,7 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries 
     if (router->frail) clerk->frail_slot_s = larger(clerk->frail_slot_s, router->slot_s);
     clerk->answering += !responder->replies++;
     router->replies++;
-    double at = claim ? claim->arrival : now;
-    router->calm_replies += was_calm(router, at, at);
-    note_reply(router, at);
+    if (claim) log_reply(clerk, responder, claim, answer);
     clerk->replies++;
     if (router->limited) {
         PyObject *row = Py_BuildValue("OiN", responder->address, answer->vantage,
@@ -260,6 +267,21 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
+static PyObject *clerk_replies_of(Clerk *clerk, PyObject *args) {
+    Interface *interface;
+    int most, count = 0;
+    if (!PyArg_ParseTuple(args, "O!i", &InterfaceType, &interface, &most)) return NULL;
+    Reply *replies = PyMem_New(Reply, most);
+    if (!replies) return PyErr_NoMemory();
+    for (long long n = interface->logged; n && n > clerk->logged - MOST_LOGGED && count < most;) {
+        replies[count++] = clerk->log[n % MOST_LOGGED].reply;
+        n = clerk->log[n % MOST_LOGGED].before;
+    }
+    PyObject *packed = PyBytes_FromStringAndSize((char *)replies, count * sizeof(Reply));
+    PyMem_Free(replies);
+    return packed;
+}
+
 static PyObject *clerk_forget_pools(Clerk *clerk, PyObject *unused) {
     PyMem_Free(clerk->by_hash.lines);
     clerk->by_hash = (Index){0};
@@ -276,11 +298,6 @@ static PyObject *account_owe(Account *a, PyObject *args) {
 static PyObject *account_owed_s(Account *a, PyObject *args) {
     double now;
     return PyArg_ParseTuple(args, "d", &now) ? PyFloat_FromDouble(owed_s(a, now)) : NULL;
-}
-
-static PyObject *account_was_calm(Account *a, PyObject *args) {
-    double from, to;
-    return PyArg_ParseTuple(args, "dd", &from, &to) ? PyBool_FromLong(was_calm(a, from, to)) : NULL;
 }
 
 /* Types */
@@ -335,7 +352,6 @@ static void client_free(Client *client) {
 static PyMethodDef account_methods[] = {
     {"names_frail", (PyCFunction)account_names_frail, METH_NOARGS},
     {"owe", (PyCFunction)account_owe, METH_VARARGS},
-    {"was_calm", (PyCFunction)account_was_calm, METH_VARARGS},
     {"owed_s", (PyCFunction)account_owed_s, METH_VARARGS},
     {NULL},
 };
@@ -343,6 +359,7 @@ static PyMethodDef clerk_methods[] = {
     {"submit", (PyCFunction)clerk_submit, METH_VARARGS},
     {"serve", (PyCFunction)clerk_serve, METH_O},
     {"settle", (PyCFunction)clerk_settle, METH_VARARGS},
+    {"replies_of", (PyCFunction)clerk_replies_of, METH_VARARGS},
     {"forget_pools", (PyCFunction)clerk_forget_pools, METH_NOARGS},
     {NULL},
 };
@@ -357,7 +374,6 @@ TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Acc
      NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
      OBJECT(Account, block), NUMBER(Account, block_part),
      FLAG(Account, limited), FLAG(Account, frail),
-     NUMBER(Account, calm_replies),
      FLAG(Account, crawls), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));

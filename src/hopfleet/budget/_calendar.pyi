@@ -25,9 +25,6 @@ class Account:
         """Take the first free time, for something that has happened already."""
 
     def owed_s(self, now: float) -> float: ...
-    def was_calm(self, from_s: float, to_s: float) -> bool:
-        """Of a router: whether it surely gave no reply then, nor in the second before."""
-
     def names_frail(self) -> bool:
         """Of a pool: whether it adds a frail router to its probes' footprints."""
 
@@ -38,7 +35,6 @@ class Account:
     tightness: float  # by which narrow pools slow down, once it has been heard
     is_shadow: bool  # see `core.bookings.shadow`
     replies: float
-    calm_replies: float  # those with none in the second before
     queued: float  # the chances of claims that have no slot yet
     review_replies: float  # at which it is put in `Clerk.to_review`
     review_load: float  # likewise, for the sum of those two
@@ -107,6 +103,9 @@ class Clerk:
 
     def settle(self, client: Client, answers: bytes, now: float) -> None:
         """Count probes that were sent, and charge surprises."""
+
+    def replies_of(self, interface: Interface, most: int) -> bytes:
+        """Its latest, from the last backward, each as a `drops.PROBE`."""
 
     def forget_pools(self) -> None:
         """Call as soon as any has left `pools`."""

@@ -23,8 +23,9 @@ typedef struct {
 typedef struct {
     long long id;
     Key responder;
-    int vantage;
-    short is_answered, is_refused;
+    float delay_s;
+    short vantage;
+    char is_answered, is_refused;
 } Answer;
 
 static size_t size_of(const Wish *wish) {
@@ -93,8 +94,8 @@ static PyObject *pack_answers(PyObject *module, PyObject *args) {
         return NULL;
     for (Py_ssize_t i = 0; packed && i < PyList_GET_SIZE(answers); i++) {
         Answer *answer = memset((Answer *)PyBytes_AS_STRING(packed) + i, 0, sizeof *answer);
-        if (!PyArg_ParseTuple(PyList_GET_ITEM(answers, i), "LOih", &answer->id, &responder,
-                              &answer->vantage, &answer->is_refused) ||
+        if (!PyArg_ParseTuple(PyList_GET_ITEM(answers, i), "LOhb|f", &answer->id, &responder,
+                              &answer->vantage, &answer->is_refused, &answer->delay_s) ||
             ((answer->is_answered = responder != Py_None) &&
              read_address(responder, &answer->responder)))
             Py_CLEAR(packed);

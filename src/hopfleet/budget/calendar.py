@@ -2,10 +2,11 @@
 
 from collections.abc import Iterable, Mapping
 
-from hopfleet.budget import pools
+import numpy as np
+
+from hopfleet.budget import drops, pools
 from hopfleet.budget._calendar import Account, Clerk, Client
-from hopfleet.budget.limits import COMMON_MISSES, Limit, Limits
-from hopfleet.budget.losses import Losses, is_lossy, was_calm
+from hopfleet.budget.limits import PATIENCE, TRIAL_PATIENCE, Limit, Limits
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEARNED_CAUTION, LEAST_ROOM, Router, Routers
 from hopfleet.budget.turns import Turns
@@ -40,7 +41,7 @@ REMEMBERED_PART = 0.5  # of the last round's replies
 # say. They get what fits beside that router's own slots.
 BUNCHES = 1 << 15
 
-REFILL_S = 2.0  # after a limit is lowered, probes booked before it and an empty bucket still miss
+FITTED_REPLIES = 512  # of a router, by which its misses are judged
 REFUSING = 0.5  # of its replies, from which on a router may refuse any probe
 
 
@@ -63,9 +64,7 @@ class Calendar:
         self._shards: dict[int, _Shard] = {}
         self._pools = pools.Pools(self.routers.usual.reserve, now)
         self._aliasing, self._paced_for = Account(), -1.0
-        self._served_at = self._lead_s = 0.0
-        self._losses = Losses()
-        self._missed: set[Address] = set()  # identities
+        self._served_at = 0.0
         self._remembered = 0
         self._clerk = clerk = Clerk()
         clerk.interfaces, clerk.pools = self.routers, self._pools
@@ -81,7 +80,7 @@ class Calendar:
         self.routers.revise(job)
         for router in self.routers.by_identity.values():
             if router.name and router.limits:  # the inventory is believed
-                router.limits, router.limited = None, False
+                router.limits = None
                 self._impose(router)
         self._pools.revise(self.routers.usual.reserve)
         self._paced_for = -1.0
@@ -99,30 +98,20 @@ class Calendar:
     def credit(self, replies: Mapping[Address, int]) -> None:
         """Count replies that came under an earlier calendar of this round."""
         self._clerk.answering += sum(not self.routers[address].replies for address in replies)
-        for address, count in replies.items():
-            self._router(address).timed += count  # they did not come at once
         self.routers.credit(replies)
 
     def restore(self, rows: Iterable[LimitRow]) -> None:
-        """Limits that were learned before. The last row of an address and kind stands."""
+        """Limits that were learned before. The last row of an address and kind stands. Each
+        restoring brings its trial nearer, or one that holds up few probes would never get any."""
         standing = {row[:2]: row[2:] for row in rows}
-        self._missed.update(self._router(address).identity for address, _ in standing)
         for (address, kind), (rate, patience) in standing.items():
             if rate is None:
                 continue
             if limits := self._limits_of(router := self._router(address)):
-                limits.remember(Kind(kind), Limit(rate, patience), self._are_limits_rare)
+                limits.hold(Kind(kind), Limit(rate, max((patience or PATIENCE) // 2, TRIAL_PATIENCE)))
                 self._impose(router)
             else:  # it has been listed since
                 self.limits_changed.append((address, kind, None, 0))
-
-    def excuse(self, address: Address) -> None:
-        """One flow's packets take several paths here, so a miss says nothing of a limit."""
-        if (limits := self._limits_of(router := self._router(address))) and not limits.is_excused:
-            had_any = bool(limits.standing)
-            limits.waver()
-            if had_any:
-                self._impose(router)
 
     def book(self, booking: Booking, now: float, authority_until: float) -> Slots:
         shard = self._shards.get(booking.shard)
@@ -144,7 +133,7 @@ class Calendar:
         shard.last = Slots(self._epoch, now, known=False)  # for a repeat, should this one raise
         shard.serial, shard.heard_at, shard.lead_s = booking.serial, now, booking.lead_s
         # All that wait aim at one time of arrival, or those from afar would leave gaps.
-        shard.queue_lead_s = self._lead_s = booking.queue_lead_s + LONGEST_DELAY_S
+        shard.queue_lead_s = booking.queue_lead_s + LONGEST_DELAY_S
         self.routers.now, clerk = now, self._clerk
         if not self._is_open and authority_until > now:
             self._is_open = True
@@ -156,7 +145,6 @@ class Calendar:
             self._serve(now)
         for router in clerk.to_review:
             self.routers.review(router)
-            self._losses.review(router)
         clerk.to_review.clear()
         shard.last = Slots(self._epoch, now, True, bytes(shard.slots))
         shard.slots.clear()
@@ -178,16 +166,13 @@ class Calendar:
 
     def _settle(self, shard: _Shard, booking: Booking, now: float) -> None:
         clerk = self._clerk
-        for miss in booking.misses:
-            self._miss(miss, now)
-        for wavering in booking.wavering:
-            self.excuse(wavering)
         for a, b in booking.siblings:
             self.routers.suspect(a, b)
         clerk.settle(shard, booking.answers, now)
         for address, vantage, refused in clerk.watched:
             self._hear(self._router(address), vantage, refused)
         clerk.watched.clear()
+        self._take_misses(booking.misses)
         known = max(clerk.answering, self._remembered, INTERFACES_PER_RATE)
         if known > 1.02 * self._paced_for:
             self._paced_for, slot_s = known, self.routers.usual.slot_s * INTERFACES_PER_RATE / known
@@ -226,72 +211,63 @@ class Calendar:
         if (limits := router.limits) is None or (flags & ECHO and flags & ALIAS):
             return gates
         may_be_refused = flags & BEYOND or limits.refusing > REFUSING
-        for kind, limit in limits.learned.items():
+        for kind, rate in limits.rates.items():
             if kind is Kind.SOURCE or (kind is Kind.UNREACHABLES and may_be_refused):
                 key = (kind, vantage) if kind is Kind.SOURCE else kind
                 gates.append(router.gates.get(key) or router.gates.setdefault(key, Account()))
-                self.routers.set_pace(gates[-1], self.routers.learned(limit.rate))
+                self.routers.set_pace(gates[-1], self.routers.learned(rate))
                 gates[-1].caution = LEARNED_CAUTION
         return gates
 
     def _limits_of(self, router: Router) -> Limits | None:
         """The inventory is believed."""
         if router.limits is None and router.name is None:
-            router.limits, router.limited = Limits(router.pace.budget.rate, router.replies), True
-        if router.limits:
-            self._judge(router, router.limits)
+            router.limits = Limits()
         return router.limits
 
-    @property
-    def _are_limits_rare(self) -> bool:
-        return len(self._missed) < COMMON_MISSES * len(self.routers.by_identity)
+    def _take_misses(self, misses: list[Miss]) -> None:
+        due: dict[Router, None] = {}
+        for address, at, vantage, refused, is_sure in misses:
+            limits = self._limits_of(router := self._router(address))
+            if limits and limits.miss(at, vantage, refused, is_sure):
+                due[router] = None
+        for router in due:
+            # Its tokens may have gone to other pieces of the same router.
+            if not self._fit([router]) and router.whole.hosted:
+                self._fit([router.whole, *router.whole.hosted])
 
-    def _judge(self, router: Router, limits: Limits) -> None:
-        limits.is_fast = router.is_fast and not limits.is_pinned
-        limits.is_believed = limits.is_fast or (self._are_limits_rare and not limits.is_pinned)
-        limits.has_outrun(router.outrun)
-        limits.is_among_lossy = self._losses.is_among_lossy(router)
-        limits.is_lossy = limits.is_among_lossy or is_lossy(router)
-
-    def _miss(self, miss: Miss, now: float) -> None:
-        address, refused, at = miss
-        router, losses = self._router(address), self._losses
-        is_calm = was_calm(router, at)
-        losses.fade(self._clerk.replies)
-        if refused is not None:
-            self._missed.add(router.identity)
-            if is_calm:
-                losses.count_calm(router)
-        limits = self._limits_of(router)
-        # Each router counts once, or a tight one would make loss seem usual.
-        if refused is not None and not (limits and limits.in_question):
-            losses.count_usual()
-        in_force_at = now + self._lead_s + REFILL_S
-        if limits and limits.miss(at, refused, losses.usual, in_force_at, is_calm):
+    def _fit(self, pieces: list[Router]) -> bool:
+        """Whether one bucket for them all changes their limits."""
+        interfaces = [self.routers[address] for each in pieces for address in each.addresses]
+        packed = b"".join([self._clerk.replies_of(each, FITTED_REPLIES) for each in interfaces])
+        replies = np.frombuffer(packed, drops.PROBE)
+        replies = replies[np.argsort(replies["at"], kind="stable")[-FITTED_REPLIES:]]
+        since = replies["at"].min(initial=np.inf)
+        suspects = {each: each.limits for each in pieces if each.limits and each.limits.is_suspect}
+        misses = [miss for limits in suspects.values() for miss in limits.misses_since(since)]
+        found = drops.explain(replies, misses)
+        changed = [it for it, limits in suspects.items() if limits.learn(found, it.pace.budget.rate)]
+        for router in changed:
             self._impose(router)
+        return bool(changed)
 
     def _hear(self, router: Router, vantage: int, refused: bool) -> None:
-        limits = router.limits
-        if limits is None:
-            return
-        self._judge(router, limits)
-        limits.hear(refused)
-        limits.time(self.routers.now, vantage, refused)
-        if not limits.in_question:
-            router.limits, router.limited = None, False
+        if (limits := router.limits) is None:
             return
         keys = {Kind.SOURCE: (Kind.SOURCE, vantage), Kind.UNREACHABLES: Kind.UNREACHABLES}
         accounts = {
             kind: router.gates.get(keys[kind]) if kind else router  # type: ignore[call-overload]
-            for kind in limits.learned
+            for kind in limits.rates
         }
         if source := accounts.get(Kind.SOURCE):
             source.replies += 1
         binding = [kind for kind, account in accounts.items() if account and account.waiting]
-        if limits.relax(binding, self.routers.now + self._lead_s):
+        if limits.hear(refused, binding):
             self._impose(router)
 
     def _impose(self, router: Router) -> None:
+        if router.limits:
+            router.limits.drop_above(router.pace.budget.rate)
         self.routers.review(router)
         standing = router.limits.standing if router.limits else {}
         for kind in Kind:

@@ -5,7 +5,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Mapping
 
 from hopfleet.budget._calendar import Account, Interface
-from hopfleet.budget.limits import FAST_RATE, LARGEST_BURST, LATE_S, RATES, Limits
+from hopfleet.budget.limits import Limits
 from hopfleet.budget.pace import BESIDE_PART, Pace, pace, usual_pace
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import SHADOW
@@ -48,7 +48,7 @@ LEAST_ROOM = 3  # for surprises; a listed router with less is frail
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
 
 # A learned limit has no known burst, and an overrun there costs only a repeat.
-LEARNED_BURST, LEARNED_NATS, LEARNED_CAUTION = 2, 4.0, 1.0
+LEARNED_BURST, LEARNED_BURST_S, LEARNED_NATS, LEARNED_CAUTION = 2, 0.09, 4.0, 1.0
 CRAWLING_RATE = 4.0
 
 
@@ -56,7 +56,6 @@ class Router(Account):
     __slots__ = (
         *("addresses", "ahead", "gates", "has_turn", "hosted", "hosted_by", "identity"),
         *("known_since", "limits", "name", "needs_turn", "pace", "passed_at", "remembered"),
-        *("calm_counted", "calm_misses", "outrun", "timed", "timed_at"),
     )
 
     def __init__(self, identity: Address, usual: Pace, now: float) -> None:
@@ -73,22 +72,6 @@ class Router(Account):
         self.gates: dict[Kind | tuple[Kind, int] | None, Account] = {}  # None is for Echoes
         self.booked = self.heard = LEAST_REVIEW_STEP
         self.needs_turn = self.has_turn = False  # to go as fast as it has earned; see `turns`
-        self.calm_misses, self.calm_counted = 0, 0.0  # see `losses`
-        self.outrun = 0.0  # the highest rung that it has answered faster than
-        self.timed, self.timed_at = 0.0, now  # replies
-        self.ahead = dict.fromkeys(RATES, 0.0)  # and those beyond each rung
-
-    def time(self, now: float) -> None:
-        for rate, ahead in self.ahead.items():
-            allowed = rate * (now - self.timed_at)
-            ahead = self.ahead[rate] = max(ahead + self.replies - self.timed - allowed, 0)
-            if ahead > LARGEST_BURST + LATE_S * rate:
-                self.outrun = max(self.outrun, rate)
-        self.timed, self.timed_at = self.replies, now
-
-    @property
-    def is_fast(self) -> bool:
-        return self.outrun >= FAST_RATE
 
     @property
     def whole(self) -> "Router":
@@ -101,13 +84,13 @@ class Router(Account):
     @property
     def rate(self) -> float:
         """Of its budget, as configured or learned."""
-        total = self.limits.learned.get(Kind.TOTAL) if self.limits else None
-        return min(total.rate if total else math.inf, self.pace.budget.rate)
+        total = self.limits.rates.get(Kind.TOTAL) if self.limits else None
+        return min(total or math.inf, self.pace.budget.rate)
 
     @property
     def busiest_source_s(self) -> float:
         """The time that one vantage's probes need under a limit for each source."""
-        if not (self.limits and Kind.SOURCE in self.limits.learned):
+        if not (self.limits and Kind.SOURCE in self.limits.rates):
             return 0.0
         gates = [gate for key, gate in self.gates.items() if isinstance(key, tuple)]
         return max([(gate.replies + gate.waiting) * gate.slot_s for gate in gates], default=0.0)
@@ -256,8 +239,6 @@ class Routers(dict[Address, Interface]):
         if router.identity in self._suspected and self._is_placed(router):
             del self._suspected[router.identity]
             self._rehost(router)
-        if not router.is_fast:
-            router.time(self.now)
         load = router.replies + router.queued
         router.review_replies = router.replies * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
         router.review_load = load * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
@@ -279,8 +260,9 @@ class Routers(dict[Address, Interface]):
         if router.needs_turn and not router.has_turn:
             part = LEAST_TRUST
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / part
-        learned = router.limits.learned.values() if router.limits else ()
-        router.crawls = any(limit.rate <= CRAWLING_RATE for limit in learned)
+        learned = router.limits.rates.values() if router.limits else ()
+        router.limited = bool(learned)
+        router.crawls = any(rate <= CRAWLING_RATE for rate in learned)
         router.frail = bool(router.name) and full.room < LEAST_ROOM
         router.reserve, router.room = router.pace.reserve, router.pace.room
         router.tightness = min(router.pace.slot_s / self.usual.slot_s, MOST_TIGHTNESS)
@@ -293,8 +275,10 @@ class Routers(dict[Address, Interface]):
             self._join_block(router, replies)
         elif hasattr(router, "block"):
             del router.block
-        if router.hosted:
-            self.set_pace(router.family, self.usual)
+        if hosted := router.whole.hosted:
+            # Two pieces with limits are likely to have one bucket.
+            rates = [it.rate for it in (router.whole, *hosted) if it.rate < it.pace.budget.rate]
+            self.set_pace(router.family, self.learned(max(rates)) if len(rates) > 1 else self.usual)
 
     @property
     def _smallness(self) -> float:
@@ -310,7 +294,8 @@ class Routers(dict[Address, Interface]):
         router.block_part = 1 if replies < NEW_REPLIES else part
 
     def learned(self, rate: float) -> Pace:
-        return pace(Budget(rate, LEARNED_BURST), self._share, LEARNED_NATS)
+        burst = LEARNED_BURST + int(rate * LEARNED_BURST_S)
+        return pace(Budget(rate, burst), self._share, LEARNED_NATS)
 
     def set_pace(self, account: Account, full: Pace) -> None:
         account.slot_s, account.caution = full.slot_s, LEAST_CAUTION
@@ -341,7 +326,6 @@ class Routers(dict[Address, Interface]):
             router.face = interface
         router.addresses.append(interface.address)
         router.replies += interface.replies
-        router.timed += interface.replies
         router.queued += interface.queued
         interface.router = router
 
@@ -349,7 +333,6 @@ class Routers(dict[Address, Interface]):
         """What was booked at the old account may have been for this interface."""
         old.addresses.remove(interface.address)
         old.replies -= interface.replies
-        old.timed -= interface.replies
         old.queued -= interface.queued
         if new.replies > interface.replies and old.known_since > self.now - JOINING_S:
             new.owe(interface.replies * new.slot_s, self.now)
@@ -362,16 +345,12 @@ class Routers(dict[Address, Interface]):
             new.owe(probes * new.slot_s, self.now)
         if not old.addresses:
             new.remembered += old.remembered
-            new.outrun = max(new.outrun, old.outrun)
-            if new.limits is None and new.name is None:
-                new.limits, new.limited = old.limits, old.limited
-            elif new.limits and old.limits:
+            if old.limits and new.name is None:
+                new.limits = new.limits or Limits()
                 new.limits.absorb(old.limits)
             for piece in old, *old.hosted:
                 self._unhost(piece)
             del self.by_identity[old.identity], old.face
-        if new.limits and new.replies and interface.replies:
-            new.limits.retry()
 
     def _rehost(self, piece: Router) -> None:
         """A host has no host itself."""

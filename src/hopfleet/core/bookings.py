@@ -16,6 +16,9 @@ ECHO = 8  # it is an Echo Request to the first router of its footprint; with ALI
 SEEKING = 16  # it looks for its prefix's last hop
 
 TRACE_TIMEOUT_S = 60.0  # after which a live trace asks no further hop
+# A router that cannot reach a neighbour says so after 3 s (RFC 4861). Until then, silence does not
+# show that a probe cost nothing.
+LATE_S = 3.3
 LONGEST_DELAY_S = 0.15  # one way; a probe that takes longer is booked as if it took this
 
 Pools: TypeAlias = tuple[bytes | int, ...]  # the narrowest first; see `shard.outlook`
@@ -25,11 +28,12 @@ Chances: TypeAlias = tuple[tuple[Address | None, float], ...]
 # id, vantage, hop limit, flags, a hash of its vantage and prefix, rank,
 # the time that it takes to tell its agent, and its delay to the router
 Claim: TypeAlias = tuple[int, int, int, int, int, float, float, float, Pools, Chances]
-# a claim's id, who spent an error on its probe, its vantage, and whether that was an Unreachable
-Answer: TypeAlias = tuple[int, Address | None, int, bool]
-# who answered the twin of a probe that drew nothing, whether with an Unreachable, and its slot.
-# Or who was sure to answer such a probe, and None.
-Miss: TypeAlias = tuple[Address, bool | None, float]
+# a claim's id, who spent an error on its probe, its vantage, whether that was an Unreachable,
+# and half its round trip
+Answer: TypeAlias = tuple[int, Address | None, int, bool, float]
+# who should have answered a probe, its slot, its vantage, whether with an Unreachable, and whether
+# that is sure
+Miss: TypeAlias = tuple[Address, float, int, bool, bool]
 
 NAMELESS = bytes(16)  # all routers that answer from the probe's own target, which share a budget
 SHADOW, SHADOWS = b"\xff" * 14, 1 << 15  # multicast, from which no reply comes
@@ -52,7 +56,6 @@ class Booking(msgspec.Struct, array_like=True):
     claims: bytes = b""  # from `budget._calendar.pack`
     answers: bytes = b""  # from `pack_answers` there
     misses: list[Miss] = []
-    wavering: list[Address] = []  # that answered a probe whose twin another answered
     siblings: list[
         tuple[Address, Address]
     ] = []  # that answered probes of one vantage, prefix and hop

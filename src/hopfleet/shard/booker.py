@@ -22,8 +22,7 @@ class Booker:
 
     def __init__(self, shard: int, epoch: int) -> None:
         self.answers: list[Answer] = []
-        self._misses: list[Miss] = []
-        self.wavering: list[Address] = []
+        self.misses: list[Miss] = []
         self.siblings: list[tuple[Address, Address]] = []
         self.lead_s = 0.0  # the recent peak of the time that Slots took to come
         self.offset_s: float | None = None  # by which our clock is ahead of the calendar's
@@ -39,9 +38,8 @@ class Booker:
     def is_ready(self) -> bool:
         return self._open is None and self._serial >= READINGS
 
-    def miss(self, router: Address, refused: bool | None, slot: float) -> None:
-        if self.offset_s is not None:
-            self._misses.append((router, refused, slot - self.offset_s))
+    def on_calendar(self, slot: float) -> float | None:
+        return None if self.offset_s is None else slot - self.offset_s
 
     def ask(self, claims: list[Claim], notice_s: float, now: float, eager: bool) -> Booking | None:
         """The Booking to send, if one is due. Give `claims` only while `is_ready`."""
@@ -54,9 +52,8 @@ class Booker:
             leads = self.lead_s, self._queue_lead_s + notice_s
             head = self._shard, self._epoch, self._calendar, self._serial
             answers = pack_answers(self.answers[:MOST_ANSWERS])
-            self._open = Booking(*head, *leads, pack(claims), answers, self._misses)
-            self._open.wavering, self._open.siblings = self.wavering, self.siblings
-            self._misses, self.wavering, self.siblings = [], [], []
+            self._open = Booking(*head, *leads, pack(claims), answers, self.misses, self.siblings)
+            self.misses, self.siblings = [], []
             del self.answers[:MOST_ANSWERS]
         del self.answers[:-MOST_UNTOLD]
         return self._open

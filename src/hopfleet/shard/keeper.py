@@ -164,10 +164,7 @@ class Keeper:
             if alias:  # a counter alone may be the interface's own
                 self.calendar.routers.signalling.update((address, alias))
         for near, far, _, per_packet in rows if table == "links" else ():
-            if per_packet:
-                self.calendar.excuse(near)
-                self.calendar.excuse(far)
-            else:
+            if not per_packet:
                 self.calendar.routers.passed(near, far)
 
     def _news_for(self, shard: int, cursor: int) -> tuple[int, list[News]]:

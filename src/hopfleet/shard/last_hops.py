@@ -7,7 +7,6 @@ from pathlib import Path
 
 import numpy as np
 
-from hopfleet.budget.limits import FAST_RATE
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import NO_PREFIX, Ending
 from hopfleet.core.job import Job
@@ -18,6 +17,8 @@ from hopfleet.maps.limits import read_limits
 from hopfleet.maps.omissions import seeming_endings
 from hopfleet.maps.reader import Map
 from hopfleet.planner.probing import Flow
+
+TIGHT_RATE = 10.0
 
 
 class TightLastHops:
@@ -56,7 +57,7 @@ class TightLastHops:
     @classmethod
     def of(cls, job: Job, previous: Path | None) -> "TightLastHops | None":
         limits = read_limits(previous) if previous and len(job.targets) else ()
-        tight = [address for address, _, rate, _ in limits if rate and rate <= FAST_RATE]
+        tight = [address for address, _, rate, _ in limits if rate and rate <= TIGHT_RATE]
         return cls(job, Map(previous), tight) if previous and tight else None
 
     def take(self, flow: Flow, result: Result) -> None:

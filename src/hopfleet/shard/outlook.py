@@ -103,14 +103,14 @@ class Outlook:
         if refuser and request.hop_limit >= hops:
             flags |= BEYOND
             surest = max([chance for address, chance in footprint if address], default=0)
-            precautions += (
-                ((refuser, surest - 1),) if surest < SURE and refuser in self._listed else ()
-            )
+            if surest < SURE and (refuser in self._listed or self._gauges.learned_rate(refuser)):
+                precautions += ((refuser, -1.0),)
         tight, hop, is_seeking = self._tight, request.hop_limit, bool(flags & SEEKING)
         if tight and (end := tight.may_answer(flow, hop, _before(request), is_seeking)):
             flags |= BEYOND * tight.was_refused(flow.prefix)
             others = sum([c for a, c in footprint if a and not self._gauges.are_one(a, end)])
             precautions += ((end, others - 1),) if others < SURE else ()
+        request.flags |= flags & BEYOND
         return precautions + footprint, flags
 
     def take_hop(self, flow: Flow, result: Result) -> None:

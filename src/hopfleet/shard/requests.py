@@ -20,6 +20,7 @@ class Request(Future[Result | None]):
         "footprint",
         "hop_limit",
         "is_twin",
+        "missed_at",
         "pools",
         "slot",
         "step",
@@ -34,6 +35,7 @@ class Request(Future[Result | None]):
     footprint: Chances
     claim: int  # its latest
     slot: float
+    missed_at: float | None  # that on the calendar's clock, once its silence has been told
     is_twin: bool  # its flow had been asked at that hop before
 
 

@@ -1,0 +1,119 @@
+"""Silences that a router may have dropped, from which the calendar learns its limits.
+
+A miss is sure if its *twin*, a probe of the same flow that ends at the same router, was answered.
+The planner has no use for most twins, so some are sent from here.
+"""
+
+import heapq
+from collections import defaultdict
+from dataclasses import replace
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.bookings import ALIAS, BEYOND, LIVE
+from hopfleet.core.probes import Outcome, Result, distance_of
+from hopfleet.shard.booker import Booker
+from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.outlook import Outlook
+from hopfleet.shard.requests import Request
+
+REFILL_S = 1.0  # after which a twin finds a token, unless another probe took it
+SUSPECT, PROBABLE = 0.1, 0.5  # chances of a router, from which on a silence is repeated, and told
+# Twins are sent for as long as they pay at that router. After that a few probable silences still
+# get one, since a flood may come later, or may have drowned the twins too.
+VAIN_TWINS, SILENCES_FOR_TWIN = 4, 4
+
+
+class Misses:
+    def __init__(self, booker: Booker, gauges: Gauges, outlook: Outlook) -> None:
+        self._booker, self._gauges, self._outlook = booker, gauges, outlook
+        self.twins: list[Request] = []  # for the dispatcher to take
+        self._vain: defaultdict[Address, float] = defaultdict(float)  # twins, by identity
+        self._due: list[tuple[float, int, Result | None]] = []  # a heap, with each earlier twin
+        # In two generations, by the last one's id: the silences in a row at one hop of a flow.
+        self._open: tuple[dict[int, list[Request]], dict[int, list[Request]]] = ({}, {})
+
+    def fade(self) -> None:
+        self._open = ({}, self._open[0])
+
+    def tick(self, now: float) -> None:
+        while self._due and self._due[0][0] < now:
+            _, probe_id, twin = heapq.heappop(self._due)
+            if silences := self._open[0].get(probe_id) or self._open[1].get(probe_id):
+                request = silences[-1]
+                results = [twin] if twin and twin.responder else request.flow.results.values()
+                reply = next((r for r in results if _ends_alike(r, request.hop_limit)), None)
+                if reply is None:
+                    self._suspect(probe_id, request)
+                elif reply.rtt_ms < 1000 * REFILL_S:  # or this one's may be late too
+                    self._confirm(probe_id, request, reply)
+
+    def take(self, request: Request, result: Result) -> None:
+        """Call before the result goes into its flow."""
+        twin = request.flow.results.get(result.hop_limit)
+        if result.outcome is Outcome.UNANSWERED:
+            request.missed_at = None
+            self._open[0][result.id] = [*(self.forget(twin.id) if twin else ()), request]
+            heapq.heappush(self._due, (request.slot + REFILL_S, result.id, twin))
+        elif _is_refusal(result):
+            for other in request.flow.results.values():
+                if not other.responder and _ends_alike(result, other.hop_limit):
+                    self._confirm(other.id, request, result)
+        elif twin and not twin.responder:
+            self._confirm(twin.id, request, result)
+
+    def forget(self, probe_id: int) -> list[Request]:
+        return self._open[0].pop(probe_id, None) or self._open[1].pop(probe_id, [])
+
+    def _confirm(self, probe_id: int, last: Request, reply: Result) -> None:
+        """A probe that left after the `last` may yet draw a late error."""
+        router = self._outlook.spender(last.flow, reply)
+        for request in self.forget(probe_id):
+            if router and request.slot <= last.slot:
+                self._vain.pop(self._gauges.identities.get(router, router), None)
+                self._tell(request, router, _is_refusal(reply), is_sure=True)
+
+    def _suspect(self, probe_id: int, request: Request) -> None:
+        flow, hop = request.flow, request.hop_limit
+        chance, address = max([(c, a) for a, c in request.footprint if a], default=(0, None))
+        if not address or chance < SUSPECT or request.flags & (ALIAS | LIVE):
+            return
+        if not self._outlook.may_have_dropped(request, address):
+            return
+        if chance > PROBABLE:
+            self._tell(request, address, bool(request.flags & BEYOND), is_sure=False)
+        elif self._gauges.learned_rate(address):  # its slots are dear
+            return
+        silence, router = flow.results.get(hop), self._gauges.identities.get(address, address)
+        if request.is_twin or not silence or silence.id != probe_id:
+            return
+        if self._vain[router] > VAIN_TWINS - 1:
+            self._vain[router] -= (chance > PROBABLE) / SILENCES_FOR_TWIN
+            return
+        self._vain[router] += 1
+        twin = Request()
+        twin.step = "twin"
+        twin.flow = replace(flow, rank=-1, results=dict(flow.results))  # ahead of a flood
+        twin.hop_limit, twin.wait_s, twin.footprint = hop, request.wait_s, ((address, 1.0),)
+        twin.pools, twin.flags = self._outlook.sort(flow, hop, twin.footprint, ("twin",))
+        twin.flags |= request.flags & BEYOND
+        self.twins.append(twin)
+
+    def _tell(self, request: Request, router: Address, refused: bool, is_sure: bool) -> None:
+        if request.missed_at is None:  # the same time each time, whatever the clocks do meanwhile
+            request.missed_at = self._booker.on_calendar(request.slot)
+        if request.missed_at is not None:
+            miss = router, request.missed_at, request.flow.vantage, refused, is_sure
+            self._booker.misses.append(miss)
+
+
+def _is_refusal(result: Result) -> bool:
+    return result.outcome is Outcome.UNREACHABLE
+
+
+def _ends_alike(result: Result, hop_limit: int) -> bool:
+    """Whether a probe of its flow with that hop limit ends at its sender."""
+    if _is_refusal(result):
+        return hop_limit > distance_of(result.hop_limit, result.quoted_hop_limit) or (
+            hop_limit >= result.hop_limit
+        )
+    return result.responder is not None and hop_limit == result.hop_limit
