@@ -80,7 +80,7 @@ def test_a_late_reply_is_not_credited_to_the_next_probe(bench):
     bench.answer(first, at=0.255)
     bench.answer(first, at=0.256)
     bench.prober.expire(0.3)
-    assert bench.outcomes == [(1, Outcome.UNANSWERED), (1, Outcome.LATE)]
+    assert bench.outcomes == [(1, Outcome.UNANSWERED), (1, Outcome.LATE), (1, Outcome.COPY)]
     assert bench.prober.counters == {"late": 1, "duplicate": 1}
 
 

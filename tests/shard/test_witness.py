@@ -4,6 +4,7 @@ from hopfleet.core.probes import Method, Outcome, Result
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.booker import Booker
+from hopfleet.shard.discovery import Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request
@@ -16,9 +17,8 @@ def told(*traces):
     """Each trace is another vantage's (hop, responder, quoted hop limit)."""
     booker = Booker(0, 1)
     gauges = Gauges(len(traces))
-    witness = Witness(
-        booker, gauges, Outlook(Drawing().sites("core edge").network().job(), gauges), 0.0
-    )
+    job = Drawing().sites("core edge").network().job()
+    witness = Witness(booker, gauges, Outlook(job, gauges), Discovery(job.settings.budget), 0.0)
     for vantage, trace in enumerate(traces):
         flow = Flow(vantage, Method.UDP, TARGET, 0)
         for hop, responder, quoted in trace:
@@ -35,11 +35,3 @@ def told(*traces):
 def test_new_interfaces_that_lead_to_one_address_may_be_one_router():
     assert told([(5, A, 1), (6, NEXT, 1)], [(9, NEXT, 1), (8, B, 1)]).siblings == [(B, A)]
     assert not told([(5, NEXT, 1), (6, A, 1)], [(8, NEXT, 1), (9, B, 1)]).siblings
-
-
-def test_a_router_that_answers_two_hops_of_one_flow_is_excused_its_silences():
-    assert told([(5, A, 1), (6, A, 1)]).wavering == [A]
-
-
-def test_but_not_one_that_answers_for_a_router_that_forwards_expired_packets():
-    assert not told([(5, A, 0), (6, A, 1)]).wavering

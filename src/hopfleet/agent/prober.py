@@ -19,6 +19,7 @@ from hopfleet.packets.replies import Reply
 
 REMEMBER_S = 20.0  # after its wait ends, so that a late error is still charged to its router
 MAX_PROBES = 200_000  # waiting, in flight and remembered; further leases are NOT_SENT
+MOST_COPIES = 100  # of one reply that are reported
 GATHER_S = SLOT_WIDTH_S / 2  # waking up costs far more than sending
 
 _CONGESTION = errno.EAGAIN, errno.ENOBUFS, errno.ENOMEM
@@ -33,10 +34,11 @@ class Flight(msgspec.Struct, gc=False):
     key: bytes = b""
     sent_at: float = 0.0
     reported: bool = False
+    replies: int = 0
 
 
 class Prober:
-    """Turns each leased probe into one result, and at most one LATE, in its session's `unsaved`.
+    """Turns each leased probe into one result, and any LATE or COPY, in its session's `unsaved`.
 
     Times are on the agent's monotonic clock.
     """
@@ -48,7 +50,7 @@ class Prober:
         self._waiting: list[tuple[float, int, Flight]] = []
         self._timeouts: list[tuple[float, int, Flight]] = []
         self._remembered: deque[tuple[float, bytes]] = deque()
-        self._flights: dict[bytes, Flight | None] = {}  # by `_key`; None unless a reply is awaited
+        self._flights: dict[bytes, Flight | None] = {}  # by `_key`; None until it is sent
         self._deaf_at = -math.inf
         self._troubles = Troubles()
 
@@ -117,15 +119,18 @@ class Prober:
             self.missed(flight)
 
     def receive(self, reply: Reply, at: float) -> None:
-        flight = self._flights.get(key := _key(reply.target, reply.tag))
+        flight = self._flights.get(_key(reply.target, reply.tag))
         if flight is None or reply.port != flow_port(flight.probe.flow):
-            self.counters[
-                "duplicate" if flight is None and key in self._flights else "foreign"
-            ] += 1
+            self.counters["foreign"] += 1
             return
-        self._flights[key] = None
-        outcome = reply.outcome
-        if flight.reported:
+        outcome, code, copies = reply.outcome, reply.code, flight.replies
+        flight.replies += 1
+        if copies:
+            self.counters["duplicate"] += 1
+            if outcome == Outcome.REACHED or copies > MOST_COPIES:
+                return
+            outcome, code = Outcome.COPY, copies
+        elif flight.reported:
             self.counters["late"] += 1
             if outcome == Outcome.REACHED:
                 return
@@ -143,7 +148,7 @@ class Prober:
                 outcome,
                 reply.responder,
                 rtt_us / 1000 if rtt_us > 0 else 0.0,
-                reply.code,
+                code,
                 reply.quoted_hop_limit,
                 reply.reply_hop_limit,
                 reply.fragment_id,
@@ -182,7 +187,7 @@ class Prober:
         _report_silence(flight, outcome, code)
 
     def _remember(self) -> Flight:
-        """End the first wait. Of an answered probe only the key stays, so bursts cost little."""
+        """End the first wait."""
         ends_at, _, flight = heappop(self._timeouts)
         self._remembered.append((ends_at, flight.key))
         return flight

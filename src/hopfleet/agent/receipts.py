@@ -10,7 +10,7 @@ from hopfleet.core.probes import HOP_METHODS, Outcome, Result
 
 MAX_LINE_BYTES = 4_096
 
-_NO_HOP = (Outcome.NOT_SENT, Outcome.LATE, Outcome.UNSENDABLE)
+_NO_HOP = (Outcome.NOT_SENT, Outcome.LATE, Outcome.UNSENDABLE, Outcome.COPY)
 _encode_lines = msgspec.json.Encoder().encode_lines
 
 

@@ -28,6 +28,7 @@ enum {
 };
 enum { MOST_SENT = 1 << 18, MOST_SILENT = 1 << 15, MOST_LOGGED = 1 << 21 };
 enum { LIVE = 1, ALIAS = 2, ECHO = 8 };
+enum { COPY = -2 };
 
 typedef struct {
     double start, end;
@@ -63,7 +64,7 @@ typedef struct {
     double turn_at, free_at; /* its queue's next turn, and the end of its last span */
     double slot_s, allowance_s, theta, opens_at;
     double token_s, growth, booked, heard; /* of a router, like all that follows */
-    double caution, block_part;
+    double caution, copies, block_part;
     PyObject *family, *block;
     unsigned long long bits; /* see `bloom` */
     double replies, queued, review_replies, review_load, reserve;

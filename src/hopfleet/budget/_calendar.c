@@ -188,6 +188,16 @@ static void log_reply(Clerk *clerk, Interface *responder, const Claim *claim, co
     responder->logged = clerk->logged;
 }
 
+static double weight_of_reply(const Account *router) {
+    return 1 / larger(smaller(router->replies, CALIBRATING_REPLIES), 1);
+}
+
+/* Probes pay for the copies that recent replies had. Any more are paid for afterwards. */
+static void hear_copy(Account *router, double now) {
+    owe(router, router->slot_s / (1 + router->copies), now);
+    router->copies += weight_of_reply(router);
+}
+
 /* `claim` is NULL if it has been forgotten. */
 static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries *entries,
                 const Answer *answer, double now) {
@@ -211,6 +221,7 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries 
     if (router->frail) clerk->frail_slot_s = larger(clerk->frail_slot_s, router->slot_s);
     clerk->answering += !responder->replies++;
     router->replies++;
+    router->copies *= 1 - weight_of_reply(router);
     if (claim) log_reply(clerk, responder, claim, answer);
     clerk->replies++;
     if (router->limited) {
@@ -234,6 +245,11 @@ static void settle(Clerk *clerk, Client *client, const Answer *answer, const Ans
             if (DEPTHS - depth < end - answer)
                 fetch_answer(clerk, client, answer + DEPTHS - depth, depth);
         if (answer->is_answered && !(interface = interface_at(clerk, answer->responder))) return;
+        if (interface && answer->id == COPY) {
+            hear_copy(interface->router, now);
+            Py_DECREF(interface);
+            continue;
+        }
         Claim *claim = take_kept(client->sent, MOST_SENT, answer->id);
         if (!claim) claim = take_kept(client->silent, MOST_SILENT, answer->id);
         learn(clerk, claim ? &claim->outlook : &forgotten, interface, &entries, now);

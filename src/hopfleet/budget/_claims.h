@@ -98,7 +98,7 @@ static double cost_s(const Account *a, double chance, double named) {
     double cost = larger(part_paid(a, chance, named) * a->slot_s, expected * a->allowance_s);
     if (cost < a->token_s) /* its effective bandwidth at the bucket */
         cost = larger(cost, log1p(expected * a->growth) / a->theta * a->token_s);
-    return cost;
+    return cost * (1 + a->copies);
 }
 
 static Entry *entry_of(Entries *entries, Account *account) {

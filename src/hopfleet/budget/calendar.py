@@ -108,7 +108,9 @@ class Calendar:
             if rate is None:
                 continue
             if limits := self._limits_of(router := self._router(address)):
-                limits.hold(Kind(kind), Limit(rate, max((patience or PATIENCE) // 2, TRIAL_PATIENCE)))
+                limits.hold(
+                    Kind(kind), Limit(rate, max((patience or PATIENCE) // 2, TRIAL_PATIENCE))
+                )
                 self._impose(router)
             else:  # it has been listed since
                 self.limits_changed.append((address, kind, None, 0))
@@ -246,7 +248,9 @@ class Calendar:
         suspects = {each: each.limits for each in pieces if each.limits and each.limits.is_suspect}
         misses = [miss for limits in suspects.values() for miss in limits.misses_since(since)]
         found = drops.explain(replies, misses)
-        changed = [it for it, limits in suspects.items() if limits.learn(found, it.pace.budget.rate)]
+        changed = [
+            it for it, limits in suspects.items() if limits.learn(found, it.pace.budget.rate)
+        ]
         for router in changed:
             self._impose(router)
         return bool(changed)

@@ -17,6 +17,7 @@ PROBE = np.dtype([("at", "f8"), ("delay_s", "f4"), ("vantage", "i2"), ("refused"
 
 RATES = np.array([1.0, 10, 2, 3, 4, 5, 6, 8, 15, 20, 30, 50])  # a tie goes to the commonest
 LARGEST_BURST, LONGEST_BURST_S = 10, 5.0  # whichever is more
+LINUX_BURST = 6  # for each source, at 10 a second, or 1 in older kernels
 JITTERS_S = np.array([0, 0.04, 0.1])  # by which the times of two probes may be out of step
 NATS = 12.0  # by which a limit must be likelier than misses at random
 REFILLS, SURE_MISSES = 3, 2  # that it must explain, and half of the sure ones
@@ -56,7 +57,7 @@ def explain(replies: Probes, misses: list[tuple[float, int, bool, bool]]) -> dic
     return found
 
 
-def _fit(probes: Probes, missed: Mask, sure: Mask, kind: Kind) -> tuple[int, float, Mask] | None:
+def _fit(probes: Probes, missed: Mask, sure: Mask, kind: Kind) -> tuple[float, float, Mask] | None:
     """The best bucket's score, its rate, and the misses that it drops."""
     if sure.sum() < SURE_MISSES or missed.all():
         return None
@@ -64,7 +65,7 @@ def _fit(probes: Probes, missed: Mask, sure: Mask, kind: Kind) -> tuple[int, flo
     gaps_s = np.diff(at, prepend=at[0])
     is_first = (np.diff(vantage, prepend=-1) != 0) & (kind is Kind.SOURCE)  # of its bucket
     gaps_s[is_first] = len(at)  # which fills any
-    replies_before = np.cumsum(~missed) - ~missed
+    replies_before: NDArray[np.int64] = np.cumsum(~missed) - ~missed
     drawn = replies_before - RATES[:, None] * np.cumsum(gaps_s)
     in_use = drawn - np.minimum.accumulate(drawn, axis=1)  # by rate and probe
     most = in_use[:, ~missed].max(axis=1)
@@ -86,7 +87,10 @@ def _fit(probes: Probes, missed: Mask, sure: Mask, kind: Kind) -> tuple[int, flo
     rate, jitter = np.unravel_index(scores.argmax(), scores.shape)
     if scores[rate, jitter] <= 0:
         return None
-    return int(scores[rate, jitter]), float(RATES[rate]), is_empty[rate, jitter] & missed
+    # While one vantage asks, a limit for each source looks like one for all.
+    is_unlikely = kind is Kind.SOURCE and round(most[rate]) + 1 < LINUX_BURST
+    score = scores[rate, jitter] - is_unlikely / 2
+    return float(score), float(RATES[rate]), is_empty[rate, jitter] & missed
 
 
 def _entropy(a: NDArray[np.int64], b: NDArray[np.int64]) -> NDArray[np.float64]:

@@ -9,8 +9,6 @@ from collections import Counter
 from itertools import islice
 from typing import NamedTuple
 
-import numpy as np
-
 from hopfleet.budget import drops
 from hopfleet.core.findings import LimitKind as Kind
 

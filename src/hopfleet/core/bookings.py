@@ -15,6 +15,8 @@ BEYOND = 4  # it may pass the last router, which may refuse it
 ECHO = 8  # it is an Echo Request to the first router of its footprint; with ALIAS, no error there
 SEEKING = 16  # it looks for its prefix's last hop
 
+NO_CLAIM, COPY = -1, -2  # the ids of an answer whose claim is forgotten, and of a further reply
+
 TRACE_TIMEOUT_S = 60.0  # after which a live trace asks no further hop
 # A router that cannot reach a neighbour says so after 3 s (RFC 4861). Until then, silence does not
 # show that a probe cost nothing.

@@ -51,6 +51,7 @@ class Outcome(IntEnum):
     NOT_SENT = 5  # the slot was missed, or the agent may have dropped the reply
     LATE = 6  # an error for a probe already reported UNANSWERED: it cost budget but is no hop
     UNSENDABLE = 7  # the agent's kernel keeps refusing it, with errno `code`; no retry, no silence
+    COPY = 8  # a further error for a probe that has drawn one; `code` counts them
 
 
 class Probe(msgspec.Struct, array_like=True, gc=False):

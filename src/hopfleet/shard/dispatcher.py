@@ -15,7 +15,9 @@ from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.attendance import Attendance
 from hopfleet.shard.booker import MOST_CLAIMS, Booker
 from hopfleet.shard.bounds import Bounds
+from hopfleet.shard.copies import Copies
 from hopfleet.shard.desk import Desk
+from hopfleet.shard.discovery import Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.meanings import Meanings
@@ -26,6 +28,7 @@ from hopfleet.shard.witness import Witness
 
 _NO_HOP = {  # and their counters
     Outcome.LATE: "late_errors",
+    Outcome.COPY: "copied_errors",
     Outcome.NOT_SENT: "missed_slots",
     Outcome.UNSENDABLE: "unsendable",
 }
@@ -58,7 +61,8 @@ class Dispatcher:
         self._unclaimed: deque[Request] = deque()
         self._claimed: dict[int, Request] = {}
         self._leased: dict[int, Request] = {}
-        self._witness = Witness(self.booker, self.gauges, self._outlook, now)
+        self._copies, self._discovery = Copies(self, self._outlook), Discovery(job.settings.budget)
+        self._witness = Witness(self.booker, self.gauges, self._outlook, self._discovery, now)
         self.attendance = Attendance(desk, len(job.vantages), now)
         self._meanings, self._bounds = Meanings(self), Bounds(len(job.vantages), len(job.targets))
         self._held: defaultdict[int, list[Request]] = defaultdict(list)
@@ -120,7 +124,7 @@ class Dispatcher:
         while self._sleepers and self._sleepers[0][0] <= now:
             self.tasks.resolve(heapq.heappop(self._sleepers)[2], None)
         self._witness.tick(now)
-        self._unclaimed += self._witness.repeats
+        self._unclaimed += self._discovery.tick(now) + self._witness.repeats
         self._witness.repeats.clear()
 
     def booking(self, now: float, may_claim: bool) -> Booking | None:
@@ -138,6 +142,8 @@ class Dispatcher:
             flow, request.slot = request.flow, slot
             if slot > authority_until - LATEST_SEND_S or self._is_barred(flow):
                 self._unclaimed.append(request)
+                continue
+            if self._is_too_deep(request):
                 continue
             waited_s = request.wait_s if request.wait_s > wait_s else wait_s
             probe = Probe(
@@ -184,11 +190,19 @@ class Dispatcher:
         self.desk.counters[_NO_HOP[result.outcome]] += 1
         if result.outcome is Outcome.LATE:
             self._witness.take_late(vantage, result)
+        elif result.outcome is Outcome.COPY:
+            self._witness.take_copy(vantage, result)
+            self._copies.take(result)
         elif request := self._leased.pop(result.id, None):
             if result.outcome is Outcome.NOT_SENT:
                 self._unclaimed.append(request)
             else:
                 self.tasks.resolve(request, None)
+
+    def _is_too_deep(self, request: Request) -> bool:
+        if is_held := self._copies.holds(request):
+            self._discovery.release(request)
+        return is_held
 
     def _is_barred(self, flow: Flow) -> bool:
         return flow.method in self._barred or flow.target in (self.blocklist or ())
@@ -210,6 +224,8 @@ class Dispatcher:
             if self._is_barred(flow):
                 self.tasks.resolve(request, None)
             elif desk.is_alive(vantage):
+                if self._is_too_deep(request) or self._discovery.holds(request):
+                    continue
                 request.claim = claim = next(self._order)
                 self._claimed[claim] = request
                 hop, (chances, flags) = request.hop_limit, self._outlook.chances(request)

@@ -1,12 +1,14 @@
 """What a shard knows of routers and vantages: heat, delays, and who has answered."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import LONGEST_DELAY_S, Chances
+from hopfleet.core.findings import LimitRow
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.probing import Flow
 
@@ -29,7 +31,7 @@ class Gauges:
     def __init__(self, vantages: int) -> None:
         self.identities: dict[Address, Address] = {}
         self.loads_s: dict[Address, float] = {}  # by identity, of the whole fleet
-        self.learned: dict[Address, float] = {}  # the last rate of each unlisted limit
+        self._learned: dict[Address, dict[int, float]] = {}  # unlisted limits, by kind
         self.hottest_s = SHORTEST_ROUND_S
         self.replies: defaultdict[Address, int] = defaultdict(int)
         self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
@@ -57,8 +59,17 @@ class Gauges:
     def load_s(self, address: Address) -> float:
         return self.loads_s.get(self.identities.get(address, address), 0.0)
 
+    def take_limits(self, rows: Iterable[LimitRow]) -> None:
+        for address, kind, rate, _ in rows:
+            rates = self._learned.setdefault(address, {})
+            rates.pop(kind, None)
+            if rate:
+                rates[kind] = rate
+
     def learned_rate(self, address: Address) -> float | None:
-        return self.learned.get(address) or self.learned.get(self.identities.get(address, address))
+        learned = self._learned
+        rates = learned.get(address) or learned.get(self.identities.get(address, address))
+        return min(rates.values()) if rates else None
 
     def heat(self, address: Address) -> float:
         return self.load_s(address) / self.hottest_s

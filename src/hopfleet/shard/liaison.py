@@ -69,7 +69,7 @@ class Liaison:
             self._plan.identify(moved)
         gauges.loads_s |= advice.heat
         gauges.hottest_s = max(advice.hottest_s, SHORTEST_ROUND_S)
-        gauges.learned |= {address: rate for address, _, rate, _ in advice.limits if rate}
+        gauges.take_limits(advice.limits)
         if self._index == 0:
             for row in moved.items():
                 prober.note("identities", *row)

@@ -72,7 +72,7 @@ class Outlook:
         if beyond > LIKELY:
             flags |= BEYOND
         # Probes that name a router say nothing of those that do not.
-        origin, is_blind = self._origin(flow), named < LIKELY
+        origin, is_blind = self.origin(flow), named < LIKELY
         # Nor do those toward an origin that has been met, of those toward a new one, or to routers.
         kind = 3 if flags & ALIAS else is_blind + (is_blind and origin not in self._met)
         # Whatever the planner says, probes with one guess go wrong in one way, paths converge near
@@ -125,7 +125,7 @@ class Outlook:
     def count(self, request: Request, router: Address | None) -> None:
         """Take who answered, once no late error is likely any more."""
         if router and not router.startswith(SHADOW) and request.hop_limit > NEAR_HOPS:
-            self._met.add(self._origin(request.flow))
+            self._met.add(self.origin(request.flow))
         if last := self._last_before(request):
             self._passed[last[0]] += 1
             if router and self._gauges.are_one(router, last[0]):
@@ -143,9 +143,9 @@ class Outlook:
 
     def shadow_on_way(self, request: Request) -> Address:
         flow = request.flow
-        return shadow(self._origin(flow) + flow.vantage.to_bytes(4), request.hop_limit)
+        return shadow(self.origin(flow) + flow.vantage.to_bytes(4), request.hop_limit)
 
-    def _origin(self, flow: Flow) -> bytes:
+    def origin(self, flow: Flow) -> bytes:
         origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
         return b"AS" + origin.to_bytes(4) if origin else flow.target[:4]
 

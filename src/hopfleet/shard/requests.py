@@ -8,7 +8,7 @@ from hopfleet.core.tasks import Future
 from hopfleet.planner.probing import Flow
 
 _ERRORS = frozenset(
-    {Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG, Outcome.LATE}
+    {Outcome.TIME_EXCEEDED, Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG, Outcome.LATE, Outcome.COPY}
 )
 
 

@@ -4,9 +4,11 @@ import heapq
 
 from hopfleet.budget.routers import BLOCK_BYTES, NEW_REPLIES, YOUNG_REPLIES
 from hopfleet.core.addresses import Address
-from hopfleet.core.bookings import ALIAS, LATE_S
-from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.bookings import ALIAS, COPY, LATE_S, NO_CLAIM
+from hopfleet.core.probes import ADDRESS_UNREACHABLE, Outcome, Result
+from hopfleet.planner.probing import Flow
 from hopfleet.shard.booker import Booker
+from hopfleet.shard.discovery import Discovery
 from hopfleet.shard.gauges import Gauges
 from hopfleet.shard.misses import Misses
 from hopfleet.shard.outlook import SURE, Outlook
@@ -14,11 +16,13 @@ from hopfleet.shard.requests import Request, bunch, spender
 
 LONGEST_S = 15.0  # that a silence waits for its flow to show the router before it
 MEMORY_S = 20.0
-NO_CLAIM = -1
 
 
 class Witness:
-    def __init__(self, booker: Booker, gauges: Gauges, outlook: Outlook, now: float) -> None:
+    def __init__(
+        self, booker: Booker, gauges: Gauges, outlook: Outlook, discovery: Discovery, now: float
+    ) -> None:
+        self._discovery = discovery
         self._booker, self._gauges, self._outlook = booker, gauges, outlook
         self._misses = Misses(booker, gauges, outlook)
         self.repeats = self._misses.twins  # for the dispatcher to take
@@ -35,6 +39,7 @@ class Witness:
             _, probe_id, request = heapq.heappop(self._silent)
             if probe_id in self._answered_late:
                 continue
+            self._discovery.take_passage(request)
             if not self._tell_silence(request, now):
                 heapq.heappush(self._silent, (now + 1, probe_id, request))
         if now >= self._forget_at:
@@ -58,6 +63,10 @@ class Witness:
         self._tell(request, router, result.outcome is Outcome.UNREACHABLE, result.rtt_ms)
         if result.outcome is Outcome.UNREACHABLE:
             self._outlook.take_refusal(flow, result)
+            if result.code == ADDRESS_UNREACHABLE:
+                self._take_failure(flow, result)
+        if not router:
+            self._discovery.take_passage(request)
         if router and not request.flags & ALIAS:
             self._relate(request, result, router)
             if result.outcome is Outcome.TIME_EXCEEDED:
@@ -71,10 +80,20 @@ class Witness:
         if router := spender(result, self._outlook.is_router(result.target)):
             self._answered_late.add(result.id)
             self._gauges.count(router, vantage)
+        if request and result.code == ADDRESS_UNREACHABLE:
+            self._take_failure(request.flow, result)
         if request and router:
             self._tell(request, router, refused, result.rtt_ms)
         elif router:
             self._booker.answers.append((NO_CLAIM, router, vantage, refused, 0.0))
+
+    def take_copy(self, vantage: int, result: Result) -> None:
+        if router := spender(result, self._outlook.is_router(result.target)):
+            self._booker.answers.append((COPY, router, vantage, False, 0.0))
+
+    def _take_failure(self, flow: Flow, result: Result) -> None:
+        for _ in range(self._discovery.take_failure(flow, result, self._gauges.wait_s)):
+            self.take_copy(flow.vantage, result)
 
     def _relate(self, request: Request, result: Result, router: Address) -> None:
         """Parallel links answer in each other's place, and by the same way back."""
@@ -108,7 +127,7 @@ class Witness:
 
     def _tell_silence(self, request: Request, now: float) -> bool:
         """A router that is never heard may have spent a token on it. Whether it could be told."""
-        flow, expected = request.flow, [a for a, chance in request.footprint if chance >= SURE]
+        expected = [a for a, chance in request.footprint if chance >= SURE]
         unheard = self._outlook.shadow_after_router(request)
         if not (unheard or expected or request.flags & ALIAS) and now < request.slot + LONGEST_S:
             return False
