@@ -397,11 +397,3 @@ def test_the_hottest_router_outlasts_a_wave_of_the_planners_chances_that_all_com
     counter.slots.clear()
     counter.run(3, lambda _: HUB[0], lag_s=1.0)
     assert most_excess(list(counter.slots.values()), 90) < 4
-
-
-@pytest.mark.parametrize(("missing", "rate"), [(2, 50), (20, 10)])
-def test_misses_are_taken_for_a_tight_limit_at_once_only_where_they_are_common(missing, rate):
-    counter, routers = Counter(), [address(n) for n in range(100, 300)]
-    counter.calendar.credit(dict.fromkeys(routers, 1))
-    counter.book(misses=[(each, False, 0.0) for each in routers[:missing] + routers[:1] * 5])
-    assert counter.calendar.routers[routers[0]].router.rate == rate

@@ -12,7 +12,6 @@ from hopfleet.lab.emulator.buckets import Tokens
 from tests.budget.test_calendar import Counter, address, claim
 
 ROUTER, PIECE = address(100), address(101)
-VANTAGES = 2
 
 
 def new_counter():
@@ -28,7 +27,7 @@ def ask(seconds, answers, counter=None, at_once=60, routers=(ROUTER,)):
 
     def wish(n):
         number, _, *rest = claim(n, [(routers[n % len(routers)], 1.0)])
-        return number, n // 2 % VANTAGES, *rest
+        return number, int(n % 3 == 0), *rest
 
     counter.book(map(wish, range(at_once)))
     while counter.now < seconds:

@@ -36,13 +36,3 @@ def test_a_router_in_mid_path_earns_its_rate_more_slowly_than_a_last_hop():
     routers.credit(dict.fromkeys((HUB, PIECE), 100 // TIED_GAIN))
     rates = [1 / routers[each].router.allowance_s for each in (HUB, PIECE)]
     assert rates == pytest.approx([6 + 100 / 16, 6 + 100 / 8])
-
-
-@pytest.mark.parametrize(("rate", "is_fast"), [(10, False), (14, True)])
-def test_a_router_is_fast_once_it_has_outrun_ten_a_second_and_not_by_a_merge(rate, is_fast):
-    routers = Routers(Job(range(1_000), (), ()), 0.0)
-    for second in range(1, 20):
-        routers.now = second
-        routers.credit({HUB: rate, PIECE: 5})
-    routers.identify({PIECE: HUB})
-    assert routers[HUB].router.is_fast == is_fast

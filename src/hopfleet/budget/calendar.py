@@ -42,7 +42,7 @@ REMEMBERED_PART = 0.5  # of the last round's replies
 BUNCHES = 1 << 15
 
 FITTED_REPLIES = 512  # of a router, by which its misses are judged
-REFUSING = 0.5  # of its replies, from which on a router may refuse any probe
+REST_S = 1.0
 
 
 class _Shard(Client):
@@ -212,9 +212,8 @@ class Calendar:
             gates.append(echoes)
         if (limits := router.limits) is None or (flags & ECHO and flags & ALIAS):
             return gates
-        may_be_refused = flags & BEYOND or limits.refusing > REFUSING
         for kind, rate in limits.rates.items():
-            if kind is Kind.SOURCE or (kind is Kind.UNREACHABLES and may_be_refused):
+            if kind is Kind.SOURCE or (kind is Kind.UNREACHABLES and flags & BEYOND):
                 key = (kind, vantage) if kind is Kind.SOURCE else kind
                 gates.append(router.gates.get(key) or router.gates.setdefault(key, Account()))
                 self.routers.set_pace(gates[-1], self.routers.learned(rate))
@@ -237,6 +236,8 @@ class Calendar:
             # Its tokens may have gone to other pieces of the same router.
             if not self._fit([router]) and router.whole.hosted:
                 self._fit([router.whole, *router.whole.hosted])
+            if router.limits and router.limits.take_rest():
+                router.owe(REST_S, self.routers.now)
 
     def _fit(self, pieces: list[Router]) -> bool:
         """Whether one bucket for them all changes their limits."""
@@ -247,7 +248,8 @@ class Calendar:
         since = replies["at"].min(initial=np.inf)
         suspects = {each: each.limits for each in pieces if each.limits and each.limits.is_suspect}
         misses = [miss for limits in suspects.values() for miss in limits.misses_since(since)]
-        found = drops.explain(replies, misses)
+        since = max([since, *(limits.forgotten_at for limits in suspects.values())])
+        found = drops.explain(replies, misses, since)
         changed = [
             it for it, limits in suspects.items() if limits.learn(found, it.pace.budget.rate)
         ]
@@ -263,10 +265,11 @@ class Calendar:
             kind: router.gates.get(keys[kind]) if kind else router  # type: ignore[call-overload]
             for kind in limits.rates
         }
-        if source := accounts.get(Kind.SOURCE):
-            source.replies += 1
+        for kind in (Kind.SOURCE, Kind.UNREACHABLES)[: 1 + refused]:
+            if gate := accounts.get(kind):
+                gate.replies += 1
         binding = [kind for kind, account in accounts.items() if account and account.waiting]
-        if limits.hear(refused, binding):
+        if limits.hear(binding):
             self._impose(router)
 
     def _impose(self, router: Router) -> None:

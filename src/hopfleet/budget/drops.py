@@ -15,7 +15,8 @@ from hopfleet.core.findings import LimitKind as Kind
 # When it left, half its round trip, and whether an Unreachable was due. The booking loop's `Reply`.
 PROBE = np.dtype([("at", "f8"), ("delay_s", "f4"), ("vantage", "i2"), ("refused", "i2")])
 
-RATES = np.array([1.0, 10, 2, 3, 4, 5, 6, 8, 15, 20, 30, 50])  # a tie goes to the commonest
+# A tie goes to the commonest, which come first.
+RATES = np.array([1, 10, 2, 5, 20, 50, 3, 4, 6, 8, 15, 25, 30, 40, 1.5, 2.5, 7, 12])
 LARGEST_BURST, LONGEST_BURST_S = 10, 5.0  # whichever is more
 LINUX_BURST = 6  # for each source, at 10 a second, or 1 in older kernels
 JITTERS_S = np.array([0, 0.04, 0.1])  # by which the times of two probes may be out of step
@@ -27,8 +28,11 @@ Probes = NDArray[np.void]
 Mask = NDArray[np.bool_]
 
 
-def explain(replies: Probes, misses: list[tuple[float, int, bool, bool]]) -> dict[Kind, float]:
-    """The limits that dropped the misses, which are as in `core.bookings.Miss`."""
+def explain(
+    replies: Probes, misses: list[tuple[float, int, bool, bool]], since: float
+) -> dict[Kind, float]:
+    """The limits that dropped the misses, which are as in `core.bookings.Miss`. All are known
+    from `since` on."""
     unanswered = np.array([(at, 0, vantage, refused) for at, vantage, refused, _ in misses], PROBE)
     probes = np.concatenate([replies, unanswered])
     delays_s = np.full(probes["vantage"].max(initial=0) + 1, LONGEST_DELAY_S)
@@ -47,7 +51,8 @@ def explain(replies: Probes, misses: list[tuple[float, int, bool, bool]]) -> dic
         fits = [
             (*fit, kind)
             for kind, rows in scopes.items()
-            if kind not in found and (fit := _fit(probes[rows], missed[rows], sure[rows], kind))
+            if kind not in found
+            and (fit := _fit(probes[rows], missed[rows], sure[rows], kind, since))
         ]
         if not fits:
             break
@@ -57,7 +62,9 @@ def explain(replies: Probes, misses: list[tuple[float, int, bool, bool]]) -> dic
     return found
 
 
-def _fit(probes: Probes, missed: Mask, sure: Mask, kind: Kind) -> tuple[float, float, Mask] | None:
+def _fit(
+    probes: Probes, missed: Mask, sure: Mask, kind: Kind, since: float
+) -> tuple[float, float, Mask] | None:
     """The best bucket's score, its rate, and the misses that it drops."""
     if sure.sum() < SURE_MISSES or missed.all():
         return None
@@ -74,7 +81,7 @@ def _fit(probes: Probes, missed: Mask, sure: Mask, kind: Kind) -> tuple[float, f
     is_empty &= (most < np.maximum(LARGEST_BURST, LONGEST_BURST_S * RATES))[:, None, None]
 
     # Loss may be one vantage's, or come and go, so only the probes beside the misses are compared.
-    is_near = (at >= at[missed].min() - BASELINE_S) & (at <= at[missed].max())
+    is_near = (at >= max(at[missed].min() - BASELINE_S, since)) & (at <= at[missed].max())
     answered = ~missed & is_near & np.isin(vantage, vantage[missed])
     drops, lucky = is_empty[..., missed].sum(axis=2), is_empty[..., answered].sum(axis=2)
     lost, usual = missed.sum() - drops, answered.sum() - lucky

@@ -5,6 +5,7 @@ therefore gets a *trial* now and then: its rate is doubled until it is the confi
 drops return.
 """
 
+import math
 from collections import Counter
 from itertools import islice
 from typing import NamedTuple
@@ -12,11 +13,12 @@ from typing import NamedTuple
 from hopfleet.budget import drops
 from hopfleet.core.findings import LimitKind as Kind
 
-KEPT_MISSES = 256
+KEPT_MISSES = 96
 FIT_GROWTH = 8  # a fit is due after one new miss for every so many that are kept
 # Replies that others had to wait behind, before a trial and before each further doubling.
 PATIENCE, TRIAL_PATIENCE, MOST_PATIENCE = 1_000, 40, 60_000
-REFUSING_MEMORY = 10  # replies
+FIRST_REST = 8  # misses; each further rest takes twice as many
+REVISED_S = 5.0  # for which the same drops may yet be explained by another kind of limit
 
 
 class Limit(NamedTuple):
@@ -28,9 +30,10 @@ class Limits:
     def __init__(self) -> None:
         self.standing: dict[Kind, Limit] = {}  # what a later round starts with
         self.rates: dict[Kind, float] = {}  # in force: higher during a trial
-        self.refusing = 0.0  # the part of its recent replies that were Unreachables
         self._misses: dict[tuple[float, int], tuple[bool, bool]] = {}
-        self._unfitted = 0
+        self.forgotten_at = -math.inf  # of the latest miss that is no longer kept
+        self._unfitted, self._unrested, self._rests = 0, 0, 0
+        self._learned_at: dict[Kind, float] = {}
         self._waited: Counter[Kind] = Counter()
 
     def miss(self, at: float, vantage: int, refused: bool, is_sure: bool) -> bool:
@@ -38,7 +41,9 @@ class Limits:
         self._misses[at, vantage] = refused, is_sure
         for oldest in [*islice(self._misses, max(len(self._misses) - KEPT_MISSES, 0))]:
             del self._misses[oldest]
+            self.forgotten_at = max(self.forgotten_at, oldest[0])
         self._unfitted += 1
+        self._unrested += 1
         if self._unfitted * FIT_GROWTH < len(self._misses):
             return False
         self._unfitted = 0
@@ -48,17 +53,29 @@ class Limits:
     def is_suspect(self) -> bool:
         return sum(sure for _, sure in self._misses.values()) >= drops.SURE_MISSES
 
+    def take_rest(self) -> bool:
+        """Whether it should be left alone for a moment. A bucket that is never full again looks
+        like loss."""
+        if is_due := not self.rates and self._unrested >= FIRST_REST << self._rests:
+            self._unrested, self._rests = 0, self._rests + 1
+        return is_due
+
     def misses_since(self, since: float) -> list[tuple[float, int, bool, bool]]:
         return [(*key, *value) for key, value in self._misses.items() if key[0] > since]
 
     def learn(self, found: dict[Kind, float], configured: float) -> bool:
         """Whether any of these limits is news."""
-        found = {k: rate for k, rate in found.items() if configured > rate != self.rates.get(k)}
-        for kind, rate in found.items():
+        found = {kind: rate for kind, rate in found.items() if rate < configured}
+        before, (now, _) = dict(self.rates), max(self._misses)
+        for kind in self.rates.keys() - found.keys() if found else ():
+            if kind in self._learned_at and now < self._learned_at[kind] + REVISED_S:
+                del self.standing[kind], self.rates[kind]
+        for kind, rate in sorted(found.items() - before.items()):
+            self._learned_at[kind] = now
             has_failed = self._is_on_trial(kind)
             patience = 4 * max(self.standing[kind].patience, PATIENCE) if has_failed else PATIENCE
             self.hold(kind, Limit(rate, min(patience, MOST_PATIENCE)))
-        return bool(found)
+        return self.rates != before
 
     def hold(self, kind: Kind, limit: Limit) -> None:
         self.standing[kind], self.rates[kind], self._waited[kind] = limit, limit.rate, 0
@@ -74,9 +91,8 @@ class Limits:
         for kind, limit in other.standing.items():
             self.hold(kind, max(limit, self.standing.get(kind, limit)))
 
-    def hear(self, refused: bool, binding: list[Kind]) -> bool:
+    def hear(self, binding: list[Kind]) -> bool:
         """Whether a reply raises one of the limits that probes wait for."""
-        self.refusing += (refused - self.refusing) / REFUSING_MEMORY
         self._waited.update(binding)
         for kind in binding:
             patience = TRIAL_PATIENCE if self._is_on_trial(kind) else self.standing[kind].patience

@@ -88,11 +88,11 @@ class Router(Account):
         return min(total or math.inf, self.pace.budget.rate)
 
     @property
-    def busiest_source_s(self) -> float:
-        """The time that one vantage's probes need under a limit for each source."""
-        if not (self.limits and Kind.SOURCE in self.limits.rates):
+    def busiest_gate_s(self) -> float:
+        """The time that its probes need under a limit for each source, or for Unreachables."""
+        if not self.limited:
             return 0.0
-        gates = [gate for key, gate in self.gates.items() if isinstance(key, tuple)]
+        gates = [gate for key, gate in self.gates.items() if key is not None]
         return max([(gate.replies + gate.waiting) * gate.slot_s for gate in gates], default=0.0)
 
 
@@ -307,7 +307,7 @@ class Routers(dict[Address, Interface]):
         whole = router.whole
         family = whole, *whole.hosted
         load_s = sum([each.replies + each.queued for each in family]) * slot_s
-        load_s = max(load_s, *[each.busiest_source_s for each in family])
+        load_s = max(load_s, *[each.busiest_gate_s for each in family])
         for each in family:
             self.heated[each.identity] = load_s
         if load_s > self.hottest_s or whole is self._hottest:

@@ -66,6 +66,10 @@ class Gauges:
             if rate:
                 rates[kind] = rate
 
+    @property
+    def has_learned(self) -> bool:
+        return bool(self._learned)
+
     def learned_rate(self, address: Address) -> float | None:
         learned = self._learned
         rates = learned.get(address) or learned.get(self.identities.get(address, address))

@@ -19,7 +19,7 @@ from hopfleet.core.bookings import (
 )
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
-from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.core.probes import ADDRESS_UNREACHABLE, Method, Outcome, Result
 from hopfleet.planner.census.trace import distance, is_from_host
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.gauges import NEAR_HOPS, Gauges
@@ -41,8 +41,9 @@ class Outlook:
         # By router: the probes that went past it, and those of them that it answered.
         self._passed: defaultdict[Address, int] = defaultdict(int)
         self._refused: defaultdict[Address, int] = defaultdict(int)
-        # By prefix: a router that has refused it, and how far away that was.
+        # By prefix: a router that has refused it, and from which hop limit on.
         self._refusers: dict[int, tuple[Address, int]] = {}
+        self._expiries: set[tuple[Address, int, int]] = set()  # at tight routers: vantage and hop
         self._met: set[bytes] = set()  # origins toward which some router has answered
         self.revise(job)
 
@@ -110,17 +111,24 @@ class Outlook:
             flags |= BEYOND * tight.was_refused(flow.prefix)
             others = sum([c for a, c in footprint if a and not self._gauges.are_one(a, end)])
             precautions += ((end, others - 1),) if others < SURE else ()
+        for address, _ in footprint if self._gauges.has_learned else ():
+            is_tight = address and self._gauges.learned_rate(address)
+            if address and is_tight and self._sight(address, flow, hop) not in self._expiries:
+                flags |= BEYOND
         request.flags |= flags & BEYOND
         return precautions + footprint, flags
 
     def take_hop(self, flow: Flow, result: Result) -> None:
+        if result.responder and self._gauges.learned_rate(result.responder):
+            self._expiries.add(self._sight(result.responder, flow, result.hop_limit))
         if self._tight:
             self._tight.take(flow, result)
 
     def take_refusal(self, flow: Flow, result: Result) -> None:
         """All probes that get as far will end there, whatever their planner expects beyond."""
         if result.responder and not is_from_host(result) and flow.prefix != NO_PREFIX:
-            self._refusers[flow.prefix] = result.responder, distance(result)
+            is_forwarded = result.code == ADDRESS_UNREACHABLE  # so not if it expires there
+            self._refusers[flow.prefix] = result.responder, distance(result) + is_forwarded
 
     def count(self, request: Request, router: Address | None) -> None:
         """Take who answered, once no late error is likely any more."""
@@ -148,6 +156,9 @@ class Outlook:
     def origin(self, flow: Flow) -> bytes:
         origin = flow.prefix != NO_PREFIX and self._origins[flow.prefix]
         return b"AS" + origin.to_bytes(4) if origin else flow.target[:4]
+
+    def _sight(self, router: Address, flow: Flow, hop: int) -> tuple[Address, int, int]:
+        return self._gauges.identities.get(router, router), flow.vantage, hop
 
     def _last_before(self, request: Request) -> tuple[Address, int] | None:
         """The identity of the flow's last router before the probe's hop, and the hops between."""
