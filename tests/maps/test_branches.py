@@ -227,6 +227,7 @@ def test_two_branches_in_a_row_make_the_flow_with_the_least_silence(sketch, tmp_
     spine = [1, 2, 3, 4, None, None, 5, None, 8]
     measure(sketch, 0, spine, [1, 2, 20, 21, 22, 3, None, 5, None, 8])
     sketch.join(0, 1, [11, 2])
+    sketch.hop(1, 0, 3, 3)
     (route,) = routes(sketch.build(tmp_path), [1], [0])
     assert [hop.hop for hop in route.hops if hop.evidence == "silent"] == [4, 6]
     assert [hop.addresses[0] for hop in route.hops if hop.addresses] == [*map(ip, [11, 2, 3, 5, 8])]

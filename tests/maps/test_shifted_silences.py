@@ -4,7 +4,6 @@ inferred detour that the vantage's flows never take would put it where a router 
 import pytest
 
 from tests.maps.test_branches import measure
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 
 SHORT, LONG = [2, 3, None, 6, 7], [2, 20, 3, None, 6, 7]
@@ -42,7 +41,18 @@ def test_a_probe_that_may_have_been_past_the_end_places_no_silence(tmp_path):
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|20 * 7!"
 
 
-@known_issue("a silence at the wrong hop")
-def test_a_shortcut_that_the_vantage_may_never_take_places_no_silence(tmp_path):
-    """If all its flows take the long way, 3 answers at hop 4, between 20 and a silence."""
-    assert path_of(forked(LONG, SHORT).build(tmp_path), 1, 1).split()[3] != "*"
+@pytest.mark.parametrize(("heard", "silent"), [({}, []), ({3: 20}, [6])])
+def test_a_shortcut_that_only_another_tree_takes_places_no_silence(tmp_path, heard, silent):
+    """By way of 30 the silent router would be hop 5. Without it, 3 answers there."""
+    sketch = Sketch()
+    usual, short = [1, 2, 20, 21, 3], [1, 2, 30, 3]
+    measure(sketch, 2, [*usual, None, 6, 8], [*short, None, 6, 8])
+    measure(sketch, 0, [*usual, None, 6, 7])
+    sketch.link([9, 6])
+    sketch.add("members", 1, 0)
+    sketch.join(0, 1, [11, 2])
+    for hop, address in heard.items():
+        sketch.hop(1, 0, hop, address)
+    hops = path_of(sketch.build(tmp_path), 1, 1).split()
+    assert {*hops[2].split("|")} == {"20", "30"}
+    assert [n for n, hop in enumerate(hops, 1) if hop == "*"] == silent

@@ -6,8 +6,9 @@ import numpy as np
 
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, search, spans
-from hopfleet.maps.branching.arcs import arc_key, far_of, gap_of, rows_at
+from hopfleet.maps.arrays import NONE, Array, distinct, find, search, spans
+from hopfleet.maps.branching.arcs import gap_of
+from hopfleet.maps.silences import Results, measured_steps
 from hopfleet.maps.walk import SILENT, WIDTH, is_complete, lengths
 
 
@@ -18,149 +19,81 @@ class Listing(NamedTuple):
     prefixes: Array
     cells: Array
     expected: Array  # sorted keys, by the spine and its branches
-    own: Array  # keys, of the pair's replies
-    lent: Array  # and of its vantage's toward the tree's prefix
+    listed: Array  # those, and the vantage's other replies that the path shows
     disputed: Array  # as in `Graphs`
-    stretched: Array  # as in `Layers`
 
 
-def doubted_silences(index: ix.Index, paths: Listing) -> Array:
-    """The flat positions of the silent cells that must be unknown."""
-    flat = paths.cells.ravel()
+def doubted_silences(index: ix.Index, paths: Listing, results: list[Results]) -> Array:
+    """The flat positions of the silent cells that must be unknown.
+
+    A silence stands where the vantage's results place one. Elsewhere it must be as right as the hop
+    before it or the hop after, and none of those results may speak against the path.
+    """
+    flat, (own, tree, base) = paths.cells.ravel(), results
     silent = np.flatnonzero(flat == SILENT)
     rows, hops = silent // WIDTH, silent % WIDTH + 1
-    vantages, prefixes = paths.vantages[rows], paths.prefixes[rows]
-    sighted = distinct(np.append(paths.own, paths.lent))
+    is_bypassed, is_grafted = _ways_in(index, paths, silent)
+    is_inner = hops < _ends(index, paths, paths.listed)[rows]  # or else a flow may have ended
 
-    doubted = _after_strays(index, flat, paths.expected, sighted)[silent]
-    doubted |= hops > _undisputed(index, paths)[rows]
-    is_shown = is_belied = np.zeros(len(silent), bool)
-    if len(index.entrances.least_gap):
-        silences = _Silences(index, paths, silent)
-        doubted |= silences.are_rivalled(sighted)
-        doubted[doubted] = ~silences.are_reached(doubted, sighted)
-        is_shown = silences.are_shown(sighted)
-        # The prefix may be in the wrong tree, so only its own results outweigh its own replies.
-        is_belied = silences.are_belied(paths.own) & ~silences.are_shown(distinct(paths.own))
-        is_belied &= ~was_missed(index, vantages, prefixes, hops)
-    is_unmet = ~was_met(index, vantages, prefixes, hops)
-    doubted &= is_unmet
-    # A pair's reply shows that some longer flow exists, but not that it is this one.
-    is_answered = np.isin(silent, ix.high(paths.own))
-    is_belied = is_belied | (np.isin(rows, paths.stretched) & is_answered & is_unmet)
-    is_expected = find(paths.expected, paths.own) != NONE
-    doubted |= _are_unexplained(index, paths, silent, paths.own[is_expected])
-    is_past_end = hops > _ends(index, paths, paths.own[~is_expected])[rows]
-    return silent[doubted & ~is_shown | is_belied | is_past_end]
+    def place(each: Results, missed: Array) -> Array:
+        return np.asarray(each.placed.ravel()[silent] | missed.ravel()[silent] & is_inner)
+
+    # A prefix may be in the wrong tree, and a tail on the wrong base. So results count only as far
+    # as nearer ones fit the path.
+    fitting = own.heard[find(paths.expected, own.heard) != NONE]
+    fitting = fitting[is_complete(paths.cells)[ix.high(fitting) // WIDTH]]  # or else any reply fits
+    is_placed = place(own, own.likely(fitting))
+    is_astray = _are_astray(index, paths, own.heard, silent)
+    is_placed |= place(tree, tree.missed) & ~is_astray
+    is_astray |= _are_astray(index, paths, tree.heard, silent)
+    is_placed |= place(base, base.missed) & ~(is_astray | is_grafted)
+
+    is_astray |= np.isin(silent, ix.high(own.heard)) | (hops > _undisputed(index, paths)[rows])
+    is_astray |= is_dead_end(index, paths.vantages[rows], paths.prefixes[rows], hops)
+    is_loose = is_bypassed & _have_rivals(index, paths.listed, silent)
+    return silent[~is_placed & (is_astray | is_loose)]
 
 
-class _Silences:
-    """Silent cells, and what the hops before and after each one's run say of it."""
-
-    def __init__(self, index: ix.Index, paths: Listing, places: Array) -> None:
-        self._index, self._paths, self._places = index, paths, places
-        run = places - np.arange(len(places))
-        self._start = places[run.searchsorted(run)]
-        self._stop = places[run.searchsorted(run, "right") - 1] + 1
-        self._is_inner = self._start % WIDTH > 0  # the builder has judged the start of a path
-
-    def are_shown(self, sighted: Array) -> Array:
-        """Whether the vantage met an address after it that only silent routers lead to."""
-        return self._is_followed(sighted, by_rival=False)
-
-    def are_rivalled(self, sighted: Array) -> Array:
-        """Whether the hop after it may be right without it. That is no matter where the tree's
-        flows crossed it from the hop before."""
-        expected = self._paths.expected
-        rivalled = self._is_followed(expected, by_rival=True) & self._is_inner
-        rivalled[rivalled] = self._are_unvouched(rivalled)
-        rivalled |= self.are_belied(sighted)
-        return rivalled
-
-    def are_belied(self, sighted: Array) -> Array:
-        """Whether the vantage met a rival after it, which the path does not expect there."""
-        unexpected = distinct(sighted[find(self._paths.expected, sighted) == NONE])
-        belied: Array = self._is_followed(unexpected, by_rival=True) & self._is_inner
-        return belied
-
-    def are_reached(self, chosen: Array, sighted: Array) -> Array:
-        """Whether the tree's measured steps lead into it from a router that the vantage met."""
-        index, steps, wanted = self._index, self._index.steps, self._places[chosen]
-        trees, reached = index.prefixes.tree[self._paths.prefixes], np.zeros(len(wanted), bool)
-        last = np.full(len(trees), NONE)
-        last[wanted // WIDTH] = wanted
-        met = ix.pair_key(ix.high(sighted), index.nodes.node[ix.low(sighted)])
-        while len(met := distinct(met[ix.high(met) < last[ix.high(met) // WIDTH]])):
-            owners, rows = rows_at(
-                steps.key, ix.pair_key(trees[ix.high(met) // WIDTH], ix.low(met))
-            )
-            taken = steps.measured[rows]
-            after, arcs = ix.high(met[owners[taken]]) + 1, index.arcs.key[steps.arc[rows[taken]]]
-            reached |= np.isin(wanted, spans(after, after + gap_of(arcs))[1])
-            fits = after % WIDTH + gap_of(arcs) < WIDTH
-            met = ix.pair_key(after + gap_of(arcs), far_of(arcs))[fits]
-        return reached
-
-    def _are_unvouched(self, chosen: Array) -> Array:
-        """Whether no router of the hop before was seen to lead into it, or one that was not has a
-        way round it. Any vantage's flow toward the tree counts right after that router, and its
-        own at that hop. Before a graft, flows toward the base count."""
-        index, steps = self._index, self._index.steps
-        places, start = self._places[chosen], self._start[chosen]
-        owners, addresses = _at(self._paths.expected, start - 1)
-        rows, columns = np.divmod(places[owners], WIDTH)
-        nodes, trees = index.nodes.node[addresses], index.prefixes.tree[self._paths.prefixes[rows]]
-        is_own = find(steps.key, ix.pair_key(trees, nodes)) != NONE
-        trees = np.where(is_own, trees, index.prefixes.base[trees])
-        crossed = was_missed(index, self._paths.vantages[rows], trees, columns + 1)
-        which, taken = rows_at(steps.key, ix.pair_key(trees, nodes))
-        which, arcs = which[steps.measured[taken]], steps.arc[taken][steps.measured[taken]]
-        crossed[which[gap_of(index.arcs.key[arcs]) > (places - start)[owners[which]]]] = True
-        unvouched: Array = np.bincount(owners[crossed], minlength=len(places)) == 0
-        is_lost = find(steps.key, ix.pair_key(trees, nodes)) == NONE
-        others = np.flatnonzero(is_lost & ~crossed & ~unvouched[owners])
-        stop = self._stop[chosen][owners[others]]
-        is_open = self._lead_round(
-            nodes[others], start[owners[others]], places[owners[others]], stop
-        )
-        unvouched[owners[others[is_open]]] = True
-        return unvouched
-
-    def _lead_round(self, nodes: Array, start: Array, places: Array, stop: Array) -> Array:
-        """Whether arcs lead from each node before `start` to one that is listed at `stop`, by a
-        router that answers at its place."""
-        arcs, expected = self._index.arcs.key, self._paths.expected
-        listed = np.sort(ix.pair_key(ix.high(expected), self._index.nodes.node[ix.low(expected)]))
-        leads = np.zeros(len(nodes), bool)
-        which, at = np.arange(len(nodes)), start - 1
-        while len(which):
-            owners, rows = spans(
-                *(search(arcs, arc_key(nodes + n, 0 * nodes, 0 * nodes)) for n in (0, 1))
-            )
-            which, before, nodes = which[owners], at[owners], far_of(arcs[rows])
-            at = before + gap_of(arcs[rows]) + 1
-            fits = (places[which] <= before) | (places[which] >= at)
-            has_arrived = (
-                fits & (at == stop[which]) & (find(listed, ix.pair_key(at, nodes)) != NONE)
-            )
-            leads[which[has_arrived]] = True
-            going = np.flatnonzero(fits & (at < stop[which]))
-            going = going[first_rows(hashed(which[going], at[going], nodes[going]))]
-            which, at, nodes = which[going], at[going], nodes[going]
-        return leads
-
-    def _is_followed(self, keys: Array, *, by_rival: bool) -> Array:
-        """A *rival* is an address to which a link leads across fewer silent hops."""
-        owners, addresses = _at(keys, self._stop)
-        is_rival = self._index.entrances.least_gap[addresses] < (self._stop - self._start)[owners]
-        return np.bincount(owners[is_rival == by_rival], minlength=len(self._places)) > 0
+def _are_astray(index: ix.Index, paths: Listing, heard: Array, silent: Array) -> Array:
+    """Whether replies that the path does not expect bear on each silence."""
+    strays = heard[find(paths.expected, heard) == NONE]
+    is_astray: Array = _after_strays(index, paths.cells.ravel(), paths.expected, heard)[silent]
+    is_astray |= silent % WIDTH >= _ends(index, paths, strays)[silent // WIDTH]
+    return np.asarray(is_astray | _have_rivals(index, strays, silent))
 
 
-def was_met(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
-    """Whether the vantage met a silence at that hop, toward the prefix or its tree's."""
-    trees = index.prefixes.tree[prefixes]
-    met: Array = was_missed(index, vantages, prefixes, hops)
-    return met | was_missed(index, vantages, trees, hops)
+def _runs(silent: Array) -> tuple[Array, Array]:
+    """Where each one's run of silent cells starts and stops."""
+    run = silent - np.arange(len(silent))
+    return silent[run.searchsorted(run)], silent[run.searchsorted(run, "right") - 1] + 1
+
+
+def _have_rivals(index: ix.Index, keys: Array, silent: Array) -> Array:
+    """Whether one of the addresses right after each one's run can be reached without it. The
+    builder has judged the silences with which a path starts."""
+    if not len(index.entrances.least_gap):  # the first release's maps do not tell
+        return np.zeros(len(silent), bool)
+    start, stop = _runs(silent)
+    owners, after = _at(keys, stop)
+    is_rival = index.entrances.least_gap[after] < (stop - start)[owners]
+    return np.asarray(np.bincount(owners[is_rival], minlength=len(silent)) * (start % WIDTH) > 0)
+
+
+def _ways_in(index: ix.Index, paths: Listing, silent: Array) -> tuple[Array, Array]:
+    """Whether some router right before each one's run was not seen to lead into it, and whether
+    the listed flow's is such a one, and in the prefix's own tree rather than its base."""
+    is_bypassed, is_grafted = np.zeros((2, len(silent)), bool)
+    if len(index.nodes.node):
+        start, _ = _runs(silent)
+        owners, before = _at(paths.listed, start - 1)
+        trees = index.prefixes.tree[paths.prefixes[silent[owners] // WIDTH]]
+        which, arcs = measured_steps(index, trees, nodes := index.nodes.node[before])
+        is_unseen = np.ones(len(owners), bool)
+        is_unseen[which[gap_of(arcs) > (silent - start)[owners[which]]]] = False
+        is_own = find(index.steps.key, ix.pair_key(trees, nodes)) != NONE
+        is_own &= before == paths.cells.ravel()[start[owners] - 1]
+        is_bypassed[owners[is_unseen]] = is_grafted[owners[is_unseen & is_own]] = True
+    return is_bypassed, is_grafted
 
 
 def was_missed(index: ix.Index, vantages: Array, prefixes: Array, hops: Array) -> Array:
@@ -201,20 +134,6 @@ def _after_strays(index: ix.Index, flat: Array, expected: Array, sighted: Array)
     after: Array = np.logical_or.accumulate(parting.reshape(-1, WIDTH), axis=1).ravel()
     after |= stray[:-2] | stray[1:-1] | stray[2:]
     return after
-
-
-def _are_unexplained(index: ix.Index, paths: Listing, silent: Array, fitting: Array) -> Array:
-    """Whether each is a dead end that no `fitting` reply of its pair accounts for. One from as far
-    on does, and so does one from the last router on a shorter branch."""
-    rows, hops = silent // WIDTH, silent % WIDTH + 1
-    owners, columns = np.divmod(ix.high(fitting), WIDTH)
-    reached = np.zeros(len(paths.cells), int)
-    np.maximum.at(reached, owners, columns + 1)
-    is_explained = (reached[rows] >= hops) | (_ends(index, paths, fitting)[rows] < hops)
-    is_explained &= is_complete(paths.cells)[rows]  # or else any reply fits
-    is_dead = is_dead_end(index, paths.vantages[rows], paths.prefixes[rows], hops)
-    unexplained: Array = is_dead & ~is_explained
-    return unexplained
 
 
 def _undisputed(index: ix.Index, paths: Listing) -> Array:

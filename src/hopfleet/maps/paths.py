@@ -6,16 +6,18 @@ from itertools import pairwise
 
 import numpy as np
 
-from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
+from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
-from hopfleet.maps.arrays import NONE, Array, distinct, find, octets, run_starts, search, spans
+from hopfleet.maps.arrays import NONE, Array, distinct, find, run_starts, search, spans
 from hopfleet.maps.bases import basis_words
 from hopfleet.maps.branching.layers import lay_out
 from hopfleet.maps.branching.vetoes import for_tree_or_base
 from hopfleet.maps.branching.widening import widen
 from hopfleet.maps.doubts import Listing, doubted_silences, is_dead_end
+from hopfleet.maps.heard import furthest_hops, rows_of, sightings
 from hopfleet.maps.reader import Map
+from hopfleet.maps.silences import Results, results_toward
 from hopfleet.maps.walk import (
     END,
     SILENT,
@@ -44,32 +46,30 @@ class Paths:
 
 
 def replies_of(replies: ix.Replies, vantages: Array, prefixes: Array) -> tuple[Array, Array]:
-    """The rows that each pair got, after the number of the pair. Probes that follow a loop may
-    have gone further than a path can, and are left out."""
-    start = ix.reply_key(prefixes, vantages, 0, 0)
-    stop = ix.reply_key(prefixes, vantages, MAX_HOP_LIMIT + 1, 0)
-    return spans(search(replies.key, start), search(replies.key, stop))
+    """The rows that each pair got, after the number of the pair."""
+    return rows_of(replies.key, vantages, prefixes)
 
 
 def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
-    own, own_address, own_hop = _sightings(index, vantages, prefixes)
-    furthest = _furthest(own[own_hop], len(prefixes))
+    own, own_address, own_hop = sightings(index, vantages, prefixes)
+    furthest = furthest_hops(own[own_hop], len(prefixes))
     furthest[index.prefixes.loops(prefixes)] = 0  # its replies may be from past the first turn
     if not len(index.nodes.node):  # the first release's paths are one flow, however long others are
         furthest[:] = 0
-    cells, branches, disputed, known, stretched = _widened(index, vantages, prefixes, furthest)
+    results = results_toward(index, vantages, prefixes)
+    cells, branches, disputed, known = _widened(index, vantages, prefixes, furthest, results)
     is_traced = follow_traces(index.traces, cells, vantages, prefixes)
     branches, disputed = (
         branches[~is_traced[ix.high(branches) // WIDTH]],
         disputed[~is_traced[ix.high(disputed)]],
     )
-    flat, stretched = cells.ravel(), stretched[~is_traced[stretched]]
+    flat = cells.ravel()
     # No other flow's reply adds to a trace that came to its own end, or puts it in doubt.
     is_whole = is_traced & index.watched_ends.are_shown(vantages, prefixes)
     is_aside = is_whole[own // WIDTH] & (flat[own] != own_address)
     if (is_aside := is_aside | _on_other_branches(cells, is_traced, known, own, own_address)).any():
         own, own_address, own_hop = own[~is_aside], own_address[~is_aside], own_hop[~is_aside]
-        furthest = np.minimum(furthest, _furthest(own[own_hop], len(prefixes)))
+        furthest = np.minimum(furthest, furthest_hops(own[own_hop], len(prefixes)))
     _reopen(index, cells, known, own[own_hop], own_address[own_hop], prefixes)
     _fill_in(cells, own[own_hop], own_address[own_hop])
     # A longer way to a listed router is no known flow's, so its reply cannot join the list.
@@ -82,14 +82,12 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     # A tree's members share its routes, so its own prefix's branches are theirs too.
     # A prefix that loops gives no branches: its replies may be from past the first turn.
     trees = index.prefixes.tree[prefixes]
-    lenders = np.where((trees == prefixes) | index.prefixes.loops(trees) | is_traced, NONE, trees)
-    lent, lent_address, lent_hop = _sightings(index, vantages, lenders)
-    lent = ix.pair_key(lent, lent_address)[lent_hop]
+    lent = results[1].heard
+    lent = lent[
+        ~((trees == prefixes) | index.prefixes.loops(trees) | is_traced)[ix.high(lent) // WIDTH]
+    ]
     places = np.flatnonzero(flat >= 0)
     expected = np.concatenate([ix.pair_key(places, flat[places]), branches])
-    listing = Listing(vantages, prefixes, cells, np.sort(expected), own, lent, disputed, stretched)
-    doubted = doubted_silences(index, listing)
-    flat[doubted := doubted[~is_whole[doubted // WIDTH]]] = UNKNOWN
 
     measured = np.zeros(flat.shape, bool)
     measured[places] = find(got, expected[: len(places)]) != NONE
@@ -100,6 +98,10 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     sighted = np.concatenate([own, _merging(index, flat, trees), lent, scattered])
     sighted = sighted[~index.prefixes.loops(prefixes)[ix.high(sighted) // WIDTH]]
     extra = distinct(np.concatenate([branches, sighted]))
+    listed = distinct(np.append(expected, extra))
+    listing = Listing(vantages, prefixes, cells, np.sort(expected), listed, disputed)
+    doubted = doubted_silences(index, listing, results)
+    flat[doubted := doubted[~is_whole[doubted // WIDTH]]] = UNKNOWN
     shown = flat[ix.high(extra)]
     extra = extra[(shown >= 0) & (shown != ix.low(extra))]
     measured[ix.high(extra[find(got, extra) == NONE])] = False
@@ -108,12 +110,6 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     is_dead = is_dead_end(index, vantages[paths], prefixes[paths], columns + 1)
     measured[paths * WIDTH + columns] = index.misses.went_unanswered(probed) & ~is_dead
     return Paths(cells, measured.reshape(cells.shape), ix.high(extra), ix.low(extra), doubted)
-
-
-def _furthest(places: Array, pairs: int) -> Array:
-    furthest = np.zeros(pairs, int)
-    np.maximum.at(furthest, places // WIDTH, places % WIDTH + 1)
-    return furthest
 
 
 def _on_other_branches(
@@ -134,37 +130,25 @@ def published(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     return infer(shown, vantages, prefixes)
 
 
-def _widened(index: ix.Index, vantages: Array, prefixes: Array, least: Array) -> tuple[Array, ...]:
+def _widened(
+    index: ix.Index, vantages: Array, prefixes: Array, least: Array, results: list[Results]
+) -> tuple[Array, ...]:
     """One flow of each pair, the keys (flat position, address) of all its flows, those
-    (pair, node) where its spine is disputed, (pair, address) of all branches, however long, and
-    the pairs whose flow was taken for its length."""
+    (pair, node) where its spine is disputed, and (pair, address) of all branches, however long."""
     cells = walk_masked(index, vantages, prefixes)
-    branches = disputed = known = stretched = np.zeros(0, np.int64)
+    branches = disputed = known = np.zeros(0, np.int64)
     if len(index.arcs.key):
         graphs = widen(index, cells, vantages, prefixes)
-        layers = lay_out(graphs, least, _met_silences(index, vantages, prefixes))
+        layers = lay_out(
+            graphs, least, np.any([each.likely(each.heard) for each in results], axis=0)
+        )
         disputed = graphs.disputed
-        cells[layers.paths], stretched = layers.cells, layers.stretched
+        cells[layers.paths] = layers.cells
         addresses = unmask(index, layers.addresses, prefixes[layers.places // WIDTH])
         branches = ix.pair_key(layers.places, addresses)
         known = ix.pair_key(graphs.path[graphs.far[graphs.edge]], graphs.address)
     unmask_cells(index, cells, prefixes)
-    return cells, branches, disputed, known, stretched
-
-
-def _met_silences(index: ix.Index, vantages: Array, prefixes: Array) -> Array:
-    """By pair and column: whether the vantage met a silence toward the prefix, its tree's or the
-    base's, and a router further on."""
-    met, misses = np.zeros((len(prefixes), WIDTH), bool), index.misses.key
-    trees = index.prefixes.tree[prefixes]
-    for toward in prefixes, trees, np.where(trees == NONE, NONE, index.prefixes.base[trees]):
-        start = ix.reply_key(toward, vantages, 0, 0)
-        pairs, rows = spans(search(misses, start), search(misses, start + (WIDTH << 8)))
-        hops, (pairs, owners) = ix.hop_of(misses[rows]), np.unique(pairs, return_inverse=True)
-        places, _, fixes = _sightings(index, vantages[pairs], toward[pairs])
-        goes_on = hops < _furthest(places[fixes], len(pairs))[owners]
-        met[pairs[owners[goes_on]], hops[goes_on] - 1] = True
-    return met
+    return cells, branches, disputed, known
 
 
 def _merging(index: ix.Index, flat: Array, trees: Array) -> Array:
@@ -183,7 +167,7 @@ def _scattered(index: ix.Index, vantages: Array, trees: Array) -> Array:
     graft. No link is proved there, so a spine may mix branches."""
     bases = np.where(trees == NONE, NONE, index.prefixes.base[trees])
     bases[index.prefixes.loops(bases) | (not len(index.wavering.key))] = NONE
-    places, address, fixes = _sightings(index, vantages, bases)
+    places, address, fixes = sightings(index, vantages, bases)
     fixes &= find(index.wavering.key, ix.pair_key(bases[places // WIDTH], address)) != NONE
     places, address = places[fixes], address[fixes]
     pairs, path = np.unique(places // WIDTH, return_inverse=True)
@@ -218,22 +202,6 @@ def _past_graft(index: ix.Index, vantages: Array, tails: Array) -> Array:
     keys = ix.pair_key(owners, index.nodes.node[spine])[columns > graft[owners]]
     owners, _, spine = answering(walk_masked(index, vantages, tails))
     return np.setdiff1d(keys, ix.pair_key(owners, index.nodes.node[spine]))
-
-
-def _sightings(index: ix.Index, vantages: Array, prefixes: Array) -> tuple[Array, Array, Array]:
-    """Each reply's flat position and address, and whether it fixes the responder's distance.
-
-    An Unreachable does not: it comes back for every hop limit from the responder's on. Nor
-    does a reply from the probe's own target, which names no branch.
-    """
-    replies = index.replies
-    pairs, rows = replies_of(replies, vantages, prefixes)
-    places = pairs * WIDTH + replies.hop(rows) - 1
-    address, fixes = replies.address[rows], replies.outcome(rows) == Outcome.TIME_EXCEEDED
-    if len(index.stand_ins.address):  # flows vary the last two bytes of their target
-        sender, target = octets(index.addresses.address[address]), index.prefixes.address
-        fixes &= (sender[:, :14] != octets(target[prefixes[pairs]])[:, :14]).any(axis=1)
-    return places, address, fixes
 
 
 def _reopen(

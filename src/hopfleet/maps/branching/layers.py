@@ -23,7 +23,6 @@ class Layers(NamedTuple):
     cells: Array  # for each of them, that flow, as from `walk`
     places: Array  # the flat position of every address that some flow meets
     addresses: Array
-    stretched: Array  # paths whose flow was taken for its length, over one with less silence
 
 
 def lay_out(graphs: Graphs, least: Array, met: Array) -> Layers:
@@ -37,15 +36,12 @@ def lay_out(graphs: Graphs, least: Array, met: Array) -> Layers:
     length, end = np.zeros(len(met), int), np.zeros(len(met), int)
     ends = np.flatnonzero(graphs.is_end)
     silences = np.full(len(met), most := _NO_ADDRESS // _LATE - 1)
-    fewest = taken = silences.copy()
     for hops, price in enumerate(prices):
         silences[length < least] = most
         whole = ends[price[ends] // _LATE <= silences[graphs.path[ends]]]
         whole = whole[price[whole].argsort(kind="stable")[::-1]]  # the cheapest is assigned last
         length[graphs.path[whole]], end[graphs.path[whole]] = hops, whole
         silences[graphs.path[whole]] = price[whole] // _LATE
-        fewest = np.minimum(fewest, silences)
-        taken = np.where(length == hops, silences, taken)
     if len(prices) > MAX_HOP_LIMIT + 1:
         length[graphs.path[prices[-1] < _UNREACHED]] = 0
     paths = np.flatnonzero(length)
@@ -64,8 +60,7 @@ def lay_out(graphs: Graphs, least: Array, met: Array) -> Layers:
     listed = hop <= length[path]
     owners, rows = rows_at(graphs.edge, edge[listed])
     places = (path * WIDTH + hop - 1)[listed]
-    stretched = np.flatnonzero(taken * _LATE // _SILENCE > fewest * _LATE // _SILENCE)
-    return Layers(paths, cells, places[owners], graphs.address[rows], stretched)
+    return Layers(paths, cells, places[owners], graphs.address[rows])
 
 
 def _spread(graphs: Graphs, shown: Array, met: Array) -> tuple[list[Array], ...]:
