@@ -45,6 +45,7 @@ STEPS = {
     "turn_back": "tree loops",
     "list_branches": "unsteady",
     "follow_leads": "leads",
+    "look_past_targets": "past targets",
     "Sample.run": "sample",
     "Proving.prove": "proofs",
     "Proving.finish": "proofs",

@@ -42,8 +42,9 @@ from hopfleet.maps.omissions import (
 )
 from hopfleet.maps.own_results import OwnResults
 from hopfleet.maps.selection import Selection, select
-from hopfleet.maps.shortfalls import withdraw_proxied_arrivals, withdraw_short_ends
+from hopfleet.maps.shortfalls import withdraw_short_ends
 from hopfleet.maps.spelling import prefix_column
+from hopfleet.maps.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
 from hopfleet.maps.watching import with_traces
 from hopfleet.topology.ends import Basis
 
@@ -85,7 +86,7 @@ def build(
         book, labels = numbering.result(), labelling.result()
         bare, identity, tally = _index(job, found, selection, book, labels, out_dir, pool, aside)
         del selection
-        bare = replace(bare, refusals=own.refusals(book))
+        bare = withdraw_replies_past_targets(replace(bare, refusals=own.refusals(book)))
         bare, shortfalls = withdraw_short_ends(spines.with_turn_offs(bare))
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)

@@ -1,6 +1,5 @@
 """Ends of paths that lie short of the last hop. Without its end, a path closes with `unknown`."""
 
-from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -55,20 +54,6 @@ def withdraw_short_ends(index: ix.Index) -> tuple[ix.Index, Shortfalls]:
     met = met[replies.address[met] == ix.low(dropped[owners])]
     swallowed = ix.pair_key(ix.high(replies.key[met]), replies.vantage(met))
     return index, Shortfalls(swallowed, distinct(ix.high(ends[is_passed])))
-
-
-def withdraw_proxied_arrivals(index: ix.Index) -> ix.Index:
-    """A box on the way may answer every SYN in the target's name. Where the census got no answer,
-    another vantage's counts only if its path comes as far as the prefix's last hop."""
-    key, prefixes, node = index.arrivals.key, index.prefixes, index.nodes.node
-    odd = key[prefixes.ending[ix.high(key)] != Ending.REACHED]
-    odd = odd[prefixes.last_hop[ix.high(odd)] != NONE]
-    is_short = np.zeros(len(odd), bool)
-    for chunk in chunks(len(odd)):
-        cells = walk(index, ix.low(odd[chunk]), ix.high(odd[chunk]))
-        last_hop = node[prefixes.last_hop[ix.high(odd[chunk])], None]
-        is_short[chunk] = ~((cells >= 0) & (node[cells.clip(0)] == last_hop)).any(axis=1)
-    return replace(index, arrivals=ix.Arrivals(np.setdiff1d(key, odd[is_short])))
 
 
 def _are_passed(index: ix.Index, ends: Array) -> Array:

@@ -14,6 +14,7 @@ from hopfleet.planner import constants
 from hopfleet.planner.census import Census, End
 from hopfleet.planner.graph import Interface, Node
 from hopfleet.planner.leads import note_ends
+from hopfleet.planner.past_targets import look_past_targets
 from hopfleet.planner.probing import Unsent
 from hopfleet.planner.route import Route, Site
 from hopfleet.planner.sorting import Divider, Test, Trial
@@ -75,7 +76,8 @@ class Origin:
         await group.finish()
         for route in self.routes:
             await route.own.written
-        note_ends(self._tracer, self._ends, self._destination.rank)
+        note_ends(self._tracer, self._ends, rank := self._destination.rank)
+        self._tracer.pairings.start(look_past_targets(self._tracer, self._ends, rank))
         self._asides.clear()  # they lead back to this, and a cycle would keep the block for good
 
     async def _count(self) -> None:

@@ -1,0 +1,68 @@
+"""Replies that say nothing of the way to a target, though they were drawn by probes toward it."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from hopfleet.core.findings import Ending
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, distinct, find
+from hopfleet.maps.branching.arcs import rows_under
+from hopfleet.maps.branching.steps import last_hops
+from hopfleet.maps.walk import chunks, walk
+
+
+def withdraw_replies_past_targets(index: ix.Index) -> ix.Index:
+    """A target that answers may be a router, and the prefix's other addresses then lead on past
+    the end of its path. Their replies from there are no sign that the path is cut short."""
+    prefixes, replies, router = index.prefixes, index.replies, index.addresses.router
+    tree = np.where(prefixes.ending == Ending.REACHED, prefixes.tree, NONE)
+    links = index.links.take(index.links.were_travelled())
+    onward = distinct(ix.pair_key(router[links.near], links.far))
+    ends, past = last_hops(index), np.zeros(0, np.int64)  # keys (tree, address)
+    passed = np.append(index.onward.key, ends)
+    planned = distinct(ix.pair_key(ix.high(passed), router[ix.low(passed)]))
+    dropped = np.zeros(len(replies.key), bool)
+    while len(ends):
+        owners, rows = rows_under(onward, router[ix.low(ends)])
+        trees, fars = ix.high(ends[owners]), ix.low(onward[rows])
+        is_new = find(planned, ix.pair_key(trees, router[fars])) == NONE
+        after = np.setdiff1d(ix.pair_key(trees, fars)[is_new], past)
+        met = np.flatnonzero(np.isin(replies.address, ix.low(after)))
+        keys = ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met])
+        is_past = find(after, keys) != NONE
+        is_past[is_past] = ~_leads_back(index, onward, keys[is_past])
+        dropped[met[is_past]] = True
+        past = np.union1d(past, ends := distinct(keys[is_past]))
+    if not len(past):
+        return index
+    refusals = index.refusals
+    is_past = find(past, ix.pair_key(tree[ix.high(refusals.key)], refusals.address)) != NONE
+    kept = refusals.is_listed | ~is_past
+    return replace(
+        index,
+        replies=ix.Replies(*(column[~dropped] for column in vars(replies).values())),
+        refusals=ix.Refusals(*(column[kept] for column in vars(refusals).values())),
+    )
+
+
+def _leads_back(index: ix.Index, onward: Array, keys: Array) -> Array:
+    """For keys (tree, address): whether a link leads on to an interface of that tree's paths. The
+    address may then lie before the end, on a router that answers from it both ways."""
+    owners, rows = rows_under(onward, index.addresses.router[ix.low(keys)])
+    is_on = find(index.onward.key, ix.pair_key(ix.high(keys[owners]), ix.low(onward[rows]))) != NONE
+    return np.bincount(owners[is_on], minlength=len(keys)) > 0
+
+
+def withdraw_proxied_arrivals(index: ix.Index) -> ix.Index:
+    """A box on the way may answer every SYN in the target's name. Where the census got no answer,
+    another vantage's counts only if its path comes as far as the prefix's last hop."""
+    key, prefixes, node = index.arrivals.key, index.prefixes, index.nodes.node
+    odd = key[prefixes.ending[ix.high(key)] != Ending.REACHED]
+    odd = odd[prefixes.last_hop[ix.high(odd)] != NONE]
+    is_short = np.zeros(len(odd), bool)
+    for chunk in chunks(len(odd)):
+        cells = walk(index, ix.low(odd[chunk]), ix.high(odd[chunk]))
+        last_hop = node[prefixes.last_hop[ix.high(odd[chunk])], None]
+        is_short[chunk] = ~((cells >= 0) & (node[cells.clip(0)] == last_hop)).any(axis=1)
+    return replace(index, arrivals=ix.Arrivals(np.setdiff1d(key, odd[is_short])))
