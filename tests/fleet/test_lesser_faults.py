@@ -15,7 +15,7 @@ from hopfleet.coordinator.processes import MAX_FAILURES
 from hopfleet.core import addresses
 from hopfleet.core.errors import HopfleetError
 from tests.fleet.conftest import PATIENCE_S
-from tests.fleet.test_mishaps import flawed
+from tests.fleet.test_mishaps import FLAWED, flawed
 from tests.support.deployment import CONFIG, Deployment
 from tests.support.lab import host_that_answers
 
@@ -128,3 +128,17 @@ def test_a_live_trace_is_made_while_the_map_is_built(site):
     site.eventually((site.directory / "hanging").exists)
     assert fleet.client.trace("v000", host_that_answers(site.network)).hops
     assert fleet.client.status().round.phase == "publishing"
+
+
+def test_a_leader_whose_syncs_hang_gives_way_and_its_files_can_still_block(site):
+    program = FLAWED, "syncs_hang_on_the_replica_that_the_trigger_names"
+    fleet = Deployment(site, "abc", "embedded", every_hours=0, apart=True, program=program)
+    fleet.round("reload")
+    leader = next(each.name for each in fleet.until_up().replicas if each.leader)
+    (site.directory / "trigger").write_text(leader)
+    fleet.until(lambda status: f"on {leader}: its disk does not answer" in (status.problem or ""))
+    fleet.until(lambda status: any(each.leader for each in status.replicas if each.name != leader))
+    (site.directory / leader / "blocklist.txt").write_text("::/0")
+    assert f"Reloaded the files on {leader}" in fleet.round("reload")
+    fleet.round("start", "--wait")
+    assert fleet.client.manifest().missing.targets.keys() == {"blocked"}

@@ -27,13 +27,15 @@ T = TypeVar("T")
 
 
 class Shelf:
-    """Every method blocks."""
+    """Every method blocks. Adding to one that is not durable waits for no sync."""
 
     def __init__(self, directory: Path, *, is_durable: bool = True) -> None:
         self._is_durable = is_durable
         self._bundles = directory / "bundles"
         self._damaged = directory / DAMAGED
         self.scratch = directory / "scratch"
+        for folder in () if is_durable else (self._bundles, self.scratch):
+            folder.mkdir(exist_ok=True)
         # The files' states when a bundle last passed, which spares reading a map for each reader.
         self._verified: dict[Bundle, list[tuple[int, int, int]]] = {}
 
@@ -62,7 +64,6 @@ class Shelf:
             self._shelve(Offer(bundle, index), staged)
         else:
             (staged / _INDEX).write_bytes(msgspec.json.encode(index))
-            self._bundles.mkdir(exist_ok=True)
             staged.rename(self.folder(bundle))
         return bundle
 
