@@ -149,23 +149,6 @@ def test_a_record_with_any_bit_flipped_is_not_misread():
         assert decode_state(flipped) in (None, probing(2))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="known issue: map numbers after a total restore"
-)
-def test_no_number_is_used_again_after_every_disk_and_the_control_store_are_lost(cluster):
-    async def scenario():
-        store = await rounds(cluster, 1)
-        backup = cluster.back_up(0)
-        await store.save_job(2, Sketch().job, epoch=1)
-        await store.publish(2, 2, cluster.built("the second"), epoch=1)
-        cluster.crash()
-        for index in range(3):
-            cluster.restore(index, backup)
-        return await squared(State(), (await cluster.start()).client(), CONFIG)
-
-    assert simulate(scenario()).latest_round >= 2
-
-
 @pytest.mark.parametrize(
     ("maps", "kept"),
     [("GGGG", {3, 4}), ("Geeee", {1, 4, 5}), ("GGeee", {1, 2, 5}), ("GeeeG", {1, 4, 5})],

@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from hopfleet.core.errors import InputError
-from tests.support.known import known_issue
 from tests.support.loaders import Loaders
 
 BLOCKED = "3fff:f::/32"
@@ -72,13 +71,13 @@ def test_a_copy_that_is_only_looser_holds_up_nothing(fleet):
     assert fleet.resume().source is None and fleet.blocks("3fff:1::/32")
 
 
-@known_issue("snapshots from before a `reload --from`")
 def test_disks_that_went_back_unseen_keep_the_block_too(fleet):
     fleet.edit("a", *LIFTS["block"])
     fleet.reload()
+    assert not fleet.agent_blocks(BLOCKED)
     jobs, state = fleet.backup()
     fleet.reload("b")
     fleet.jobs.saved, fleet.state = jobs, replace(state, unchecked=True)
     with suppress(InputError):
         fleet.resume()
-    assert fleet.state.unchecked or fleet.blocks(BLOCKED)
+    assert fleet.agent_blocks(BLOCKED)

@@ -7,6 +7,9 @@ import pytest
 from hopfleet.core import addresses
 from hopfleet.core.errors import HopfleetError
 from tests.support.deployment import Deployment
+from tests.support.lab import host_that_answers
+
+OWN_DISKS = "--data=agents-disks"
 
 
 def until_agents_are_back(fleet):
@@ -31,9 +34,10 @@ def snapshot(site, fleet):
     return go_back
 
 
-def blocked_on_c_after_a_snapshot(site):
+def blocked_on_c_after_a_snapshot(site, *agents_options):
     """The fleet is stopped, and only the files on c have the block. etcd would wait for c."""
     fleet = Deployment(site, "abc", "embedded", every_hours=0, apart=True, rate=2)
+    fleet.restart_agents(*agents_options)
     fleet.until_up()
     fleet.round("reload")
     fleet.round("start")
@@ -79,6 +83,39 @@ def test_the_operator_can_go_on_without_it(site):
     fleet.until(lambda status: "only the files on c were edited" in (status.problem or ""))
 
 
+def test_agents_that_have_restarted_wait_for_it_too(site):
+    fleet, sent = blocked_on_c_after_a_snapshot(site, OWN_DISKS)
+    fleet.restart_agents(OWN_DISKS)
+    fleet.start("ab")
+    until_it_waits_for_c(site, fleet, sent)
+
+
+def test_a_block_that_is_in_no_backup_and_no_file_holds_until_it_is_lifted_by_name(site):
+    fleet = Deployment(site, "a", "embedded", every_hours=0)
+    fleet.restart_agents(OWN_DISKS)
+    blocklist, host = site.directory / "blocklist.txt", host_that_answers(site.network)
+    (site.directory / "targets.csv").write_text(f"prefix,address\n{host}/64,{host}\n")
+    fleet.round("reload")
+    restore = backed_up(site, fleet)
+    blocklist.write_text("::/0")
+    fleet.round("reload")
+    fleet.round("start", "--wait")
+    until_agents_are_back(fleet)
+    fleet.stop()
+    blocklist.write_text("")
+    fleet.restart_agents(OWN_DISKS)
+    restore()
+    fleet.until(lambda status: "agents keep a block of ::/0" in (status.problem or ""))
+    fleet.round("reload")
+    fleet.round("start", "--wait")
+    assert not fleet.client.manifest().traced
+    assert site.emulator.counters().probes == 0
+    until_agents_are_back(fleet)
+    assert "drop their block of ::/0" in fleet.round("reload", "--from=a")
+    assert fleet.client.trace("v000", host).hops
+    fleet.until(lambda status: "agents keep" not in (status.problem or ""))
+
+
 def backed_up(site, fleet):
     """Return how to restore it, as the manual says."""
     data, backup = site.directory / "data", site.directory / "backup"
@@ -95,8 +132,10 @@ def backed_up(site, fleet):
     return restore
 
 
-def test_the_numbers_of_maps_that_a_restore_has_lost_are_not_used_again(site):
+@pytest.mark.parametrize(("agents", "next_map"), [("running", 4), ("restarted", 4), ("wiped", 2)])
+def test_a_restore_uses_no_lost_id_again_nor_a_number_that_an_agent_knows(site, agents, next_map):
     fleet = Deployment(site, "a", "embedded", every_hours=0)
+    fleet.restart_agents(OWN_DISKS)
     (site.directory / "blocklist.txt").write_text("::/0")
     fleet.round("reload")
     fleet.round("start", "--wait")
@@ -104,6 +143,10 @@ def test_the_numbers_of_maps_that_a_restore_has_lost_are_not_used_again(site):
     for _ in range(2):
         fleet.round("start", "--wait")
     until_agents_are_back(fleet)
+    lost = {fleet.client.manifest(version).id for version in (2, 3)}
+    if agents != "running":
+        fleet.stop()
+        fleet.restart_agents(OWN_DISKS if agents == "restarted" else "--data=empty-disks")
     restore()
 
     def is_on_standby():
@@ -113,7 +156,8 @@ def test_the_numbers_of_maps_that_a_restore_has_lost_are_not_used_again(site):
 
     site.eventually(is_on_standby)
     fleet.round("start", "--wait")
-    assert fleet.client.versions() == [1, 4]
+    assert fleet.client.versions() == [1, next_map]
+    assert fleet.client.manifest(next_map).id not in lost
 
 
 def test_a_round_in_the_backup_keeps_its_saved_results_and_the_next_skips_the_lost_maps(site):

@@ -46,7 +46,8 @@ class Deployment:
             for file in "fleet.toml", "targets.csv", "vantages.csv", "blocklist.txt":
                 shutil.copy(site.directory / file, site.directory / name)
         self.replicas = {name: self.start_replica(name) for name in names}
-        self._agents = [site.start("agent", CONFIG, f"--name=v00{n}") for n in range(3)]
+        self._agents = []
+        self.restart_agents()
         self.client = Client(list(self.apis.values()), site.directory / "credentials")
 
     def configure(self, vantages="vantages.csv", rate=100, shards=None):
@@ -62,6 +63,14 @@ class Deployment:
     def start_replica(self, name):
         config = f"--config={name}/fleet.toml" if self._apart else CONFIG
         return self.site.start("coordinator", config, f"--name={name}", program=self.program)
+
+    def restart_agents(self, *options):
+        for agent in self._agents:
+            agent.kill()
+            agent.wait()
+        self._agents = [
+            self.site.start("agent", CONFIG, f"--name=v00{n}", *options) for n in range(3)
+        ]
 
     def stop(self, names=None):
         for name in names or self._names:

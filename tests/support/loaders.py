@@ -6,7 +6,9 @@ import time
 
 from msgspec.structs import replace
 
+from hopfleet.agent import guard
 from hopfleet.coordinator import calls, copies, loading
+from hopfleet.coordinator.blocklists import read_blocks
 from hopfleet.coordinator.config import Config, read_config
 from hopfleet.coordinator.state import Phase, State
 from hopfleet.core.blocklist import Blocklist
@@ -63,6 +65,7 @@ class Jobs:
 class Loaders:
     def __init__(self, root, monkeypatch, files_on=NAMES):
         self.root, self.jobs, self.state, self.down = root, Jobs(root / "jobs"), State(), set()
+        self._at_agent = {}
         monkeypatch.setattr(Config, "store", lambda *_: self.jobs)
         monkeypatch.setattr(Config, "network", lambda _: None)
         monkeypatch.setattr(loading, "Route", lambda _, address, __: _Line(self, address[0]))
@@ -113,6 +116,8 @@ class Loaders:
         loaded = asyncio.run(chore(self.config(leader), leader, 1, self.state, *more))
         self.jobs.saved.update(loaded.staged)
         self.state = replace(self.state, round=loaded.round, unchecked=False)
+        if blocks := asyncio.run(read_blocks(self.config(leader), leader, self.state.latest_round)):
+            self._at_agent = guard._merged(self._at_agent, blocks)
         return loaded
 
     def start(self):
@@ -130,6 +135,10 @@ class Loaders:
     def job(self):
         """What the workers go by."""
         return asyncio.run(self.jobs.load_job(self.state.latest_round))
+
+    def agent_blocks(self, prefix):
+        """One that has heard every blocklist that was in force."""
+        return parse_prefix(prefix).network in guard._union(self._at_agent)
 
     def blocks(self, prefix):
         return parse_prefix(prefix).network in Blocklist(self.job.blocklist)

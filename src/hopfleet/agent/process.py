@@ -1,5 +1,6 @@
 """The agent process: it keeps a session with each of the round's shards."""
 
+import errno
 import logging
 from collections.abc import Sequence
 from contextlib import ExitStack, closing
@@ -9,6 +10,7 @@ from random import Random
 from typing import NoReturn
 
 from hopfleet.agent import links
+from hopfleet.agent.guard import Guard
 from hopfleet.agent.links import clock
 from hopfleet.agent.receipts import ReceiptFile
 from hopfleet.agent.routes import Line, Routes
@@ -16,7 +18,7 @@ from hopfleet.agent.sender import Sender
 from hopfleet.agent.session import Session
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Vantage
-from hopfleet.core.probes import Grant, Result
+from hopfleet.core.probes import Grant, Outcome, Result
 from hopfleet.net import Network, split_address
 from hopfleet.relay.calls import Parcel
 
@@ -29,8 +31,12 @@ async def run_agent(
     network: Network,
     receipts: Path | None = None,
     real_network: bool = False,
+    memory: Path | None = None,
 ) -> NoReturn:
-    """Serve round after round until cancelled. The process may be killed at any moment."""
+    """Serve round after round until cancelled. The process may be killed at any moment.
+
+    `memory` is the file in which it keeps the blocklist.
+    """
     check_gateway(vantage, real_network, "vantage")
     for address in coordinators:
         split_address(address)
@@ -39,7 +45,7 @@ async def run_agent(
         if receipts:
             file = stack.enter_context(closing(ReceiptFile(receipts, vantage.name)))
         link = links.tunnel(vantage.gateway) if vantage.gateway else links.raw(vantage.address)
-        agent = _Agent(vantage, link, network, coordinators, file)
+        agent = _Agent(vantage, link, network, coordinators, file, Guard(memory))
         stack.callback(agent.sender.close)
         stack.callback(agent.routes.close)
         await agent.routes.run()
@@ -65,9 +71,10 @@ class _Agent:
         network: Network,
         coordinators: Sequence[str],
         receipts: ReceiptFile | None,
+        guard: Guard,
     ) -> None:
-        self._name, self._receipts = vantage.name, receipts
-        self.routes = Routes(network, coordinators, self._accept, self._reroute)
+        self._name, self._receipts, self._guard = vantage.name, receipts, guard
+        self.routes = Routes(network, coordinators, self._accept, self._reroute, guard)
         self.sender = Sender(vantage.address, link, self.routes.flush)
         self._round = 0  # the last in which a shard answered
         self._sessions: dict[tuple[int, int], Session] = {}  # by round and shard
@@ -100,6 +107,8 @@ class _Agent:
         for parcel in grants:
             grant = parcel.body
             if session := self._sessions.get((grant.round, parcel.shard)):
+                if self._guard.blocked:
+                    self._refuse_blocked(session, grant)
                 saved += courier.accept(session, grant, now, parcel.held_s)
                 if grant.round != self._round:
                     self._round = grant.round
@@ -108,3 +117,14 @@ class _Agent:
         self.sender.attend()
         if saved and self._receipts:
             self._receipts.append(saved)
+
+    def _refuse_blocked(self, session: Session, grant: Grant) -> None:
+        leased, grant.probes = grant.probes, []
+        for probe in leased:
+            if probe.target in self._guard.blocked:
+                asked = probe.id, probe.method, probe.target, probe.flow, probe.hop_limit
+                refusal = Result(*asked, Outcome.UNSENDABLE, code=errno.EPERM, live=probe.live)
+                session.unsaved.append(refusal)
+                session.ask_at = clock()
+            else:
+                grant.probes.append(probe)

@@ -5,13 +5,13 @@ import logging
 import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
 from random import sample, uniform
 from time import monotonic
 from typing import NoReturn
 
+from hopfleet.agent.guard import Guard
 from hopfleet.core.directory import Directory
-from hopfleet.core.history import History, Memory
+from hopfleet.core.history import History
 from hopfleet.core.probes import Ask, Grant
 from hopfleet.net import Client, Network, RpcError
 from hopfleet.relay.calls import LINE, REMIND, Delivery, Outbox, Parcel, Reach
@@ -28,13 +28,6 @@ COMPLAIN_EVERY_S = 300.0
 log = logging.getLogger(__name__)
 
 
-@dataclass
-class _Mind:
-    """What an agent's lines share."""
-
-    memory: Memory = field(default_factory=Memory)
-
-
 class Line:
     """To one relay. If that lacks inputs that the agent has heard of, its fleet may have gone back
     to before a block. So it is told, and its leases go unused until it has them."""
@@ -43,9 +36,9 @@ class Line:
         self,
         accept: Callable[[list[Parcel[Grant]]], None],
         changed: Callable[[], None],
-        mind: _Mind,
+        guard: Guard,
     ) -> None:
-        self._accept, self._changed, self._mind = accept, changed, mind
+        self._accept, self._changed, self._guard = accept, changed, guard
         self._reach = Reach()
         self._has_word = asyncio.Event()
         self.stream: Stream[list[Parcel[Ask]], Delivery[Grant]] = Stream(
@@ -63,13 +56,13 @@ class Line:
             await self._has_word.wait()
             self._has_word.clear()
             with suppress(RpcError):
-                await client.call(REMIND, self._mind.memory)
+                await client.call(REMIND, self._guard.memory)
             await asyncio.sleep(REMIND_S)
 
     @property
     def is_current(self) -> bool:
         history = self._reach.directory.history
-        return history is None or history.has(self._mind.memory.edition)
+        return history is None or history.has(self._guard.memory.edition)
 
     @property
     def reach(self) -> Directory:
@@ -87,13 +80,25 @@ class Line:
         if delivery.reach and delivery.reach != self._reach:
             self._reach = delivery.reach
             if history := self._reach.directory.history:
-                self._mind.memory = history.added_to(self._mind.memory)
+                self._guard.hear(history)
             self._changed()
-        if not (self._reach.directory.history or History()).covers(self._mind.memory):
+        if not (self._reach.directory.history or History()).covers(self._guard.memory):
             self._has_word.set()
         for parcel in () if self.is_current else delivery.grants:
             parcel.body.probes = []
+        if self._guard.blocked:
+            self._put_off_blocked(delivery.grants)
         self._accept(delivery.grants)
+
+    def _put_off_blocked(self, grants: list[Parcel[Grant]]) -> None:
+        """Until the agent has heard whether their block is lifted. They will be leased again."""
+        guard, history = self._guard, self._reach.directory.history
+        if not guard.knows(history):
+            for grant in (parcel.body for parcel in grants):
+                allowed = [probe for probe in grant.probes if probe.target not in guard.blocked]
+                if history and allowed != grant.probes:
+                    guard.hear(history)
+                grant.probes = allowed
 
 
 class Routes:
@@ -109,11 +114,11 @@ class Routes:
         coordinators: Sequence[str],
         accept: Callable[[list[Parcel[Grant]]], None],
         changed: Callable[[], None],
+        guard: Guard,
     ) -> None:
-        self._changed = changed
+        self._changed, self._guard = changed, guard
         self._clients = [Client(network, each) for each in sample(coordinators, len(coordinators))]
-        mind = _Mind()
-        self._lines = [Line(accept, self._note_change, mind) for _ in coordinators]
+        self._lines = [Line(accept, self._note_change, guard) for _ in coordinators]
         self._stirred = asyncio.Event()
         self._complain_at = monotonic() + PATIENCE_S
 
@@ -140,6 +145,7 @@ class Routes:
         running: list[asyncio.Task[None]] = []
         needed, due_at = 0, -math.inf
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._guard.run(self._relays))
             while True:
                 self._stirred.clear()
                 before, needed, now = needed, self._needed(), monotonic()
@@ -158,6 +164,11 @@ class Routes:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(None if needed == len(running) else wait_s):
                         await self._stirred.wait()
+
+    def _relays(self) -> list[Client]:
+        """Those in use come first."""
+        pairs = zip(self._lines, self._clients, strict=True)
+        return [client for _, client in sorted(pairs, key=lambda pair: not pair[0].stream.answers)]
 
     def _needed(self) -> int:
         """How many of the first lines reach every shard that has an owner, or 0 if all don't."""

@@ -149,11 +149,19 @@ def agent(
     coordinator: Coordinators = None,
     credentials: Credentials = None,
     config: ConfigFile = None,
+    data: Annotated[
+        Path | None,
+        typer.Option(
+            metavar="DIR",
+            help="Where it keeps the blocklist.",
+            show_default="`data` of --config, or else --credentials",
+        ),
+    ] = None,
     receipts: Receipts = None,
     real_network: RealNetwork = False,
 ) -> None:
     """Run one agent. What the options leave out comes from --config and its vantages file."""
-    if not (address and coordinator and credentials):
+    if not (address and coordinator and credentials and (data or not config)):
         if config is None:
             raise InputError("give --config, or --address, --coordinator and --credentials")
         from hopfleet.coordinator.config import read_config
@@ -161,6 +169,7 @@ def agent(
         fleet = read_config(config)
         found = [] if coordinator else [f"--coordinator={each}" for each in fleet.addresses]
         found.append(f"--credentials={credentials or fleet.credentials}")
+        found.append(f"--data={data or fleet.data}")
         if not address:
             listed = fleet.vantage(name)
             found.append(f"--address={addresses.text(listed.address)}")
@@ -173,6 +182,7 @@ def agent(
     from hopfleet.agent.process import run_agent
     from hopfleet.coordinator.logs import log_to_stderr
     from hopfleet.net import TlsNetwork, agent_file
+    from hopfleet.net.identity import memory_file
 
     try:
         vantage = Vantage(name, addresses.parse(address), gateway)
@@ -180,4 +190,5 @@ def agent(
         raise InputError(f"--address: {error}") from None
     log_to_stderr(name)
     network = TlsNetwork(agent_file(credentials, name))
-    asyncio.run(run_agent(vantage, coordinator, network, receipts, real_network))
+    memory = memory_file(data or credentials, name)
+    asyncio.run(run_agent(vantage, coordinator, network, receipts, real_network, memory))

@@ -28,10 +28,10 @@ from hopfleet.coordinator.state import (
 from hopfleet.coordinator.status import ask_replicas, ask_workers
 from hopfleet.coordinator.view import View
 from hopfleet.core.errors import HopfleetError, InputError, complaint
-from hopfleet.core.history import Memory, last_editions, next_edition
+from hopfleet.core.history import MAX_KEPT, Kept, Memory, last_editions, next_edition
 from hopfleet.core.job import Schedule
 from hopfleet.net import Refused, Unavailable
-from hopfleet.relay.calls import MEMORIES
+from hopfleet.relay.calls import BLOCKS, KEPT, MEMORIES, Enquiry
 from hopfleet.store import Fenced, Lost, NotKept, Pause
 from hopfleet.store.transfer import together
 
@@ -93,10 +93,11 @@ class Leader:
         elif command is Command.RELOAD:
             async with self._loading:
                 reload = partial(loading.revise, source=source)
-                change, loaded = await self._revise(self._state, reload)
+                kept = await self._kept() if source else ()
+                change, loaded = await self._revise(replace(self._state, kept=kept), reload)
                 await self._change(change)
                 source, notes = loaded.source, loaded.notes
-            await asyncio.sleep(SPREAD_S)
+            await self._spread_inputs()
         else:
             paused = partial(self._paused, command is Command.PAUSE)
             await self._change(_cancelled if command is Command.CANCEL else paused)
@@ -117,6 +118,13 @@ class Leader:
                 change, _ = await self._revise(state, loading.take_first)
                 await self._change(lambda state: replace(change(state), stands_by=True))
         return self._state.duty is not None
+
+    async def _spread_inputs(self) -> None:
+        """Give the agents that are in touch the time to take the blocklist."""
+        await asyncio.sleep(SPREAD_S)
+        if history := self._state.history:
+            asking = (self._view.ask(at, BLOCKS, Enquiry(history)) for at in self._config.addresses)
+            await asyncio.gather(*asking)
 
     def _check_idle(self) -> None:
         if self._state.phase is not Phase.PUBLISHED:
@@ -221,6 +229,15 @@ class Leader:
                 await self._change(remind)
             if (state := self._state).forgotten and not state.unchecked:  # all files were read
                 await self._change(await self._new_edition(state))
+            if (kept := await self._kept()) != self._state.kept:
+                await self._change(partial(replace, kept=kept))
+
+    async def _kept(self) -> tuple[Kept, ...]:
+        if (history := self._state.history) is None:
+            return ()
+        told = (self._view.ask(each, KEPT, history) for each in self._config.addresses)
+        found = {kept for each in await asyncio.gather(*told) for kept in each or ()}
+        return tuple(sorted(found, key=lambda kept: (kept.edition, str(kept)))[:MAX_KEPT])
 
     async def _memories(self) -> set[Memory]:
         told = (self._view.ask(each, MEMORIES, None) for each in self._config.addresses)

@@ -6,9 +6,10 @@ They only stage jobs, and the leader puts those in force. So one that dies has c
 import asyncio
 import dataclasses
 import logging
+import secrets
 import tempfile
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -24,7 +25,8 @@ from hopfleet.coordinator.forecast import forecast
 from hopfleet.coordinator.state import Phase, Round, State
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.errors import InputError
-from hopfleet.core.job import Copy, Job, Schedule, Standing
+from hopfleet.core.history import Kept
+from hopfleet.core.job import Copy, Edition, Job, Schedule, Standing
 from hopfleet.core.restraints import lifted
 from hopfleet.core.status import Forecast
 from hopfleet.inputs import RULES
@@ -37,6 +39,7 @@ SURVEY_TIMEOUT_S = 10.0
 STAGE_TIMEOUT_S = 600.0
 SETTLE_S = 10.0  # for which files must have been left alone, unless a reload vouches for them
 MEMORY = "/dev/shm"
+MAX_REPLACED = 10_000  # blocklists. An agent that has missed more keeps its blocks, and says so
 
 log = logging.getLogger(__name__)
 
@@ -173,6 +176,15 @@ def _read_files(config: Config, replica: str) -> Job:
     return dataclasses.replace(job, standing=standing)
 
 
+def _edition(saved: Job | None, job: Job, kept: Sequence[Kept]) -> Edition:
+    """Of the blocklist of `job`, which takes the place of the saved one and of those `kept`."""
+    last = saved.blocklist_edition if saved else None
+    if saved and saved.blocklist == job.blocklist and not kept:
+        return saved.blocklist_edition
+    replaced = [*((*last.replaces, last.id) if last else ()), *(each.edition for each in kept)]
+    return Edition(secrets.randbits(63), tuple(replaced[-MAX_REPLACED:]))
+
+
 def _lifting(lifts: list[str]) -> tuple[str, ...]:
     return (f"This will {'; '.join(lifts)}.",) if lifts else ()
 
@@ -244,6 +256,7 @@ class _Loader:
             if is_restored and survey.absent:
                 raise survey.unanswered("after a restore every replica's files must be read")
             _check_some_files(survey)
+        kept = self._state.kept if source else ()
         edit = Edit([source]) if source else survey.edit(asked=asked)
         is_misread = edit is None and survey.misread and survey.current
         if edit is None:
@@ -262,6 +275,8 @@ class _Loader:
             advice = edit.doubt or "if that is meant, run `hopfleet round reload`"
             raise InputError(f"the files on {source} would {'; '.join(lifts)}: {advice}")
         job = dataclasses.replace(job, standing=survey.renewed(job.standing, lifts=bool(lifts)))
+        job = dataclasses.replace(job, blocklist_edition=_edition(saved, job, kept))
+        lifts += [f"let agents drop their block of {each}" for each in kept]
         is_as_before = is_misread and saved and not (lifts or lifted(job, saved))
         return Wanted(job, None if is_as_before else source, _lifting(lifts) + _left(survey, job))
 

@@ -14,6 +14,7 @@ import msgspec
 
 from hopfleet.control.tenure import TERM_S, Tenure, TenureLost, Vacancy, claim, wait_for_vacancy
 from hopfleet.coordinator import calls, loading
+from hopfleet.coordinator.blocklists import Blocklists, read_blocks
 from hopfleet.coordinator.config import Config
 from hopfleet.coordinator.copies import look
 from hopfleet.coordinator.detours import Junction
@@ -88,6 +89,7 @@ class _Replica:
         self._roster.mount(server)
         relay = Relay(self._name, view.network, self._directory)
         relay.mount(server)
+        Blocklists(view, partial(self._aside, "blocklist", read_blocks)).mount(server)
         Junction(view.network, self._config.addresses).mount(server)
         server.handle(calls.HEALTH, lambda *_: self._health())
         server.handle(calls.SHOWN, self._note_shown)

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from hopfleet.control.store import ControlStore
 from hopfleet.control.tenure import ERA_KEY, holders
-from hopfleet.core.history import History
+from hopfleet.core.history import History, Kept
 from hopfleet.core.job import Schedule
 from hopfleet.maps.manifest import Manifest, latest_of
 from hopfleet.net import Unavailable
@@ -97,6 +97,7 @@ class State(msgspec.Struct, frozen=True):
     unread: tuple[str, ...] = ()  # replicas that were away when that was done
     editions: tuple[int, ...] | None = None  # of the inputs, if the fleet keeps them
     forgotten: tuple[int, ...] = ()  # those that only agents know: the disks have gone back
+    kept: tuple[Kept, ...] = ()  # blocks that only agents know
     used: int = 0  # the number of the last round that agents know, which may be gone
     problem: str | None = None  # why the last round that was due did not start
     schedule: Schedule | None = None  # from the inputs in force; it overrules the replica's own
@@ -118,7 +119,8 @@ class State(msgspec.Struct, frozen=True):
     def history(self) -> History | None:
         if self.editions is None:
             return None
-        return History(self.editions, max(self.version, self.empty, self.next_round - 1))
+        version = max(self.version, self.empty, self.next_round - 1)
+        return History(self.editions, version, self.revision)
 
     @property
     def last_published(self) -> int:

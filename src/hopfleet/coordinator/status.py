@@ -12,7 +12,7 @@ from hopfleet.coordinator import calls
 from hopfleet.coordinator.config import Replica
 from hopfleet.coordinator.state import LEADER, STANDBY, Phase, Round, State
 from hopfleet.coordinator.tallies import Tallies
-from hopfleet.coordinator.view import ASK_TIMEOUT_S, View
+from hopfleet.coordinator.view import ASK_TIMEOUT_S, REFRESH_S, View
 from hopfleet.core.reports import RouterLoad, ShardStatus
 from hopfleet.core.status import AgentStatus, FleetStatus, ReplicaStatus, RoundStatus
 from hopfleet.net import Unavailable
@@ -20,6 +20,7 @@ from hopfleet.store.server import ROOM_BYTES
 
 MAX_HOTTEST = 50
 STATUS_TIMEOUT_S = 2.0
+RECORD_S = 3.0  # for the leader to note a map that the result store has
 LISTING_TIMEOUT_S = 20.0
 MIN_PROGRESS = 0.02  # below this, the pace so far says little about the end
 # A round's last work waits for a few routers' budgets, for as long as they take. The pace so far
@@ -57,8 +58,12 @@ async def _refresh(view: View) -> None:
     with suppress(TimeoutError):
         version = (await asyncio.wait_for(view.store.highest(), ASK_TIMEOUT_S)).version
     await view.refresh()
-    if view.state.latest_round < version:
-        raise Unavailable("the fleet's record is old, and no leader has renewed it yet")
+    for _ in range(round(RECORD_S / REFRESH_S)):
+        if view.state.last_published >= version:
+            return
+        await asyncio.sleep(REFRESH_S)
+        await view.refresh()
+    raise Unavailable("the fleet's record is old, and no leader has renewed it yet")
 
 
 async def gather_status(view: View) -> FleetStatus:
@@ -108,6 +113,11 @@ def _problem(
     cuts = [f"{name} cannot reach {other}" for name, health in named for other in health.cut_from]
     if len({health.control for health in healths} - {None}) > 1:
         troubles.append("the replicas differ in `control`, and only a majority's counts")
+    if state.kept:
+        troubles.append(
+            f"agents keep a block of {', '.join(map(str, state.kept))} that the inputs have lost: "
+            "block it again, or lift it with `hopfleet round reload --from NAME`"
+        )
     stuck = None if state.round and state.round.unbuilt else state.stuck
     lesser = "; ".join(filter(None, [stuck or state.outage, *troubles, *cuts]))
     return state.problem or lack_of_room(replicas, healths) or lesser or None

@@ -1,13 +1,17 @@
 """Address space that no probe may be sent to."""
 
+from __future__ import annotations
+
 from bisect import bisect_right
 from collections.abc import Iterable
-
-import numpy as np
-from numpy.typing import NDArray
+from typing import TYPE_CHECKING
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.job import Prefix
+
+if TYPE_CHECKING:  # agents import this module, and stay small without numpy
+    import numpy as np
+    from numpy.typing import NDArray
 
 
 class Blocklist:
@@ -30,7 +34,7 @@ class Blocklist:
         after = bisect_right(self._firsts, address)
         return after > 0 and address <= self._lasts[after - 1]
 
-    def lacks(self, other: "Blocklist") -> list[Prefix]:
+    def lacks(self, other: Blocklist) -> list[Prefix]:
         """The outermost prefixes of `other` that this one does not block in full."""
         lacking = []
         for first, last in zip(other._firsts, other._lasts, strict=True):
@@ -47,6 +51,8 @@ class Blocklist:
 
     def meets(self, firsts: NDArray[np.uint8], lasts: NDArray[np.uint8]) -> NDArray[np.bool_]:
         """Which of these ranges hold a blocked address."""
+        import numpy as np
+
         if not self:
             return np.zeros(len(firsts), bool)
         low, high = (np.ascontiguousarray(each).view("S16").ravel() for each in (firsts, lasts))

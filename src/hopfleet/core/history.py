@@ -10,7 +10,10 @@ from typing import Annotated
 
 import msgspec
 
+from hopfleet.core.job import Prefix
+
 KEPT_EDITIONS = 32
+MAX_KEPT = 16  # forgotten blocklists that are reported at once
 _RANDOM_BITS = 32
 
 
@@ -21,9 +24,24 @@ class Memory(msgspec.Struct, frozen=True):
     version: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
+class Kept(msgspec.Struct, frozen=True):
+    """Blocks that an agent keeps, and that the fleet neither has nor has lifted."""
+
+    edition: int  # of the blocklist that had them
+    count: int
+    first: Prefix
+
+    def __post_init__(self) -> None:
+        str(self.first)  # so that decoding refuses a malformed one
+
+    def __str__(self) -> str:
+        return str(self.first) + f" and {self.count - 1:,} more" * (self.count > 1)
+
+
 class History(msgspec.Struct, frozen=True):
     editions: tuple[int, ...] = ()  # the last ones, in order
     version: int = 0  # no later round has this number or a lower one
+    revision: int = 0  # differs if the inputs may have changed since the last edition
 
     def has(self, edition: int) -> bool:
         is_too_old = len(self.editions) == KEPT_EDITIONS and edition < self.editions[0]

@@ -43,6 +43,13 @@ class Prefix(msgspec.Struct, frozen=True):
         return f"{text(self.network)}/{self.length}"
 
 
+class Edition(msgspec.Struct, frozen=True):
+    """Names one blocklist. Agents lift the blocks only of those that it `replaces`."""
+
+    id: int = 0  # random, in a deployed fleet
+    replaces: tuple[int, ...] = ()
+
+
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
     budget: Budget = Budget()  # of routers outside the inventory
     share: float = 0.5  # of each budget, the most that the fleet may use
@@ -130,6 +137,7 @@ class Job:
     standing: Standing | None = None
     departed: tuple[int, ...] = ()  # the vantages that the inputs no longer name
     withdrawn: tuple[tuple[int, Prefix], ...] = ()  # watched from that vantage, but in no target
+    blocklist_edition: Edition = field(default_factory=Edition)
 
     def without_targets(self) -> Job:
         """For one shard that only serves others' needs, such as live traces."""

@@ -50,6 +50,11 @@ def agent_file(directory: Path, vantage: str) -> Path:
     return directory / "agents" / f"{stem}.pem"
 
 
+def memory_file(directory: Path, vantage: str) -> Path:
+    """What an agent keeps of its fleet."""
+    return agent_file(directory, vantage).with_suffix(".mem")
+
+
 def trust_file(directory: Path) -> Path:
     """The authority's certificate alone, to check a server with. It is no secret."""
     return directory / "ca.pem"

@@ -1,13 +1,14 @@
 """The two streams on either side of a relay. On both, an empty request asks for a sign of life."""
 
 from collections.abc import Callable
-from typing import Generic, TypeVar
+from typing import Annotated, Generic, TypeVar, cast
 
 import msgspec
 from msgspec import Raw
 
 from hopfleet.core.directory import Directory
-from hopfleet.core.history import Memory
+from hopfleet.core.history import MAX_KEPT, History, Kept, Memory
+from hopfleet.core.job import Edition
 from hopfleet.core.probes import Ask, Grant
 from hopfleet.net import Method, Role
 
@@ -51,12 +52,33 @@ class Forwarded(msgspec.Struct, array_like=True, gc=False):
     asks: list[Post[Raw]]  # decoded one by one, so that no agent can spoil another's
 
 
+class Enquiry(msgspec.Struct):
+    history: History  # as the agent last heard it
+    edition: int | None = None  # of the blocklist that it has whole
+    kept: Annotated[tuple[Kept, ...], msgspec.Meta(max_length=MAX_KEPT)] = ()
+    offset: int = 0  # of the piece that it wants
+
+
+class Blocks(msgspec.Struct):
+    edition: Edition
+    prefixes: bytes  # in MessagePack, so that a replica encodes them once for all agents
+    is_whole: bool = True  # or else another piece follows
+
+
 LINE = Method("line", list[Parcel[Ask]], Delivery[Grant], callers={Role.AGENT})
 TRUNK = Method("trunk", Forwarded, list[Post[Grant]], max_bytes=MAX_TRUNK_BYTES)
 
 # An agent says what it remembers, and the leader asks each relay what it has been told.
 REMIND = Method("remind", Memory, type(None), callers={Role.AGENT})
 MEMORIES = Method("memories", type(None), set[Memory])
+# The same for blocks. The answer is the fleet's blocklist, unless the agent has it.
+BLOCKS: Method[Enquiry, Blocks | None] = Method(
+    "blocks",
+    Enquiry,
+    cast(type, Blocks | None),
+    callers={Role.AGENT, Role.COORDINATOR},
+)
+KEPT = Method("kept", History, set[Kept])
 
 # A line and a trunk for a relay, which opens nothing that it carries.
 SEALED_LINE = Method(LINE.name, list[Parcel[Raw]], Delivery[Raw], callers=LINE.callers)

@@ -1,5 +1,6 @@
 """A job as a directory: its targets in an Arrow file, and the rest in MessagePack."""
 
+import zlib
 from dataclasses import fields
 from pathlib import Path
 from typing import get_type_hints
@@ -9,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 
 from hopfleet.core.errors import InputError
-from hopfleet.core.job import Job, Targets
+from hopfleet.core.job import Edition, Job, Targets
 
 FORMAT = 1
 
@@ -44,4 +45,6 @@ def read_job(directory: Path) -> Job:
         columns[name] = np.array(column.flatten()).reshape(-1, 16) if wide else np.array(column)
     types = get_type_hints(Job)
     parts = {name: msgspec.convert(rest[name], types[name]) for name in types if name in rest}
+    if "blocklist_edition" not in parts:  # agents must tell an earlier release's lists apart too
+        parts["blocklist_edition"] = Edition(zlib.crc32(msgspec.msgpack.encode(rest["blocklist"])))
     return Job(targets=Targets(**columns), **parts)
