@@ -29,14 +29,15 @@ def test_pairs_are_answered_in_order(run, tmp_path):
     pairs = tmp_path / "pairs.csv"
     pairs.write_bytes(b"\xef\xbb\xbfPrefix;Vantage\r\n2001:DB8:2::/48;v0\r\n2001:db8:1::/48;v1\r\n")
     first, second = map(json.loads, run("path", "--pairs", pairs, "--json").splitlines())
+    support = {"scope": "tree", "flows": 1}
     assert first == {
         "vantage": "v0",
         "prefix": prefix(1),
         "hops": [
-            {"hop": 1, "addresses": [ip(1)], "evidence": "inferred"},
-            {"hop": 2, "addresses": [], "evidence": "silent"},
-            {"hop": 3, "addresses": [ip(2), ip(7)], "evidence": "inferred"},
-            {"hop": 4, "addresses": [ip(3)], "evidence": "inferred"},
+            {"hop": 1, "addresses": [ip(1)], "evidence": "inferred", "support": support},
+            {"hop": 2, "addresses": [], "evidence": "silent", "placed": True},
+            {"hop": 3, "addresses": [ip(2), ip(7)], "evidence": "inferred", "support": support},
+            {"hop": 4, "addresses": [ip(3)], "evidence": "inferred", "support": support},
         ],
         "basis": None,
     }

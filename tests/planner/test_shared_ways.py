@@ -18,7 +18,6 @@ from hopfleet.maps.reader import Map
 from hopfleet.planner import allowance
 from hopfleet.shard.shard import Shard
 from tests.planner.test_path_ends import play
-from tests.support.known import known_issue
 
 VANTAGES = range(6)
 seeds = pytest.mark.parametrize("seed", range(3))
@@ -136,7 +135,16 @@ def test_each_prefix_lists_only_its_own_of_overlapping_last_hops(tmp_path, seed)
         assert {*result.path(vantage, prefix).split()[-1].split("|")} <= {*end.split("|")}
 
 
-@known_issue("a prefix that differs for few vantages")
-def test_an_origin_that_affords_few_spots_tells_such_a_prefix_apart(tmp_path, monkeypatch):
+@seeds
+def test_a_prefix_that_was_not_told_apart_claims_no_support_of_its_own(tmp_path, monkeypatch, seed):
+    """Only a probe from one vantage to one of three hops would show that it differs."""
     monkeypatch.setattr(allowance, "BLOCK_PROBES", 0)  # as in a large origin
-    test_one_vantage_takes_another_upstream_toward_one_prefix(tmp_path, 0, "east")
+    drawing = Drawing(6, "gw# up#", seed)
+    announce(drawing, "wall0", 60, east)
+    [way] = announce(drawing, "wall1", 1, lambda v: east(v).replace("t3 c1 e1", "x y z"))
+    result = play(drawing, tmp_path, seed, one_origin=True)
+    for v, route in zip(VANTAGES, routes(Map(tmp_path), VANTAGES, [60] * 6), strict=True):
+        truth = zip(route.hops, f"gw{v} up{v} {way(v)}".split(), strict=True)
+        wrong = [hop for hop, true in truth if {*map(result.name, hop.addresses)} != {true}]
+        assert all(hop.evidence == "inferred" for hop in wrong)
+        assert not wrong or (v, wrong[0].support.scope) in [(3, "tree"), (3, "other_trees")]

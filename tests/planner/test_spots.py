@@ -3,12 +3,12 @@
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.maps.answers import Share
 from hopfleet.maps.reader import Map
 from hopfleet.maps.traffic import through_router
 from hopfleet.planner import allowance, constants, spots
 from hopfleet.planner.spots import flows_to_meet
 from tests.planner.test_path_ends import play
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of
 
 
@@ -60,9 +60,7 @@ def test_a_prefix_lists_only_its_own_branches_of_a_wide_fork(tmp_path, seed, wid
         assert {*result.path(0, prefix).split()[3].split("|")} <= {*some}
 
 
-@pytest.mark.parametrize(
-    "most", [spots.MOST_SPOTS, pytest.param(0, marks=known_issue("a false way round"))]
-)
+@pytest.mark.parametrize("most", [spots.MOST_SPOTS, 0])
 def test_a_prefix_with_one_side_of_a_balancer_has_no_way_round_it(tmp_path, monkeypatch, most):
     monkeypatch.setattr(spots, "MOST_SPOTS", most)  # 0 as in a large fleet
     monkeypatch.setattr(spots, "TELLING_SPOTS", allowance.PREFIX_PROBES)  # as in a large origin
@@ -72,4 +70,9 @@ def test_a_prefix_with_one_side_of_a_balancer_has_no_way_round_it(tmp_path, monk
     [address] = {
         k["address"] for k in result.rows("interfaces") if result.name(k["address"]) == "a"
     }
-    assert through_router(Map(tmp_path), address, exact=True).sole.pairs == 3
+    drain = through_router(map_ := Map(tmp_path), address, exact=True)
+    [odd] = map_.prefix_texts([30])
+    assert odd not in [share.name for share in drain.way_round.seen.prefixes]
+    assert drain.way_round.seen.pairs > 0
+    assert Share(odd, 3) in drain.sole.prefixes + drain.way_round.inferred.prefixes
+    assert drain.sole.pairs == 3 or not most

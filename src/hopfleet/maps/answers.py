@@ -12,6 +12,14 @@ Change: TypeAlias = Literal["first", "same", "rerouted", "unconfirmed", "unknown
 # otherwise; its round trip differs; or the maps cannot tell whether it has changed.
 Kind: TypeAlias = Literal["path", "branch", "ending", "latency", "unconfirmed"]
 CauseKind: TypeAlias = Literal["link_down", "link_up", "router_down", "router_up"]
+Scope: TypeAlias = Literal["other_trees", "tree", "prefix"]
+
+
+class Support(msgspec.Struct, frozen=True, gc=False):
+    """What the least supported address of an inferred hop rests on."""
+
+    scope: Scope  # the nearest targets toward which it answered any vantage
+    flows: int  # toward those, that met it
 
 
 class Hop(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
@@ -19,6 +27,8 @@ class Hop(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     addresses: tuple[str, ...]
     evidence: Evidence
     met: bool = False  # a silence that this vantage measured toward this prefix
+    placed: bool = False  # any other silence whose distance this vantage's own results show
+    support: Support | None = None
 
 
 class Route(msgspec.Struct, gc=False):
@@ -65,6 +75,8 @@ class DetailedHop(msgspec.Struct):
     likely: list[str]  # other branches of the balancer, seen toward other prefixes
     because: list[Measurement]  # only when an explanation is asked for
     unanswered: list[Miss]  # the same, for a silent hop
+    placed: bool = False  # this and the next as in Hop
+    support: Support | None = None
 
 
 class DetailedRoute(msgspec.Struct):
@@ -114,12 +126,21 @@ class Users(msgspec.Struct):
     prefixes: list[Share]
 
 
+class WayRound(msgspec.Struct):
+    """What is known of a way round the subject, for the pairs that cross it."""
+
+    seen: Users  # one of the pair's own flows took one
+    inferred: Users  # only other pairs' flows show one
+    not_looked_for: Users  # those of the sole pairs whose tree had too few flows there to show one
+
+
 class Traffic(Users):
     """The pairs with a branch across a router or a link."""
 
     subject: str
     exact: bool  # else pairs are estimated from a sample, and the lists may lack some names
     sole: Users  # those of them with no other known branch
+    way_round: WayRound
     reverse: int = 0  # those that cross a link only from its far end to its near one
 
 

@@ -106,9 +106,9 @@ class Bearings:
             self._beyond = self.after
 
     def with_detours(self, is_last: Array) -> Array:
-        """The pairs with a way that parts before the subject, and does not lead to it. That way
+        """The keys on a way that parts before the subject, and does not lead to it. That way
         is back after it, or ends at an address that `is_last`."""
         near = self._neighbours
         aside = near.led_to(self.before) & ~(self.before | self.after)
         is_back = near.leading_to(near.beside(self._beyond))
-        return np.compress(aside & (is_back | is_last), ix.high(self.keys))
+        return np.compress(aside & (is_back | is_last), self.keys)

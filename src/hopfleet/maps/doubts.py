@@ -23,8 +23,8 @@ class Listing(NamedTuple):
     disputed: Array  # as in `Graphs`
 
 
-def doubted_silences(index: ix.Index, paths: Listing, results: list[Results]) -> Array:
-    """The flat positions of the silent cells that must be unknown.
+def judge_silences(index: ix.Index, paths: Listing, results: list[Results]) -> tuple[Array, Array]:
+    """The flat positions of the silent cells that are placed, and of those that must be unknown.
 
     A silence stands where the vantage's results place one. Elsewhere it must be as right as the hop
     before it or the hop after, and none of those results may speak against the path.
@@ -51,7 +51,7 @@ def doubted_silences(index: ix.Index, paths: Listing, results: list[Results]) ->
     is_astray |= np.isin(silent, ix.high(own.heard)) | (hops > _undisputed(index, paths)[rows])
     is_astray |= is_dead_end(index, paths.vantages[rows], paths.prefixes[rows], hops)
     is_loose = is_bypassed & _have_rivals(index, paths.listed, silent)
-    return silent[~is_placed & (is_astray | is_loose)]
+    return silent[is_placed], silent[~is_placed & (is_astray | is_loose)]
 
 
 def _are_astray(index: ix.Index, paths: Listing, heard: Array, silent: Array) -> Array:

@@ -49,6 +49,8 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
                 likely=map_.texts(likely[:MAX_LIKELY]),
                 because=measurements(map_, rows[:MAX_REASONS]) if explain else [],
                 unanswered=misses,
+                placed=hop.placed,
+                support=hop.support,
             )
         )
     prefixes = index.prefixes

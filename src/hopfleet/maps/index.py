@@ -398,6 +398,14 @@ class Wavering:
 
 
 @dataclass(frozen=True)
+class Responders:
+    """The addresses that answered toward each prefix. One prefix past the last stands for all."""
+
+    key: Array = field(default_factory=_no_rows)  # prefix, address
+    flows: Array = field(default_factory=_no_rows)  # that met it, from any vantage
+
+
+@dataclass(frozen=True)
 class Taken:
     """The links that replies toward each tree came by. Only the builder has this table."""
 
@@ -474,6 +482,7 @@ class Index:
     cuts: Cuts = field(default_factory=Cuts)
     unused: Unused = field(default_factory=Unused)
     wavering: Wavering = field(default_factory=Wavering)
+    responders: Responders = field(default_factory=Responders)
     traces: Traces = field(default_factory=Traces)
     watched: Traces = field(default_factory=Traces)  # those, and the flows that their trees have
     watched_ends: WatchedEnds = field(default_factory=WatchedEnds)

@@ -12,6 +12,7 @@ from hopfleet.maps.branching.widening import widen
 from hopfleet.maps.detours import Bearings, Inlets, Neighbours, Sides
 from hopfleet.maps.listed import listed, steps
 from hopfleet.maps.paths import Paths, infer, replies_of
+from hopfleet.maps.support import flows_toward_tree
 from hopfleet.maps.walk import (
     END,
     UNKNOWN,
@@ -23,8 +24,13 @@ from hopfleet.maps.walk import (
     unmask,
     walk_masked,
 )
+from hopfleet.topology.rules import flows_needed
 
-ANY, SOLE = 0, 1  # the rows of what is counted: pairs with a branch across, and with no other
+# The rows of what is counted: pairs with a branch across; with no other; with no other looked for;
+# and with a way round that a flow of their own took.
+ROWS = 4
+ANY, SOLE, UNSEARCHED, SEEN_ROUND = range(ROWS)
+SEARCHED_FLOWS = flows_needed(1, 0.05)  # across the subject, after which an even fork would show
 
 
 def mask(chosen: Array) -> Array:
@@ -63,12 +69,13 @@ class Judge:
         self._is_terminal[index.siblings.a[index.siblings.terminal]] = True
 
     def uses(self, vantages: Array, prefixes: Array, own: bool = True) -> Array:
-        """In the rows ANY and SOLE. Without `own`, a pair's replies count only if it lists them."""
-        found = np.zeros((2, len(prefixes)), bool)
+        """In the ROWS. Without `own`, a pair's replies count only if it lists them."""
+        found = np.zeros((ROWS, len(prefixes)), bool)
         if own:
             found[ANY] = find(self.seen, ix.pair_key(prefixes, vantages)) != NONE
         for chunk in chunks(len(prefixes)):
             self._judge(vantages[chunk], prefixes[chunk], found[:, chunk])
+        found[SEEN_ROUND] &= own
         return found
 
     def _judge(self, vantages: Array, prefixes: Array, verdicts: Array) -> None:
@@ -91,9 +98,16 @@ class Judge:
         neighbours = Neighbours(self._inlets, keys[crossing], hops[crossing])
         bearings = Bearings(neighbours, self._sides)
         verdicts[SOLE] = verdicts[ANY]
-        verdicts[SOLE, bearings.with_detours(self._are_last(bearings.keys, prefixes))] = False
+        detours = bearings.with_detours(self._are_last(bearings.keys, prefixes))
+        verdicts[SOLE, ix.high(detours)] = False
+        is_current = index.replies.outcome(rows) != Outcome.LATE
+        verdicts[SEEN_ROUND, pairs[is_current & np.isin(met[1][0], detours)]] = True
         if ways:
             verdicts[SOLE, ways.avoiding(self._barred, bearings)] = False
+        across = bearings.keys[subject.far[ix.low(bearings.keys)]]
+        flows = flows_toward_tree(index, prefixes[ix.high(across)], ix.low(across))
+        is_searched = np.bincount(ix.high(across), flows, len(prefixes)) >= SEARCHED_FLOWS
+        verdicts[UNSEARCHED] = verdicts[SOLE] & ~is_searched
 
     def _are_last(self, keys: Array, prefixes: Array) -> Array:
         """Whether each (pair, address) is its prefix's last router, or a balancer's other one."""

@@ -14,10 +14,11 @@ from hopfleet.maps.bases import basis_words
 from hopfleet.maps.branching.layers import lay_out
 from hopfleet.maps.branching.vetoes import for_tree_or_base
 from hopfleet.maps.branching.widening import widen
-from hopfleet.maps.doubts import Listing, doubted_silences, is_dead_end
+from hopfleet.maps.doubts import Listing, is_dead_end, judge_silences
 from hopfleet.maps.heard import furthest_hops, rows_of, sightings
 from hopfleet.maps.reader import Map
 from hopfleet.maps.silences import Results, results_toward
+from hopfleet.maps.support import weakest
 from hopfleet.maps.walk import (
     END,
     SILENT,
@@ -38,11 +39,13 @@ _EVIDENCE = np.array(["inferred", "measured", "silent", "unknown"], object)
 
 @dataclass(frozen=True)
 class Paths:
+    prefixes: Array
     cells: Array  # as from `walk`
     measured: Array  # by cell: the vantage got all its addresses, or its silence, toward the prefix
     branch_cells: Array  # flat positions in `cells`, in order
     branches: Array  # a further address at each
     doubted: Array  # flat positions of the unknown cells that a link has as silent
+    placed: Array  # and of the silent ones whose distance the vantage's own results show
 
 
 def replies_of(replies: ix.Replies, vantages: Array, prefixes: Array) -> tuple[Array, Array]:
@@ -100,7 +103,7 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     extra = distinct(np.concatenate([branches, sighted]))
     listed = distinct(np.append(expected, extra))
     listing = Listing(vantages, prefixes, cells, np.sort(expected), listed, disputed)
-    doubted = doubted_silences(index, listing, results)
+    placed, doubted = judge_silences(index, listing, results)
     flat[doubted := doubted[~is_whole[doubted // WIDTH]]] = UNKNOWN
     shown = flat[ix.high(extra)]
     extra = extra[(shown >= 0) & (shown != ix.low(extra))]
@@ -109,7 +112,15 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     probed = ix.reply_key(prefixes[paths], vantages[paths], columns + 1, Outcome.UNANSWERED)
     is_dead = is_dead_end(index, vantages[paths], prefixes[paths], columns + 1)
     measured[paths * WIDTH + columns] = index.misses.went_unanswered(probed) & ~is_dead
-    return Paths(cells, measured.reshape(cells.shape), ix.high(extra), ix.low(extra), doubted)
+    return Paths(
+        prefixes,
+        cells,
+        measured.reshape(cells.shape),
+        ix.high(extra),
+        ix.low(extra),
+        doubted,
+        placed,
+    )
 
 
 def _on_other_branches(
@@ -254,6 +265,13 @@ def _keep_one_turn(index: ix.Index, cells: Array, heard: Array) -> None:
     cells[looping, cut[looping]] = UNKNOWN
 
 
+def _support(index: ix.Index, paths: Paths, places: Array) -> Array:
+    branches = np.flatnonzero((hops := find(places, paths.branch_cells)) != NONE)
+    hops = np.append(np.arange(len(places)), hops[branches])
+    addresses = np.append(paths.cells.ravel()[places], paths.branches[branches])
+    return weakest(index, hops, paths.prefixes[places[hops] // WIDTH], addresses)
+
+
 def hop_lists(map_: Map, paths: Paths) -> list[list[Hop]]:
     places = np.flatnonzero(paths.cells != END)
     cells = paths.cells.ravel()[places]
@@ -269,7 +287,12 @@ def hop_lists(map_: Map, paths: Paths) -> list[list[Hop]]:
         places.searchsorted(paths.branch_cells[starts]).tolist(), bounds, strict=True
     ):
         addresses[at] += tuple(branches[start:stop])
-    hops = list(map(Hop, (places % WIDTH + 1).tolist(), addresses, _EVIDENCE[evidence], met))
+    placed = (np.isin(places, paths.placed) & ~measured).tolist()
+    support = np.full(len(places), None, object)
+    if len(map_.index.responders.key):
+        support[evidence == 0] = _support(map_.index, paths, places[evidence == 0])
+    numbers = (places % WIDTH + 1).tolist()
+    hops = list(map(Hop, numbers, addresses, _EVIDENCE[evidence], met, placed, support))
     ends = [0, *lengths(paths.cells).cumsum().tolist()]
     return [hops[start:stop] for start, stop in pairwise(ends)]
 

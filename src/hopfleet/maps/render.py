@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence, Sized
 from hopfleet.maps import answers
 
 _NO_ADDRESS = {"silent": "*", "unknown": "?"}
+_SCOPES = {"prefix": "this prefix", "tree": "its tree", "other_trees": "other trees"}
 _ENDINGS = {
     "reached": "the target answered",
     "dark": "nothing answers after the last hop",
@@ -64,7 +65,12 @@ def counted(number: int, one: str, many: str = "") -> str:
 
 
 def _evidence(hop: answers.Hop | answers.DetailedHop) -> str:
-    return "silent (inferred)" if hop.evidence == "silent" and not hop.met else hop.evidence
+    if hop.support:
+        flows = counted(hop.support.flows, "flow")
+        return f"inferred ({flows} to {_SCOPES[hop.support.scope]})"
+    if hop.evidence == "silent" and not hop.met:
+        return "silent (inferred)" + ", at a distance not measured" * (not hop.placed)
+    return hop.evidence
 
 
 def route(answer: answers.Route) -> Iterator[str]:
@@ -110,7 +116,7 @@ def hop_rows(hop: answers.DetailedHop) -> Iterator[Sequence[object]]:
         return
     first, *others = hop.interfaces
     rtt = milliseconds(hop.rtt_ms)
-    yield f"{hop.hop:2}", first.address, first.name, _as(first.asn), rtt, hop.evidence
+    yield f"{hop.hop:2}", first.address, first.name, _as(first.asn), rtt, _evidence(hop)
     for branch in others:
         yield "or", branch.address, branch.name, _as(branch.asn), None, None
 
@@ -151,6 +157,11 @@ def traffic(answer: answers.Traffic) -> Iterator[str]:
         yield f"{answer.subject}: no trace met it, so the map cannot tell what crosses it"
         return
     about, at_least = ("", "") if answer.exact else ("about ", "at least ")
+    parts = {
+        "of which no other was looked for": answer.way_round.not_looked_for,
+        "with a way round that their own flows took": answer.way_round.seen,
+        "with another branch that is only inferred": answer.way_round.inferred,
+    }
     for heading, users in (answer.subject, answer), ("with no other known branch", answer.sole):
         yield f"{heading}: {about}{counted(users.pairs, 'path')}, {users.share:.2%} of all"
         if users is answer and answer.reverse:
@@ -163,6 +174,8 @@ def traffic(answer: answers.Traffic) -> Iterator[str]:
             yield from [at_least + counted(count, *what)] if count else []
             yield from table((share.name, counted(share.pairs, "path")) for share in shares)
             yield from more(count, shares)
+    for heading, users in parts.items():
+        yield f"{heading}: {about}{counted(users.pairs, 'path')}"
     if not answer.exact:
         yield "Estimated from a sample of the paths; --exact counts them all."
 

@@ -12,7 +12,7 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
 from hopfleet.maps.branching.arcs import far_of, near_of
 from hopfleet.maps.candidates import Candidates, Touches
-from hopfleet.maps.passing import ANY, SOLE, Judge, Subject, mask
+from hopfleet.maps.passing import ANY, ROWS, SEEN_ROUND, SOLE, UNSEARCHED, Judge, Subject, mask
 from hopfleet.maps.walk import END, answering_before, chunks, walk
 
 # Each is a second or two of work.
@@ -36,7 +36,11 @@ def estimate(index: ix.Index, vantages: int, subject: Subject) -> tuple[Array, A
 def _tidy(estimates: Array, seen: Array, most: int) -> Array:
     """Samples can stray below what was seen, and past what is possible."""
     estimates[ANY] = np.maximum(estimates[ANY], np.bincount(seen, minlength=estimates.shape[1]))
-    return np.minimum.accumulate(estimates.round().clip(0, most))
+    counts = estimates.round().clip(0, most)
+    nested = [ANY, SOLE, UNSEARCHED]
+    counts[nested] = np.minimum.accumulate(counts[nested])
+    counts[SEEN_ROUND] = np.minimum(counts[SEEN_ROUND], counts[ANY] - counts[SOLE])
+    return counts
 
 
 class _Tally:
@@ -51,8 +55,8 @@ class _Tally:
         founders = joined[trees[joined] == joined]
         self._deputy[founders] = founders
         self._hit = [np.zeros(0, np.int64)]  # (tree, vantage) keys that have a branch across
-        self.by_vantage = np.zeros((2, vantages))
-        self.by_tree, self.by_prefix = np.zeros((2, 2, len(trees)))
+        self.by_vantage = np.zeros((ROWS, vantages))
+        self.by_tree, self.by_prefix = np.zeros((2, ROWS, len(trees)))
         self._judge = Judge(index, subject)
         self.seen = self._judge.seen
 
@@ -133,15 +137,16 @@ class _Tally:
         most = min(len(trees), MAX_WIDENED // 2)
         rows = np.sort(np.random.default_rng(0).choice(len(trees), most, replace=False))
         vantages, trees, weights = vantages[rows], trees[rows], weights[rows]
-        pairs, sole = weights * self._members[trees], self._uses(vantages, trees)[SOLE]
+        pairs, uses = weights * self._members[trees], self._uses(vantages, trees)
         for counts, ids in (self.by_vantage, vantages), (self.by_tree, trees):
-            drawn, alone = (np.bincount(ids, n, counts.shape[1]) for n in (pairs, pairs * sole))
-            counts[SOLE] = counts[ANY] * alone / np.maximum(drawn, 1)
+            drawn = np.maximum(np.bincount(ids, pairs, counts.shape[1]), 1)
+            for row in SOLE, UNSEARCHED:
+                counts[row] = counts[ANY] * np.bincount(ids, pairs * uses[row], len(drawn)) / drawn
 
-    def _uses(self, vantages: Array, trees: Array) -> tuple[Array, Array]:
-        some, every = self._judge.uses(vantages, self._deputy[trees], own=False)
-        self._hit.append(ix.pair_key(trees, vantages)[some])
-        return some, every
+    def _uses(self, vantages: Array, trees: Array) -> Array:
+        uses = self._judge.uses(vantages, self._deputy[trees], own=False)
+        self._hit.append(ix.pair_key(trees, vantages)[uses[ANY]])
+        return uses
 
     def _candidates(self, subject: Touches, with_crossed: bool) -> Candidates:
         return Candidates(self._index, subject, self._members, self._vantages, with_crossed)

@@ -5,10 +5,10 @@ from msgspec.structs import asdict
 
 from hopfleet.core.errors import InputError
 from hopfleet.maps import index as ix
-from hopfleet.maps.answers import Share, Traffic, Users
+from hopfleet.maps.answers import Share, Traffic, Users, WayRound
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.listing import matching_names, matching_prefixes
-from hopfleet.maps.passing import ANY, Subject, mask
+from hopfleet.maps.passing import ANY, SEEN_ROUND, SOLE, Subject, mask
 from hopfleet.maps.reader import Map
 from hopfleet.maps.usage import Counts, count
 from hopfleet.maps.wires import same_router, ways_back
@@ -65,9 +65,19 @@ def listed(
         total, page = len(by_vantage) * len(by_prefix), slice(offset, offset + limit)
         return users_of(map_, by_vantage, by_prefix, total, page, matching)
 
-    some, sole = map(part, counts.by_vantage, counts.by_prefix)
+    tables = counts.by_vantage, counts.by_prefix
+    some, sole, unsearched, seen = map(part, *tables)
+    inferred = part(
+        *(each[ANY] - np.minimum(each[SOLE] + each[SEEN_ROUND], each[ANY]) for each in tables)
+    )
+    way_round = WayRound(seen, inferred, unsearched)
     return Traffic(
-        **asdict(some), subject=subject, exact=counts.exact, sole=sole, reverse=counts.reverse
+        **asdict(some),
+        subject=subject,
+        exact=counts.exact,
+        sole=sole,
+        way_round=way_round,
+        reverse=counts.reverse,
     )
 
 

@@ -7,7 +7,7 @@ import numpy as np
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array
 from hopfleet.maps.deputies import Deputies
-from hopfleet.maps.passing import ANY, Judge, Subject
+from hopfleet.maps.passing import ANY, ROWS, SEEN_ROUND, SOLE, Judge, Subject
 from hopfleet.maps.sampled_usage import estimate
 
 MAX_PATHS = 50_000  # to work out unasked, which takes some seconds
@@ -15,7 +15,7 @@ MAX_PATHS = 50_000  # to work out unasked, which takes some seconds
 
 @dataclass(frozen=True)
 class Counts:
-    """Pairs, in two rows: those with a branch across the subject, and those with no other."""
+    """Pairs, in the rows of `passing.ROWS`."""
 
     by_vantage: Array
     by_prefix: Array
@@ -39,13 +39,14 @@ def count(
         by_vantage = senders.sum(axis=0).clip(max=len(prefixes))
         return Counts(by_vantage, by_prefix, False, int(senders[1:, ANY].sum()))
     by_vantage, by_prefix = (
-        np.zeros((2, vantages), np.int64),
-        np.zeros((2, len(prefixes)), np.uint16),
+        np.zeros((ROWS, vantages), np.int64),
+        np.zeros((ROWS, len(prefixes)), np.uint16),
     )
     judges, reverse = [Judge(index, each) for each in subjects], 0
     for vantage, chosen, places in deputies:
         uses = np.array([each.uses(np.full_like(chosen, vantage), chosen) for each in judges])
         found = uses.max(axis=0)[:, places]
+        found[SEEN_ROUND] &= ~found[SOLE]
         by_vantage[:, vantage] = found.sum(axis=1)
         by_prefix += found
         reverse += int((found[ANY] & ~uses[0, ANY, places]).sum())

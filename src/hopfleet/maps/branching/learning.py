@@ -18,6 +18,7 @@ from hopfleet.maps.branching.steps import find_steps, find_taken, last_hops, wit
 from hopfleet.maps.branching.turning import turn_off
 from hopfleet.maps.branching.vetoes import find_unused
 from hopfleet.maps.merges import find_wavering
+from hopfleet.maps.support import find_responders
 
 
 def _current(index: ix.Index) -> ix.Links:
@@ -40,6 +41,7 @@ def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
     faces, has_faces = find_faces(node, index.links, views)
     index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)
     index = replace(index, entrances=find_entrances(index.links, len(node)))
+    index = replace(index, responders=find_responders(index, pool))
     taken = find_taken(index, pool)
     steps, flows = find_steps(index, taken, with_twin_ends(index, ends), pool)
     index = turn_off(mend(replace(index, steps=steps), flows))

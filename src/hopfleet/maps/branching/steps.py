@@ -41,11 +41,17 @@ def with_twin_ends(index: ix.Index, ends: Array) -> Array:
     return distinct(np.append(ends, twins[find(heard, twins) != NONE]))
 
 
-def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
-    key, bundles = index.replies.key, index.bundles.key
-    inward = np.sort(ix.pair_key(ix.low(bundles), np.arange(len(bundles))))
+def by_pairs(replies: ix.Replies) -> list[slice]:
+    """Ranges of rows for one thread each, which part no pair's."""
+    key = replies.key
     cuts = [*distinct(key.searchsorted(key[::REPLIES_PER_TASK] >> 16 << 16)), len(key)]
-    slices, circling = list(map(slice, [0, *cuts], cuts)), _circling(index)
+    return list(map(slice, [0, *cuts], cuts))
+
+
+def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
+    bundles = index.bundles.key
+    inward = np.sort(ix.pair_key(ix.low(bundles), np.arange(len(bundles))))
+    slices, circling = by_pairs(index.replies), _circling(index)
     parts = [
         part
         for trees in _servings(index.prefixes.tree)
