@@ -24,7 +24,7 @@ def test_progress_falls_back_with_a_new_pass_but_not_with_a_takeover(tmp_path):
     late = replace(taken_over, progress=0.95, targets_done=taken_over.targets)
     tallies.note(1, [late])
     state = decode_state(encode_state(tallies.entered(state)))
-    assert status_from([taken_over], 1.0, state).progress == 0.95
+    assert status_from([taken_over], 1.0, state).progress == 0.9 * 0.95
 
     upgraded = successor(stored({"hops": gather(found)["hops"]}, 5)[:1])
     for answers in [upgraded], [late], []:  # a deposed owner may still answer
@@ -34,4 +34,5 @@ def test_progress_falls_back_with_a_new_pass_but_not_with_a_takeover(tmp_path):
 
     # The time since the round's start says nothing of this pass's pace.
     status = status_from([replace(upgraded, progress=0.1)], 200.0, state, tallies)
-    assert (status.progress, status.expected_end, status.late_s) == (0.1, None, 0)
+    assert (status.progress, status.expected_end, status.late_s) == (0.9 * 0.1, None, 0)
+    assert status.remark == "starting over"

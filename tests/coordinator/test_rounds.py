@@ -73,8 +73,8 @@ def test_workers_of_one_phase_never_serve_another(tmp_path):
 
 
 def test_status_says_how_late_a_round_is_and_why():
-    shards = [shard(0.2, load("a", 20), load("b", 4, 70, rate=10.0))]
-    status = status_from([*shards, shard(0.3, load("a", 15), number=1)], now=1100.0)
+    shards = [shard(0.5, load("a", 20), load("b", 4, 70, rate=10.0))]
+    status = status_from([*shards, shard(0.7, load("a", 15), number=1)], now=1100.0)
     assert (status.expected_end, status.late_s) == (1400.0, 100.0)
     assert [(each.identity, each.replies_per_s) for each in status.hottest] == [("b", 4), ("a", 35)]
     assert status.counters == {"late": 2}

@@ -35,7 +35,7 @@ class ProgressLine:
         line = (
             f"{status.time - round.started:5.0f} s {round.progress:4.0%} "
             f"{round.probes:11,} probes {round.probes_per_s:7,.0f} a second  "
-            f"{alive} of {len(status.agents)} agents  {round.phase}"
+            f"{alive} of {len(status.agents)} agents  {round.remark or round.phase}"
         )
         print(line, end=f"{_ERASE}\r" if self._terminal else "\n", file=sys.stderr)
 

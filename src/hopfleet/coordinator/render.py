@@ -78,6 +78,8 @@ def forecast(answer: Forecast) -> Iterator[str]:
 
 def _round(round: RoundStatus) -> Iterator[tuple[str, str]]:
     yield "round", f"{round.number}, {round.phase}, since {_moment(round.started)}"
+    if round.remark:
+        yield "", round.remark
     if round.targets:
         yield (
             "progress",

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from hopfleet.coordinator import calls
+from hopfleet.coordinator import calls, pace
 from hopfleet.coordinator.config import Replica
 from hopfleet.coordinator.state import LEADER, STANDBY, Phase, Round, State
 from hopfleet.coordinator.tallies import Tallies
@@ -22,10 +22,6 @@ MAX_HOTTEST = 50
 STATUS_TIMEOUT_S = 2.0
 RECORD_S = 3.0  # for the leader to note a map that the result store has
 LISTING_TIMEOUT_S = 20.0
-MIN_PROGRESS = 0.02  # below this, the pace so far says little about the end
-# A round's last work waits for a few routers' budgets, for as long as they take. The pace so far
-# says nothing of that, so no end is given once it would rest on the last tenth, or minute.
-MAX_PROGRESS, MIN_LEFT_S = 0.9, 60.0
 
 _DOWN = calls.Health("down")
 
@@ -151,25 +147,24 @@ def round_status(
     if (round := state.round) is None or round.phase is Phase.PUBLISHED:
         return None
     # Counters must not fall when this process restarts, so they are those that were recorded.
-    done, recorded = tallies.of(round).values(), round.tallies.values()
+    by_shard = tallies.of(round)
+    done, recorded = by_shard.values(), round.tallies.values()
     if round.phase is Phase.SEALED:
         phase, progress = "publishing", 1.0
     else:
         phase = "paused" if state.paused else "probing"
-        progress = sum(tally.progress for tally in done) / round.shards
-    has_pace = progress >= MIN_PROGRESS and all(tally.passes == 1 for tally in done)
-    end = round.started + (now - round.started) / progress if has_pace else None
-    is_foreseen = (
-        end and phase == "probing" and progress <= MAX_PROGRESS and end - now >= MIN_LEFT_S
-    )
+        progress = pace.progress(round, by_shard)
+    end = pace.expected_end(round, by_shard, state.manifest, now) if phase == "probing" else None
+    latest = end or max(now, round.started + (pace.length_by_pace(round, by_shard, now) or 0))
     due = state.next_start(every_s)
     return RoundStatus(
         number=round.number,
         phase=phase,
         started=round.started,
-        expected_end=end if is_foreseen else None,
-        late_s=max(0.0, (end or now) - due) if due else 0.0,
+        expected_end=end,
+        late_s=max(0.0, latest - due) if due else 0.0,
         progress=progress,
+        remark=pace.remark(round, by_shard, shards) if phase == "probing" else None,
         targets=sum(tally.targets for tally in done),
         targets_done=sum(tally.targets_done for tally in done),
         probes=sum(tally.probes for tally in recorded),

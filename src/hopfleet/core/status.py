@@ -28,7 +28,8 @@ class RoundStatus(msgspec.Struct, kw_only=True):
     started: float  # Unix time, like the other moments
     expected_end: float | None = None
     late_s: float = 0.0  # how far it is expected to run into the next round's time
-    progress: float = 0.0  # 0 to 1
+    progress: float = 0.0  # 0 to 1, which it reaches when probing is over
+    remark: str | None = None  # why that has fallen back, or stands still
     targets: int = 0
     targets_done: int = 0
     probes: int = 0

@@ -40,6 +40,7 @@ function running(round, now) {
       ),
       bar(round.progress),
     ),
+    round.remark && note(`It is ${round.remark}.`),
     round.targets > 0 ? figures(round) : note(NO_FIGURES[round.phase] ?? NO_FIGURES.probing),
   ];
 }
