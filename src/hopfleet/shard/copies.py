@@ -50,6 +50,8 @@ class Copies:
         flow, prefix = request.flow, request.flow.target[:FIXED_BYTES]
         if not self._suspect or flow in self._own or prefix in self._harmless:
             return False
+        if request.step == "meaning":  # a climb may be waiting for it
+            return False
         entries = self._entries.get(self._outlook.origin(flow))
         first = (
             entries.get(flow.vantage, 1) if entries else self._suspect.get(prefix, MAX_HOP_LIMIT)

@@ -44,7 +44,7 @@ class Discovery:
         return is_full
 
     def release(self, request: Request) -> None:
-        """It will not be sent."""
+        """It has been answered, or will not be sent."""
         if request in (sent := self._sent.get(request.flow.target, [])):
             sent.remove(request)
 

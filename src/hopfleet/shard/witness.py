@@ -65,6 +65,7 @@ class Witness:
             self._outlook.take_refusal(flow, result)
             if result.code == ADDRESS_UNREACHABLE:
                 self._take_failure(flow, result)
+        self._discovery.release(request)
         if not router:
             self._discovery.take_passage(request)
         if router and not request.flags & ALIAS:

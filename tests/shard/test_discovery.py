@@ -1,0 +1,35 @@
+"""How many probes may wait at a last hop for one address."""
+
+from hopfleet.core.bookings import LATE_S
+from hopfleet.core.job import Budget
+from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.planner.probing import Flow
+from hopfleet.shard.discovery import Discovery
+from hopfleet.shard.requests import Request
+
+TARGET = bytes([0x20, 1]) + bytes(14)
+
+
+def crowd(discovery):
+    requests = [Request() for _ in range(8)]
+    for vantage, request in enumerate(requests):
+        request.flow, request.hop_limit = Flow(vantage, Method.UDP, TARGET, 0), 20
+        request.flags, request.footprint, request.slot = 0, (), 0.0
+    assert [discovery.holds(each) for each in requests] == [False] * 3 + [True] * 5
+    return requests
+
+
+def test_an_answer_makes_room_before_the_planner_has_it():
+    """Its meaning may take a further probe to that address."""
+    requests = crowd(discovery := Discovery(Budget()))
+    discovery.release(requests[0])
+    assert discovery.tick(0.1) == [requests[3]]
+
+
+def test_a_silence_keeps_its_place_until_no_late_error_can_come():
+    requests = crowd(discovery := Discovery(Budget()))
+    for each in requests[:3]:
+        each.done, each.value = True, Result(0, Method.UDP, TARGET, 0, 20, Outcome.UNANSWERED)
+    assert not discovery.tick(LATE_S - 0.1)
+    discovery.take_passage(requests[0])
+    assert discovery.tick(LATE_S) == requests[3:]
