@@ -11,7 +11,7 @@ from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.passing import ANY, SEEN_ROUND, SOLE, Subject, mask
 from hopfleet.maps.reader import Map
 from hopfleet.maps.usage import Counts, count
-from hopfleet.maps.wires import same_router, ways_back
+from hopfleet.maps.wires import Wires
 
 
 def through_router(
@@ -37,12 +37,14 @@ def count_link(map_: Map, near: str, far: str, exact: bool = False) -> Counts:
     else:
         after = mask(np.arange(len(map_.index.addresses.router)) == map_.address_id(far))
     index = map_.index
-    back = ways_back(index, np.flatnonzero(before), np.flatnonzero(after))
+    wires = Wires(index, np.arange(len(links.far)), index.addresses.router)
+    back = wires.back(np.flatnonzero(before), np.flatnonzero(after))
     if not ((before[links.near] & after[links.far]).any() or len(back)):
         raise InputError(f"map {map_.manifest.version} has no link between {near} and {far}")
     ids = np.arange(len(index.addresses.router))
     reverse = Subject(
-        mask(np.isin(ids, links.far[back])), mask(same_router(index, links.near[back]))
+        mask(np.isin(ids, links.far[back])),
+        mask(np.isin(wires.router, wires.router[links.near[back]])),
     )
     subject = Subject(after, before)
     return count(index, len(map_.vantages), subject, exact, reverse if len(back) else None)

@@ -4,32 +4,33 @@ import numpy as np
 
 from hopfleet.core.addresses import share_a_link
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import Array, packed
+from hopfleet.maps.arrays import Array, components, neighbours, packed
 
 
-def same_router(index: ix.Index, addresses: Array) -> Array:
-    """By address: whether it is a confirmed alias of one of these, or leads on as one does."""
-    found = np.isin(index.addresses.router, index.addresses.router[addresses])
-    node = index.nodes.node
-    return np.isin(node, node[found]) if len(node) else found
+class Wires:
+    """Among some rows of a map's links. `aliases` is equal for one router's addresses."""
 
+    def __init__(self, index: ix.Index, rows: Array, aliases: Array) -> None:
+        self._address, self._rows = index.addresses.address, rows
+        self._near, self._far = index.links.near[rows], index.links.far[rows]
+        ids, node = np.arange(len(aliases)), index.nodes.node
+        _, a, b = neighbours(np.sort(ix.pair_key(aliases, ids)))
+        # By address: equal also for those that lead on alike.
+        self.router = components(len(ids), np.append(a, ids[: len(node)]), np.append(b, node))
 
-def ways_back(index: ix.Index, near: Array, far: Array) -> Array:
-    """The rows of the links that run against those from `near`'s router to the addresses `far`.
+    def back(self, near: Array, far: Array) -> Array:
+        """The rows that run against the links from `near`'s router to the addresses `far`.
 
-    The ends of a wire share a subnet, which tells parallel wires apart and makes up for one
-    router's unknown aliases. Where none is shared, all links from one router to the other count.
-    """
-    links, address = index.links, index.addresses.address
-    leaves, enters = same_router(index, far)[links.near], same_router(index, near)[links.far]
-    rows = np.flatnonzero((leaves | enters) & ~np.isin(links.far, far))
-    ends = packed(address[far])
-    is_mate = [
-        any(share_a_link(each, end) for end in ends) for each in packed(address[links.far[rows]])
-    ]
-    mated = rows[np.array(is_mate, bool)]
-    # An address from which probes went on to `far` is an egress, and met on the way there.
-    mated = mated[~np.isin(links.far[mated], links.near[np.isin(links.far, far)]) | leaves[mated]]
-    mated = mated[~np.isin(links.near[mated], far) | enters[mated]]
-    between = np.flatnonzero(leaves & enters)
-    return mated if len(mated) and len(far) == 1 else np.union1d(mated, between)
+        The ends of a wire share a subnet, which tells parallel wires apart and makes up for one
+        router's unknown aliases. Where none is shared, all links between the routers count.
+        """
+        tails, heads, router = self._near, self._far, self.router
+        leaves, enters = np.isin(router[tails], router[far]), np.isin(router[heads], router[near])
+        is_there = np.isin(heads, far)
+        # An address from which probes went on to `far` is an egress, and met on the way there.
+        is_mate = (leaves | (enters & ~np.isin(heads, tails[is_there]))) & ~is_there
+        is_mate &= enters | ~np.isin(tails, far)
+        ends, others = packed(self._address[far]), packed(self._address[heads[is_mate]])
+        is_mate[is_mate] = [any(share_a_link(each, end) for end in ends) for each in others]
+        is_one_wire = is_mate.any() and len(far) == 1
+        return np.compress(is_mate if is_one_wire else is_mate | (leaves & enters), self._rows)

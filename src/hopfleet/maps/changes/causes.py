@@ -4,7 +4,7 @@ A link that fails takes with it the links that led only to it, or only from it. 
 and routers are sought that account for all the others.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import cache, cached_property
@@ -14,13 +14,13 @@ import numpy as np
 
 from hopfleet.core.addresses import share_a_link
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, components, distinct, find, neighbours, packed
+from hopfleet.maps.arrays import NONE, Array, components, distinct, find, packed
 from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.changes.alignment import Side
 from hopfleet.maps.changes.links import Missing
 from hopfleet.maps.changes.pairs import Comparison
 from hopfleet.maps.changes.ways import Ways, ways_of
-from hopfleet.maps.wires import ways_back
+from hopfleet.maps.wires import Wires
 
 MOST_MOVED = 10_000  # pairs with a moved flow that are weighed, beside each link's own witnesses
 BRANCHES_KNOWN = 0.9  # so a suspect with this share of another's paths may really have as many
@@ -79,10 +79,18 @@ def find_causes(comparison: Comparison) -> list[Finding]:
         steps = int(is_open[suspect.side][stranded(suspect)].sum())
         return steps * (BRANCHES_KNOWN if suspect.is_router else 1)
 
-    findings = []
-    while weights := {each: found for each in suspects if (found := weight(each))}:
-        suspects, pairs = list(weights), max(weights, key=weights.__getitem__).pairs
-        rivals = [s for s in suspects if 2 * np.isin(pairs, s.pairs).sum() > len(pairs)]
+    crossing = defaultdict(list)
+    for suspect in suspects:
+        for pair in suspect.pairs.tolist():
+            crossing[pair].append(suspect)
+
+    def sharing(pairs: Array) -> Counter[Suspect]:
+        return Counter(each for pair in pairs.tolist() for each in crossing[pair])
+
+    findings, weights = [], {each: weight(each) for each in suspects}
+    while any(weights.values()):
+        pairs = max(weights, key=weights.__getitem__).pairs
+        rivals = [s for s, count in sharing(pairs).items() if weights[s] and 2 * count > len(pairs)]
         # If one way has replaced another, the old one has failed. But a shorter may have come back.
         sides = {each.side for each in _heaviest(rivals, weights)}
         side = new if new in sides and now.length[pairs].sum() < was.length[pairs].sum() else old
@@ -93,7 +101,8 @@ def find_causes(comparison: Comparison) -> list[Finding]:
         other = was if culprit.side is new else now
         if culprit.side is old or old not in sides:
             is_open[other.side][rows_at(other.pair, culprit.pairs)[1]] = False
-        findings.append(Finding(culprit, [s for s in others if not (s.is_router or weight(s))]))
+        weights |= {each: weight(each) for each in sharing(culprit.pairs)}
+        findings.append(Finding(culprit, [s for s in others if not (s.is_router or weights[s])]))
     return findings
 
 
@@ -116,11 +125,10 @@ def _witnesses(comparison: Comparison) -> tuple[Array, Array]:
 def _suspects(ways: Ways, missing: Missing, places: Array) -> Iterator[Suspect]:
     side, rows, order = ways.side, missing.absent, places.argsort()
     ordered, links = places[order], side.index.links
-    ids = np.arange(len(side.node))
-    _, a, b = neighbours(np.sort(ix.pair_key(side.router, ids)))
-    router = components(len(ids), np.append(ids, a), np.append(side.node, b))
+    wires = Wires(side.index, np.append(rows, missing.unsought), side.router)
+    router = wires.router
     near, far = router[links.near[rows]], router[links.far[rows]]
-    backs = [ways_back(side.index, links.near[[row]], links.far[[row]]) for row in rows]
+    backs = [wires.back(links.near[[row]], links.far[[row]]) for row in rows]
 
     groups = defaultdict(list)
     for place, wire in enumerate(_wires(near, far, rows, backs).tolist()):
@@ -129,7 +137,7 @@ def _suspects(ways: Ways, missing: Missing, places: Array) -> Iterator[Suspect]:
         for place in np.flatnonzero(~np.isin(ends, router[side.answers_other])).tolist():
             groups[True, ends[place]].append(place)
     for (is_router, _), members in groups.items():
-        back = np.intersect1d(np.concatenate([backs[each] for each in members]), missing.unsought)
+        back = np.concatenate([backs[each] for each in members])
         steps = order[rows_at(ordered, distinct(np.array(members)))[1]]
         yield Suspect(ways, np.union1d(rows[members], back), steps, is_router)
 
