@@ -146,7 +146,9 @@ class Synthetic:
     def _table(self, name: str, columns: list) -> pa.Table:
         arrays = []
         for field, values in zip(SCHEMAS[name], columns, strict=True):
-            if not isinstance(values, pa.Array) and np.ndim(values) == 0:
+            if values is None:
+                values = pa.nulls(len(columns[0]), field.type)
+            elif not isinstance(values, pa.Array) and np.ndim(values) == 0:
                 values = np.full(len(columns[0]), values)
             if isinstance(values, pa.Array):
                 arrays.append(values)

@@ -1,0 +1,92 @@
+"""How well `diff` tells of failed core links, by the emulator's truth and in virtual time.
+
+python -m bench.changes --seeds 1 2 [--links 2] [--profile field] [--set prefixes=300] [--cold]
+
+Each network is mapped as it is, and again without each of its busiest links in turn.
+"""
+
+import argparse
+import tempfile
+from itertools import product
+from pathlib import Path
+
+import numpy as np
+
+from hopfleet.core.addresses import parse
+from hopfleet.inputs import parse_prefix
+from hopfleet.lab.emulator import SIZES
+from hopfleet.lab.emulator.profiles import Profile
+from hopfleet.lab.emulator.truth import Flows
+from hopfleet.lab.simulator import simulate
+from hopfleet.maps.diff import diff, pair_changes
+from hopfleet.maps.manifest import MANIFEST
+from hopfleet.maps.reader import Map
+
+
+def mapped(network, directory, previous=None):
+    if not (directory / MANIFEST).exists():
+        simulate(network, network.job(), directory, previous, seed=network.seed)
+    return Map(directory)
+
+
+def pairs_of(network):
+    return product(range(len(network.vantages)), range(len(network.prefixes)))
+
+
+def true_paths(network):
+    """For each pair, a hash of the interfaces that answer at each hop on any flow."""
+    flows = Flows(network)
+    hops = (enumerate(flows.layers(*pair)) for pair in pairs_of(network))
+    met = ({(n, step.interface) for n, layer in each for step in layer} for each in hops)
+    return np.array([hash(frozenset(each)) for each in met])
+
+
+def place_of(link, network, answer):
+    """Where the answer names the link."""
+    ends = set(network.edges["near"][network.edges["link"] == link].tolist())
+
+    def has(links):
+        routers = ({network.router_of(parse(e.address)) for e in (k.near, k.far)} for k in links)
+        return ends in routers
+
+    for number, cause in enumerate(answer.causes, 1):
+        if has(cause.links) or has(cause.alternatives):
+            return f"{'cause' if has(cause.links) else 'an alternative to cause'} {number}"
+    return "not named"
+
+
+def judge(network, link, old, new):
+    has_changed = true_paths(network) != true_paths(network.without_link(link))
+    names = [(network.vantage_name(v), network.prefix_text(p)) for v, p in pairs_of(network)]
+    found = [p.changes for p in pair_changes(old, new, [(v, parse_prefix(p)) for v, p in names])]
+    verdicts = np.array([0 if not each else 1 if each == ["unconfirmed"] else 2 for each in found])
+    answer = diff(old, new)
+    print(f"seed {network.seed}, link {link}: {place_of(link, network, answer)}", end="")
+    print(f", of {answer.cause_count}")
+    for name, chosen in ("changed", has_changed), ("unchanged", ~has_changed):
+        same, unconfirmed, marked = np.bincount(verdicts[chosen], minlength=3)
+        print(f"  {name}: {marked} marked, {unconfirmed} unconfirmed, {same} same", flush=True)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1])
+    parser.add_argument("--links", type=int, default=2)
+    parser.add_argument("--profile", default="plain")
+    parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE")
+    parser.add_argument("--cold", action="store_true", help="later rounds do not know the first")
+    parser.add_argument("--work", type=Path, help="keep the maps here, and use them again")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as scratch:
+        for seed in options.seeds:
+            network = Profile.named(options.profile, SIZES["small"], options.set).network(seed)
+            work = (options.work or Path(scratch)) / str(seed)
+            old = mapped(network, work / "whole")
+            previous = None if options.cold else old.directory
+            for link in network.busiest_links(options.links):
+                new = mapped(network.without_link(link), work / str(link), previous)
+                judge(network, link, old, new)
+
+
+if __name__ == "__main__":
+    main()
