@@ -1,5 +1,7 @@
 """The page's figures say what they seem to, and it stays usable while it loads and redraws."""
 
+import re
+
 import pytest
 from playwright.sync_api import expect
 
@@ -113,3 +115,11 @@ def test_a_hot_routers_link_keeps_the_focus(page, url):
     link.focus()
     link.wait_for_element_state("hidden")
     expect(page.locator("#hottest a")).to_be_focused()
+
+
+def test_inferred_hops_and_ways_round_say_what_they_rest_on(page, url):
+    page.goto(f"{url}/#vantage=v1&router={ip(2)}&router.drain=open")
+    expect(page.locator("#path .evidence").nth(1)).to_have_attribute(
+        "title", re.compile("1 flow to this prefix")
+    )
+    expect(page.locator("#router")).to_contain_text("0have a way round that they took")

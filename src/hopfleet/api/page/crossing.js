@@ -13,6 +13,7 @@ const SIDES = [
 /** `ask(page, signal)` gives another page of the same answer. */
 export function drawCrossing(traffic, ask) {
   if (!traffic.pairs) return [note("No trace met it, so the map cannot tell what crosses it.")];
+  const round = traffic.way_round;
   const lists = (suffix, part) =>
     SIDES.map(([items, total, heading, link]) => ({
       label: items + suffix,
@@ -32,6 +33,9 @@ export function drawCrossing(traffic, ask) {
       stat(percent(traffic.share), "of all"),
       traffic.reverse > 0 && stat(count(traffic.reverse), "in the other direction"),
       stat(count(traffic.sole.pairs), "have no other known branch"),
+      stat(count(round.not_looked_for.pairs), "of those, none looked for"),
+      stat(count(round.seen.pairs), "have a way round that they took"),
+      stat(count(round.inferred.pairs), "have only an inferred other branch"),
     ),
     tabs("router.drain", [...lists("", (answer) => answer), ...lists(", no way round", (answer) => answer.sole)]),
     !traffic.exact && note("From a sample: paths are estimated, and there may be more in each list."),

@@ -6,7 +6,7 @@ import { bar, elastic, html, note, svg } from "./dom.js";
 import { milliseconds, plural } from "./format.js";
 import { drawHistory } from "./history.js";
 import { pathLink, routerLink, toRouter } from "./place.js";
-import { BASES, coded, ENDINGS } from "./words.js";
+import { BASES, coded, ENDINGS, SCOPES } from "./words.js";
 
 // Across a row, in percent.
 const SPINE = 10;
@@ -55,6 +55,8 @@ function drawRoute(route) {
     html("div", { class: "legend" }, Object.keys(MEANINGS).map(key), key("likely")),
     route.candidates?.length > 0 &&
       note(`The packets fit two readings: the last hop is ${route.candidates.join(" or ")}.`),
+    route.hops.some((hop) => hop.support?.scope === "other_trees") &&
+      note("A hop in amber has an address that was seen only toward prefixes that are routed otherwise."),
     route.like && note("Inferred hops rest on traces toward ", pathLink(route.like), "."),
   ];
 }
@@ -62,14 +64,16 @@ function drawRoute(route) {
 function row(hop, slowest) {
   const reasons = [...hop.because, ...hop.unanswered].map((r) => `\n${r.vantage} → ${r.prefix}, hop ${r.hop}`);
   const word = hop.evidence === "silent" && !hop.met ? "silent, inferred" : hop.evidence;
-  const title = MEANINGS[word] + reasons.join("");
+  const support = hop.support && `${plural(hop.support.flows, "flow")} to ${SCOPES[hop.support.scope]}`;
+  const doubt = word === "silent, inferred" && !hop.placed && "at a distance not measured";
+  const title = [MEANINGS[word], support].filter(Boolean).join(": ") + reasons.join("");
   return html(
     "li",
     { class: hop.evidence },
     html("span", { class: "number" }, hop.hop),
     branches(hop, classOf(word)),
-    html("div", { class: "who even" }, hop.interfaces.map(who)),
-    html("span", { class: "evidence", title }, word),
+    html("div", { class: "who even" }, hop.interfaces.map(who), doubt && html("small", {}, doubt)),
+    html("span", { class: `evidence ${hop.support?.scope ?? ""}`, title }, word),
     hop.rtt_ms !== null && [
       bar(hop.rtt_ms / slowest),
       html("span", { class: "number time" }, milliseconds(hop.rtt_ms)),

@@ -24,6 +24,8 @@ export const BASES = {
   ambiguous: "two readings fit, and nothing favours either",
 };
 
+export const SCOPES = { prefix: "this prefix", tree: "its tree", other_trees: "other trees" };
+
 // Destination Unreachable, by code (RFC 4443, 3.1).
 const UNREACHABLE = [
   "no route",
