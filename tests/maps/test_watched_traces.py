@@ -19,7 +19,6 @@ from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.questions import watched
 from hopfleet.maps.reader import Map
 from hopfleet.planner.probing import Flows
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, path_of, prefix
 
 ENDINGS = {
@@ -212,7 +211,6 @@ def test_a_trace_from_before_a_route_change_measures_nothing(tmp_path):
     assert watched(sketch.build(tmp_path)).paths[0].unmeasured == [1, 2, 3, 4]
 
 
-@known_issue("A watched pair is traced once")
 def test_a_pair_is_traced_again_when_its_results_are_outdated(tmp_path, monkeypatch):
     """The planner takes some of these outages for a change of route."""
     network, draft = (

@@ -1,23 +1,34 @@
-"""A per-packet balancer makes no shard begin again, and hides no route change either."""
+"""A per-packet balancer outdates no result, and hides no route change either."""
 
 import itertools
 
 import pytest
 
-from hopfleet.planner.rerouting import Milestones
+from hopfleet.planner.ledger import Ledger
+from hopfleet.planner.rerouting import Answers, Rerouting
+from hopfleet.shard.hop_rows import HopRows
+from hopfleet.shard.notebook import gather
 from tests.planner.test_chains import bench
 from tests.support.instant import address
+
+
+def changes(tracer, blocks):
+    """The prefixes whose results so far are outdated."""
+    prober, hops, answers = tracer.prober, HopRows(), Answers()
+    for flow, result in prober.sent:
+        hops.add(flow.vantage, flow.prefix, flow.purpose, result)
+    answers.read(hops.table())
+    rerouting = Rerouting(tracer, Ledger(prober.tasks, gather([])), blocks)
+    return prober.run(rerouting.find_changes(answers.take()))
 
 
 def finds_change(later, wavering=""):
     """A walk met "old". From then on its packets meet the routers of `later`, again and again."""
     turns = itertools.chain(["old"], itertools.cycle(later))
     prober, tracer, tree = bench(lambda _: f"a {next(turns)} c", "c")
-    milestones, flow = Milestones(tracer), tracer.flow(tree, 0)
-    prober.run(tracer.ask(flow, 2, (), "span"))
-    milestones.add(flow)
+    prober.run(tracer.ask(tracer.flow(tree, 0), 2, (), "span"))
     tracer.proving.wavering.update(map(address, wavering.split()))
-    return prober.run(milestones.find_change()) is not None
+    return changes(tracer, {0: 0})
 
 
 @pytest.mark.parametrize("wavering", ["old", "new"])

@@ -102,7 +102,7 @@ def test_a_covering_route_leads_to_another_last_hop(disturb):
     check(Count(network))
 
 
-@pytest.mark.parametrize(("at_s", "crash_s"), [(0, None), (3, None), (0, 25)])
+@pytest.mark.parametrize(("at_s", "crash_s"), [(0, None), (3, None), (42, None), (0, 25)])
 @pytest.mark.parametrize("kind", KINDS)
 def test_the_map_keeps_nothing_of_an_outage(disturb, tmp_path, kind, at_s, crash_s):
     drawing = sites()

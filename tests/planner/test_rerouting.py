@@ -1,5 +1,8 @@
 """Routes that change in mid-round leave no path that is partly old and partly new."""
 
+from collections import Counter
+from dataclasses import replace
+
 import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
@@ -7,11 +10,10 @@ from hopfleet.lab.emulator.tables import Hashed
 from hopfleet.lab.simulator import Conditions
 from hopfleet.lab.simulator.faults import Incident, Mishap
 from hopfleet.planner import constants
-from hopfleet.planner.rerouting import Milestones
-from hopfleet.shard.notebook import to_findings
+from hopfleet.shard.notebook import gather, to_findings
 from hopfleet.shard.shard import Shard
 from tests.planner.test_chains import bench
-from tests.support.known import known_issue
+from tests.planner.test_false_reroutes import changes
 from tests.support.scripted import Round
 
 
@@ -30,8 +32,19 @@ def ways(result):
     return {" ".join(result.path(v, p).split()[3:5]) for v in range(4) for p in range(36)}
 
 
+def tracing_s(result):
+    """Until the last probe for an end or a tree. After that a round only asks again."""
+    rows = (row for row in result.rows("hops") if row["step"] not in ("recheck", "sample", "alias"))
+    return max(row["time"] for row in rows) - result.run.manifest.started
+
+
+def retraced(result):
+    """How often each prefix was."""
+    return Counter(gather(result.run.batches)["retraced"]["prefix"].to_pylist())
+
+
 def restarts(result):
-    return sum(len(batch["afresh"]) for batch in result.run.batches if "afresh" in batch)
+    return max(retraced(result).values(), default=0)
 
 
 @pytest.fixture(scope="module")
@@ -62,15 +75,16 @@ def test_a_successor_notices_or_finishes_it(tmp_path, searching_s, share):
     assert (result.run.failovers, restarts(result), ways(result)) == (1, 1, {"p q"})
 
 
-def test_a_change_that_moves_few_walks_is_noticed():
+@pytest.mark.parametrize(
+    ("moved", "outdated"), [(range(1), range(1)), (range(9), range(10)), (range(400), range(500))]
+)
+def test_a_change_outdates_one_prefix_or_its_block_or_all_that_met_the_router(moved, outdated):
     ways = {}
-    prober, tracer, tree = bench(lambda flow: ways.get(flow.number, "a b c"), "c")
-    milestones, flows = Milestones(tracer), [tracer.flow(tree, 0) for _ in range(500)]
-    for flow in flows:
-        prober.run(tracer.ask(flow, 2, (), "span"))
-        milestones.add(flow)
-    ways[flows[0].number] = "a x c"
-    assert prober.run(milestones.find_change())
+    prober, tracer, tree = bench(lambda flow: ways.get(flow.prefix, "a b c"), "c")
+    for prefix in range(500):
+        prober.run(tracer.ask(replace(tracer.flow(tree, 0), prefix=prefix), 2, (), "span"))
+    ways |= dict.fromkeys(moved, "a x c")
+    assert changes(tracer, {prefix: prefix // 10 for prefix in range(500)}) == set(outdated)
 
 
 def test_a_change_on_the_way_to_one_last_hop_is_noticed(tmp_path):
@@ -84,27 +98,34 @@ def test_a_change_on_the_way_to_one_last_hop_is_noticed(tmp_path):
         drawing.network = lambda: network
         return drawing
 
-    result = play(drawn(0.6 * play(drawn(1e6), tmp_path / "quiet").run.round_s), tmp_path / "map")
+    result = play(drawn(0.6 * tracing_s(play(drawn(1e6), tmp_path / "quiet"))), tmp_path / "map")
     assert {result.path(v, 66).partition("core ")[2] for v in range(4)} == {
         "border in p q join far"
     }
+    assert set(retraced(result)) <= {66}
 
 
 def rerouted_twice(tmp_path, searching_s, share):
-    """The second change comes after that share of a round that has only the first."""
+    """The second change comes after that share of the tracing in a round with only the first."""
 
     def drawn(at_s):
         return rerouted(searching_s + 2).reroute("p q join", "p x join", at_s)
 
-    return drawn(share * play(drawn(1e6), tmp_path / "once").run.round_s)
+    return drawn(share * tracing_s(play(drawn(1e6), tmp_path / "once")))
 
 
 @pytest.mark.parametrize("share", [0.5, 0.55, 0.6, 0.8, 0.85, 0.9])
 def test_a_change_in_the_second_pass_is_noticed_too(tmp_path, searching_s, share):
     result = play(rerouted_twice(tmp_path, searching_s, share), tmp_path / "map")
     assert ways(result) == {"p x"}
-    if share == 0.9:  # after the second pass has begun its trees
-        assert restarts(result) == 2
+
+
+def test_a_change_after_the_second_pass_has_begun_its_trees_takes_a_third(tmp_path, searching_s):
+    once = play(rerouted(searching_s + 2).reroute("p q join", "p x join", 1e6), tmp_path / "once")
+    spanned = max(row["time"] for row in once.rows("hops") if row["step"] == "span")
+    at_s = spanned - once.run.manifest.started
+    result = play(rerouted(searching_s + 2).reroute("p q join", "p x join", at_s), tmp_path / "map")
+    assert (ways(result), restarts(result)) == ({"p x"}, 2)
 
 
 def test_a_wide_balancer_is_no_route_change(tmp_path):
@@ -129,14 +150,16 @@ def test_trees_that_an_earlier_release_kept_from_its_last_map_are_traced_again(t
     assert restarts(play(drawing, tmp_path / "resumed", make_shard=resumed)) == 1
 
 
-@known_issue("a small route change in a long round")
-def test_a_small_change_is_noticed_however_long_the_round(tmp_path, monkeypatch):
-    monkeypatch.setattr(constants, "SHORT_PASSES_S", 0)
-    test_a_change_on_the_way_to_one_last_hop_is_noticed(tmp_path)
+def test_only_the_blocks_behind_a_change_are_traced_again(tmp_path, searching_s):
+    drawing = rerouted(searching_s + 2).sites("core other# last#", 6, targets=3)
+    result = play(drawing, tmp_path)
+    assert (ways(result), set(retraced(result))) == ({"p q"}, set(range(36)))
+    assert result.score.paths.accuracy.share == 1
 
 
-def test_a_long_round_begins_again_once_at_most(tmp_path, searching_s, monkeypatch):
-    monkeypatch.setattr(constants, "SHORT_PASSES_S", 0)
-    monkeypatch.setattr(constants, "THIRD_PASS_S", 0)
-    twice = rerouted_twice(tmp_path, searching_s, 0.9)
-    assert restarts(play(twice, tmp_path / "twice")) == 1
+def test_a_round_ends_though_its_routes_never_rest(tmp_path):
+    drawing = Drawing(4).link("core " + " ".join(f"j{n} a{n}" for n in range(10)) + " j10")
+    for n in range(10):
+        drawing.reroute(f"j{n} a{n} j{n + 1}", f"j{n} b{n} j{n + 1}", 20 + 30 * n)
+    result = play(drawing.sites("j10 edge#", 2, targets=3), tmp_path)
+    assert restarts(result) == constants.MOST_RETRACES

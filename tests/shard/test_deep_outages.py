@@ -5,7 +5,6 @@ import pytest
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 ALL, ONE = {0, 1, 2, 3}, {0}
@@ -54,19 +53,11 @@ def test_a_successor_waits_out_an_outage_that_is_on(play, vantages, at_s):
     check_whole(play(vantages, 3, at_s, takeover(at_s)))
 
 
-@known_issue("An outage far from the vantages is not waited out")
-@pytest.mark.parametrize(("edge", "at_s", "is_taken_over"), [(5, 40, 0), (6, 40, 0), (6, 32, 1)])
+@pytest.mark.parametrize(
+    ("edge", "at_s", "is_taken_over"), [(5, 40, 0), (6, 40, 0), (6, 32, 1), (6, 32, 0), (6, 40, 1)]
+)
 def test_an_outage_beyond_the_mean_distance_is_waited_out(play, edge, at_s, is_taken_over):
     check_whole(play(ALL, edge, at_s, *[takeover(at_s)] * is_taken_over))
-
-
-@pytest.mark.parametrize(("edge", "at_s", "is_taken_over"), [(6, 32, 0), (6, 40, 1)])
-def test_paths_that_an_outage_cut_end_unknown_and_the_map_says_so(play, edge, at_s, is_taken_over):
-    result = play(ALL, edge, at_s, *[takeover(at_s)] * is_taken_over).check_promises()
-    paths = [result.path(vantage, prefix) for vantage in ALL for prefix in range(16)]
-    assert all(path.split()[-1].startswith(("edge", "?")) for path in paths)
-    assert result.run.manifest.partial
-    assert set(result.run.manifest.missing.vantages.values()) == {"lost_paths"}
 
 
 @pytest.mark.parametrize(("edge", "at_s"), [(4, 40), (5, 32)])
@@ -79,7 +70,6 @@ def test_an_outage_that_is_on_when_the_round_starts_is_waited_out(play, edge, is
     check_whole(play(ALL, edge, 0, *[takeover(0)] * is_taken_over))
 
 
-@known_issue("An outage toward some targets only is not waited out")
 def test_an_outage_toward_one_site_is_waited_out(play):
     for at_s in range(24, 44, 2):
         check_whole(play(ALL, 4, at_s, site=0))

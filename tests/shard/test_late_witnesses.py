@@ -53,4 +53,4 @@ def test_vantages_that_a_reload_adds_are_asked_too(tmp_path, reload_s):
 def test_late_witnesses_who_agree_repeat_nothing(tmp_path):
     result = late_round(tmp_path, 40, filters=0)
     assert last_hops(result) == {"edge0", "edge1"}
-    assert not any(batch.get("afresh") for batch in result.run.batches)
+    assert not any(batch.get("outdated") for batch in result.run.batches)

@@ -50,13 +50,13 @@ def test_an_agent_that_returns_after_one_shard_has_finished_gets_all_its_paths(t
     drawing = Drawing().sites("core agg# edge#", 1, targets=40, fates=[Fate.ANSWERS])
     network = drawing.sites("core agg# edge#", 1, targets=3_000, fates=[Fate.DARK]).network()
     job, done_at = network.job(settings=Settings(shards=2)), []
-    away = Conditions(incidents=(Incident(0, Mishap.CRASH, "agent", 2, 70),))
+    away = Conditions(incidents=(Incident(0, Mishap.CRASH, "agent", 2, 150),))
 
     def watch(now, statuses):
         done_at.extend([now] * (statuses[0].progress == 1))
 
     result = Round(network, job, tmp_path, drawing.names, conditions=away, progress=watch)
-    assert done_at[0] < 70 < result.run.round_s - 20
+    assert done_at[0] < 150 < result.run.round_s - 20
     assert [result.path(2, 40 * n) for n in (0, 1)] == [
         f"gw2 up2 core agg{n} edge{n}" for n in (0, 1)
     ]

@@ -129,11 +129,15 @@ SCHEMAS: dict[str, pa.Schema] = {
     "expiring": _schema(prefix=_U32),
     # Its route changed in mid-round, so results up to this `id` say nothing of its path.
     "outdated": _schema(prefix=_U32, id=pa.int64()),
+    # It has been traced again since the result with this `id`.
+    "retraced": _schema(prefix=_U32, id=pa.int64()),
+    # The silences, refusals and loops from before this time have been asked about again.
+    "rechecked": _schema(time=pa.float64()),
     # An end rests on this vantage alone, as no second opinion came.
     "alone": _schema(vantage=_U16),
     # The last hop of these prefixes was cleared by few witnesses, who were only these vantages.
     "few_witnesses": _schema(prefixes=pa.list_(_U32), present=pa.list_(_U16)),
-    # The shard began again, for those reasons or as many routes changed after the probe with `id`.
+    # The shard began again after the probe with `id`, as an earlier release had begun its round.
     "afresh": _schema(id=pa.int64()),
     # Trees that the second release took over from the last map. Any earlier release's batches are
     # read with a row here, as their ends may be false too. Its successors begin again.

@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from itertools import chain, product
 from typing import NamedTuple
@@ -66,6 +66,14 @@ class Absentees:
         joined = route.joined.items() if self._compares else ()
         members = {_Lead(p, end.last_hop, end.ending): t for p, (t, end) in joined if p != t}
         self._add(_Lack(absent, leads, members))
+
+    def adopt(self, other: "Absentees", without: set[int]) -> None:
+        """Take over another's classes, but for the prefixes that are traced again."""
+        for lack in other._lacks:
+            if lack.leads[0].prefix not in without:
+                leads = [lead for lead in lack.leads if lead.prefix not in without]
+                members = {k: tree for k, tree in lack.members.items() if k.prefix not in without}
+                self._add(replace(lack, leads=leads, members=members))
 
     def _add(self, lack: _Lack) -> None:
         self._lacks.append(lack)

@@ -179,12 +179,7 @@ MOST_ROUTES = 8  # in a block; few origins have more providers
 
 # Route changes
 
-MILESTONES = 1_000  # walks of a shard that are asked again at the end
-# Up to so long for all passes, any change is worth one more. After that, so many walks must move.
-SHORT_PASSES_S, REROUTED = 3_600, 0.005
-THIRD_PASS_S = 3 * 3_600  # for all three, which is half the time between two rounds
-SHARD_PROBES_PER_S = 500  # in a long round; a successor tells by it how long its shard has run
-MOST_PASSES = 3  # of a shard over its targets; on a network that never rests, more gain nothing
+MOST_RETRACES = 2  # of a prefix in a round; on a network that never rests, more gain nothing
 
 # Warm rounds
 

@@ -1,116 +1,151 @@
-"""Whether routes have changed while a shard was tracing.
+"""Whether routes have changed while a shard was tracing, and whose results that outdates.
 
-Its trees would then mix old ways with new ones, and its graph would go on offering links that are
-gone. A flow keeps to its path for as long as routing does, so old walks tell.
+Trees would mix old ways with new ones, and the graph would go on offering links that are gone. A
+flow keeps to its path for as long as routing does, so old probes tell.
 """
 
-from dataclasses import replace
-from typing import NamedTuple
+from collections import defaultdict
+from collections.abc import Mapping
+from itertools import count
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address, is_identity
-from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.findings import ADDRESS, SCHEMAS
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner import constants
-from hopfleet.planner.probing import Flow, Footprint
-from hopfleet.planner.proving import router_of
+from hopfleet.planner.ledger import Ledger
+from hopfleet.planner.repeats import Sent, count_losses, repeat, sent_in
 from hopfleet.planner.tracer import Tracer
+from hopfleet.topology import outages
 
-RARE_WAY_TURNS = 200  # in which a way that one packet in 32 takes shows, but for once in 500
-
-
-class _Move(NamedTuple):
-    """A flow now meets another router. It is not sure where the old one may lie on a rare branch
-    of a per-packet balancer, or may have dropped its replies."""
-
-    flow: Flow
-    hop: int
-    now: Address
-    is_sure: bool
+RARE_WAY_TURNS = 224  # in which a way that one packet in 32 takes shows, but for once in 1,000
+# Answers that are drawn at random, to show changes that leave every interface in use.
+DRAWN_SHARE, MOST_DRAWN = 0.1, 3_000
 
 
-class Milestones:
-    """A random few of the walks so far, each with the routers that it met. The flows that first
-    met each interface count too, so that no link fails unseen."""
+class Answers:
+    """Routers' first answers toward each prefix."""
 
-    def __init__(self, tracer: Tracer) -> None:
-        self._tracer = tracer
-        self._walks: list[tuple[Flow, dict[int, Address]]] = []
-        self._inherited: list[tuple[Flow, dict[int, Address]]] = []
-        self._count = self._last_id = 0
+    def __init__(self) -> None:
+        self._parts = [SCHEMAS["hops"].empty_table().select(Sent._fields)]
 
-    def add(self, flow: Flow) -> None:
-        self._count += 1
-        met = {hop: router for hop, each in flow.results.items() if (router := router_of(each))}
-        if len(self._walks) < constants.MILESTONES:
-            self._walks.append((flow, met))
-        elif (place := self._tracer.random.randrange(self._count)) < len(self._walks):
-            self._walks[place] = flow, met
+    def read(self, hops: pa.Table) -> None:
+        is_hop = pc.equal(hops["outcome"], Outcome.TIME_EXCEEDED.value)
+        is_hop = pc.and_(is_hop, pc.not_equal(hops["responder"], hops["target"]))
+        hops = hops.select(Sent._fields).filter(is_hop)
+        rows = hops.append_column("row", [np.arange(len(hops))])
+        firsts = rows.group_by(["responder", "prefix"], use_threads=False)
+        self._parts.append(hops.take(np.sort(firsts.aggregate([("row", "min")])["row_min"])))
 
-    def restore(self, hops: pa.Table, outdated: int | None) -> None:
-        """Single answers that a predecessor has saved stand in for its walks."""
-        tracer, field = self._tracer, pc.field
-        names = ["vantage", "prefix", "target", "flow", "hop_limit", "responder"]
-        is_mapping = (field("purpose") == int(Purpose.MAP)) & (field("prefix") != NO_PREFIX)
-        is_hop = field("outcome") == int(Outcome.TIME_EXCEEDED)
-        hops = hops.filter(is_mapping & is_hop & (field("id") > (outdated or -1))).select(names)
-        rows = set(tracer.random.sample(range(len(hops)), min(len(hops), constants.MILESTONES)))
-        rows.update(pc.index_in(hops["responder"].unique(), hops["responder"]).to_pylist())
-        for result in hops.take(pa.array(sorted(rows), pa.int64())).to_pylist():
-            vantage, prefix, target, number, hop, router = result.values()
-            if router != target and is_identity(router):
-                flow = tracer.flows.steady(vantage, prefix, 0)
-                self._inherited.append((replace(flow, target=target, number=number), {hop: router}))
-
-    async def find_change(self, tolerated: float = 0.0) -> int | None:
-        """If a larger share now go another way, the id of a probe after all that are outdated."""
-        tracer, present = self._tracer, set(self._tracer.prober.alive)
-        firsts = [(flow, {hop: at}) for at, (flow, hop) in tracer.vantages.first_met.items()]
-        heat = tracer.prober.heat
-        others = [
-            (flow, {hop: at for hop, at in met.items() if heat(at) <= constants.SAMPLED_HEAT})
-            for flow, met in (*self._walks, *self._inherited)
-        ]
-        asked = others if tolerated else firsts + others  # the first flows are no fair sample
-        walks = [walk for walk in asked if walk[0].vantage in present]
-        moved: list[_Move] = []
-
-        async def ask(walk: tuple[Flow, dict[int, Address]]) -> None:
-            asks = (self._find_move(walk[0].again(), *each) for each in walk[1].items())
-            if moves := [*filter(None, await tracer.tasks.gather(asks))]:
-                moved.append(max(moves, key=lambda move: move.is_sure))
-
-        await tracer.tasks.each(walks, ask, min(len(walks), constants.MOST_WALKS))
-        # The others are asked for longer, and one at a time so that no bucket is drained.
-        count, most = sum(move.is_sure for move in moved), tolerated * len(walks)
-        doubtful = [move for move in moved if not move.is_sure]
-        while count <= most < count + len(doubtful):
-            flow, hop, now, _ = doubtful.pop()
-            count += await self._answers(flow, hop, now, RARE_WAY_TURNS) is not None
-        return self._last_id if count > most else None
-
-    async def _find_move(self, flow: Flow, hop: int, was: Address) -> _Move | None:
-        result = await self._ask(flow, hop, [(was, constants.PASSING)], "milestone")
-        if (now := router_of(result)) is None or now == was:
-            return None
-        if (answers := await self._answers(flow, hop, now, constants.PROOF_TURNS)) is None:
-            return None
-        is_steady = self._tracer.proving.wavering.isdisjoint((was, now))
-        return _Move(flow, hop, now, is_steady and answers == constants.PROOF_TURNS)
-
-    async def _answers(self, flow: Flow, hop: int, router: Address, turns: int) -> int | None:
-        """None if another answers too, as behind a per-packet balancer."""
-        answers = 0
-        for _ in range(turns):
-            again = await self._ask(flow, hop, [(router, 0.9)], "milestone", "again")
-            if not again or again.responder not in (router, None):
-                return None
-            answers += again.responder == router
+    def take(self) -> pa.Table:
+        """Those that were read since the last time."""
+        answers = pa.concat_tables(self._parts).combine_chunks()
+        del self._parts[1:]
         return answers
 
-    async def _ask(self, flow: Flow, hop: int, footprint: Footprint, *like: str) -> Result | None:
-        if result := await self._tracer.prober.probe(flow, hop, footprint, like):
-            self._last_id = max(self._last_id, result.id)
+
+class Rerouting:
+    """`blocks` names each prefix's."""
+
+    def __init__(self, tracer: Tracer, ledger: Ledger, blocks: Mapping[int, int]) -> None:
+        self._tracer, self._ledger, self._blocks = tracer, ledger, blocks
+        self._has_changed = False
+
+    async def find_changes(self, answers: pa.Table) -> set[int]:
+        """The prefixes whose results or trees have a router that their flows no longer meet."""
+        tracer = self._tracer
+        present = pa.array(tracer.prober.alive, pa.uint16())
+        usable = answers.filter(pc.is_in(answers["vantage"], present))
+        gone: defaultdict[int | None, set[Address]] = defaultdict(set)  # for one block, or for all
+        changed: set[int] = set()
+
+        async def ask(router: Address) -> None:
+            probes = sentinels[router]
+            others = await tracer.tasks.gather(map(self._other_result, probes))
+            for sent, other in zip(probes, others, strict=True):
+                block = self._blocks.get(sent.prefix, -1)
+                is_known = router in gone[None] or router in gone[block]
+                if other and not is_known and await self._is_steady(sent, other):
+                    changed.add(sent.prefix)
+                    peers = usable.filter(pc.equal(usable["responder"], pa.scalar(router, ADDRESS)))
+                    inside, outside = await self._spread(sent.prefix, peers)
+                    if inside:
+                        gone[None if outside else block].add(router)
+
+        sentinels = self._sentinels(usable)
+        await tracer.tasks.each(sentinels, ask, min(len(sentinels), constants.MOST_WALKS))
+        for block, routers in gone.items():
+            if routers:
+                has_met = pc.is_in(answers["responder"], pa.array(list(routers), ADDRESS))
+                met = answers["prefix"].filter(has_met).unique().to_pylist()
+                resting = self._ledger.trees_through(routers).union(met)
+                changed.update(p for p in resting if block in (None, self._blocks.get(p)))
+        return changed
+
+    def _sentinels(self, answers: pa.Table) -> dict[Address, list[Sent]]:
+        """Each interface's first answer, so that no link fails unseen, and some at random."""
+        tracer, routers = self._tracer, answers["responder"]
+        firsts = pc.index_in(routers.unique(), routers)
+        count = min(int(DRAWN_SHARE * len(answers)), MOST_DRAWN)
+        drawn = tracer.random.sample(range(len(answers)), count)
+        others = sent_in(answers.take(np.setdiff1d(np.array(drawn, int), firsts)))
+        heat, most = tracer.prober.heat, constants.SAMPLED_HEAT
+        sentinels: defaultdict[Address, list[Sent]] = defaultdict(list)
+        for sent in sent_in(answers.take(firsts)) + others:
+            router = sent.responder
+            if router and is_identity(router) and (router not in sentinels or heat(router) <= most):
+                sentinels[router].append(sent)
+        return sentinels
+
+    async def _spread(self, prefix: int, answers: pa.Table) -> tuple[bool, bool]:
+        """Whether a router that one prefix has left may be gone for its block, and for others."""
+        blocks, prefixes = self._blocks, answers["prefix"].to_pylist()
+        firsts = {each: row for row, each in reversed(list(enumerate(prefixes))) if each != prefix}
+        inside = {row for each, row in firsts.items() if blocks.get(each) == blocks.get(prefix)}
+
+        async def have_moved(rows: set[int]) -> bool | None:
+            if not (
+                few := self._tracer.random.sample([*rows], min(len(rows), constants.MOST_TRIES))
+            ):
+                return None
+            asks = map(self._other_result, sent_in(answers.take(few)))
+            return any(await self._tracer.tasks.gather(asks))
+
+        scopes = map(have_moved, (inside, {*firsts.values()} - inside))
+        own, others = await self._tracer.tasks.gather(scopes)
+        return bool(others) or own is not False, others is not False
+
+    async def _other_result(self, sent: Sent) -> Result | None:
+        """None if the same router answers."""
+        for _ in range(constants.FEW_TRIES):
+            result = await repeat(self._tracer.prober, sent, [(sent.responder, 0.9)], "route")
+            if result is None:
+                return None
+            if result.responder == sent.responder and result.outcome is Outcome.TIME_EXCEEDED:
+                return None
+            if result.responder:
+                break
         return result
+
+    async def _is_steady(self, sent: Sent, result: Result) -> bool:
+        """It is asked for longer where the old router may lie on a rare branch of a per-packet
+        balancer, or may have dropped its replies. Once some route has changed, few will do."""
+        tracer, prober, turns = self._tracer, self._tracer.prober, constants.PROOF_TURNS // 3
+        is_doubtful = not tracer.proving.wavering.isdisjoint((sent.responder, result.responder))
+        for asked in count(turns, turns):
+            began = prober.now
+            if (lost := await count_losses(prober, sent, result, turns, turns)) is None:
+                return False
+            if result.responder:
+                is_doubtful |= lost > 0
+            elif not await tracer.vantages.was_hearing(sent.again(), result.time):
+                return False
+            is_enough = asked >= (RARE_WAY_TURNS if is_doubtful else constants.PROOF_TURNS)
+            has_lasted = result.responder or outages.has_lasted(result.time, began)
+            if self._has_changed or (is_enough and has_lasted):
+                break
+        self._has_changed = True
+        return True

@@ -135,9 +135,6 @@ class Route:
             await spanned
             self._border.guess()
         await self._explore(self.tree, prefixes, self.own.searched)
-        if prefixes and self._respan and await self._respan(self.tree):
-            self._border = Border(self.tree)
-            await self._explore(self.tree, prefixes, self.own.searched)
         if not self.tree.loops:
             self._tracer.pairings.start(list_branches(self._tracer, self.tree))
         self._entrances = self.tree.entrances()
@@ -150,9 +147,6 @@ class Route:
         await graft(self._tracer, tail, border)
         await self._explore(tail, prefixes, searched)
         await self.own.written  # its search may have moved the doors
-        if border is not self._border:
-            tail.clear()
-            return await self._grow_tail(tail, prefixes, searched)
         await graft(self._tracer, tail, border)
         await Search(self._tracer, tail).enter(self._entrances)
         if not tail.loops:  # the later grafts have inferred steps too

@@ -10,7 +10,6 @@ from hopfleet.planner import constants
 from hopfleet.planner.precedents import Precedents
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.proving import router_of
-from hopfleet.planner.rerouting import Milestones
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Tree
 from hopfleet.planner.walk import Walk
@@ -21,7 +20,6 @@ class Spanning:
 
     def __init__(self, tracer: Tracer) -> None:
         self._tracer, self._precedents = tracer, Precedents()
-        self.milestones = Milestones(tracer)
         self.blind: set[tuple[int, int]] = set()  # trees, and vantages that meet no router at all
         self._walks = Turnstile(
             tracer.tasks, max(len(tracer.graph.vantages), constants.FIRST_WALKS)
@@ -100,7 +98,6 @@ class Spanning:
             return False
         tree.doors[start] = [(flow.vantage, 0)]
         tree.revisions += 1
-        self.milestones.add(flow)
         return True
 
 

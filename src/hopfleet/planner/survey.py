@@ -1,32 +1,41 @@
-"""A shard's whole plan for a round."""
+"""A shard's whole plan for a round: map every block, and again whatever later replies outdate."""
 
-from collections.abc import Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from random import Random
 
+import pyarrow as pa
 import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import SCHEMAS, Findings
 from hopfleet.core.job import Job
-from hopfleet.core.tasks import Group, Turnstile
+from hopfleet.core.tasks import Work
+from hopfleet.maps.arrays import to_numpy
+from hopfleet.maps.hops import outdated_ids
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
-from hopfleet.planner.absentees import Absentees
 from hopfleet.planner.blocks import blocks_of
 from hopfleet.planner.census import Census
 from hopfleet.planner.encore import Encore
 from hopfleet.planner.leads import follow_leads
-from hopfleet.planner.origin import Crew, Origin
+from hopfleet.planner.ledger import Ledger
+from hopfleet.planner.mapper import Mapper
 from hopfleet.planner.probing import Prober, Progress, Row
+from hopfleet.planner.rechecks import Rechecks
+from hopfleet.planner.repeats import originals
+from hopfleet.planner.rerouting import Answers, Rerouting
 from hopfleet.planner.sample import Sample
-from hopfleet.planner.spanning import Spanning
-from hopfleet.planner.spines import Spines
-from hopfleet.planner.tracer import Stage, Tracer
-from hopfleet.planner.tree import Destination
+from hopfleet.planner.tracer import Tracer
 
 # The findings that other shards, and a successor, follow.
 SHARED = ("stand_ins", "links", "crossed", "claimed", "searched")
+
+READ_S = 5.0  # between readings of the results; by then a probe's has come
+
+_NOTHING = {name: schema.empty_table() for name, schema in SCHEMAS.items()}
 
 
 class Survey:
@@ -41,187 +50,193 @@ class Survey:
         saved: Findings,
         previous: Path | None,
     ) -> None:
-        self._given = prober, job, index, random, previous
+        self._prober, self._job, self._previous = prober, job, previous
+        self._new_tracer = partial(Tracer, prober, job, random, index)
         self._identities: dict[Address, Address] = {}
-        self._began_at = prober.now - len(saved["hops"]) / constants.SHARD_PROBES_PER_S
-        self._passes = 1 + len(saved["afresh"])
-        self._outdated: int | None = pc.max(saved["afresh"]["id"]).as_py()  # results up to this id
-        if self._outdated is None and len(saved["kept"]):
-            self._begin_afresh(pc.max(saved["hops"]["id"]).as_py() or 0)
-        else:
-            self._begin(saved)
+        self._blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
+        self._block_of = {prefix: block[0] for block in self._blocks for prefix in block}
+        prefixes = list(self._block_of)
+        self._ledger = Ledger(prober.tasks, saved)
+        self._is_upgraded = len(saved["kept"]) > 0
+        if self._is_upgraded and not len(saved["afresh"]):
+            prober.note("afresh", self._ledger.last_id)
+            for table in "outdated", "retraced":
+                self._note(table, self._ledger.last_id, prefixes)
+            saved = _NOTHING
 
-    def _begin_afresh(self, outdated: int) -> None:
-        self._outdated = outdated
-        self._passes += 1
-        self._begin({name: schema.empty_table() for name, schema in SCHEMAS.items()})
-        self._tracer.prober.note("afresh", outdated)
-        self.identify(self._identities)
-
-    def _begin(self, saved: Findings) -> None:
-        prober, job, index, random, previous = self._given
-        self._tracer = tracer = Tracer(prober, job, random, index)
+        tracer = self._new_tracer()
         tracer.vantages.was_alone = len(saved["alone"]) > 0
         tracer.vantages.restore(saved["hops"])
-        if self._outdated is not None:
-            saved = _since(saved, self._outdated)
-        self.census = Census(
-            prober, job, tracer.flows, random, saved, previous, tracer.vantages, tracer.proving.loss
+        self.census = self._census(tracer, saved)
+        self._mapper = Mapper(
+            tracer, self.census, saved, len(prefixes), _placed(saved), replaces=self._is_upgraded
         )
-        spanning = Spanning(tracer)
-        spanning.milestones.restore(saved["hops"], self._outdated)
-        self._crew = Crew(tracer, self.census, spanning, Spines(tracer), _placed(saved))
-        self._absentees = Absentees(tracer, spanning, self._crew.spines, saved)
-        blocks: list[list[int]] = [block.tolist() for block in blocks_of(job, index)]
-        self._blocks = [block for block in blocks if job.targets.asn[block[0]]]
-        self._mixed = [block for block in blocks if not job.targets.asn[block[0]]]
-        prefixes = [prefix for block in blocks for prefix in block]
-        self._sample = Sample(tracer, job, prefixes, saved)
-        self._encore = Encore(tracer, Map(previous), job, prefixes) if previous else None
-        self._targets = len(prefixes)
-        self._count = self._sorted = self._done = 0  # blocks
+        saved = _without_outdated(saved, len(job.targets))
+        self._samples = [Sample(tracer, job, prefixes, saved)]
         self._is_mapped = False
-        self._at_once = tracer.at_once
-        self._sorting = Turnstile(tracer.tasks, self._at_once)
+        self._share = 1.0  # of the targets, that the mapper has
+
+        self._rechecks = Rechecks(prober, saved)
+        self._answers = Answers()
+        self._answers.read(originals(saved["hops"]))
+        self._unread, self._read_at = [_NOTHING["hops"]], prober.now
+        prober.subscribe(self._read)
 
     async def run(self) -> None:
-        await self._run()
-        await self._redo_in_company()
-        while (tolerated := self._tolerated_change()) < 1 and (
-            change := await self._crew.spanning.milestones.find_change(tolerated)
-        ):
-            self._begin_afresh(change)
-            await self._run()
-
-    def _tolerated_change(self) -> float:
-        """The share of walks that may have moved. In hours some route always does, and the map
-        must still be fresh."""
-        spent_s = self._tracer.prober.now - self._began_at
-        done_s = spent_s * (self._passes + 1) / self._passes
-        is_too_late = self._passes > 1 and done_s > constants.THIRD_PASS_S
-        if is_too_late or not self._may_begin_again:
-            return 1.0
-        return constants.REROUTED if done_s > constants.SHORT_PASSES_S else 0.0
-
-    async def _redo_in_company(self) -> None:
-        """The views of a few may have ended short, and trees were built on that."""
-        vantages = self._tracer.vantages
-        if vantages.was_alone and self._outdated is None and len(vantages.hearing()) > 1:
-            self._begin_afresh(0)
-            await self._run()
-        while self._may_begin_again and await self.census.latecomers.find_stop():
-            # A successor tells the passes apart by this number.
-            self._begin_afresh(0 if self._outdated is None else self._outdated + 1)
-            await self._run()
-
-    @property
-    def _may_begin_again(self) -> bool:
-        return self._passes < constants.MOST_PASSES
-
-    async def _run(self) -> None:
-        tracer = self._tracer
-        sample, blocks = tracer.tasks.spawn(self._check()), Group(tracer.tasks)
-        leads = tracer.tasks.spawn(follow_leads(tracer, lambda: self._is_mapped))
-
-        def start(origins: list[list[int]]) -> None:
-            self._count += len(origins)
-            blocks.start(self._start(origins, blocks))
-
-        start(self._blocks)
-        await self.census.regroup(self._mixed, self._at_once, start)
-        await blocks.finish()
-        if self._encore:
-            await self._encore.run()
-        self._is_mapped = True
-        await self.census.redeem()
-        await self._absentees.catch_up(set(self.census.trusted()), self._at_once)
-        await self._absentees.prove_ways_out(self.census.vantages.bad)
-        await sample
-        await self._sample.run()
-        await leads
-        await tracer.pairings.finish()
-        await tracer.proving.finish()
+        await self._map(self._map_all())
+        await self._repair()
 
     async def catch_up(self) -> bool:
-        await self._redo_in_company()
-        tracer, absentees = self._tracer, self._absentees
-        if back := absentees.vantages.intersection(self.census.trusted()):
-            await absentees.catch_up(back, self._at_once)
-            await tracer.pairings.finish()
-            await tracer.proving.finish()
-        if self._sample.vantages.intersection(tracer.prober.alive):
-            await self._sample.run()
-            await tracer.proving.finish()
-        if self._may_begin_again and self.census.latecomers.awaited:
-            return True
-        return bool(self._sample.vantages or absentees.vantages - self.census.vantages.bad)
+        tracer, absentees = self._mapper.tracer, self._mapper.absentees
+        back = absentees.vantages.intersection(self.census.trusted())
+        if back or any(each.vantages.intersection(self._prober.alive) for each in self._samples):
+            await absentees.catch_up(back, tracer.at_once)
+            await self._conclude()
+        await self._repair()
+        absent = self._mapper.absentees.vantages - self.census.vantages.bad
+        awaited = self.census.latecomers.awaited
+        return bool(absent or awaited or any(each.vantages for each in self._samples))
 
-    async def _check(self) -> None:
-        while not self._is_mapped and self.progress().done < constants.SAMPLE_FROM:
-            await self._tracer.prober.sleep(constants.REPRICE_S)
-        await self._sample.run()
+    async def _map_all(self) -> None:
+        mapper, asn = self._mapper, self._job.targets.asn
 
-    async def _start(self, blocks: list[list[int]], group: Group) -> None:
-        for rank, prefixes in enumerate(blocks):
-            await self._sorting.enter(rank)
-            group.start(self._map(prefixes, rank))
+        def note_origin(prefixes: list[int]) -> None:
+            self._block_of.update(dict.fromkeys(prefixes, prefixes[0]))
 
-    async def _map(self, prefixes: list[int], rank: int) -> None:
-        # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.
-        relative = len(prefixes) * self._count / self._targets
-        doubt = constants.DOUBT / min(max(relative, constants.LIGHTEST), constants.HEAVIEST)
-        is_afresh = self._outdated is not None
-        destination = Destination(rank + Stage.SPAN * self._at_once, doubt, is_afresh)
-        origin = Origin(self._crew, prefixes, destination)
-        await origin.sort()
-        self._sorting.leave()
-        self._sorted += 1
-        await origin.place()
-        for prefix in prefixes if is_afresh else ():
-            self._tracer.prober.note("outdated", prefix, self._outdated)
-        self._done += 1
-        for route in origin.routes:
-            self._absentees.note(route)
-        origin.routes.clear()  # they refer back to it, and a shard collects no cycles
+        start = partial(mapper.start, then=note_origin)
+        start([block for block in self._blocks if asn[block[0]]])
+        mixed = [block for block in self._blocks if not asn[block[0]]]
+        last = self._previous and Map(self._previous)
+        encore = last and Encore(mapper.tracer, last, self._job, self._block_of)
+        await self.census.regroup(mixed, mapper.tracer.at_once, start)
+        await mapper.finish()
+        if encore:
+            await encore.run()
+
+    async def _map(self, blocks: Work[None]) -> None:
+        mapper, tasks = self._mapper, self._prober.tasks
+        self._is_mapped = False
+        sample = tasks.spawn(self._sample())
+        leads = tasks.spawn(follow_leads(mapper.tracer, lambda: self._is_mapped))
+        await blocks
+        self._is_mapped = True
+        await self.census.redeem()
+        await mapper.absentees.catch_up(set(self.census.trusted()), mapper.tracer.at_once)
+        await mapper.absentees.prove_ways_out(self.census.vantages.bad)
+        changes = tasks.spawn(self._find_changes())
+        await sample
+        await leads
+        await self._conclude()
+        await changes
+
+    async def _sample(self) -> None:
+        while not self._is_mapped and self._mapper.progress < constants.SAMPLE_FROM:
+            await self._prober.sleep(constants.REPRICE_S)
+        await self._samples[-1].run()
+
+    async def _conclude(self) -> None:
+        tracer, tasks = self._mapper.tracer, self._prober.tasks
+        await tasks.gather(each.run() for each in self._samples)
+        await tracer.pairings.finish()
+        await self._ledger.updated()
+        await tasks.gather([self._rechecks.finish(self._take_results()), tracer.proving.finish()])
+        await self._ledger.updated()
+        self._take_results()  # which were all repeats
+
+    async def _find_changes(self) -> None:
+        await self._ledger.updated()
+        await self._rechecks.read(self._take_results(), self._prober.now - READ_S)
+        rerouting = Rerouting(self._mapper.tracer, self._ledger, self._block_of)
+        changed = await rerouting.find_changes(self._answers.take())
+        self._note("outdated", self._ledger.last_id, sorted(changed - self._restless()))
+
+    async def _repair(self) -> None:
+        while True:
+            await self._consult_latecomers()
+            await self._ledger.updated()
+            if not (outdated := self._ledger.outdated() - self._restless()):
+                return
+            await self._retrace(self._ledger.with_dependants(outdated))
+
+    async def _consult_latecomers(self) -> None:
+        """The views of a few may have ended short, and trees were built on that."""
+        vantages = self.census.vantages
+        was_alone = vantages.was_alone and not self._ledger.times_retraced()
+        if (was_alone and len(vantages.hearing()) > 1) or await self.census.latecomers.find_stop():
+            await self._ledger.updated()
+            self._note("outdated", self._ledger.last_id, self._block_of.keys() - self._restless())
+
+    async def _retrace(self, prefixes: set[int]) -> None:
+        """With an empty graph, since the old one may offer links and ends that are gone. What was
+        proved a link needs no second proof."""
+        old, tracer, since = self._mapper, self._new_tracer(), self._ledger.last_id
+        blocks: defaultdict[int, list[int]] = defaultdict(list)
+        for prefix in sorted(prefixes):
+            blocks[self._block_of[prefix]].append(prefix)
+            self._prober.note("outdated", prefix, since)
+        tracer.vantages = old.tracer.vantages
+        tracer.graph.identify(self._identities)
+        tracer.proving.follow([(*k, False) for k in sorted(old.tracer.proving.proven) if not k[2]])
+        census = self._census(tracer, _NOTHING)
+        census.identify(self._identities)
+        self._share = len(prefixes) / len(self._block_of)
+        if self._share == 1:
+            self.census = census
+        self._mapper = Mapper(tracer, census, _NOTHING, len(prefixes), replaces=True)
+        self._mapper.absentees.adopt(old.absentees, without=prefixes)
+        self._samples.append(Sample(tracer, self._job, prefixes, _NOTHING))
+        largest_first = sorted(blocks.values(), key=len, reverse=True)
+        self._mapper.start(largest_first, partial(self._note, "retraced", since))
+        await self._map(self._mapper.finish())
+
+    def _restless(self) -> set[int]:
+        times = self._ledger.times_retraced()
+        return {prefix for prefix in times if times[prefix] >= constants.MOST_RETRACES}
+
+    def _census(self, tracer: Tracer, saved: Findings) -> Census:
+        given = self._prober, self._job, tracer.flows, tracer.random, saved, self._previous
+        return Census(*given, tracer.vantages, tracer.proving.loss)
+
+    def _note(self, table: str, id: int, prefixes: Iterable[int]) -> None:
+        for prefix in prefixes:
+            self._prober.note(table, prefix, id)
+
+    def _read(self, batch: Findings) -> None:
+        self._ledger.read(batch)
+        if "hops" in batch:
+            self._unread.append(batch["hops"])
+            if (until := self._prober.now - READ_S) >= self._read_at:
+                self._prober.tasks.spawn(self._rechecks.read(self._take_results(), until))
+
+    def _take_results(self) -> pa.Table:
+        hops = originals(pa.concat_tables(self._unread).combine_chunks())
+        self._unread, self._read_at = [_NOTHING["hops"]], self._prober.now
+        self._answers.read(hops)
+        return hops
 
     def follow(self, table: str, rows: Sequence[Row]) -> None:
-        tracer, graph = self._tracer, self._tracer.graph
-        if table == "stand_ins":
-            tracer.twofold.follow(rows)
-        elif table == "links":
-            tracer.proving.follow(rows)
-            for near, far, gap, is_doubted in rows:
-                if not is_doubted and tracer.twofold.addresses.isdisjoint((near, far)):
-                    graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
-        elif table == "crossed":
-            tracer.counts.follow(rows)
-        elif table == "claimed":
-            for shard, keys in rows:
-                if shard != tracer.shard:
-                    tracer.searched.update(keys)
-        elif table == "searched":
-            for (keys,) in rows:
-                tracer.searched.update(keys)
+        self._mapper.follow(table, rows)
 
     def identify(self, identities: Mapping[Address, Address]) -> None:
         self._identities |= identities
-        self._tracer.graph.identify(identities)
-        self.census.identify(identities)
+        self._mapper.tracer.graph.identify(identities)
+        self._mapper.census.identify(identities)
 
     def progress(self) -> Progress:
-        """The census, the spanning and the search each take about a third of the probes."""
-        ended, blocks = self.census.ended, max(self._count, 1)
-        done = ended / max(self._targets, 1) + (self._sorted + self._done) / blocks
+        done = 1 - self._share * (1 - self._mapper.progress)
         blind = sorted(self.census.vantages.bad)
-        return Progress(self._targets, ended, done / 3, blind, self._passes)
+        return Progress(len(self._block_of), self.census.ended, done, blind, 1 + self._is_upgraded)
 
 
-def _since(saved: Findings, outdated: int) -> Findings:
-    """Once a predecessor has begun again, only the blocks that it has finished since count."""
-    redone = saved["outdated"].filter(pc.field("id") >= outdated)["prefix"]
+def _without_outdated(saved: Findings, prefixes: int) -> Findings:
+    """Without the results from before a change, and the full traces that may rest on them."""
+    hops, traces, outdated = saved["hops"], saved["full_traces"], saved["outdated"]
+    if not len(outdated):
+        return saved
+    since = outdated_ids(outdated, prefixes).take(to_numpy(hops["prefix"]), mode="clip")
     return saved | {
-        name: saved[name].filter(pc.is_in(saved[name]["prefix"], redone))
-        for name in ("members", "ends", "glimpses")
+        "hops": hops.filter(to_numpy(hops["id"]) > since),
+        "full_traces": traces.filter(pc.invert(pc.is_in(traces["prefix"], outdated["prefix"]))),
     }
 
 

@@ -72,7 +72,7 @@ class Shard:
         unix_time: float | None = None,
     ) -> None:
         batches = list(map(without_inherited_verdicts, saved))
-        tables = gather(batches) | _since_afresh(batches)
+        tables = _of_this_release(batches)
         self._ahead_s = max(unix_time or now, pc.max(tables["hops"]["time"]).as_py() or 0) - now
         now += self._ahead_s
         self._job, self._index = job, index
@@ -156,10 +156,11 @@ class Shard:
         """The next batch. Save it, call `mark_saved`, and only then take another."""
         self._desk.cut()
         self._noted_at, self._taken_at = self._taken_at, self.prober.now
-        if not self._notebook:
+        findings, rows = self._notebook.take()
+        if not findings:
             self._desk.mark_saved()  # results that make no finding have nothing to wait for
             return None
-        findings, self._saving = self._notebook.take()
+        self._saving = rows
         return findings
 
     def mark_saved(self) -> None:
@@ -230,11 +231,11 @@ class Shard:
         return self.prober.tasks.spawn(trace_live(self.prober, flow, vantage))
 
 
-def _since_afresh(batches: list[Findings]) -> Findings:
-    """What a predecessor that began again had given up stays given up."""
-    start = max((n for n, batch in enumerate(batches) if batch.get("afresh")), default=0)
-    tables = gather(batches[start:])
-    return {name: tables[name] for name in ("ends", "glimpses", "searched", "few_witnesses")}
+def _of_this_release(batches: list[Findings]) -> Findings:
+    """Of an earlier release only the results count, since its rules could be wrong."""
+    start = max((n + 1 for n, batch in enumerate(batches) if "kept" in batch), default=0)
+    older = [{n: batch[n] for n in batch.keys() & {"hops", "kept"}} for batch in batches[:start]]
+    return gather(older + batches[start:])
 
 
 def _part(job: Job, index: int) -> tuple[Job, int]:

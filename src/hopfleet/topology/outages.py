@@ -4,9 +4,17 @@ While routing converges, routers drop, refuse and loop packets that they otherwi
 number of probes within that time tells this from the network's shape, wherever the outage lies.
 """
 
+from hopfleet.core.probes import PORT_UNREACHABLE, Outcome
 from hopfleet.topology.rules import Value
 
 OUTAGE_S = 40.0  # routing converges sooner
+
+
+def got_through(outcome: Value, code: Value, is_from_target: Value) -> Value:
+    """Whether a probe went as far as its hop limit allowed, or to a host."""
+    is_answer = (outcome == Outcome.TIME_EXCEEDED) | (outcome == Outcome.REACHED)
+    is_about_a_port = (outcome == Outcome.UNREACHABLE) & (code == PORT_UNREACHABLE)
+    return is_answer | is_about_a_port | is_from_target
 
 
 def due(first: Value) -> Value:

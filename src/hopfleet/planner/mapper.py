@@ -1,0 +1,93 @@
+"""Some blocks, from their census to their trees, with one graph for all of them."""
+
+from collections.abc import Callable, Container, Sequence
+
+from hopfleet.core.findings import Findings
+from hopfleet.core.tasks import Group, Turnstile
+from hopfleet.planner import constants
+from hopfleet.planner.absentees import Absentees
+from hopfleet.planner.census import Census
+from hopfleet.planner.origin import Crew, Origin
+from hopfleet.planner.probing import Row
+from hopfleet.planner.spanning import Spanning
+from hopfleet.planner.spines import Spines
+from hopfleet.planner.tracer import Stage, Tracer
+from hopfleet.planner.tree import Destination
+
+
+class Mapper:
+    """Of so many `targets`. Those that are `placed` keep their trees. If it `replaces` others,
+    their rows are taken back."""
+
+    def __init__(
+        self,
+        tracer: Tracer,
+        census: Census,
+        saved: Findings,
+        targets: int,
+        placed: Container[int] = (),
+        *,
+        replaces: bool,
+    ) -> None:
+        self.tracer, self.census = tracer, census
+        self._crew = crew = Crew(tracer, census, Spanning(tracer), Spines(tracer), placed)
+        self.absentees = Absentees(tracer, crew.spanning, crew.spines, saved)
+        self._targets, self._replaces = targets, replaces
+        self._count = self._sorted = self._done = 0  # blocks
+        self._blocks = Group(tracer.tasks)
+        self._sorting = Turnstile(tracer.tasks, tracer.at_once)
+
+    def start(self, blocks: list[list[int]], then: Callable[[list[int]], None]) -> None:
+        """`then` hears of each block when its trees are written."""
+
+        async def start_each() -> None:
+            for rank, prefixes in enumerate(blocks):
+                await self._sorting.enter(rank)
+                self._blocks.start(self._map(prefixes, rank, then))
+
+        self._count += len(blocks)
+        self._blocks.start(start_each())
+
+    async def finish(self) -> None:
+        await self._blocks.finish()
+
+    @property
+    def progress(self) -> float:
+        """The census, the spanning and the search each take about a third of the probes."""
+        ended = self.census.ended / max(self._targets, 1)
+        return (ended + (self._sorted + self._done) / max(self._count, 1)) / 3
+
+    async def _map(self, prefixes: list[int], rank: int, then: Callable[[list[int]], None]) -> None:
+        # A wrong path is wrong for every prefix of its tree, so large blocks bear less doubt.
+        relative = len(prefixes) * self._count / self._targets
+        doubt = constants.DOUBT / min(max(relative, constants.LIGHTEST), constants.HEAVIEST)
+        destination = Destination(rank + Stage.SPAN * self.tracer.at_once, doubt, self._replaces)
+        origin = Origin(self._crew, prefixes, destination)
+        await origin.sort()
+        self._sorting.leave()
+        self._sorted += 1
+        await origin.place()
+        then(prefixes)
+        self._done += 1
+        for route in origin.routes:
+            self.absentees.note(route)
+        origin.routes.clear()  # they refer back to it, and a shard collects no cycles
+
+    def follow(self, table: str, rows: Sequence[Row]) -> None:
+        tracer, graph = self.tracer, self.tracer.graph
+        if table == "stand_ins":
+            tracer.twofold.follow(rows)
+        elif table == "links":
+            tracer.proving.follow(rows)
+            for near, far, gap, is_doubted in rows:
+                if not is_doubted and tracer.twofold.addresses.isdisjoint((near, far)):
+                    graph.link(graph.interface(near), graph.interface(far), (None,) * gap)
+        elif table == "crossed":
+            tracer.counts.follow(rows)
+        elif table == "claimed":
+            for shard, keys in rows:
+                if shard != tracer.shard:
+                    tracer.searched.update(keys)
+        elif table == "searched":
+            for (keys,) in rows:
+                tracer.searched.update(keys)

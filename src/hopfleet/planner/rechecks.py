@@ -1,0 +1,170 @@
+"""Silences, refusals and loops are asked about again once an outage would have passed.
+
+The steps believe them at once, so that none waits. If a probe then gets through, the results toward
+its prefix are outdated. Only saved results are read, so this serves every step, and a successor.
+"""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+from itertools import count
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Findings
+from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.tasks import Group
+from hopfleet.maps.arrays import Array, run_starts, to_numpy
+from hopfleet.maps.hops import flow_hashes
+from hopfleet.planner import constants
+from hopfleet.planner.probing import Prober
+from hopfleet.planner.repeats import Sent, count_losses, originals, repeat, sent_in
+from hopfleet.topology import outages, rules
+
+ROWS_AT_ONCE = 500  # some 5 ms of work; a shard that stalls misses its slots
+_CENSUS = pa.array(["census", "check"])  # which asks again by itself
+
+
+class Rechecks:
+    """A *run* is one pair's unanswered probes, between which it drew no reply from as far."""
+
+    def __init__(self, prober: Prober, saved: Findings) -> None:
+        self._prober = prober
+        self._noted: float = pc.max(saved["rechecked"]["time"]).as_py() or 0.0
+        hops = saved["hops"]
+        self._unread = originals(hops.filter(pc.greater_equal(hops["time"], self._noted)))
+        self._runs: dict[int, list[Sent]] = {}  # by pair
+        self._stops: set[tuple[int, Address]] = set()  # prefixes, and who refuses or loops them
+        self._checks, self._numbers = Group(prober.tasks), count()
+        self._waiting: dict[int, float] = {}  # the time of each check's first probe
+        self._outdated: set[int] = set()
+
+    async def read(self, hops: pa.Table, until: float) -> None:
+        """Take further results. All that were sent before `until` have come by now."""
+        hops = pa.concat_tables([self._unread, hops])
+        hops = hops.filter(pc.invert(pc.is_in(hops["step"], _CENSUS))).sort_by("time")
+        ripe = int(to_numpy(hops["time"]).searchsorted(until))
+        hops, self._unread = hops[:ripe], hops[ripe:]
+        pairs = to_numpy(hops["prefix"]).astype(np.int64) << 16 | to_numpy(hops["vantage"])
+        passed = _passed(hops)
+        rows = np.flatnonzero(np.isin(pairs, [*self._runs, *pairs[~passed]]))
+
+        async def take(some: Array) -> None:
+            columns = sent_in(hops.take(some)), pairs[some].tolist(), passed[some]
+            for each in zip(*columns, strict=True):
+                self._take(*each)
+
+        starts = range(0, len(rows), ROWS_AT_ONCE)
+        await self._prober.tasks.gather(take(rows[at : at + ROWS_AT_ONCE]) for at in starts)
+        for pair in [k for k, run in self._runs.items() if outages.due(run[0].time) <= until]:
+            self._close(self._runs.pop(pair))
+        firsts = (run[0].time for run in self._runs.values())
+        self._note(min(until, self._prober.now, *firsts, *self._waiting.values()))
+
+    async def finish(self, hops: pa.Table) -> None:
+        """Take the last results of a pass, and wait until all have been asked about."""
+        began = self._prober.now
+        await self.read(hops, math.inf)
+        await self._checks.finish()
+        self._note(began)
+        self._stops.clear()
+        self._outdated.clear()
+
+    def _note(self, time: float) -> None:
+        if time > self._noted:
+            self._noted = time
+            self._prober.note("rechecked", time)
+
+    def _take(self, sent: Sent, pair: int, has_passed: bool) -> None:
+        if has_passed:
+            run = self._runs.pop(pair, [])
+            drained = sent.time - constants.LATE_REPLY_S  # since when a bucket may have been empty
+            self._close([k for k in run if k.hop_limit <= sent.hop_limit and k.time < drained])
+            if further := [each for each in run if each.hop_limit > sent.hop_limit]:
+                self._runs[pair] = further
+        elif sent.responder is None:
+            self._runs.setdefault(pair, []).append(sent)
+        elif (stop := (sent.prefix, sent.responder)) not in self._stops:
+            self._stops.add(stop)
+            self._start([sent], 1)
+
+    def _close(self, run: list[Sent]) -> None:
+        """Fewer may be lost replies, and no step believes those."""
+        if len(run) >= constants.FEW_TRIES:
+            self._start(run, constants.FEW_TRIES)
+
+    def _start(self, probes: list[Sent], needed: int) -> None:
+        async def check() -> None:
+            await self._prober.until(outages.due(probes[0].time))
+            reply = await self._contradiction(probes, needed)
+            if reply and prefix not in self._outdated:
+                self._outdated.add(prefix)
+                self._prober.note("outdated", prefix, reply.id)
+            del self._waiting[number]
+
+        number, prefix = next(self._numbers), probes[0].prefix
+        self._waiting[number] = probes[0].time
+        self._checks.start(check())
+
+    async def _contradiction(self, probes: list[Sent], needed: int) -> Result | None:
+        """A reply, if so many of the probes now get through, and not by a per-packet branch."""
+        firsts = {_name(each): each for each in reversed(probes)}
+        times = Counter(firsts[_name(each)] for each in probes)
+        asks = _nearest_first(times)
+        if not (replies := await self._replies(asks[: constants.FEW_TRIES])):
+            return None
+        if sum(times[each] for each in replies) < needed:
+            replies |= await self._replies(asks[constants.FEW_TRIES : constants.MOST_TRIES])
+        if sum(times[each] for each in replies) < needed or probes[0].prefix in self._outdated:
+            return None
+        sent, reply = next(iter(replies.items()))
+        turns = constants.PROOF_TURNS
+        most = rules.LIMITED_SHARE * turns
+        lost = await count_losses(self._prober, sent, reply, turns, most)
+        return None if lost is None else reply
+
+    async def _replies(self, probes: list[Sent]) -> dict[Sent, Result]:
+        results = await self._prober.tasks.gather(map(self._reply, probes))
+        return {sent: result for sent, result in zip(probes, results, strict=True) if result}
+
+    async def _reply(self, sent: Sent) -> Result | None:
+        await self._prober.until(outages.due(sent.time))
+        if sent.prefix in self._outdated:
+            return None
+        footprint = [(sent.responder, 0.9)] if sent.responder else []
+        result = await repeat(self._prober, sent, footprint, sent.prefix)
+        if not (result and result.responder) or result.responder == sent.responder:
+            return None
+        if sent.responder is None and self._prober.learned_rate(result.responder):
+            return None  # its limit explains the silence
+        is_target = result.responder == result.target
+        return result if outages.got_through(result.outcome, result.code, is_target) else None
+
+
+def _name(sent: Sent) -> tuple[Address, int, int]:
+    return sent.target, sent.flow, sent.hop_limit
+
+
+def _nearest_first(probes: Iterable[Sent]) -> list[Sent]:
+    """One for each hop, and then the others. The very nearest may be a silent router."""
+    ordered = sorted(probes, key=lambda each: each.hop_limit)
+    firsts = {each.hop_limit: each for each in reversed(ordered)}
+    return sorted(ordered, key=lambda each: each is not firsts[each.hop_limit])
+
+
+def _passed(hops: pa.Table) -> Array:
+    """Whether each probe got through, to a router that its flow had not met before."""
+    outcome, code, hop = (to_numpy(hops[name]) for name in ("outcome", "code", "hop_limit"))
+    is_target = to_numpy(pc.equal(hops["responder"], hops["target"]).fill_null(False))
+    responder = to_numpy(pc.index_in(hops["responder"], hops["responder"].unique()))
+    visit = flow_hashes(hops) ^ (responder.astype(np.uint64) << 16 | to_numpy(hops["vantage"]))
+    order = np.lexsort((hop, visit))
+    starts = run_starts(visit[order])
+    nearest = np.empty_like(hop)
+    nearest[order] = hop[order[starts]].repeat(np.diff(starts, append=len(hop)))
+    loops = (hop - nearest > 1) & (outcome == Outcome.TIME_EXCEEDED) & ~is_target
+    passed: Array = outages.got_through(outcome, code, is_target) & ~loops
+    return passed

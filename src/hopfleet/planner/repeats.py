@@ -1,0 +1,68 @@
+"""Sending a saved result's probe again."""
+
+from collections.abc import Hashable
+from typing import NamedTuple
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.probes import Method, Result
+from hopfleet.planner.probing import Flow, Footprint, Prober
+
+STEP = "recheck"
+
+
+class Sent(NamedTuple):
+    """Some columns of `hops`."""
+
+    vantage: int
+    prefix: int
+    purpose: int
+    method: int
+    target: Address
+    flow: int
+    hop_limit: int
+    responder: Address | None
+    time: float
+    wait_s: float
+
+    def again(self) -> Flow:
+        method, purpose = Method(self.method), Purpose(self.purpose)
+        return Flow(self.vantage, method, self.target, self.flow, self.prefix, purpose)
+
+
+def originals(hops: pa.Table) -> pa.Table:
+    """The results that were sent toward a prefix, and repeat no others."""
+    is_original = pc.and_(pc.not_equal(hops["prefix"], NO_PREFIX), pc.not_equal(hops["step"], STEP))
+    return hops.filter(is_original)
+
+
+def sent_in(hops: pa.Table) -> list[Sent]:
+    return list(map(Sent, *(hops[name].to_pylist() for name in Sent._fields)))
+
+
+async def repeat(prober: Prober, sent: Sent, footprint: Footprint, kin: Hashable) -> Result | None:
+    """None also if its vantage is away, which is no reason to wait."""
+    if sent.vantage not in prober.alive:
+        return None
+    return await prober.probe(sent.again(), sent.hop_limit, footprint, (STEP, kin), sent.wait_s)
+
+
+async def count_losses(
+    prober: Prober, sent: Sent, reply: Result, turns: int, most: float
+) -> int | None:
+    """Of so many repeats, sent one at a time so that no bucket is drained. None if there are more
+    than the `most`, or if any draws another reply, as behind a per-packet balancer."""
+    lost = 0
+    for _ in range(turns):
+        if not (result := await repeat(prober, sent, [(reply.responder, 0.9)], "again")):
+            return None
+        if result.responder is None:
+            lost += 1
+        elif (result.responder, result.outcome) != (reply.responder, reply.outcome):
+            return None
+        if lost > most:
+            return None
+    return lost
