@@ -62,7 +62,7 @@ def main():
     with tempfile.TemporaryDirectory() as scratch:
         out, shard = Path(scratch) / "map", partial(Shard, make_plan=partial(CensusAlone, kinds))
         run = simulate(network, job, out, seed=options.seed, progress=progress, make_shard=shard)
-        score = audit(network, out, run.counters, pairs=1)
+        score = audit(network, out, run.counters, pairs=0)
     tallies, targets = run.counters.tallies, score.targets
     replies = tallies["requests"][tallies["router"] == behind.argmax()].sum()
     rows = sum(len(batch["ends"]) for batch in run.batches if "ends" in batch)

@@ -8,12 +8,13 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Group, Task, Turnstile
 from hopfleet.planner import constants
-from hopfleet.planner.allowance import Allowance, has_room
+from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.inheritance import Inheritance
 from hopfleet.planner.census.inquiry import Inquiry, Precedents
@@ -47,8 +48,10 @@ class Block:
         self._context, self._prober, self._prefixes = context, context.prober, prefixes
         self._rank, self._hint = rank, hint
         self._views = Views(context, prefixes, rank)
-        self._precedents = Precedents(context, self._views, self._recall)
-        self._stops = Stops(context, self._views, Allowance(self._prober, len(prefixes)))
+        allowance = Allowance(self._prober, len(prefixes))
+        self._no_precedents = partial(Precedents, context, self._views, allowance, self._recall)
+        self._precedents = self._no_precedents()
+        self._stops = Stops(context, self._views, allowance)
         self._ledger = Ledger(context, on_end)
         self._work = Group(self._prober.tasks)  # all that follows a prefix's first end
         self._looking = Turnstile(self._prober.tasks, constants.WIDEST_WINDOW)
@@ -61,7 +64,7 @@ class Block:
         self._failed: dict[int, float] = {}  # when no vantage found an end
         self._retried: set[int] = set()  # after that
         self._tracing: set[int] = set()
-        self._traced = 0  # inquiries that are over
+        self._traced = self._most = 0  # inquiries that are over, and when all but a few first are
         self._suspects: dict[int, End] = {}  # a predecessor's, which need another trace
         self._glimpses: dict[int, End] = {}  # and those that need a second opinion
         self._further: dict[int, End | None] = {}  # what a witness found past a prefix's stop
@@ -70,6 +73,9 @@ class Block:
     async def run(self, inherited: Inheritance, on_traced: Callable[[], None]) -> None:
         prefixes = [prefix for prefix in self._prefixes if not self._inherit(prefix, inherited)]
         self._ledger.begin(prefixes)
+        if not (most := math.ceil((1 - constants.STRAGGLERS) * len(prefixes))):
+            self._stops.top_up()
+        self._most = most
         self._context.random.shuffle(prefixes)  # so that each last hop has work from the start
         await self._survey_all(prefixes)
         self._call_witnesses()
@@ -132,7 +138,7 @@ class Block:
     async def _pass_stop(self, case: Case) -> None:
         """Trace again from a vantage that gets further. Most may be stopped there once more."""
         if stopped := await self._stops.find(case):
-            self._precedents = Precedents(self._context, self._views, self._recall)
+            self._precedents = self._no_precedents()
             self._further |= stopped
             await self._survey_all(sorted(stopped))
             self._call_witnesses()
@@ -150,7 +156,7 @@ class Block:
         self._retried.update(failed)
         await self._prober.until(outages.due(max(failed.values())))
         self._views.forget()
-        self._precedents = Precedents(self._context, self._views, self._recall)
+        self._precedents = self._no_precedents()
         few = list(failed)[:: math.ceil(len(failed) / constants.FEW_TRIES)]
         await self._prober.tasks.gather(self._survey(p, is_canvass=p == few[0]) for p in few)
         ends = self._ledger.ends
@@ -195,8 +201,7 @@ class Block:
         """Whether the answer comes again. Each silent end is asked past its router in any case,
         for no reply. That this router is still on the way, others can show."""
         view, pool = self._views.of(vantage), self._pools[repeat.last_hop]
-        is_dear = repeat.is_silence and not has_room(self._prober, repeat.last_hop)
-        if is_dear and pool.spares(prefix):
+        if repeat.is_silence and pool.spares(prefix):
             return True
         with suppress(Unsent, Unheard):
             if view and await view.meets_again(prefix, repeat):
@@ -299,6 +304,8 @@ class Block:
             verdict = await (inquiry.canvass() if is_canvass else inquiry.run(first))
         self._tracing.remove(prefix)
         self._traced += 1
+        if self._traced == self._most:
+            self._stops.top_up()
         if isinstance(verdict, Opinion):
             self._conclude(verdict, began)
         else:

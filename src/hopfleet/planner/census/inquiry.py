@@ -10,7 +10,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
-from hopfleet.planner.allowance import has_room
+from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Jury, Opinion
 from hopfleet.planner.census.pool import Pool
@@ -26,7 +26,14 @@ Guess: TypeAlias = Callable[[int, int], End | None]  # by prefix and vantage
 class Precedents:
     """What a block's inquiries have found. All is keyed by the last hop of a first opinion."""
 
-    def __init__(self, context: Context, views: Views, recall: Callable[[list[int]], None]) -> None:
+    def __init__(
+        self,
+        context: Context,
+        views: Views,
+        allowance: Allowance,
+        recall: Callable[[list[int]], None],
+    ) -> None:
+        self.allowance = allowance
         self.recall = recall  # has prefixes traced again that were spared a second opinion
         self.jury = Jury(context.router, views.stops)
         self.counterparts: dict[tuple[Address, int], End] = {}  # as another vantage saw it
@@ -102,7 +109,10 @@ class Inquiry:
         if is_odd or first.address in self._views.stops:
             return await self._ask_others(first)
         pool = self._precedents.pools[first.address]
-        if not has_room(self._context.prober, first.address) and pool.spares(self._prefix):
+        take = self._precedents.allowance.take
+        if pool.spares(
+            self._prefix, lambda: take("opinion", first.address, probes=constants.WITNESS_PROBES)
+        ):
             return first
         verdict = await self._ask_others(first)
         if verdict and (verdict.address == first.address or self._jury.may_be_one(first, verdict)):

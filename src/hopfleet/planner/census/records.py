@@ -36,6 +36,11 @@ class Record:
         return self.refusals > 0
 
     @property
+    def losing(self) -> float:
+        """The chance that a refusal is lost."""
+        return (self.lost_refusals + 1) / (self.refusals + 2)
+
+    @property
     def refuses_freely(self) -> bool:
         """Whether so many refusals have come that none can have taken another's token."""
         return self.refusals >= constants.USUAL_ENDS * (1 + self.lost_refusals)
@@ -48,8 +53,8 @@ class Record:
 
     def silences(self) -> int:
         """That rule out a refusal, where some are lost."""
-        missing = (self.lost_refusals + 1) / (self.refusals + 2)
-        return min(math.ceil(math.log(constants.FALSE_END_RISK, missing)), 2 * constants.FEW_TRIES)
+        tries = math.log(constants.FALSE_END_RISK, self.losing)
+        return min(math.ceil(tries), 2 * constants.FEW_TRIES)
 
     @property
     def is_strained(self) -> bool:

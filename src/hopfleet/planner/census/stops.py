@@ -44,6 +44,7 @@ class Case:
     vantages: set[int] = field(default_factory=set)  # that found them
     witnesses: set[int] = field(default_factory=set)
     heard: set[Address] = field(default_factory=set)  # other last hops, which were compared with it
+    earned: int = 0  # witnesses
     is_on: bool = False
     lacks_witnesses: bool = False
 
@@ -52,12 +53,17 @@ class Stops:
     """Puts a block's ends to witnesses, which are further vantages, one last hop at a time."""
 
     def __init__(self, context: Context, views: Views, allowance: Allowance) -> None:
-        self._context, self._views = context, views
+        self._context, self._views, self._allowance = context, views, allowance
         self._cases: defaultdict[Address | int, Case] = defaultdict(Case)
         self._case_of: dict[int, Case] = {}
         self._due: dict[Case, None] = {}
         self._served: set[Address] = set()  # that have a target right behind them
+        self._served_routers: set[Address] = set()
+        self._required: Counter[Address] = Counter()  # witnesses so far, by router
+        self._is_early = True  # a last hop without a target right behind it may still get one
         self._beaten: set[tuple[Address, Address]] = set()  # a stop, and the end beyond it
+        # By vantage, router's address and hop, unless a probe has been answered there.
+        self._silences: defaultdict[tuple[int, Address, int], float] = defaultdict(float)
         self._stopped: Counter[int] = Counter()  # by prefix
         self._witnesses: dict[int, View] = {}
         self._share = max(allowance.each // constants.WITNESS_PROBES, 1)  # of a prefix
@@ -65,6 +71,7 @@ class Stops:
     def take(self, prefix: int, end: End, *, is_certain: bool = False) -> None:
         if (address := end.last_hop) and is_certain:
             self._served.add(address)
+            self._served_routers.add(self._context.router(address))
         elif address and self._stopped[prefix] < constants.STOPS_IN_A_ROW:
             is_named = is_identity(address) and address != self._context.flows.address(prefix)
             case = self._case_of[prefix] = self._cases[address if is_named else end.hop]
@@ -76,6 +83,13 @@ class Stops:
         if case := self._case_of.pop(prefix, None):
             del case.ends[prefix]
             case.new.pop(prefix, None)
+
+    def top_up(self) -> None:
+        """Most of the block is traced, so each last hop gets all the witnesses that it lacks."""
+        self._is_early = False
+        self._served_routers = set(map(self._context.router, self._served))
+        for case in self._cases.values():
+            case.new, self._due[case] = dict(case.ends), None
 
     def due(self) -> list[Case]:
         """Those with new ends, each for one call of `find`."""
@@ -109,7 +123,7 @@ class Stops:
     def _note_unasked(self, case: Case, ends: Mapping[int, End]) -> None:
         """Those who were away, or are added, are asked later, if the others were too few."""
         context, present = self._context, case.witnesses | case.vantages
-        if case.lacks_witnesses or not case.ends or len(case.witnesses) >= self._earned(case):
+        if case.lacks_witnesses or not case.ends or len(case.witnesses) >= case.earned:
             return
         away = set(range(len(context.job.vantages))) - present
         # A large fleet does without a few, so that no restart can repeat its round.
@@ -162,17 +176,33 @@ class Stops:
             return dict.fromkeys(case.ends, beyond) | found
         return found
 
-    def _earned(self, case: Case) -> int:
+    def _earn(self, case: Case) -> int:
         """A stop ends every prefix behind it, so the more there are, the more vantages go. One
-        with targets of its own may stop only some, so each of a few prefixes is asked too."""
-        earned, least = len(case.ends) * self._share, constants.MOST_OPINIONS
-        is_served = next(iter(case.ends.values())).last_hop in self._served
-        return min(earned, least) if is_served else max(earned, least)
+        with targets of its own may stop only some, so each of a few prefixes is asked too.
+
+        What a router needs is required. That each of its addresses gets as much is optional: it
+        helps only where they are not one router's after all."""
+        address, least = next(iter(case.ends.values())).last_hop, constants.MOST_OPINIONS
+        assert address
+        count, router = len(case.ends), self._context.router(address)
+        if address in self._served:
+            wanted = min(count * self._share, least)
+        else:
+            wanted = count if self._is_early else max(count * self._share, least)
+        if router not in self._served_routers:
+            lacking = 0 if self._is_early else least - self._required[router]
+            self._required[router] += (more := max(count - case.earned, lacking, 0))
+            case.earned += more
+        while case.earned < min(wanted, len(self._context.job.vantages)) and self._allowance.take(
+            "witness", address, probes=constants.WITNESS_PROBES
+        ):
+            case.earned += 1
+        return case.earned
 
     def _further_witnesses(self, case: Case) -> list[View]:
         """Those that have got past any stop go first, and then those that know this block."""
         context, known = self._context, self._witnesses
-        if (count := self._earned(case) - len(case.witnesses)) <= 0:
+        if (count := self._earn(case) - len(case.witnesses)) <= 0:
             return []
         free = {*context.vantages.trusted()}.intersection(context.vantages.hearing())
         free -= case.witnesses | (case.vantages if len(case.vantages) == 1 else set())
@@ -224,7 +254,11 @@ class Stops:
         for number in range(constants.WAY_BACK_FLOWS * opinion.trace.names_router(address)):
             flow = Flow(own.vantage, own.method, address, own.number ^ number, rank=own.rank)
             flow.purpose, way = Purpose.ALIAS, Trace(flow)
-            if (await ask(way, hop)).responder == address and way.arrival:
+            if self._silences[own.vantage, address, hop] >= constants.WAY_BACK_FLOWS:
+                break
+            responder = (await ask(way, hop)).responder
+            self._silences[own.vantage, address, hop] += -math.inf if responder else 1
+            if responder == address and way.arrival:
                 return _Way.NO_FURTHER
             if way.routers.get(hop) == opinion.address:
                 for at in range(hop + 1, hop + 1 + constants.SHORT_LOOK):

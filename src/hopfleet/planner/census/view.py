@@ -252,7 +252,8 @@ class View:
         await self._insist(trace, top, 1, constants.SHORT_LOOK)  # a loop would answer many more
         if not trace.ends_at(top) or top == trace.looked_past:
             return
-        near = top + constants.SHORT_LOOK
+        # At a known last hop, a slow successor can be left to the second look.
+        near = top + constants.SHORT_LOOK * (not self._record_at_top(trace).is_trusted)
         hops = [hop for hop in self._long_look(trace) if hop <= near or hop not in trace.misses]
         if hops:
             await self._ask_past(trace, hops, constants.DISCOVERY_S)
@@ -452,8 +453,12 @@ class View:
         passing = record.passing(is_retry=bool(missed))
         # Late errors come together or not at all, so each of several probes is charged for all.
         may_be_late = not trace.arrival and top >= trace.awaited and top > constants.OWN_HOPS
-        share = len(hops) if may_be_late else record.has_refused and not trace.arrival
-        own = address, min(share * constants.LATE_SHARE, 1.0)
+        refusing = len(hops) * constants.LATE_SHARE if may_be_late else 0.0
+        if record.has_refused and not (
+            may_be_late or trace.arrival
+        ):  # and its refusal may have been lost
+            refusing = min(record.losing, constants.LATE_SHARE)
+        own = address, min(refusing, 1.0)
         footprints: list[tuple[int, Footprint]] = [
             (hop, [own, *record.successors(hop - top, passing), (None, 1 - passing)])
             for hop in hops
