@@ -2,6 +2,7 @@
 
 import pytest
 
+from hopfleet.coordinator.status import flapping
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from tests.shard.test_desk import Bench
@@ -51,6 +52,19 @@ def test_a_fleet_whose_agents_all_keep_dying_goes_on(tmp_path):
     result = play(tmp_path, range(VANTAGES), Mishap.CRASH, 8, 1)
     assert result.run.round_s < LOOP_S / 2
     assert result.score.targets.last_hops.share == 1
+
+
+@pytest.mark.parametrize(("agents", "up_s"), [(range(VANTAGES), 5), ([3], 1)])
+def test_the_operator_is_told_for_as_long_as_it_goes_on(tmp_path, agents, up_s):
+    told = {}
+
+    def watch(now, statuses):
+        told[round(now)] = flapping(statuses)
+
+    play(tmp_path, agents, Mishap.CRASH, up_s, 1, loop_s=42, progress=watch)
+    assert all("keep restarting" in told[now] for now in (30, 40))
+    assert ("and 3 more" in told[40]) == (len(agents) > 1)
+    assert told[60] is None
 
 
 def test_one_that_dies_only_of_work_gets_it_ever_more_seldom():

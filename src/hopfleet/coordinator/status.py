@@ -79,7 +79,7 @@ async def gather_status(view: View) -> FleetStatus:
         round=round_status(state, shards, view.tallies, now, every_s),
         next_round=state.next_start(every_s) or None,
         paused=state.paused,
-        problem=_problem(state, config.replicas, healths),
+        problem=_problem(state, config.replicas, healths) or flapping(shards),
         share=workers[0].share if workers else config.job.share,
         agents=[
             AgentStatus(name, name in alive, name in deaf, name in blind)
@@ -117,6 +117,13 @@ def _problem(
     stuck = None if state.round and state.round.unbuilt else state.stuck
     lesser = "; ".join(filter(None, [stuck or state.outage, *troubles, *cuts]))
     return state.problem or lack_of_room(replicas, healths) or lesser or None
+
+
+def flapping(shards: Sequence[ShardStatus]) -> str | None:
+    if not (names := sorted({name for shard in shards for name in shard.flapping})):
+        return None
+    more = f" and {len(names) - 1:,} more" * (len(names) > 1)
+    return f"agents keep restarting or losing touch within seconds: {names[0]}{more}"
 
 
 def lack_of_room(replicas: Sequence[Replica], healths: Sequence[calls.Health]) -> str | None:

@@ -38,4 +38,5 @@ class ShardStatus(msgspec.Struct):
     hottest: list[RouterLoad]
     deaf: list[str] = []  # vantages that send probes, and hear no replies
     blind: list[str] = []  # and those whose probes are stopped on their own way
+    flapping: list[str] = []  # and those whose agents last only seconds at a time
     passes: int = 1  # `progress` and `targets_done` are those of the last

@@ -104,6 +104,12 @@ class Desk:
     def is_alive(self, vantage: int) -> bool:
         return self._seats[vantage].alive
 
+    @property
+    def flapping(self) -> list[int]:
+        """The vantages whose agents keep restarting or falling silent."""
+        now = self._ticked_at - self._stalled_s
+        return [seat.vantage for seat in self._seats if seat.probation.is_flapping(now)]
+
     def notice_s(self, vantage: int) -> float:
         """From a lease until the agent could send its probe."""
         return self._hold_s + self._seats[vantage].transit_s

@@ -27,6 +27,7 @@ from hopfleet.shard.dispatcher import Dispatcher
 from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.liaison import Liaison
 from hopfleet.shard.live import trace_live
+from hopfleet.shard.live_turns import LiveTurns
 from hopfleet.shard.news import TABLES
 from hopfleet.shard.notebook import Notebook, gather, to_rows
 from hopfleet.shard.reports import Advice, Report
@@ -85,6 +86,7 @@ class Shard:
         self._counted: deque[tuple[float, int]] = deque()  # times, and the probes until then
         self._heard_all_at = math.inf
         self._may_probe = False
+        self._live = LiveTurns(prober, has_round=len(job.targets) > 0)
 
         prober.sent = len(tables["hops"])
         prober.gauges.restore(tables["hops"])
@@ -208,6 +210,7 @@ class Shard:
             counters=dict(self._desk.counters + self._liaison.counters)
             | {f"probes_{step}": count for step, count in prober.counters.items()},
             hottest=self._liaison.loads,
+            flapping=[names[vantage] for vantage in self._desk.flapping],
             passes=progress.passes,
             blind=[names[vantage] for vantage in progress.blind],
             deaf=[names[vantage] for vantage in prober.gauges.deaf(now + self._ahead_s)],
@@ -228,7 +231,7 @@ class Shard:
             raise InputError(f"{text(target)} is on the blocklist")
         method = Method[self._job.settings.protocol.upper()]
         flow = Flow(names.index(vantage), method, target, 0, purpose=None)
-        return self.prober.tasks.spawn(trace_live(self.prober, flow, vantage))
+        return self.prober.tasks.spawn(trace_live(self._live, flow, vantage))
 
 
 def _of_this_release(batches: list[Findings]) -> Findings:

@@ -1,0 +1,26 @@
+"""No number of live traces keeps a round from ending."""
+
+from hopfleet.coordinator.worker import MAX_TRACES
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.simulator import simulate
+from hopfleet.shard.shard import Shard
+
+
+def test_a_round_ends_while_live_traces_ask_for_more_than_its_routers_budgets(tmp_path):
+    drawing = Drawing(4).sites("core pop edge#", 4, targets=10)
+    network, traces = drawing.set("core pop edge# gw# up#", inventory=True).network(), []
+
+    async def keep_tracing(shard, vantage):
+        await shard.prober.sleep(3)
+        while True:
+            traces.append(await shard.trace(network.vantage_name(vantage), network.target(0)))
+
+    def make_shard(*arguments):
+        shard = Shard(*arguments)
+        for user in range(MAX_TRACES):
+            shard.prober.tasks.spawn(keep_tracing(shard, user % 4))
+        return shard
+
+    run = simulate(network, network.job(), tmp_path, make_shard=make_shard, limit_s=600)
+    assert run.finished and run.manifest.traced == 40 and not len(run.counters.overruns)
+    assert len(traces) > 5 * run.round_s and all(isinstance(each, list) for each in traces)
