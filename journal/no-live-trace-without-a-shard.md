@@ -23,3 +23,8 @@ None. Without those limits a trace could overrun a tight router. Storing the fil
 ## Cost
 
 None.
+
+## Cure
+
+Standby workers now also run while a map is built, with the limits that the round has saved. Before the first round, a trace makes the leader store
+the inputs. Storing them at every fleet's start would be simpler, but raising a budget before the first round would then need a `reload`.

@@ -23,3 +23,8 @@ None was tried. The copy would have to replace the directory safely against a cr
 ## Cost
 
 None.
+
+## Cure
+
+As soon as the disk takes writes, the guard stops etcd, moves the copy there and starts it again. It knows that this directory is current, so no
+other member has to be present.
