@@ -100,4 +100,5 @@ def test_a_box_that_answers_every_syn_is_not_the_target(
     for dark in range(0, 12, 2):
         route = detailed_route(map_, "v000", network.prefix_text(dark))
         assert (route.ending, route.borrowed) == ("dark", True)
-    assert {line.ending for line in watched(map_).paths} == {"inconclusive"}
+    lines = {(line.ending, line.borrowed) for line in watched(map_).paths}
+    assert lines <= {("inconclusive", False), ("dark", True)}

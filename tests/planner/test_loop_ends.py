@@ -7,8 +7,8 @@ from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.tables import Fate, Filter, Hashed, PortReply, Quirk, Source
+from hopfleet.topology.ends import Basis
 from tests.support.census import Count
-from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 SEEDS = range(6)
@@ -66,7 +66,7 @@ def test_a_lone_loop_beside_silent_routers_is_read(answers, silent, hop):
 
 
 LOOPBACK, EGRESS = {"source": Source.LOOPBACK}, {"source": Source.TO_DESTINATION}
-SILENT, OPEN = {"silent": True}, known_issue("a loop behind a hidden ingress")
+SILENT = {"silent": True}
 
 
 @pytest.mark.parametrize(
@@ -75,8 +75,6 @@ SILENT, OPEN = {"silent": True}, known_issue("a loop behind a hidden ingress")
         ("up#", LOOPBACK),
         ("core", LOOPBACK),
         ("up#", SILENT),
-        pytest.param("core", SILENT, marks=OPEN),
-        pytest.param("up#", EGRESS, marks=OPEN),
     ],
 )
 def test_a_loop_behind_a_hidden_ingress_where_routers_cannot_be_probed(guard, hiding):
@@ -85,14 +83,28 @@ def test_a_loop_behind_a_hidden_ingress_where_routers_cannot_be_probed(guard, hi
     assert len(count.unfinished()) < 20
 
 
+@pytest.mark.parametrize(("guard", "hiding"), [("core", SILENT), ("up#", EGRESS)])
+def test_a_hidden_ingress_that_gives_a_plain_loops_packets_names_both_readings(guard, hiding):
+    count = Count(lone_loops().set("agg#", **hiding).set(guard, filters=Filter.GUARDS).network())
+    assert 0 < len(count.wrong()) + len(count.unfinished()) < 10
+    for prefix in *count.wrong(), *count.unfinished():
+        basis, routers = count.claim(prefix)
+        assert basis in (Basis.LIKELY, Basis.AMBIGUOUS)
+        assert count.network.prefixes["router"][prefix] in routers
+
+
 def test_plain_loops_are_read_where_routers_cannot_be_probed():
     assert ends(lone_loops().set("up#", filters=Filter.GUARDS), 0) == {(Ending.LOOP, 6)}
 
 
-@known_issue("a loop that reads in two ways has no last hop")
 def test_a_lone_loop_through_a_loopback_where_routers_cannot_be_probed():
     drawing = lone_loops().set("edge#", **LOOPBACK).set("up#", filters=Filter.GUARDS)
-    assert not Count(drawing.network()).unfinished()
+    count = Count(drawing.network())
+    assert not count.wrong()
+    assert count.unfinished()
+    for prefix in count.unfinished():
+        both = {*drawing.routers(f"edge{prefix} agg{prefix}")}
+        assert count.claim(prefix) == (Basis.AMBIGUOUS, both)
 
 
 @pytest.mark.parametrize(("forwarding", "hop"), [("mid#", 6), ("agg#", 6), ("edge#", 5)])

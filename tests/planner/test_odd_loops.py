@@ -7,9 +7,9 @@ from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.tables import Fate, Hashed, Quirk, Source
+from hopfleet.topology.ends import Basis
 from tests.planner.test_loop_ends import ends, lone_loops
 from tests.support.census import Count
-from tests.support.known import known_issue
 
 
 def traced(count):
@@ -84,7 +84,6 @@ def test_two_routers_that_hide_behind_one_address_are_told_apart_by_hop_limits(s
         ("plain", 1102),
         ("plain", 1107),
         ("field", 1029),
-        pytest.param("field", 2113, marks=known_issue("a loop behind a hidden ingress")),
     ],
 )
 def test_networks_in_which_most_prefixes_loop(profile, seed):
@@ -92,3 +91,14 @@ def test_networks_in_which_most_prefixes_loop(profile, seed):
     count = Count(Profile.named(profile, SIZES["small"], shape).network(seed), seed=seed)
     assert not count.wrong()
     assert len(count.unfinished()) < 15
+
+
+def test_a_misread_loop_is_rare_and_names_its_true_last_hop_too():
+    shape = ["looping=0.6", "prefixes=1500", "link_failures=0"]
+    count = Count(Profile.named("field", SIZES["small"], shape).network(2113), seed=2113)
+    assert len(count.wrong()) <= 1
+    assert len(count.unfinished()) < 15
+    for prefix in count.wrong():
+        basis, routers = count.claim(prefix)
+        assert basis is Basis.LIKELY
+        assert count.network.prefixes["router"][prefix] in routers

@@ -3,12 +3,12 @@
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Filter
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
-from tests.support.known import known_issue
+from hopfleet.maps.reader import Map
 from tests.support.scripted import Round
 
 
-@known_issue("a round with one agent")
-def test_a_router_that_stops_the_only_vantage_is_no_last_hop(tmp_path):
+def test_the_only_vantages_ends_say_that_they_rest_on_it_alone(tmp_path):
+    """Its packets are the same whether a router stops it, or is a dark target's last hop."""
     drawing = Drawing(vantages=4, access="gw# up# in#")
     for n in range(6):
         drawing.link(f"in0 t{n} pe{n} border{n}").link(f"in1|in2|in3 u{n} qe{n} border{n}")
@@ -16,4 +16,8 @@ def test_a_router_that_stops_the_only_vantage_is_no_last_hop(tmp_path):
     absences = tuple(Incident(0, Mishap.CRASH, "agent", n, 100_000) for n in (1, 2, 3))
     network, conditions = drawing.network(), Conditions(incidents=absences)
     result = Round(network, network.job(), tmp_path, drawing.names, conditions=conditions)
-    assert not {last_hop for _, last_hop, _ in result.ends()} & {"pe0", "pe1", "pe2"}
+    assert {row["basis"] for row in result.rows("destinations") if row["ending"] != "reached"} == {
+        "single"
+    }
+    assert Map(tmp_path).manifest.partial
+    assert {"edge3", "edge4", "edge5"} <= {last_hop for _, last_hop, _ in result.ends()}

@@ -133,6 +133,11 @@ class Count:
     def unfinished(self):
         return {p: end.ending for p, end in self.ends.items() if end.ending >= Ending.NO_REPLY}
 
+    def claim(self, prefix):
+        """Its basis, and the routers of the candidates for its last hop."""
+        *_, (*_, basis, likelier, other) = (r for r in self.prober.rows["ends"] if r[0] == prefix)
+        return basis, {self.network.router_of(each) for each in (likelier, other) if each}
+
     def wrong(self):
         """The prefixes that are traced to a router which is not their last to answer."""
         truths = [TrueFlows(self.network), TrueFlows(self.prober.routers.network)]

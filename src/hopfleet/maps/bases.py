@@ -3,9 +3,12 @@
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct
+from hopfleet.maps.arrays import NONE, Array, distinct, octets
+from hopfleet.maps.branching.arcs import rows_under
 from hopfleet.maps.labels import is_traced
 from hopfleet.topology.ends import Basis
+
+NETWORK_BYTES = 6  # an operator numbers its routers from a /48
 
 _WORDS = np.array([*(each.name.lower() for each in Basis), None], object)  # the last for NONE
 
@@ -21,9 +24,34 @@ def graded(index: ix.Index) -> ix.Bases:
     is_agreed = np.bincount(ix.high(views), minlength=len(router))[last] > 1
 
     basis = np.where((saved.basis == Basis.SINGLE) & is_agreed, Basis.AGREED, saved.basis)
+    rival = _rivals(index)
+    is_disputed = (basis <= Basis.AGREED) & (rival != NONE)
     stands = (last != NONE) | (basis == Basis.AMBIGUOUS)
-    columns = basis.astype(np.int8), saved.likelier, saved.other
+    columns = (
+        np.where(is_disputed, Basis.DISPUTED, basis).astype(np.int8),
+        np.where(is_disputed, prefixes.last_hop, saved.likelier),
+        np.where(is_disputed, rival, saved.other),
+    )
     return ix.Bases(*(np.where(stands, each, each.dtype.type(NONE)) for each in columns))
+
+
+def _rivals(index: ix.Index) -> Array:
+    """By prefix, a router in another network than its last hop, at which its tree ends too. It may
+    be the same router, another site, or what lies past a filter that passes for the last hop."""
+    prefixes, router = index.prefixes, index.addresses.router
+    placed = np.flatnonzero((prefixes.tree != NONE) & (prefixes.last_hop != NONE))
+    keys = ix.pair_key(prefixes.tree[placed], prefixes.last_hop[placed])
+    sites, site = np.unique(keys, return_inverse=True)
+    ends = index.onward.key[index.onward.far == NONE]
+    ends = ends[~np.isin(ix.low(ends), index.stand_ins.address)]
+    owners, rows = rows_under(ends, ix.high(sites))
+    own, other = ix.low(sites[owners]), ix.low(ends[rows])
+    network = octets(index.addresses.address)[:, :NETWORK_BYTES]
+    differs = (router[own] != router[other]) & (network[own] != network[other]).any(axis=1)
+    by_site, rivals = (np.full(len(each), NONE, np.int32) for each in (sites, prefixes.key))
+    by_site[owners[differs]] = other[differs]
+    rivals[placed] = by_site[site]
+    return rivals
 
 
 def basis_words(column: Array, rows: Array) -> list[str | None]:

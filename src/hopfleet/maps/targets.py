@@ -31,7 +31,7 @@ def withdraw_replies_past_targets(index: ix.Index) -> ix.Index:
         met = np.flatnonzero(np.isin(replies.address, ix.low(after)))
         keys = ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met])
         is_past = find(after, keys) != NONE
-        is_past[is_past] = ~_leads_back(index, onward, keys[is_past])
+        is_past[is_past] = ~_leads_back(index, onward, planned, keys[is_past])
         dropped[met[is_past]] = True
         past = np.union1d(past, ends := distinct(keys[is_past]))
     if not len(past):
@@ -46,11 +46,12 @@ def withdraw_replies_past_targets(index: ix.Index) -> ix.Index:
     )
 
 
-def _leads_back(index: ix.Index, onward: Array, keys: Array) -> Array:
-    """For keys (tree, address): whether a link leads on to an interface of that tree's paths. The
-    address may then lie before the end, on a router that answers from it both ways."""
-    owners, rows = rows_under(onward, index.addresses.router[ix.low(keys)])
-    is_on = find(index.onward.key, ix.pair_key(ix.high(keys[owners]), ix.low(onward[rows]))) != NONE
+def _leads_back(index: ix.Index, onward: Array, planned: Array, keys: Array) -> Array:
+    """For keys (tree, address): whether a link leads on to a router of that tree. The address may
+    then lie before the end, and be that of a router which answers from it both ways."""
+    router = index.addresses.router
+    owners, rows = rows_under(onward, router[ix.low(keys)])
+    is_on = find(planned, ix.pair_key(ix.high(keys[owners]), router[ix.low(onward[rows])])) != NONE
     return np.bincount(owners[is_on], minlength=len(keys)) > 0
 
 

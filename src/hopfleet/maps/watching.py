@@ -149,7 +149,7 @@ class _Trace:
         index, prefix = self._index, self._prefix
         is_tracer = self._vantage == index.prefixes.vantage[prefix]
         theirs = index.bases.basis[prefix]
-        is_borne_out = theirs == Basis.AGREED or not (is_tracer or theirs == Basis.LIKELY)
+        is_borne_out = theirs == Basis.AGREED or (theirs <= Basis.QUOTED and not is_tracer)
         return bool(is_borne_out) and self._is_among(hop, [self._last_hop])
 
     def _is_early(self, seen: Result) -> bool:
@@ -219,7 +219,7 @@ class _Trace:
     def _reaches(self, end: ends.End, reply: Result) -> bool:
         """Whether the probe that drew the last reply went the way of the others, and to the end."""
         top, far = self._trace.top, distance(reply)
-        is_reached = end.ending is Ending.REACHED
+        is_reached = reply is self._trace.arrival
         is_no_hop = is_reached or is_about_a_port(reply)
         is_short = far < top + is_reached or (
             0 < top <= far <= top + is_no_hop and self._is_bypassed(top, reply)
