@@ -19,31 +19,38 @@ def withdraw_replies_past_targets(index: ix.Index) -> ix.Index:
     tree = np.where(prefixes.ending == Ending.REACHED, prefixes.tree, NONE)
     links = index.links.take(index.links.were_travelled())
     onward = distinct(ix.pair_key(router[links.near], links.far))
-    ends, past = last_hops(index), np.zeros(0, np.int64)  # keys (tree, address)
-    passed = np.append(index.onward.key, ends)
-    planned = distinct(ix.pair_key(ix.high(passed), router[ix.low(passed)]))
-    dropped = np.zeros(len(replies.key), bool)
-    while len(ends):
-        owners, rows = rows_under(onward, router[ix.low(ends)])
-        trees, fars = ix.high(ends[owners]), ix.low(onward[rows])
-        is_new = find(planned, ix.pair_key(trees, router[fars])) == NONE
-        after = np.setdiff1d(ix.pair_key(trees, fars)[is_new], past)
-        met = np.flatnonzero(np.isin(replies.address, ix.low(after)))
-        keys = ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met])
-        is_past = find(after, keys) != NONE
-        is_past[is_past] = ~_leads_back(index, onward, planned, keys[is_past])
-        dropped[met[is_past]] = True
-        past = np.union1d(past, ends := distinct(keys[is_past]))
-    if not len(past):
+    past = _past_ends(index, onward)
+    met = np.flatnonzero(np.isin(replies.address, ix.low(past)))
+    keys = ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met])
+    if not len(dropped := met[find(past, keys) != NONE]):
         return index
     refusals = index.refusals
     is_past = find(past, ix.pair_key(tree[ix.high(refusals.key)], refusals.address)) != NONE
     kept = refusals.is_listed | ~is_past
     return replace(
         index,
-        replies=ix.Replies(*(column[~dropped] for column in vars(replies).values())),
+        replies=ix.Replies(*(np.delete(column, dropped) for column in vars(replies).values())),
         refusals=ix.Refusals(*(column[kept] for column in vars(refusals).values())),
     )
+
+
+def _past_ends(index: ix.Index, onward: Array) -> Array:
+    """The keys (tree, address) of what follows its ends, up to the first router of any other tree.
+    `onward` has the links' keys (router, far end)."""
+    router, ends = index.addresses.router, last_hops(index)
+    passed = np.append(index.onward.key, ends)
+    planned = distinct(ix.pair_key(ix.high(passed), router[ix.low(passed)]))
+    is_on_paths = np.zeros(len(router), bool)
+    is_on_paths[ix.low(planned)] = is_on_paths[router[ix.low(index.approaches.key)]] = True
+    past = ends[:0]
+    while len(ends):
+        owners, rows = rows_under(onward, router[ix.low(ends)])
+        trees, fars = ix.high(ends[owners]), ix.low(onward[rows])
+        is_new = find(planned, ix.pair_key(trees, router[fars])) == NONE
+        after = np.setdiff1d(ix.pair_key(trees, fars)[is_new], past)
+        after = after[~_leads_back(index, onward, planned, after)]
+        past, ends = np.union1d(past, after), after[~is_on_paths[router[ix.low(after)]]]
+    return past
 
 
 def _leads_back(index: ix.Index, onward: Array, planned: Array, keys: Array) -> Array:
