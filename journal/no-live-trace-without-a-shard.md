@@ -1,4 +1,4 @@
-# No live trace before the first round, or while a map is built (open)
+# No live trace before the first round, or while a map is built
 
 ## Who found it
 
@@ -14,17 +14,13 @@ Its probes are leased by a shard, which needs a stored job, and the limits that 
 
 ## Fix
 
-None. Without those limits a trace could overrun a tight router. Storing the files before the first round would make every later edit that lifts anything need a reload.
+Standby workers now also run while a map is built, with the limits that the round has saved. Before the first round, a trace makes the leader store
+the inputs. Storing them at every fleet's start would be simpler, but raising a budget before the first round would then need a `reload`.
 
 ## Test
 
-`test_a_live_trace_is_made_before_the_first_round` in `tests/fleet/test_lesser_faults.py`, an expected failure.
+`test_a_live_trace_is_made_before_the_first_round` in `tests/fleet/test_lesser_faults.py`.
 
 ## Cost
 
 None.
-
-## Cure
-
-Standby workers now also run while a map is built, with the limits that the round has saved. Before the first round, a trace makes the leader store
-the inputs. Storing them at every fleet's start would be simpler, but raising a budget before the first round would then need a `reload`.

@@ -1,4 +1,4 @@
-# etcd's temporary copy is not written back to a mended disk (open)
+# etcd's temporary copy is not written back to a mended disk
 
 ## Who found it
 
@@ -14,17 +14,13 @@ The member stays on its copy while another is away, since it could not rejoin. T
 
 ## Fix
 
-None was tried. The copy would have to replace the directory safely against a crash, while etcd is stopped. The change that brought this stays: without it the fleet waited for the disk.
+As soon as the disk takes writes, the guard stops etcd, moves the copy there and starts it again. It knows that this directory is current, so no
+other member has to be present.
 
 ## Test
 
-`test_a_mended_disk_is_brought_up_to_date_while_another_member_is_away` in `tests/control/test_hindered_restarts.py`, an expected failure.
+`test_a_mended_disk_is_brought_up_to_date_while_another_member_is_away` in `tests/control/test_hindered_restarts.py`.
 
 ## Cost
 
 None.
-
-## Cure
-
-As soon as the disk takes writes, the guard stops etcd, moves the copy there and starts it again. It knows that this directory is current, so no
-other member has to be present.

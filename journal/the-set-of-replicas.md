@@ -23,6 +23,8 @@ while four newcomers of seven cannot outvote the fleet.
 
 The hard case is a file with one replica on an empty disk, which has nobody to ask. So running replicas keep calling the others, and a lone founder listens for 2.5 s.
 
+Hosts may change, so they are not stored. But a newcomer is refused while its name answers at the old address: the two would each make a majority with another replica.
+
 A first version answered other calls with "unknown method" while it waited, and an operator's first command failed on that. It now says to try again.
 
 ## What is left

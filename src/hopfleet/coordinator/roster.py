@@ -7,6 +7,7 @@ with the copy on its disk, else with a replica that has one, else with the other
 
 import asyncio
 import logging
+import secrets
 import zlib
 from contextlib import closing, suppress
 from enum import IntEnum
@@ -14,6 +15,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
+from msgspec.structs import replace
 
 from hopfleet.coordinator.config import API_SUFFIX, Config
 from hopfleet.core import durable
@@ -43,6 +45,8 @@ class Greeting(msgspec.Struct, frozen=True):
     name: str
     replicas: tuple[str, ...]
     basis: Basis
+    run: int  # random, to tell two processes of one name apart
+    twin: str | None = None  # in an answer: where another runs under the caller's name
 
 
 GREET = Method("replica.greet", Greeting, Greeting)
@@ -53,7 +57,7 @@ class Roster:
 
     def __init__(self, config: Config, name: str, network: Network, basis: Basis) -> None:
         self._config, self._network = config, network
-        self._own = Greeting(name, config.names, basis)
+        self._own = Greeting(name, config.names, basis, secrets.randbits(63))
         self._heard: dict[str, Greeting] = {}
 
     def mount(self, server: Server) -> None:
@@ -85,6 +89,8 @@ class Roster:
 
     def _is_agreed(self) -> bool:
         bases, count = [each.basis for each in self._alike()], len(self._own.replicas)
+        if twin := next((each.twin for each in self._alike() if each.twin), None):
+            raise InputError(f"replica {self._own.name} is running already, at {twin}")
         if Basis.ADMITTED in bases:
             return True
         for other in self._heard.values():
@@ -92,8 +98,14 @@ class Roster:
                 raise _refusal(self._config, other.replicas, f"replica {other.name}")
         return len(bases) == count or 2 * bases.count(Basis.DATA) > count
 
-    def _answer(self, greeting: Greeting, _: Peer) -> Greeting:
+    async def _answer(self, greeting: Greeting, _: Peer) -> Greeting:
         self._hear(greeting)
+        is_newcomer = greeting.basis < self._own.basis == Basis.ADMITTED
+        if is_newcomer and greeting.name in self._own.replicas:
+            address = self._config.replica(greeting.name).address
+            with closing(Client(self._network, address)) as client, suppress(RpcError):
+                if (await client.call(GREET, self._own, ANSWER_S / 2)).run != greeting.run:
+                    return replace(self._own, twin=address)
         return self._own
 
     def _hear(self, other: Greeting) -> None:
@@ -149,7 +161,7 @@ def _check_disk(config: Config, name: str) -> Basis:
     for path, names in lists.items():
         if names and names != config.names:
             raise _refusal(config, names, str(path))
-    if any(lists.values()):
+    if lists.get(config.data / name / _FILE):
         return Basis.ADMITTED
     own = config.store_dir(name)
     for store in sorted(config.data.glob(f"*/{own.name}")):
