@@ -83,6 +83,30 @@ def test_bad_inventories(saved, rows, message):
         read_inventory(saved("router,address,rate,burst\n" + rows))
 
 
+def test_the_inventory_can_say_where_a_router_lies(saved):
+    content = """router,address,rate,burst,Toward,After
+        slow,2001:db8::a,1,1,"3fff:1::/32, 192.0.2.0/24 3fff:2::1/32",Core  1
+        slow,fe80::1,,,3fff:3::/48,2001:db8::c/127
+        core 1,2001:db8::b
+    """
+    slow, core = read_inventory(saved(content))
+    assert [str(each) for each in slow.toward] == ["3fff:1::/32", "3fff:2::/32", "3fff:3::/48"]
+    assert slow.after == (B, C) and core.toward == core.after == ()
+
+
+@pytest.mark.parametrize(
+    ("cells", "message"),
+    [
+        (",2001:db8::b", "line 2: .* needs toward too"),
+        ("3fff::/20,cor", "line 2: after 'cor' is no IPv6 address, and no listed router"),
+        ("europe,", "line 2: .*europe"),
+    ],
+)
+def test_bad_places(saved, cells, message):
+    with pytest.raises(InputError, match=message):
+        read_inventory(saved(f"router,address,toward,after\nr,2001:db8::a,{cells}\ns,2001:db8::c"))
+
+
 def test_pairs_keep_order_and_repeats(saved):
     content = "prefix,vantage\n2001:db8::b,y\n2001:db8::a/127,x\n2001:db8::b,y\n"
     pairs = [("y", Prefix(B, 128)), ("x", Prefix(A, 127)), ("y", Prefix(B, 128))]

@@ -60,7 +60,7 @@ typedef struct {
     Span few_spans[FEW];
     Waiter *queue;                                     /* a heap */
     int taken, waiting, span_room, queue_room;
-    char likely_count, limited, crawls, frail, is_shadow, listed_to_serve;
+    char likely_count, limited, crawls, frail, is_placed, is_shadow, listed_to_serve;
     double turn_at, free_at; /* its queue's next turn, and the end of its last span */
     double slot_s, allowance_s, theta, opens_at;
     double token_s, growth, booked, heard; /* of a router, like all that follows */

@@ -216,7 +216,10 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries 
         router->recent = recent_trials(clerk, router, now) + 1, router->tried_at = now;
     }
     if (router->is_shadow) return 0;
-    if (claim && !was_booked) sound_alarm(claim, router, now);
+    if (claim && !was_booked) {
+        sound_alarm(claim, router, now);
+        if (router->is_placed) router->is_placed = router->review_replies = 0;
+    }
     clerk->tightness = larger(clerk->tightness, router->tightness);
     if (router->frail) clerk->frail_slot_s = larger(clerk->frail_slot_s, router->slot_s);
     clerk->answering += !responder->replies++;
@@ -389,7 +392,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Acc
      NUMBER(Account, trials), NUMBER(Account, passed), NUMBER(Account, recent),
      NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
      OBJECT(Account, block), NUMBER(Account, block_part),
-     FLAG(Account, limited), FLAG(Account, frail),
+     FLAG(Account, limited), FLAG(Account, frail), FLAG(Account, is_placed),
      FLAG(Account, crawls), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));

@@ -45,6 +45,7 @@ class Account:
     block_part: float  # of a slot, that a reply takes there
     crawls: bool  # it has so low a learned limit that remote chances are not booked there
     frail: bool  # it has no room for surprises, so pools name it from its first reply on
+    is_placed: bool  # the inventory says where it lies, and it has not answered elsewhere
     limited: bool  # it has `Clerk.gates`, and its answers go to `Clerk.watched`
 
     # Of a pool. A probe counts by its doubt: the chance that no router of its footprint answers.

@@ -215,8 +215,9 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         Account *router = entry->account;
         if (router->allowance_s > router->slot_s) unproven += entry->chance / UNLIKELY;
         entry->chance = larger(entry->chance, entry->precaution);
-        /* A learned limit is no promise, and must not hold up a whole pool. */
-        if (router->crawls && entry->chance < REMOTE && !(entry->chance = entry->named)) continue;
+        /* No whole pool waits for a router whose place is known, nor for a learned limit. */
+        if (router->is_placed || (router->crawls && entry->chance < REMOTE))
+            if (!(entry->chance = entry->named)) continue;
         /* At a frail router they cost much too, and would keep it idle for minutes. */
         entry->tier = (entry->chance < UNLIKELY) != router->frail ? 1 : 2;
         int flags = i ? claim->flags & ~(ALIAS | ECHO) : claim->flags; /* the target's is first */

@@ -10,7 +10,7 @@ from hopfleet.budget.limits import PATIENCE, TRIAL_PATIENCE, Limit, Limits
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEARNED_CAUTION, LEAST_ROOM, Router, Routers
 from hopfleet.budget.turns import Turns
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.bookings import (
     ALIAS,
     BEYOND,
@@ -184,13 +184,14 @@ class Calendar:
 
     def _pace_clerk(self, job: Job) -> None:
         usual = self.routers.usual
-        tightest = min([usual.budget.rate, *(each.budget.rate for each in job.inventory)])
+        anywhere = [each for each in job.inventory if not each.toward]
+        tightest = min([usual.budget.rate, *(each.budget.rate for each in anywhere)])
         price = min(usual.budget.rate / tightest, pools.MOST_UNSEEN_PRICE)
         self._clerk.unseen_price, self._clerk.reserve = price, usual.reserve
         self._clerk.memory_s = max(pools.MEMORY_S, pools.MEMORY_TRIALS / usual.reserve)
         self._clerk.tightness, self._clerk.frail_slot_s = 1, 0
         # A frail router may lie anywhere, so the first probe of each hop limit goes alone.
-        paces = {pace(each.budget, job.settings.share) for each in job.inventory}
+        paces = {pace(each.budget, job.settings.share) for each in anywhere}
         frail = [each.slot_s / usual.slot_s for each in paces if each.room < LEAST_ROOM]
         self._clerk.scouting = max(frail, default=0)
         self._clerk.most_unforeseen = price * usual.reserve * usual.slot_s / pools.EVEN_PART
@@ -248,6 +249,8 @@ class Calendar:
         since = replies["at"].min(initial=np.inf)
         suspects = {each: each.limits for each in pieces if each.limits and each.limits.is_suspect}
         misses = [miss for limits in suspects.values() for miss in limits.misses_since(since)]
+        if not is_identity(pieces[0].identity):  # other vantages may hear other routers under it
+            replies = replies[np.isin(replies["vantage"], [miss[1] for miss in misses if miss[3]])]
         since = max([since, *(limits.forgotten_at for limits in suspects.values())])
         found = drops.explain(replies, misses, since)
         changed = [

@@ -143,12 +143,13 @@ class Routers(dict[Address, Interface]):
         self._share = job.settings.share
         self.usual = usual_pace(job.settings.budget, self._share, len(job.targets))
         for router in self.by_identity.values():
-            router.pace, router.name = self.usual, None
+            router.pace, router.name, router.is_placed = self.usual, None, False
         self._listed = {a: each.addresses[0] for each in job.inventory for a in each.addresses}
         self.identify(self._listed)
         for each in job.inventory:
             router = self[each.addresses[0]].router
             router.pace, router.name = pace(each.budget, self._share), each.name
+            router.is_placed = bool(each.toward)
         for shadow in self._shadows.values():
             self.set_pace(shadow.router, self.usual)
         self.hottest_s = 0.0
@@ -192,7 +193,7 @@ class Routers(dict[Address, Interface]):
         """Two interfaces answered in each other's place: parallel links, or a diamond's branches.
         One is booked at the other too, for as long as better evidence takes."""
         piece, host = sorted((self[a].router.whole, self[b].router.whole), key=_standing)
-        is_open = piece.identity not in self._suspected and not self._is_placed(piece)
+        is_open = piece.identity not in self._suspected and not self._has_settled(piece)
         if is_open and piece is not host and piece.name is host.name is None:
             self._suspected[piece.identity] = host.face.address
             self._suspicions.append((self.now + PLACING_S, piece.identity))
@@ -218,7 +219,7 @@ class Routers(dict[Address, Interface]):
             if self._suspected.pop(identity, None) and (piece := self.by_identity.get(identity)):
                 self._rehost(piece)
 
-    def _is_placed(self, router: Router) -> bool:
+    def _has_settled(self, router: Router) -> bool:
         if len(self) < FEW_INTERFACES or not router.is_passed:
             return False
         return router.passed_at < self.now - PLACING_S or router.replies > PLACING_REPLIES
@@ -236,7 +237,7 @@ class Routers(dict[Address, Interface]):
         """Renew its rates, and its heat."""
         if not router.addresses:
             return
-        if router.identity in self._suspected and self._is_placed(router):
+        if router.identity in self._suspected and self._has_settled(router):
             del self._suspected[router.identity]
             self._rehost(router)
         load = router.replies + router.queued
@@ -263,9 +264,10 @@ class Routers(dict[Address, Interface]):
         learned = router.limits.rates.values() if router.limits else ()
         router.limited = bool(learned)
         router.crawls = any(rate <= CRAWLING_RATE for rate in learned)
-        router.frail = bool(router.name) and full.room < LEAST_ROOM
+        router.frail = bool(router.name) and full.room < LEAST_ROOM and not router.is_placed
         router.reserve, router.room = router.pace.reserve, router.pace.room
-        router.tightness = min(router.pace.slot_s / self.usual.slot_s, MOST_TIGHTNESS)
+        most = 1 if router.is_placed else MOST_TIGHTNESS
+        router.tightness = min(router.pace.slot_s / self.usual.slot_s, most)
         self.set_pace(router, full)
         spare = self.hottest_s / 2 / load_s if load_s > 0 else math.inf
         router.caution = min(LEAST_CAUTION * max(spare, 1), MOST_CAUTION)

@@ -27,20 +27,22 @@ class Vantage(msgspec.Struct, frozen=True):
     gateway: str | None = None  # the tunnel's host:port; None means raw sockets
 
 
-class Router(msgspec.Struct, frozen=True):
-    """A router of the operator's inventory."""
-
-    name: str
-    addresses: tuple[Address, ...]
-    budget: Budget
-
-
 class Prefix(msgspec.Struct, frozen=True):
     network: Address
     length: int
 
     def __str__(self) -> str:
         return f"{text(self.network)}/{self.length}"
+
+
+class Router(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A router of the operator's inventory."""
+
+    name: str
+    addresses: tuple[Address, ...]
+    budget: Budget
+    toward: tuple[Prefix, ...] = ()  # if given, only paths to these cross it
+    after: tuple[Address, ...] = ()  # if given too, one of these is the hop before it
 
 
 class Edition(msgspec.Struct, frozen=True):

@@ -1,6 +1,7 @@
 """The operator's own tables: vantages, the router inventory, and pairs to look up."""
 
 import re
+from contextlib import suppress
 from functools import cache
 from pathlib import Path
 
@@ -32,8 +33,11 @@ _INVENTORY = {
     "address": _ADDRESS,
     "rate": ("rate limit", "pps"),
     "burst": ("burst size",),
+    "toward": ("towards",),
+    "after": (),
 }
 PAIRS = {"vantage": ("name", "agent"), "prefix": ("address", "target", "destination")}
+_LISTED = re.compile(r"[^\s,;|]+")  # one of several values in a cell
 _LIMIT_WORD = re.compile(r"rate|pps|limit|burst")
 _GATEWAY = re.compile(r"(\[[0-9a-f:.]+\]|[\w.-]+):(\d{1,5})", re.ASCII | re.IGNORECASE)
 
@@ -77,16 +81,23 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
     limits: dict[tuple[str, str], float] = {}
     spellings: dict[str, str] = {}
     shifted: dict[tuple[str, str], int] = {}  # lines whose limit may be in the wrong column
+    prefixes: dict[str, dict[Prefix, None]] = {}
+    before: dict[str, dict[str, int]] = {}  # with their lines
     with opened(path) as source:
         table = Table(source, _INVENTORY, ("router", "address"))
         # A limit under another heading would be replaced by the default, and then overrun.
-        for heading in table.ignored if -1 in table.places else ():
+        for heading in table.ignored if -1 in table.places[:4] else ():
             if _LIMIT_WORD.search(heading):
                 raise ValueError(f"name the column {heading!r} rate or burst, or unlike both")
             source.notes[f"columns not read as rate or burst ({', '.join(table.ignored)})"] += 1
-        for cell, text, rate, burst in table.rows():
+        for cell, text, rate, burst, toward, after in table.rows():
             name = parse_name(cell, "router")
-            name = spellings.setdefault(" ".join(name.casefold().split()), name)
+            name = spellings.setdefault(_folded(name), name)
+            for word in _LISTED.findall(toward):
+                with suppress(IPv4Error):
+                    prefixes.setdefault(name, {})[parse_prefix(word)] = None
+            for word in _LISTED.findall(after) if ":" in after else filter(None, [after.strip()]):
+                before.setdefault(name, {})[word] = source.position
             for column, value in ("rate", _limit(rate, "rate")), ("burst", _burst(burst)):
                 if value and (earlier := limits.setdefault((name, column), value)) != value:
                     raise ValueError(f"router {name!r} already has the {column} {earlier:g}")
@@ -110,15 +121,35 @@ def read_inventory(path: Path, default: Budget | None = None) -> tuple[Router, .
                 raise ValueError(
                     f"the {column} is empty, or a tab too many precedes it; fill it in"
                 )
-    interfaces: dict[str, list[Address]] = {}
-    for address, name in owners.items():
-        interfaces.setdefault(name, []).append(address)
+        interfaces: dict[str, list[Address]] = {}
+        for address, name in owners.items():
+            interfaces.setdefault(name, []).append(address)
+        follows: dict[str, list[Address]] = {}
+        for name, words in before.items():
+            for word, source.position in words.items():
+                own = interfaces.get(spellings.get(_folded(word), ""))
+                if not prefixes.get(name):
+                    raise ValueError(f"router {name!r} has after, so it needs toward too")
+                if not own and ":" not in word:
+                    raise ValueError(
+                        f"after {quote(word)} is no IPv6 address, and no listed router"
+                    )
+                follows.setdefault(name, []).extend(own or [split_prefix(word)[0]])
 
     def budget(name: str) -> Budget:
         burst = limits.get((name, "burst"), default.burst)
         return Budget(limits.get((name, "rate"), default.rate), int(burst))
 
-    return tuple(Router(name, tuple(own), budget(name)) for name, own in interfaces.items())
+    return tuple(
+        Router(
+            name, tuple(own), budget(name), (*prefixes.get(name, ()),), (*follows.get(name, ()),)
+        )
+        for name, own in interfaces.items()
+    )
+
+
+def _folded(name: str) -> str:
+    return " ".join(name.casefold().split())
 
 
 def _number_follows(table: Table, column: str) -> bool:

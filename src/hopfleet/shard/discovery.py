@@ -9,12 +9,11 @@ from collections import deque
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LATE_S
-from hopfleet.core.findings import NO_PREFIX
 from hopfleet.core.job import Budget
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.outlook import SURE
-from hopfleet.shard.requests import Request
+from hopfleet.shard.requests import Request, toward
 
 DISCOVERY_S = 3.0  # RFC 4861
 HELD_PART = 0.3  # of the burst
@@ -23,14 +22,14 @@ HELD_PART = 0.3  # of the burst
 class Discovery:
     def __init__(self, budget: Budget) -> None:
         self._most = max(int(HELD_PART * budget.burst), 1)
-        self._is_needed: dict[int | Address, bool] = {}  # by prefix, where that has shown
+        self._is_needed: dict[int, bool] = {}  # by prefix, where that has shown
         self._sent: dict[Address, list[Request]] = {}
         self._waiting: dict[Address, deque[Request]] = {}
         self._now = self._swept_at = 0.0
 
     def holds(self, request: Request) -> bool:
         """Whether the probe must wait. If so, a later `tick` returns it."""
-        flow, is_needed = request.flow, self._is_needed.get(_prefix(request.flow))
+        flow, is_needed = request.flow, self._is_needed.get(toward(request.flow))
         if is_needed is False or request.flags & ALIAS or _falls_short(request):
             return False
         if not is_needed and sum([chance for a, chance in request.footprint if a]) >= SURE:
@@ -52,7 +51,7 @@ class Discovery:
         self._now, released = now, []
         for address, waiting in list(self._waiting.items()):
             sent = self._held_at(address)
-            is_over = self._is_needed.get(_prefix(waiting[0].flow)) is False
+            is_over = self._is_needed.get(toward(waiting[0].flow)) is False
             while waiting and (is_over or len(sent) < self._most):
                 sent.append(waiting.popleft())
                 released.append(sent[-1])
@@ -66,13 +65,13 @@ class Discovery:
     def take_failure(self, flow: Flow, result: Result, prompt_s: float) -> int:
         """An Address Unreachable. Return the others that may have come with it, if it was held for
         less than a whole discovery. Its router's slots must then be so much further apart."""
-        self._is_needed[_prefix(flow)] = True
+        self._is_needed[toward(flow)] = True
         return self._most - 1 if prompt_s < result.rtt_ms / 1000 < DISCOVERY_S else 0
 
     def take_passage(self, request: Request) -> None:
         """A host has answered the probe, or the time for a late error is over."""
         if not _falls_short(request):
-            self._is_needed.setdefault(_prefix(request.flow), False)
+            self._is_needed.setdefault(toward(request.flow), False)
 
     def _held_at(self, address: Address) -> list[Request]:
         sent = self._sent[address] = list(filter(self._may_be_held, self._sent.get(address, ())))
@@ -83,10 +82,6 @@ class Discovery:
             return True
         is_silent = request.value is not None and request.value.responder is None
         return is_silent and self._now < request.slot + LATE_S and not _falls_short(request)
-
-
-def _prefix(flow: Flow) -> int | Address:
-    return flow.target if flow.prefix == NO_PREFIX else flow.prefix
 
 
 def _falls_short(request: Request) -> bool:

@@ -23,6 +23,7 @@ from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.meanings import Meanings
 from hopfleet.shard.notebook import Notebook
 from hopfleet.shard.outlook import Outlook
+from hopfleet.shard.places import Places
 from hopfleet.shard.requests import Request, bunch
 from hopfleet.shard.witness import Witness
 
@@ -55,6 +56,7 @@ class Dispatcher:
         self.forgone: set[tuple[int, int]] = set()
         self.counters: defaultdict[str, int] = defaultdict(int)  # of probes, by step
         self._notebook, self._outlook = notebook, Outlook(job, self.gauges, tight)
+        self._places = Places(self, self.gauges, self._outlook)
         self.revise(job)
         self._ids = itertools.count((desk.epoch % (1 << 20) << 8 | index) << 34)
         self._order = itertools.count()
@@ -71,6 +73,7 @@ class Dispatcher:
     def revise(self, job: Job) -> None:
         self.blocklist = Blocklist(job.blocklist)
         self._outlook.revise(job)
+        self._places.revise(job)
         self._barred = () if job.settings.packet_too_big else (Method.TOO_BIG, Method.BIG_ECHO)
 
     @property
@@ -124,8 +127,10 @@ class Dispatcher:
         while self._sleepers and self._sleepers[0][0] <= now:
             self.tasks.resolve(heapq.heappop(self._sleepers)[2], None)
         self._witness.tick(now)
-        self._unclaimed += self._discovery.tick(now) + self._witness.repeats
-        self._witness.repeats.clear()
+        self._unclaimed += self._discovery.tick(now)
+        for requests in self._witness.repeats, self._places.released:
+            self._unclaimed += requests
+            requests.clear()
 
     def booking(self, now: float, may_claim: bool) -> Booking | None:
         claims = self._claims(now) if may_claim and self.booker.is_ready else []
@@ -169,6 +174,8 @@ class Dispatcher:
             if request := self._leased.pop(result.id, None):
                 flow = request.flow
                 self._witness.take(request, result, self.now)
+                if self._places:
+                    self._places.take(flow, result)
                 if self._meanings.is_in_doubt(flow, result):
                     self.tasks.spawn(self._hand_over_later(request, result))
                 else:
@@ -215,7 +222,7 @@ class Dispatcher:
         return is_awaited and (self.attendance.is_new(self.now) or not request.flags & LIVE)
 
     def _claims(self, now: float) -> list[Claim]:
-        desk, delay_s = self.desk, self.gauges.delay_s
+        desk, delay_s, places = self.desk, self.gauges.delay_s, self._places or None
         claims: list[Claim] = []
         while self._unclaimed and len(claims) < MOST_CLAIMS:
             request = self._unclaimed.popleft()
@@ -224,11 +231,15 @@ class Dispatcher:
             if self._is_barred(flow):
                 self.tasks.resolve(request, None)
             elif desk.is_alive(vantage):
+                if places and places.holds(request):
+                    continue
                 if self._is_too_deep(request) or self._discovery.holds(request):
                     continue
                 request.claim = claim = next(self._order)
                 self._claimed[claim] = request
                 hop, (chances, flags) = request.hop_limit, self._outlook.chances(request)
+                if places:  # an alias probe's target must stay first
+                    chances = chances[:1] + places.precautions(request) + chances[1:]
                 claims.append(
                     (
                         claim,

@@ -8,7 +8,7 @@ import heapq
 from collections import defaultdict
 from dataclasses import replace
 
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.bookings import ALIAS, BEYOND, LIVE
 from hopfleet.core.probes import Outcome, Result, distance_of
 from hopfleet.shard.booker import Booker
@@ -28,6 +28,7 @@ class Misses:
         self._booker, self._gauges, self._outlook = booker, gauges, outlook
         self.twins: list[Request] = []  # for the dispatcher to take
         self._vain: defaultdict[Address, float] = defaultdict(float)  # twins, by identity
+        self._nameless: dict[tuple[int, int], Address] = {}  # by vantage and hop; in no footprint
         self._due: list[tuple[float, int, Result | None]] = []  # a heap, with each earlier twin
         # In two generations, by the last one's id: the silences in a row at one hop of a flow.
         self._open: tuple[dict[int, list[Request]], dict[int, list[Request]]] = ({}, {})
@@ -47,9 +48,14 @@ class Misses:
                 elif reply.rtt_ms < 1000 * REFILL_S:  # or this one's may be late too
                     self._confirm(probe_id, request, reply)
 
-    def take(self, request: Request, result: Result) -> None:
+    def take(self, request: Request, result: Result, router: Address | None) -> None:
         """Call before the result goes into its flow."""
         twin = request.flow.results.get(result.hop_limit)
+        if result.outcome is Outcome.TIME_EXCEEDED:
+            place = request.flow.vantage, result.hop_limit
+            self._nameless.pop(place, None)
+            if router and not is_identity(router):
+                self._nameless[place] = router
         if result.outcome is Outcome.UNANSWERED:
             request.missed_at = None
             self._open[0][result.id] = [*(self.forget(twin.id) if twin else ()), request]
@@ -75,6 +81,8 @@ class Misses:
     def _suspect(self, probe_id: int, request: Request) -> None:
         flow, hop = request.flow, request.hop_limit
         chance, address = max([(c, a) for a, c in request.footprint if a], default=(0, None))
+        if chance <= PROBABLE and (flow.vantage, hop) in self._nameless:
+            chance, address = 1.0, self._nameless[flow.vantage, hop]
         if not address or chance < SUSPECT or request.flags & (ALIAS | LIVE):
             return
         if not self._outlook.may_have_dropped(request, address):

@@ -39,9 +39,13 @@ class Request(Future[Result | None]):
     is_twin: bool  # its flow had been asked at that hop before
 
 
+def toward(flow: Flow) -> int:
+    """Its prefix, or a live trace's target."""
+    return int.from_bytes(flow.target) if flow.prefix == NO_PREFIX else flow.prefix
+
+
 def bunch(flow: Flow) -> int:
-    toward = flow.prefix if flow.prefix != NO_PREFIX else int.from_bytes(flow.target)
-    return hash((flow.vantage, toward))
+    return hash((flow.vantage, toward(flow)))
 
 
 def spender(result: Result, is_to_router: bool) -> Address | None:

@@ -55,7 +55,7 @@ class Witness:
         flow, twin = request.flow, request.flow.results.get(result.hop_limit)
         router, request.is_twin = self._outlook.spender(flow, result), twin is not None
         self._gauges.take(flow, result, router, now)
-        self._misses.take(request, result)
+        self._misses.take(request, result, router)
         if result.outcome is Outcome.UNANSWERED:
             self._unanswered[0][result.id] = request
             heapq.heappush(self._silent, (request.slot + LATE_S, result.id, request))

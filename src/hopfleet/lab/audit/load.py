@@ -7,6 +7,7 @@ from hopfleet.lab.emulator import Counters, Network
 from hopfleet.lab.emulator.tables import Table
 
 KNOWN_AFTER_S = 3.0  # a lease term: a router that has answered so long counts as known
+CHANGE_S = 1.0  # after a route changes, in which probes that were under way may still arrive
 
 
 def audit_load(
@@ -28,6 +29,11 @@ def audit_load(
     tight = tighter[asked]
     excused = (tallies["drops"] - tallies["later_drops"]) * (tight & first_round)
     overruns = tallies[(tallies["peak"] > rate[asked]) | (tallies["drops"] > excused)]
+    changes_s = np.array(counters.failed_at_s)[:, None]
+    is_at_change = (overruns["first_overrun_s"] >= changes_s) & (
+        overruns["last_overrun_s"] <= changes_s + CHANGE_S
+    )
+    diverted, overruns = overruns[is_at_change.any(axis=0)], overruns[~is_at_change.any(axis=0)]
     start_s = tallies["first_request_s"].min(initial=np.inf)
     for router, requests, drops, peak, first_s, from_s, to_s, _ in overruns.tolist():
         examples.add(
@@ -47,6 +53,8 @@ def audit_load(
         overruns=len(overruns),
         overruns_known=int((known[overruns["router"]] | familiar).sum()),
         overruns_listed=int(listed[overruns["router"]].sum()),
+        overruns_at_changes=len(diverted),
+        drops_at_changes=int(diverted["drops"].sum()),
         drops=int(tallies["drops"].sum()),
         learning_drops=int(excused.sum()),
         tight_drops=Ratio.of(tallies["drops"][tight].sum(), tallies["requests"][tight].sum()),

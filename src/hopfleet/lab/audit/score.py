@@ -26,6 +26,8 @@ class Load(msgspec.Struct):
     overruns: int  # routers
     overruns_known: int
     overruns_listed: int  # in the fleet's inventory
+    overruns_at_changes: int  # further routers, only within a second of a route change
+    drops_at_changes: int  # theirs
     drops: int
     learning_drops: int  # of those, while a first round found a limit tighter than configured
     tight_drops: Ratio  # of the requests at routers with such a limit
@@ -146,6 +148,8 @@ class Score(msgspec.Struct):
             "  in the inventory": f"{load.overruns_listed:,}",
             "  drops at tight routers": load.tight_drops,
             "  while learning, apart": f"{load.learning_drops:,}",
+            "  at route changes, apart": f"{load.overruns_at_changes:,} routers, "
+            f"{load.drops_at_changes:,} drops",
             "  by Echo Requests": f"{load.echo_overruns:,} routers",
             "targets accounted for": self.targets.accounted,
             "last hops": self.targets.last_hops,

@@ -46,6 +46,7 @@ class Counters:
     lag_s: float = 0.0  # the most that it fell behind
     failed_links: tuple[int, ...] = ()
     echoes: Table = field(default_factory=lambda: np.zeros(0, TALLY))  # the same for Echo Requests
+    failed_at_s: tuple[float, ...] = ()  # of each of those links
 
     @property
     def overruns(self) -> Table:
@@ -68,6 +69,7 @@ class Counters:
             max(host.lag_s for host in hosts),
             max((host.failed_links for host in hosts), key=len),
             np.sort(np.concatenate([host.echoes for host in hosts]), order="router"),
+            max(hosts, key=lambda host: (len(host.failed_at_s), host.probes)).failed_at_s,
         )
 
     def save(self, file: Path | BinaryIO) -> None:
@@ -84,6 +86,7 @@ class Counters:
                 figures = {
                     n: saved[n].item() for n in ("probes", "malformed", "overflows", "lag_s")
                 }
+                figures["failed_at_s"] = tuple(map(float, saved.get("failed_at_s", ())))
                 failed = tuple(saved["failed_links"].tolist())
                 return cls(saved["tallies"], failed_links=failed, echoes=saved["echoes"], **figures)
         except (OSError, ValueError, KeyError) as error:

@@ -90,6 +90,8 @@ class Routers:
         self._fragmented: dict[int | Address, int] = {}
         self._lowered_mtu: dict[tuple[int, int], float] = {}
         self._failed: tuple[int, ...] = ()
+        self._failed_at_s: tuple[float, ...] = ()
+        self._now_s = 0.0  # of the latest probe
         self._doomed: list[tuple[float, int]] = network.failures.tolist()
         self._began_s = math.inf  # at the first probe
         self._next_failure_s = -math.inf
@@ -126,7 +128,7 @@ class Routers:
         sent_s: float,
     ) -> Answer | None:
         """The answer that a probe draws if `settle` allows it."""
-        self._probes += 1
+        self._probes, self._now_s = self._probes + 1, sent_s
         if sent_s >= self._next_failure_s:
             self._fail_on_schedule(sent_s)
         shape, chance = self._shape, self._rng.random
@@ -216,6 +218,7 @@ class Routers:
     def fail_link(self, link: int) -> None:
         self.network = self.network.without_link(link)
         self._failed += (link,)
+        self._failed_at_s += (self._now_s,)
         self._walk = self.network.forwarder.walk
 
     def counters(self) -> Counters:
@@ -223,7 +226,13 @@ class Routers:
             np.array([meter.tally(router) for router, meter in sorted(meters.items())], TALLY)
             for meters in (self._errors, self._echoes)
         )
-        return Counters(errors, self._probes, failed_links=self._failed, echoes=echoes)
+        return Counters(
+            errors,
+            self._probes,
+            failed_links=self._failed,
+            echoes=echoes,
+            failed_at_s=self._failed_at_s,
+        )
 
     def reset(self) -> None:
         """Start counting afresh, as for a new round."""
