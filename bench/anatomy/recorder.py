@@ -27,8 +27,9 @@ STEPS = {
     "Loops.follow": "census loops",
     "WaysIn.clearest": "census loops",
     "Block._find_twin": "census twins",
-    "Block.has_rerouted": "rerouting check",
-    "Milestones.find_change": "rerouting check",
+    "Rerouting.find_changes": "rerouting check",
+    "Rechecks.read": "rechecks",
+    "Rechecks.finish": "rechecks",
     "Vantages._check": "outage checks",
     "Meanings.settle": "meanings",
     "Spanning.span": "spanning",
@@ -55,7 +56,7 @@ STEPS = {
     "Aliasing.ask": "alias probes",
     "Origin.place": "placing",
 }
-POLLS_FOR_BLOCKS = {"follow_leads", "Survey._check"}
+POLLS_FOR_BLOCKS = {"follow_leads", "Survey._sample"}
 BIN_S = 10
 
 
@@ -142,8 +143,8 @@ class Recorder:
         def _(resolve, runner, future, value):
             if task := future.waiter:
                 cause = future.cause() if type(future) is Alarm else self._chain_here()
-                while task:
-                    task.chain, task = cause, task.behind
+                while task:  # a saved batch wakes a task without a cause
+                    task.chain, task = cause or task.chain, task.behind
             resolve(runner, future, value)
 
         @wrap(tasks.Tasks, "run")
@@ -154,8 +155,12 @@ class Recorder:
             self._task = None
 
     def _watch_sleeps(self):
-        def sleep(prober, seconds):
+        def until(prober, time):
             frame, alarm, began = sys._getframe(1), Alarm(), self.world.now
+            frame, seconds = (
+                frame.f_back if frame.f_code.co_name == "sleep" else frame,
+                time - prober.now,
+            )
             name, label, chain = frame.f_code.co_qualname, self._label_here(), self._chain_here()
             if name == "Origin.place":  # which polls its census
                 origin = frame.f_locals["self"]
@@ -164,10 +169,10 @@ class Recorder:
                 alarm.cause = lambda: self.latest.get(prober)
             else:
                 alarm.cause = lambda: Wait(chain, label, began, self.world.now, "sleep", seconds)
-            heapq.heappush(prober._sleepers, (prober.now + seconds, next(prober._order), alarm))
+            heapq.heappush(prober._sleepers, (time, next(prober._order), alarm))
             return alarm
 
-        Dispatcher.sleep, Origin.cause = sleep, None
+        Dispatcher.until, Origin.cause = until, None
 
         @wrap(Origin, "_on_end")
         def _(on_end, origin, *args):

@@ -43,6 +43,7 @@ def summarise(recorder, network, job, behind):
     return {
         "finished": not recorder.fleet.unfinished,
         "round_s": recorder.world.now,
+        "hottest_s": recorder.fleet.shards[0].holder.shard.prober.gauges.hottest_s,
         "prefixes": len(job.targets),
         "cpu_s": time.process_time(),
         "rss_mb": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024,
@@ -73,6 +74,7 @@ def show(run):
     for behind, is_core, steps in run["hottest"]:
         kind = "core router" if is_core else f"router with {behind} prefixes"
         print(f"{sum(steps.values())} replies from a {kind}: {_most(steps)}")
+    print(f"the calendar puts the hottest router's load at {run['hottest_s']:.0f} s")
     _show_timeline(run)
 
 

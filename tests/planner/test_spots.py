@@ -6,7 +6,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.maps.answers import Share
 from hopfleet.maps.reader import Map
 from hopfleet.maps.traffic import through_router
-from hopfleet.planner import allowance, constants, spots
+from hopfleet.planner import allowance, constants
 from hopfleet.planner.spots import flows_to_meet
 from tests.planner.test_path_ends import play
 from tests.support.maps import Sketch, path_of
@@ -35,7 +35,7 @@ def test_a_class_that_shows_at_one_place_of_a_corridor_is_told_apart(
     tmp_path, monkeypatch, seed, bypassed
 ):
     """The detour is as long as the usual way, and sorting does not happen on it."""
-    monkeypatch.setattr(spots, "MOST_SPOTS", 0)  # as in a large fleet
+    monkeypatch.setattr(constants, "MOST_SPOTS", 0)  # as in a large fleet
     monkeypatch.setattr(allowance, "BLOCK_PROBES", 0)  # and a large origin
     monkeypatch.setattr(constants, "SORTING_TESTS", 1)
     monkeypatch.setattr(constants, "SPOTS_IN_A_TURN", 5)
@@ -60,10 +60,10 @@ def test_a_prefix_lists_only_its_own_branches_of_a_wide_fork(tmp_path, seed, wid
         assert {*result.path(0, prefix).split()[3].split("|")} <= {*some}
 
 
-@pytest.mark.parametrize("most", [spots.MOST_SPOTS, 0])
+@pytest.mark.parametrize("most", [constants.MOST_SPOTS, 0])
 def test_a_prefix_with_one_side_of_a_balancer_has_no_way_round_it(tmp_path, monkeypatch, most):
-    monkeypatch.setattr(spots, "MOST_SPOTS", most)  # 0 as in a large fleet
-    monkeypatch.setattr(spots, "TELLING_SPOTS", allowance.PREFIX_PROBES)  # as in a large origin
+    monkeypatch.setattr(constants, "MOST_SPOTS", most)  # 0 as in a large fleet
+    monkeypatch.setattr(constants, "TELLING_SPOTS", allowance.PREFIX_PROBES)  # as in a large origin
     drawing = Drawing().sites("core a|b join pe border agg edge wall0", targets=30)
     drawing.sites("core a join pe border agg edge wall1", targets=1).set("wall#", silent=True)
     result = play(drawing, tmp_path, one_origin=True)

@@ -18,7 +18,7 @@ from hopfleet.planner.probing import Unsent
 from hopfleet.planner.route import Route
 from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.spines import Spines
-from hopfleet.planner.spots import Spots
+from hopfleet.planner.spots import Spots, covering_spots
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Destination, Tree
 
@@ -50,8 +50,8 @@ class Absentees:
         self._tracer, self._spanning, self._spines = tracer, spanning, spines
         self._lacks: list[_Lack] = []
         self._classes: dict[int, _Lack] = {}  # by prefix
-        # In a larger job, few vantages get to compare any prefix with its tree.
-        self._compares = tracer.spots >= len(tracer.graph.vantages)
+        # In a larger fleet, few vantages get to compare any prefix with its tree.
+        self._compares = len(tracer.graph.vantages) <= constants.MOST_SPOTS
         for lack in _inherited(saved, len(tracer.graph.vantages), with_members=self._compares):
             self._add(lack)
         rows = saved["forgone"].to_pylist()
@@ -63,7 +63,8 @@ class Absentees:
         absent = {n for n, start in enumerate(starts) if start not in route.tree.doors}
         absent = {n for n in absent if (route.tree.prefix, n) not in self._spanning.blind}
         leads = [_Lead(t.prefix, t.goal.address if t.goal else None, t.ending) for t in route.trees]
-        joined = route.joined.items() if self._compares else ()
+        is_covered = covering_spots(self._tracer, route.tree.destination, len(starts))
+        joined = route.joined.items() if is_covered else ()
         members = {_Lead(p, end.last_hop, end.ending): t for p, (t, end) in joined if p != t}
         self._add(_Lack(absent, leads, members))
 
@@ -135,6 +136,7 @@ class Absentees:
         """Trace the class again from those vantages alone. Its rows add to the written ones.
         Returns the prefixes toward which they take another way."""
         tracer, destination = self._tracer, Destination(0, constants.DOUBT)
+        destination.prefixes = len(lack.prefixes)
         tree = self._tree(destination, lack.leads[0])
         tails = [self._tree(destination, lead, tree) for lead in lack.leads[1:]]
         await self._spanning.span(tree, sorted(vantages))

@@ -182,7 +182,8 @@ class Arrivals:
         tracer, (vantage, hop, at) = self._tracer, arrival
         rank = tracer.rank(self._tree.destination, Stage.GRAFT)
         footprint = [(at.address, constants.PASSING)]
-        if not tracer.allows(self._tree, "arrive", at):
+        allowance = tracer.allowance(self._tree.destination)
+        if not (tracer.allows(self._tree, "arrive", at) and allowance.take("arrive", probes=flows)):
             self._credit -= flows * bool(self._differences)
             if self._credit < 0 or not self._differences:
                 raise Unsent
@@ -190,8 +191,7 @@ class Arrivals:
         async def meets() -> bool | None:
             with suppress(Unsent):
                 flow = tracer.flows.draw(vantage, prefix, rank)
-                reply = await tracer.ask(flow, hop, footprint, "arrive")
-                tracer.charge(self._tree, "arrive", flow)
+                reply = await tracer.test(self._tree, flow, hop, footprint, "arrive")
                 if reply:
                     self._note(prefix, _Arrival(vantage, hop, reply))
                 return reply is at

@@ -13,7 +13,7 @@ from hopfleet.planner.tree import Place, Tree
 from hopfleet.planner.walk import Walk
 
 _STEP = "step"
-_PROBES = 4  # that a check takes, with the flows that go astray
+_PROBES = 16  # of a small block's allowance for each check, which may go astray or need a proof
 
 
 async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
@@ -33,7 +33,7 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
                 checks.append(_check_step(tracer, tree, arc.links[0]))
             elif not tracer.is_hot(arc.links[0].far):
                 rest.append((worth * (1 + tree.is_guessed(arc)), arc.links[0]))
-    most = prefixes * tracer.allowance(tree.destination).each // _PROBES
+    most = max(prefixes * tracer.allowance(tree.destination).each // _PROBES, prefixes)
     afforded = nlargest(most, rest, key=itemgetter(0))
     await tracer.tasks.gather(checks + [_check_step(tracer, tree, link) for _, link in afforded])
 

@@ -71,7 +71,6 @@ SAMPLE_FROM = 0.5  # of the work; by then hot routers are known, and their piece
 
 HEAT_PRICE = 30  # a reply from the hottest router costs as much as this many from idle ones
 DEAR = 3  # the price from which a router is not asked only to learn whether a flow passed it
-AFFORDED_S = 90.0  # of replies, up to which no check of a path spares a router
 REPRICE_S = 0.5  # prices follow the whole round's load, so they move slowly
 REPRICED_PER_S = 2_000  # routers that nobody has asked lately; a large round's prices move slowly
 
@@ -163,9 +162,9 @@ VOTES = 3  # on a prefix at most, each from other vantages
 DIVIDED_AT_ONCE, DIVIDING_TURNS = 512, 32
 WITNESSES = 16  # tests of the prefixes behind a last hop, whether they arrive as their tree does
 MISSED_ARRIVAL = 0.001  # the chance that one which does seems not to
-# At which each prefix is compared with its tree: in all of a job, and no fewer for each prefix.
-JOB_SPOTS, FEWEST_SPOTS = 24_000, 4
-SPOTS_BY_RATE = 0.01  # at most, times its square: 100 at the usual rate, and 4 at a fifth of it
+# At which a prefix is compared with its tree: if they cannot cover all its steps, and if they can.
+TELLING_SPOTS, MOST_SPOTS = 8, 50
+CERTAINTY = 5  # a spot on every step leaves no doubt, which is worth so many times the allowance
 TAIL_SPOTS = 3  # times as many for a tail's own prefix, on which all behind its last hop rely
 LAST_HOP_FLOWS = 8  # of those; they miss one in 256 of the prefixes that have a second last hop
 WIDEST_FORK = 4  # whose branches are each looked for; that takes the square of this in flows
@@ -173,7 +172,6 @@ WIDEST_FAN, FAN_FLOWS = 16, 12  # branches that one set of flows looks for; flow
 # Of one tree, so that heat is known before a router has too many; or more, for these turns.
 SPOTS_AT_ONCE, SPOT_TURNS = 32, 32
 SPOTS_IN_A_TURN = 100  # at one router of a corridor: a second's replies at the usual rate
-SLOWEST_SPOTTED = 5  # replies a second
 TREE_PROBES = 8  # for each vantage, with the searches
 MOST_ROUTES = 8  # in a block; few origins have more providers
 

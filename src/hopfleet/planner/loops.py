@@ -7,7 +7,7 @@ from itertools import cycle, islice
 from hopfleet.planner import constants
 from hopfleet.planner.effort import stopping_point
 from hopfleet.planner.graph import Arc, Interface
-from hopfleet.planner.probing import Flow, Footprint, Unsent
+from hopfleet.planner.probing import Footprint, Unsent
 from hopfleet.planner.search import Aim
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Place, Tree
@@ -48,16 +48,15 @@ async def _circle(tracer: Tracer, tree: Tree, prefix: int) -> None:
         hop = min(sum(arc.length for arc in spine) + constants.LONG_LOOK, constants.LONGEST_PATH)
         known = [*after] or [k for goal in [tree.goal] if goal for k in _beside(goal)]
         with suppress(Unsent):
-            if not (one := await tracer.ask(flow, hop, _evenly(known), "circle")):
+            if not (one := await tracer.test(tree, flow, hop, _evenly(known), "circle")):
                 return
             likely = [*after.get(one, _beside(one)[1:])]
-            if not (other := await tracer.ask(flow, hop + 1, _evenly(likely), "circle")):
+            if not (other := await tracer.test(tree, flow, hop + 1, _evenly(likely), "circle")):
                 return
-            tracer.charge(tree, "circle", flow)
             after.setdefault(one, {})[other] = after.setdefault(other, {})[one] = None
             await tracer.proving.prove(flow, hop, hop + 1)
             if (other.address, one.address, 0) not in tracer.proving.proven:
-                await tracer.ask(flow, hop + 2, _evenly([one]), "circle")
+                await tracer.test(tree, flow, hop + 2, _evenly([one]), "circle")
                 await tracer.proving.prove(flow, hop + 1, hop + 2)
 
     sent = 0
@@ -67,7 +66,7 @@ async def _circle(tracer: Tracer, tree: Tree, prefix: int) -> None:
         wave = min(due - sent, constants.TRIES + sent, constants.WIDEST_WAVE)
         if wave <= 0 or (sent and not after):
             return
-        if tree.goal and not tracer.allows(tree, "circle", tree.goal):
+        if not all(tracer.allows(tree, "circle", each) for each in (tree.goal, *after) if each):
             return
         sent += wave
         await tracer.tasks.gather(map(send, islice(turns, wave)))
@@ -119,22 +118,18 @@ class _Turn:
             tracer.finish_searches(keys)
 
     async def _send(self, place: Place, through: Interface) -> None:
-        flow = self._tracer.flows.draw(place[0], self._prefix, self._tree.destination.rank)
-        await self._follow(flow, place[1], through)
-        self._tracer.charge(self._tree, "loop", flow)
-
-    async def _follow(self, flow: Flow, hop: int, through: Interface) -> None:
-        tracer, entries = self._tracer, self._entries
+        tracer, tree, entries, (vantage, hop) = self._tracer, self._tree, self._entries, place
+        flow = tracer.flows.draw(vantage, self._prefix, tree.destination.rank)
         footprint = [(self._last_hop.address, constants.PASSING)]
         with suppress(Unsent):
-            last = await tracer.ask(flow, hop, footprint, "loop")
+            last = await tracer.test(tree, flow, hop, footprint, "loop")
             if last and last.node in self._last_hop.node.before:  # a longer or a shorter branch
-                last = await tracer.ask(flow, hop := hop + 1, footprint, "loop")
+                last = await tracer.test(tree, flow, hop := hop + 1, footprint, "loop")
             if last is None or (last not in entries and last.node is not self._last_hop.node):
                 return
             likely = [link.near for link in last.before[:1]] or [through]
             footprint = [(likely[0].address, constants.PASSING)]
-            if back := await tracer.ask(flow, hop + 1, footprint, "loop"):
+            if back := await tracer.test(tree, flow, hop + 1, footprint, "loop"):
                 is_elsewhere = last.is_shared and back.node is not through.node and bool(back.after)
                 if not entries or (last in entries and not is_elsewhere):
                     self._aim.hits += 1

@@ -18,10 +18,7 @@ from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Interface, Node
 from hopfleet.planner.probing import Footprint, Unsent
 from hopfleet.planner.tracer import Stage, Tracer
-from hopfleet.planner.tree import Place, Tree
-
-TELLING_SPOTS, MOST_SPOTS = 8, 100  # for each prefix
-CERTAINTY = 5  # a spot on every step leaves no doubt, which is worth so many times the allowance
+from hopfleet.planner.tree import Destination, Place, Tree
 
 
 @dataclass(eq=False)
@@ -124,17 +121,22 @@ class _Way:
         return set(arc.interfaces)
 
 
+def covering_spots(tracer: Tracer, destination: Destination, vantages: int) -> int:
+    """The most that a prefix gets if they lie on every step. 0 if so many vantages have more."""
+    each, most = tracer.allowance(destination).each, constants.MOST_SPOTS
+    most = 2 * most if each >= 2 * most else min(constants.CERTAINTY * each, most)
+    return most if most >= vantages * constants.OWN_HOPS else 0
+
+
 def _lay_out(
     tracer: Tracer, tree: Tree, worth: int, is_wanted: Callable[[Arc], bool]
 ) -> list[Spot]:
-    """On the wanted arcs, the most telling first. Unless the block's allowance covers them all,
-    few are worth their probes: `worth` times the usual number."""
+    """On the wanted arcs, the most telling first. Unless they cover them all, few are worth their
+    probes: `worth` times the usual number."""
     tree.refresh()
-    each = tracer.allowance(tree.destination).each
-    few = worth * min(each, TELLING_SPOTS)
-    base, most = tree.base or tree, min(CERTAINTY * each, MOST_SPOTS)
-    if most < max(len(base.doors) * constants.OWN_HOPS, few):
-        most = few
+    base = tree.base or tree
+    few = worth * min(tracer.allowance(tree.destination).each, constants.TELLING_SPOTS)
+    most = max(covering_spots(tracer, tree.destination, len(base.doors)), few)
     ways = [_Way(tracer, tree, vantage) for vantage in islice(_diverse(tracer, base), most)]
     spines = [(way, arcs) for way in ways if (arcs := [*filter(is_wanted, way.spine)])]
     lasts = [k.spot(arc, k.spine[arc]) for k, (*_, arc) in spines if tree.ends_at(arc.far)]
@@ -350,12 +352,11 @@ class Spots:
         async def ask() -> None:
             with suppress(Unsent):
                 flow, like = tracer.flows.draw(vantage, prefix, self._rank), (self._leader, hop)
-                reply = await tracer.ask(flow, hop, spot.footprint, "spot", like)
+                reply = await tracer.test(self._tree, flow, hop, spot.footprint, "spot", like)
                 # The map doubts a silence after which the flow was not heard of.
                 if (beyond := spot.beyond) and not reply:
-                    await tracer.ask(flow, beyond.place[1], beyond.footprint, "spot")
+                    await tracer.test(self._tree, flow, beyond.place[1], beyond.footprint, "spot")
                 replies.append(reply)
-                tracer.charge(self._tree, "spot", flow)
                 spot.heard = reply
 
         await (ask() if flows == 1 else tracer.tasks.gather(ask() for _ in range(flows)))

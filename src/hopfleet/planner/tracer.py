@@ -70,9 +70,6 @@ class Tracer:
         # Whether flows that end at the first stay silent where the second, a last hop, could be.
         self.silences: dict[tuple[Interface, Interface], Task[bool]] = {}
         self.at_once = max(constants.PAIRS_AT_ONCE // len(job.vantages), 1)  # blocks being spanned
-        # For each prefix. On a tight budget a round's time follows its probes, wherever they land.
-        spots = max(constants.JOB_SPOTS // max(len(job.targets), 1), constants.FEWEST_SPOTS)
-        self.spots = min(spots, max(int(constants.SPOTS_BY_RATE * job.settings.budget.rate**2), 2))
         self.spotted = Counter[Interface]()  # prefixes that were compared at each
         self._rate = job.settings.share * job.settings.budget.rate
         self._dear: set[Node] = set()
@@ -190,13 +187,24 @@ class Tracer:
         allowance = self.allowance(tree.destination)
         return allowance.allows(step, at.identity, is_last_hop=tree.ends_at(at.node))
 
-    def charge(self, tree: Tree, step: str, flow: Flow) -> list[Interface]:
-        """Count a flow's replies against a step's allowance, and return their senders."""
-        interfaces, allowance = self.graph.interfaces, self.allowance(tree.destination)
-        met = [at for k in flow.results.values() if (at := interfaces.get(k.responder or b""))]
-        for at in met:
-            allowance.charge(step, at.identity)
-        return met
+    async def test(
+        self,
+        tree: Tree,
+        flow: Flow,
+        hop: int,
+        footprint: Footprint,
+        step: str,
+        kin: Hashable = None,
+    ) -> Interface | None:
+        """Like `ask`, on a step's allowance. The likeliest router pays while the probe queues."""
+        allowance = self.allowance(tree.destination)
+        likely = self.graph.interfaces.get(footprint[0][0] or b"") if footprint else None
+        if likely:
+            allowance.charge(step, likely.identity)
+        reply = await self.ask(flow, hop, footprint, step, kin)
+        if reply and not (likely and likely.identity == reply.identity):
+            allowance.charge(step, reply.identity)
+        return reply
 
     def grow(self, tree: Tree, link: Link, evidence: Evidence) -> bool:
         """Add a step to a tree, and say whether its arc is new there."""
