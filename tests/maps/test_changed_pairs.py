@@ -74,11 +74,17 @@ def test_what_a_map_lacks_is_unconfirmed_and_never_the_same(tmp_path):
             changes(maps, pair)
 
 
-@pytest.mark.parametrize(("flow", "expected"), [(0, []), (2, ["unconfirmed"])])
-def test_a_missed_branch_is_no_change_only_if_a_flow_held_at_its_fork(tmp_path, flow, expected):
+@pytest.mark.parametrize(
+    ("flow", "has_link", "expected"),
+    [(0, True, []), (2, True, ["unconfirmed"]), (0, False, ["unconfirmed"])],
+)
+def test_a_branch_was_only_missed_if_its_link_is_there_and_a_flow_held(
+    tmp_path, flow, has_link, expected
+):
     old, new = traced([1, 2, 3, 8, 9]), traced([1, 2, 3, 8, 9], flow=flow)
     old.probe(0, 0, [1, 2, 4, 7, 9], flow=1)
     old.link([2, 4, 7, 9])
+    new.link([2, 4] * has_link)
     assert changes(built(tmp_path, old, new), (0, 0)) == [expected]
 
 

@@ -136,4 +136,4 @@ def test_diff_and_export(run, tmp_path):
     assert history[1] == "map 2, 2023-11-14 22:13:20 to 22:14:20 UTC: rerouted"
     assert f"     4  {ip(4)}     4.4 ms" in history
     run("export", "--format", "csv", "--out", tmp_path / "links.csv")
-    assert (tmp_path / "links.csv").read_text().startswith("near,far,gap\n")
+    assert (tmp_path / "links.csv").read_text().startswith("near,far,gap,delay_ms,")

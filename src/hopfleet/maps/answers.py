@@ -77,6 +77,7 @@ class DetailedHop(msgspec.Struct):
     unanswered: list[Miss]  # the same, for a silent hop
     placed: bool = False  # this and the next as in Hop
     support: Support | None = None
+    delay_ms: float | None = None  # of the link that leads to the first address
 
 
 class DetailedRoute(msgspec.Struct):
@@ -91,6 +92,7 @@ class DetailedRoute(msgspec.Struct):
     borrowed: bool = False  # only another vantage saw the ending
     basis: str | None = None  # what the prefix's last hop rests on
     candidates: list[str] = []  # for it, where two readings fit
+    slowest_hop: int | None = None  # the one whose link adds the most delay
 
 
 class Link(msgspec.Struct):
@@ -98,6 +100,8 @@ class Link(msgspec.Struct):
     far: Interface
     gap: int
     doubt: str | None = None  # why it is not in links.parquet
+    delay_ms: float | None = None  # one way, where that is known
+    delay_spread_ms: float | None = None
 
 
 class Neighbourhood(msgspec.Struct):

@@ -19,6 +19,7 @@ from hopfleet.maps.branching.learning import with_branches
 from hopfleet.maps.checksums import write_checksums
 from hopfleet.maps.common_sources import corroborate
 from hopfleet.maps.compact import AddressBook
+from hopfleet.maps.delays import find_delays
 from hopfleet.maps.estimate import estimate
 from hopfleet.maps.hops import (
     Tally,
@@ -91,7 +92,7 @@ def build(
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)
             withdraw_unsettled_ends(bare.prefixes, found["settled"])
-        bare = replace(bare, bases=graded(bare))
+        bare = replace(bare, bases=graded(bare), delays=find_delays(bare, pool))
 
         def write_draft() -> dict[str, pa.Table]:
             ix.write_fleet(out_dir, job)
@@ -213,7 +214,7 @@ def _write_tables(
     tables = {
         "destinations": _destinations(index, book, labels, cancelled),
         "interfaces": _interfaces(with_listed_locals(index.addresses, job.inventory), book, job),
-        **_links(index.links, book),
+        **_links(index.links, index.delays, book),
     }
     for name, table in tables.items():
         pq.write_table(table, out_dir / f"{name}.parquet", compression="zstd")
@@ -262,7 +263,7 @@ def _interfaces(addresses: ix.Addresses, book: AddressBook, job: Job) -> pa.Tabl
     )
 
 
-def _links(links: ix.Links, book: AddressBook) -> dict[str, pa.Table]:
+def _links(links: ix.Links, delays: ix.Delays, book: AddressBook) -> dict[str, pa.Table]:
     table = pa.table(
         {
             "near": book.text.take(links.near),
@@ -271,7 +272,10 @@ def _links(links: ix.Links, book: AddressBook) -> dict[str, pa.Table]:
             "why": pa.array(ix.DOUBTS).take(links.doubt),
         }
     )
+    proved = table.filter(links.doubt == 0).drop_columns("why")
+    for name, column in delays.known(np.flatnonzero(links.doubt == 0)).items():
+        proved = proved.append_column(name, column)
     return {
-        "links": table.filter(links.doubt == 0).drop_columns("why"),
+        "links": proved,
         "doubtful_links": table.filter(links.doubt != 0),
     }

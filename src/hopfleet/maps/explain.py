@@ -13,6 +13,7 @@ from hopfleet.maps.endings import ending_of, is_own_unkept
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.paths import Paths, hop_lists, published, replies_of
 from hopfleet.maps.reader import Map
+from hopfleet.maps.sightings import link_key
 from hopfleet.maps.walk import SILENT, UNKNOWN
 
 MAX_LIKELY = 16  # the widest common balancers
@@ -53,6 +54,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
                 support=hop.support,
             )
         )
+    slowest_hop = _add_delays(index, cells, details)
     prefixes = index.prefixes
     tree, own_end = prefixes.tree[prefix], ending_of(index, source, prefix, hops)
     is_borrowed = own_end.borrowed
@@ -67,9 +69,30 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
         code=own_end.code,
         like=None if tree in (prefix, NONE) else map_.prefix_texts(np.array([tree]))[0],
         hops=details,
+        slowest_hop=slowest_hop,
         borrowed=is_borrowed,
         basis=basis_words(index.bases.basis, np.array([prefix]))[0],
         candidates=map_.texts(candidates_of(index.bases, prefix)),
+    )
+
+
+def _add_delays(index: ix.Index, cells: Array, hops: list[DetailedHop]) -> int | None:
+    """Returns the hop that surely adds the most, be its delay known closely or not."""
+    links, delays, router, least_ms = index.links, index.delays, index.addresses.router, {}
+    columns = np.flatnonzero((cells >= 0) & bool(len(delays.ms)))
+    # A path may have entered a router by an interface that no flow took to its next link.
+    aliases = np.flatnonzero(np.isin(router, router[cells[columns]])).astype(links.near.dtype)
+    _, out = spans(links.near.searchsorted(aliases), links.near.searchsorted(aliases + 1))
+    keys = link_key(router[links.near[out]], links.far[out], links.gap[out])
+    for before, column in pairwise(columns):
+        rows = out[
+            keys == link_key(router[cells[before]], cells[column], np.array(column - before - 1))
+        ]
+        if len(rows):
+            hops[column].delay_ms = delays.known(rows[:1])["delay_ms"][0].as_py()
+            least_ms[int(column) + 1] = delays.ms[rows[0]] - delays.spread_ms[rows[0]]
+    return max(
+        (hop for hop in least_ms if least_ms[hop] > 0), key=least_ms.__getitem__, default=None
     )
 
 

@@ -22,6 +22,7 @@ INDEX = "index"
 FLEET = "fleet.msgpack"
 
 NO_ENDING = 255
+DELAY_WITHIN_MS, DELAY_WITHIN = 2.0, 0.1  # a link's delay must be known to one of these
 _REPLIES_PER_TASK = 1 << 21
 _METADATA_BYTES = 4096  # at most, at either end of a table's file; a column takes about 100
 
@@ -272,6 +273,22 @@ class Links:
 
 
 @dataclass(frozen=True)
+class Delays:
+    """By row of `Links`: one way, and how far off that may be."""
+
+    ms: Array = field(default_factory=_no_rows)
+    spread_ms: Array = field(default_factory=_no_rows)
+
+    def known(self, rows: Array) -> dict[str, pa.Array]:
+        """The columns that users get. They are null where the spread is too wide."""
+        unmeasured = np.zeros(len(rows)), np.full(len(rows), np.inf)
+        ms, spread = (self.ms[rows], self.spread_ms[rows]) if len(self.ms) else unmeasured
+        is_vague = spread > np.maximum(DELAY_WITHIN_MS, DELAY_WITHIN * ms)
+        columns = {"delay_ms": ms, "delay_spread_ms": spread}
+        return {n: pa.array(c.astype(float).round(1), mask=is_vague) for n, c in columns.items()}
+
+
+@dataclass(frozen=True)
 class Passages:
     """For each link, a flow that crossed it."""
 
@@ -486,6 +503,7 @@ class Index:
     traces: Traces = field(default_factory=Traces)
     watched: Traces = field(default_factory=Traces)  # those, and the flows that their trees have
     watched_ends: WatchedEnds = field(default_factory=WatchedEnds)
+    delays: Delays = field(default_factory=Delays)
 
 
 _OPTIONAL = tuple(part.name for part in fields(Index) if part.default_factory is not MISSING)

@@ -183,7 +183,8 @@ class Map:
         table = self.index.links
         ends = self.interfaces(table.near[rows]), self.interfaces(table.far[rows])
         doubts = [DOUBTS[doubt] for doubt in table.doubt[rows].tolist()]
-        return list(map(Link, *ends, table.gap[rows].tolist(), doubts))
+        delays = (column.to_pylist() for column in self.index.delays.known(rows).values())
+        return list(map(Link, *ends, table.gap[rows].tolist(), doubts, *delays))
 
     def asns(self, ids: Array) -> Array:
         """By longest match in the routing table, or else among the targets. 0 when unknown."""

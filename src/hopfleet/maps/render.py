@@ -57,6 +57,10 @@ def milliseconds(rtt_ms: float | None) -> str | None:
     return None if rtt_ms is None else f"{rtt_ms:6.1f} ms"
 
 
+def _one_way(delay_ms: float | None) -> str | None:
+    return None if delay_ms is None else f"{delay_ms:.1f} ms one way"
+
+
 def unreachable(code: int) -> str:
     return _UNREACHABLE.get(code, f"unreachable, code {code}")
 
@@ -108,6 +112,9 @@ def detailed_route(answer: answers.DetailedRoute, explain: bool) -> Iterator[str
         yield from (next(lines) for _ in block)
         if explain:
             yield from (f"        {reason}" for reason in _reasons(hop))
+    if answer.slowest_hop:
+        delay = _one_way(answer.hops[answer.slowest_hop - 1].delay_ms)
+        yield f"slowest link: to hop {answer.slowest_hop}, {delay or 'by an unknown amount'}"
     yield from basis(answer.basis, answer.candidates)
 
 
@@ -144,7 +151,13 @@ def named(interface: answers.Interface) -> str:
 
 def link_lines(links: Iterable[answers.Link]) -> Iterator[str]:
     return table(
-        (named(link.near), "> " + "* > " * link.gap + named(link.far), link.doubt) for link in links
+        (
+            named(link.near),
+            "> " + "* > " * link.gap + named(link.far),
+            _one_way(link.delay_ms),
+            link.doubt,
+        )
+        for link in links
     )
 
 

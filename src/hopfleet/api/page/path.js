@@ -43,7 +43,7 @@ function drawRoute(route) {
       "ol",
       { class: "hops" },
       end("start", html("b", {}, route.vantage)),
-      route.hops.map((hop) => row(hop, slowest)),
+      route.hops.map((hop) => row(hop, slowest, hop.hop === route.slowest_hop)),
       end(
         "finish",
         html("b", { class: "address" }, route.prefix),
@@ -61,18 +61,20 @@ function drawRoute(route) {
   ];
 }
 
-function row(hop, slowest) {
+function row(hop, slowest, addsMost) {
   const reasons = [...hop.because, ...hop.unanswered].map((r) => `\n${r.vantage} → ${r.prefix}, hop ${r.hop}`);
   const word = hop.evidence === "silent" && !hop.met ? "silent, inferred" : hop.evidence;
   const support = hop.support && `${plural(hop.support.flows, "flow")} to ${SCOPES[hop.support.scope]}`;
   const doubt = word === "silent, inferred" && !hop.placed && "at a distance not measured";
+  const added = hop.delay_ms !== null && `: ${milliseconds(hop.delay_ms)} one way`;
+  const mark = addsMost && html("span", { class: "chip warn" }, "slowest link", added);
   const title = [MEANINGS[word], support].filter(Boolean).join(": ") + reasons.join("");
   return html(
     "li",
     { class: hop.evidence },
     html("span", { class: "number" }, hop.hop),
     branches(hop, classOf(word)),
-    html("div", { class: "who even" }, hop.interfaces.map(who), doubt && html("small", {}, doubt)),
+    html("div", { class: "who even" }, hop.interfaces.map((each, n) => who(each, !n && mark)), doubt && html("small", {}, doubt)),
     html("span", { class: `evidence ${hop.support?.scope ?? ""}`, title }, word),
     hop.rtt_ms !== null && [
       bar(hop.rtt_ms / slowest),
@@ -81,13 +83,14 @@ function row(hop, slowest) {
   );
 }
 
-const who = ({ address, name, asn }) =>
+const who = ({ address, name, asn }, mark) =>
   html(
     "div",
     {},
     routerLink(address),
     name && html("b", {}, name),
     asn && html("small", {}, `AS${asn}`),
+    mark,
   );
 
 function branches({ addresses, likely }, kind) {

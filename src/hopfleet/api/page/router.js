@@ -3,7 +3,7 @@
 import { about, fold } from "./api.js";
 import { drawCrossing } from "./crossing.js";
 import { elastic, html, stat, svg } from "./dom.js";
-import { count, plural } from "./format.js";
+import { count, milliseconds, plural } from "./format.js";
 import { among, PAGE, tabs } from "./lists.js";
 import { interfaceLink, toRouter } from "./place.js";
 
@@ -90,15 +90,16 @@ function listing({ interfaces, incoming, outgoing }) {
   const links = (label, items) => ({
     label,
     total: items.length,
-    headings: ["From", "To", "doubt", ">gap", ""],
+    headings: ["From", "To", "doubt", ">silent hops between", ">one way", ""],
     load: among(
       items,
       ({ near, far }) => [near.address, near.router, far.address, far.router],
-      ({ near, far, gap, doubt }) => [
+      ({ near, far, gap, doubt, delay_ms: delay }) => [
         interfaceLink(near),
         [html("span", { class: "address" }, far.address), far.name && html("small", {}, ` ${far.name}`)],
         doubt,
         gap,
+        delay !== null && milliseconds(delay),
         html("a", toRouter(near.address, far.address), "drain"),
       ],
     ),

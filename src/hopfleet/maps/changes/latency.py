@@ -14,21 +14,27 @@ def compare_times(was: Ways, now: Ways, is_rerouted: Array) -> tuple[Array, Arra
     """The quickest times, in a row for each map or NaN, and whether each pair's have changed."""
     (old_keys, *old), (new_keys, *new) = _times(was, is_rerouted), _times(now, is_rerouted)
     keys, ours, theirs = np.intersect1d(old_keys, new_keys, True, return_indices=True)
-    times, counts, hops = (np.array([a[ours], b[theirs]]) for a, b in zip(old, new, strict=True))
-    pairs, order = ix.high(keys), hops[0].argsort(kind="stable")
-    differs = abs(times[1] - times[0]) >= np.maximum(LEAST_MS, LEAST_SHARE * times.min(axis=0))
-    slow = np.where(times[1] > times[0], counts[1], counts[0]) * differs
-    has_changed = is_rerouted | (np.bincount(pairs, slow, len(is_rerouted)) >= LEAST_REPLIES)
+    times, scatter, counts, hops = (
+        np.array([a[ours], b[theirs]]) for a, b in zip(old, new, strict=True)
+    )
+    pairs, order, rise = ix.high(keys), hops[0].argsort(kind="stable"), times[1] - times[0]
     furthest = order[last_rows(pairs[order])]
-    has_changed &= np.bincount(pairs[furthest], differs[furthest], len(is_rerouted)) > 0
+    # Some routers take their time over a reply, and a different one for each.
+    noise, change = np.zeros((2, len(is_rerouted)))
+    np.maximum.at(noise, pairs, scatter.max(axis=0) * ~is_rerouted[pairs])
+    least = np.maximum(np.maximum(LEAST_MS, noise[pairs]), LEAST_SHARE * times.min(axis=0))
+    change[pairs[furthest]] = (rise * (abs(rise) >= least))[furthest]
+    agrees = abs(rise - change[pairs]) < np.minimum(LEAST_MS, abs(change[pairs]) / 2)
+    slow = np.bincount(pairs, np.where(rise > 0, counts[1], counts[0]) * agrees, len(change))
+    has_changed = (change != 0) & (is_rerouted | (slow >= LEAST_REPLIES))
     rtt_ms = np.full((2, len(is_rerouted)), np.nan)
     rtt_ms[:, pairs[furthest]] = times[:, furthest]
     return rtt_ms, has_changed
 
 
-def _times(ways: Ways, is_rerouted: Array) -> tuple[Array, Array, Array, Array]:
-    """The sorted keys (pair, what was timed), each with its quickest time, its count of replies and
-    a hop. Branches differ in delay, so on the same path each flow is timed apart."""
+def _times(ways: Ways, is_rerouted: Array) -> tuple[Array, ...]:
+    """The sorted keys (pair, what was timed), each with its quickest time, their range, their
+    count and a hop. Branches differ in delay, so on the same path each flow is timed apart."""
     side, replies = ways.side, ways.side.index.replies
     is_timed = ~side.index.prefixes.loops(ways.prefixes)[ways.replies[0]]  # or from any turn
     pairs, rows = (column[is_timed] for column in ways.replies)
@@ -40,4 +46,5 @@ def _times(ways: Ways, is_rerouted: Array) -> tuple[Array, Array, Array, Array]:
     order = np.lexsort((replies.rtt_ms[rows], keys))
     starts = run_starts(keys[order])
     quickest, counts = rows[order[starts]], np.diff(starts, append=len(order))
-    return keys[order[starts]], replies.rtt_ms[quickest], counts, replies.hop(quickest)
+    least, most = replies.rtt_ms[quickest], replies.rtt_ms[rows[order[starts + counts - 1]]]
+    return keys[order[starts]], least, most - least, counts, replies.hop(quickest)

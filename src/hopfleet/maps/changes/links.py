@@ -4,14 +4,16 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, search, spans
+from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.moves import have_moved
 from hopfleet.maps.changes.repeats import Repeats
 from hopfleet.maps.changes.ways import Ways
-from hopfleet.maps.sightings import link_key
+from hopfleet.maps.delays import flow_steps
+from hopfleet.maps.sightings import link_key, link_of
 from hopfleet.maps.walk import chunks, is_complete, walk
 
-# An interface that so many pairs met in one round is not missed by chance in the other.
+# A link that so many pairs met in one round is not missed by chance in the other.
 ENOUGH_PAIRS = 8
 MOST_WITNESSES = 32  # pairs that met an interface, whose path is looked up in the other map
 
@@ -25,8 +27,7 @@ class Missing:
         near, far = links.near[rows], links.far[rows]
         keys = link_key(side.node[near], far, links.gap[rows])
         is_dead = ~side.answers_other[far]
-        crossed, proofs = _crossed(side, repeats.moved[side])
-        proofs = np.append(proofs, NONE)[find(crossed, keys)]
+        proofs = _proofs(side, keys, repeats.moved[side])
         # Across another number of silent hops, its far end answers at another hop.
         shifted = np.flatnonzero((proofs == NONE) & np.isin(side.links[rows], there.links))
         instead = there.shared[repeats.senders[there]]
@@ -34,24 +35,30 @@ class Missing:
         proofs[shifted] = np.append(first, NONE)[find(instead[first], side.shared[far[shifted]])]
         # If only its far end still answers, what now precedes that may be the same router.
         has_near = np.isin(side.router[near], there.router[there.answers])
-        is_absent = (proofs != NONE) & (is_dead | has_near)
-        is_missed, self.witnesses = _would_have_answered(both, side, far[is_dead])
-        is_absent[is_dead] |= is_missed
+        is_missed, self.witnesses = _would_have_shown(both, side, keys, is_dead)
+        is_absent = ((proofs != NONE) | is_missed) & (is_dead | has_near)
         # It may not have come to look for balancers' branches.
         is_absent &= not there.map.manifest.cancelled
         self.absent, self.unsought = rows[is_absent], rows[~is_absent]
         self.proofs = proofs[is_absent]  # a flow that has left each, or NONE
-        self._keys = keys[is_absent]
+        self._keys, self._unsought = keys[is_absent], keys[~is_absent]  # in order
 
     def places(self, ways: Ways) -> Array:
         """For each step, the position of its link in `absent`, or NONE."""
-        order = self._keys.argsort()
-        found = find(self._keys[order], link_key(ways.near, ways.address, ways.gap))
-        return np.asarray(np.append(order, NONE)[found])
+        return find(self._keys, link_key(ways.near, ways.address, ways.gap))
+
+    def are_parallel(self, ways: Ways) -> Array:
+        """By step: whether an absent link joined the same two routers."""
+        near, far, gap = link_of(self._keys)
+        bundles = link_key(near, ways.side.node[far], gap)
+        return np.isin(link_key(ways.near, ways.node, ways.gap), bundles[gap == 0])
+
+    def are_unsought(self, ways: Ways) -> Array:
+        return np.asarray(find(self._unsought, link_key(ways.near, ways.address, ways.gap)) != NONE)
 
 
 def _lacking(side: Side) -> Array:
-    """One row for each link that the other map does not have with the same gap."""
+    """One row for each link that the other map does not have with the same gap, in order of key."""
     links, there = side.index.links, side.other
     rows = np.flatnonzero((links.doubt == 0) & side.lasted)
     keys = link_key(side.node[links.near[rows]], links.far[rows], links.gap[rows])
@@ -66,43 +73,54 @@ def _lacking(side: Side) -> Array:
     return np.asarray(rows[is_lacking][first_rows(keys[is_lacking])])
 
 
-def _crossed(side: Side, moved: Array) -> tuple[Array, Array]:
-    """The sorted keys of the links that flows took into and out of these replies' hops, each with
-    the position of one such reply."""
+def _steps(side: Side, rows: Array) -> tuple[Array, Array, Array]:
+    """Each two replies in succession to the flows of these, and the key of the link between."""
     replies = side.index.replies
-    pairs = distinct(replies.key[moved] >> 16) << 16
+    pairs = distinct(replies.key[rows[: len(replies.flow)]] >> 16) << 16
     _, rows = spans(search(replies.key, pairs), search(replies.key, pairs + (1 << 16)))
-    flows = hashed(replies.key[rows] >> 16, replies.flow[rows])
-    order = flows.argsort(kind="stable")
-    rows, flows = rows[order], flows[order]
-    gaps = np.diff(replies.hop(rows)) - 1
-    is_step = (flows[1:] == flows[:-1]) & (gaps >= 0)
-    near, far, gaps = rows[:-1][is_step], rows[1:][is_step], gaps[is_step]
-    keys = np.tile(link_key(side.node[replies.address[near]], replies.address[far], gaps), 2)
-    order = moved.argsort()
-    proofs = np.append(order, NONE)[find(moved[order], np.append(far, near))]
-    keys, proofs = keys[proofs != NONE], proofs[proofs != NONE]
-    first = first_rows(keys)
-    return keys[first], proofs[first]
+    near, far, gap, *_ = flow_steps(replies, rows)
+    return near, far, link_key(side.node[replies.address[near]], replies.address[far], gap)
 
 
-def _would_have_answered(both: Alignment, side: Side, addresses: Array) -> tuple[Array, Array]:
-    """Of interfaces that only this side met: whether the other round traced many of the pairs that
-    met them, or found another last hop for one. Then those pairs' keys in the new map."""
-    replies, count = side.index.replies, len(side.router)
-    rows = np.flatnonzero(np.isin(np.arange(count), addresses)[replies.address])
+def _proofs(side: Side, keys: Array, moved: Array) -> Array:
+    """For each link, the position in `moved` of a reply from either end to a flow across it."""
+    near, far, crossed = _steps(side, moved)
+    order, proofs = moved.argsort(), np.full(len(keys) + 1, NONE)
+    for end in near, far:
+        found = find(moved[order], end)
+        proofs[find(keys, crossed[found != NONE])] = order[found[found != NONE]]
+    return proofs[:-1]
+
+
+def _would_have_shown(
+    both: Alignment, side: Side, keys: Array, is_dead: Array
+) -> tuple[Array, Array]:
+    """For each link, whether the other round traced many of the pairs that met it, or found another
+    last hop for one, and no longer its far end. Then those pairs' keys in the new map."""
+    replies, (near, far, gap) = side.index.replies, link_of(keys)
+    rows = np.flatnonzero(np.isin(np.arange(len(side.router)), far)[replies.address])
     rows = rows[first_rows(hashed(replies.address[rows], replies.key[rows] >> 16))]
     rows = rows[replies.address[rows].argsort(kind="stable")]
     senders = replies.address[rows]
     rows = rows[np.arange(len(rows)) - senders.searchsorted(senders) < MOST_WITNESSES]
+    # A far end that still answers has other links, so the pair must have come by this one.
+    dead, heard = rows_at(replies.address[rows], np.where(is_dead, far, NONE))
+    _, ends, crossed = _steps(side, rows[side.answers_other[replies.address[rows]]])
+    links, rows = np.append(dead, find(keys, crossed)), np.append(rows[heard], ends)
+    kept = first_rows(hashed(links, replies.key[rows] >> 16))
+    links, rows = links[kept[links[kept] != NONE]], rows[kept[links[kept] != NONE]]
+
     ours = ix.high(replies.key[rows])
     vantages, theirs = side.other_vantages(replies.vantage(rows)), side.other_prefixes(ours)
     is_known = (vantages != NONE) & (theirs != NONE)
     shared = np.flatnonzero(is_known)
     for some in map(shared.__getitem__, chunks(len(shared))):
         is_known[some] = is_complete(walk(side.other.index, vantages[some], theirs[some]))
-    senders, ids = replies.address[rows[is_known]], [ours[is_known], theirs[is_known]]
-    is_told = np.bincount(senders, minlength=count) >= ENOUGH_PAIRS
-    is_told[senders[have_moved(both, *(ids if side is both.old else ids[::-1]))]] = True
+    links, ids = links[is_known], [ours[is_known], theirs[is_known]]
+    # Parallel links share out the flows between two routers, and are judged together.
+    bundle = np.unique(link_key(near, side.node[far], gap), return_inverse=True)[1]
+    is_told = np.bincount(bundle[links], minlength=len(keys))[bundle] >= ENOUGH_PAIRS
+    has_moved = have_moved(both, *(ids if side is both.old else ids[::-1]))
+    is_told[links[has_moved & is_dead[links]]] = True
     pairs = (theirs, vantages) if side is both.old else (ours, replies.vantage(rows))
-    return is_told[addresses], ix.pair_key(*pairs)[is_known]
+    return is_told, ix.pair_key(*pairs)[is_known]

@@ -144,13 +144,17 @@ class Comparison:
         return np.asarray(np.append(proofs, NONE)[found])
 
     def _is_untested(self, difference: Difference) -> Array:
-        """By pair: whether it has a branch of its own at a router whose flows were not compared.
-        Where they were, and stayed as they had been, the other round has only missed the branch."""
+        """By pair: whether it has a branch of its own that may be gone. The other round has only
+        missed one if it has its first link, and a flow has stayed as it was at the fork.
+        Beside an absent link, this map may have missed that one."""
         ways = difference.ways
         forks = ix.pair_key(ways.pair, ways.near + 1)
         tested = forks[self.repeats.held[ways.side][ways.address]]
         steps = np.flatnonzero(difference.is_parting)
-        return ways.pairs_with(steps[~np.isin(forks[steps], tested)])
+        is_unsought = self.missing[ways.side].are_unsought(ways)[steps]
+        steps = steps[is_unsought | ~np.isin(forks[steps], tested)]
+        beside = np.flatnonzero(self.missing[ways.side].are_parallel(ways))
+        return ways.pairs_with(np.append(steps, beside))
 
 
 def _classes(side: Side, prefixes: Array) -> Array:
