@@ -62,6 +62,7 @@ typedef struct {
     int taken, waiting, span_room, queue_room;
     char likely_count, limited, crawls, frail, is_placed, is_shadow, listed_to_serve;
     double turn_at, free_at; /* its queue's next turn, and the end of its last span */
+    double taken_s;          /* in all */
     double slot_s, allowance_s, theta, opens_at;
     double token_s, growth, booked, heard; /* of a router, like all that follows */
     double caution, copies, block_part;
@@ -191,6 +192,7 @@ static void clear_spans(Account *a) {
 /* Take the first `cost_s` of free time from `at` on, and return where it ends. */
 static double take(Account *a, double at, double cost_s, double now) {
     double past = smaller(now - GRAIN_S, at);
+    a->taken_s += cost_s;
     if (!a->taken || a->free_at < past) clear_spans(a);
     int old = 0, first = first_span_after(a, at), last = first;
     while (old < first && a->spans[old].end < past) old++;

@@ -393,6 +393,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Acc
      NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
      OBJECT(Account, block), NUMBER(Account, block_part),
      FLAG(Account, limited), FLAG(Account, frail), FLAG(Account, is_placed),
+     NUMBER(Account, taken_s),
      FLAG(Account, crawls), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));

@@ -19,6 +19,7 @@ class Account:
     growth: float  # e^theta - 1
     caution: float  # its chances are taken to be so many times too low
     opens_at: float
+    taken_s: float  # by all bookings so far
     @property
     def waiting(self) -> int: ...
     def owe(self, cost_s: float, now: float) -> None:

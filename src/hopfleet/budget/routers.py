@@ -347,6 +347,7 @@ class Routers(dict[Address, Interface]):
             new.owe(probes * new.slot_s, self.now)
         if not old.addresses:
             new.remembered += old.remembered
+            new.taken_s += old.taken_s
             if old.limits and new.name is None:
                 new.limits = new.limits or Limits()
                 new.limits.absorb(old.limits)

@@ -40,7 +40,7 @@ def status(fleet: FleetStatus) -> Iterator[str]:
 
 
 def routers(loads: Sequence[RouterLoad], now: float) -> Iterator[str]:
-    header = "identity", "name", "interfaces", "replies", "a second", "waiting", "known since", ""
+    header = "identity", "name", "interfaces", "replies", "a second", "slots a reply", "waiting"
     rows = (
         (
             load.identity,
@@ -48,13 +48,15 @@ def routers(loads: Sequence[RouterLoad], now: float) -> Iterator[str]:
             load.interfaces,
             f"{load.replies:,}",
             f"{load.replies_per_s:.0f} of {load.rate:g}",
+            f"{load.slots_per_reply:.1f}",
             f"{load.waiting:,}",
+            f"{load.backlog_replies_per_s:.0f} a second" if load.backlog_s else "",
             _moment(now - load.known_s),
             "tighter than configured" * load.backed_off,
         )
         for load in loads
     )
-    return table([header, *rows])
+    return table([(*header, "under backlog", "known since", ""), *rows])
 
 
 def forecast(answer: Forecast) -> Iterator[str]:

@@ -17,6 +17,9 @@ class RouterLoad(msgspec.Struct):
     known_s: float  # how long it has been known
     source_rate: float | None = None  # the limit that it seems to have for each vantage
     unreachable_rate: float | None = None  # and for Destination Unreachables
+    slots_per_reply: float = 0.0  # the time booked there, in slots at its share
+    backlog_s: float = 0.0  # for which over a second of its slots was asked for
+    backlog_replies_per_s: float = 0.0  # in that time
 
     @property
     def pressure(self) -> float:

@@ -12,6 +12,7 @@ from hopfleet.core.reports import RouterLoad
 
 HOTTEST, WATCHED = 50, 300
 WINDOW_S = 2.0
+BACKLOG_S = 1.0  # of slots that are asked for
 ROUTERS_PER_S = 5_000  # that are searched; a large network has a longer window
 
 
@@ -21,6 +22,8 @@ class Meter:
         self._read_at, self._next_at = now, now + WINDOW_S
         self._replies: dict[Router, dict[bytes, float]] = {}  # by interface, for those may move
         self._rates: dict[Router, float] = {}
+        self._backlogged: set[Router] = set()
+        self._backlogs: dict[Router, tuple[float, float]] = {}  # seconds, and replies in them
 
     def hottest(self, now: float) -> list[RouterLoad] | None:
         """None until a window has passed since the last answer."""
@@ -33,6 +36,11 @@ class Meter:
         }
         every = routers.by_identity.values()
         busy = heapq.nlargest(WATCHED, every, key=lambda each: each.replies + 10 * each.queued)
+        backlogged = {each for each in busy if each.queued * each.slot_s > BACKLOG_S}
+        for router in backlogged & self._backlogged:
+            seconds, replies = self._backlogs.get(router, (0, 0))
+            self._backlogs[router] = seconds + elapsed_s, replies + self._rates[router] * elapsed_s
+        self._backlogged = backlogged
         self._replies = {each: {a: routers[a].replies for a in each.addresses} for each in busy}
         self._read_at, self._next_at = now, now + max(WINDOW_S, len(every) / ROUTERS_PER_S)
         loads: Iterable[RouterLoad] = (self.load(router, now) for router in busy)
@@ -49,6 +57,7 @@ class Meter:
         waiting = sum(account.waiting for account in accounts)
         if router.name and router.owed_s(now):  # its probes pass between its queue and their pools'
             waiting = max(waiting, round(router.queued))
+        backlog_s, replies = self._backlogs.get(router, (0.0, 0.0))
         return RouterLoad(
             identity=addresses.text(router.identity),
             name=router.name,
@@ -61,4 +70,7 @@ class Meter:
             known_s=max(now - router.known_since, 0.0),
             source_rate=rates.get(Kind.SOURCE),
             unreachable_rate=rates.get(Kind.UNREACHABLES),
+            slots_per_reply=router.taken_s / router.slot_s / max(router.replies, 1),
+            backlog_s=backlog_s,
+            backlog_replies_per_s=replies / backlog_s if backlog_s else 0.0,
         )

@@ -98,7 +98,7 @@ class Shape(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tru
     blackout_s: Annotated[float, Meta(ge=0)] = 0.0  # in which every packet is lost
     # Limits that no inventory lists, as shares of the routers outside the core
     unlisted_tight: Share = 0.0  # a tenth of the rate and half the burst
-    unlisted_per_source: Share = 0.0  # 1 a second for each source with a burst of 6, as on Linux
+    unlisted_per_source: Share = 0.0  # 1 a second for each source, burst 6, as on older Linux
     unlisted_unreachables: Share = 0.0  # 1 Unreachable a second
 
     def rough(self) -> "Shape":
