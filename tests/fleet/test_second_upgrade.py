@@ -1,4 +1,4 @@
-"""Maps and state directories of the second release open whole, and go on."""
+"""Maps and state directories of the second and third releases open whole, and go on."""
 
 from collections import Counter
 from contextlib import ExitStack
@@ -13,10 +13,14 @@ from tests.fleet.test_upgrade import MAP, assert_good_map, known_part, records
 from tests.support.released import unpack
 
 
-@pytest.fixture
-def site(tmp_path):
+@pytest.fixture(params=["second", "third"])
+def site(tmp_path, request):
     with ExitStack() as stack:
-        yield Site(tmp_path, stack, Network.load(unpack(tmp_path, "second") / "network"))
+        yield Site(tmp_path, stack, Network.load(unpack(tmp_path, request.param) / "network"))
+
+
+def version(site):
+    return read_manifest(site.directory / "map").version
 
 
 def test_a_map_gives_the_same_links_and_loses_no_hop_of_its_paths(site):
@@ -30,14 +34,14 @@ def test_a_map_gives_the_same_links_and_loses_no_hop_of_its_paths(site):
 
 def test_a_finished_state_keeps_its_maps_and_runs_the_next_round(site):
     site.run(*MAP, "--routers=routers.csv", "--state=finished")
-    assert_good_map(site, 3, site.directory / "map")
-    site.run("fetch", "2", "--state=finished", "--out=kept")
+    assert_good_map(site, version(site) + 1, site.directory / "map")
+    site.run("fetch", str(version(site)), "--state=finished", "--out=kept")
     assert read_manifest(site.directory / "kept") == read_manifest(site.directory / "map")
 
 
 def test_an_interrupted_warm_round_is_finished_with_every_saved_result(site):
     site.run(*MAP, "--routers=routers.csv", "--state=interrupted")
-    assert_good_map(site, 3, site.directory / "map")
+    assert_good_map(site, version(site) + 1, site.directory / "map")
 
     def counted(rows):
         columns = "vantage", "target", "flow", "hop_limit", "responder"
@@ -46,4 +50,6 @@ def test_an_interrupted_warm_round_is_finished_with_every_saved_result(site):
     receipts = "".join(path.read_text() for path in (site.directory / "receipts").iterdir())
     saved = counted(records(receipts[: receipts.rindex("\n")]))
     assert saved.total() > 1000
-    assert not saved - counted(pq.read_table(site.directory / "out" / "hops.parquet").to_pylist())
+    hops = pq.read_table(site.directory / "out" / "hops.parquet").to_pylist()
+    assert not saved - counted(row for row in hops if row["time"] is None)
+    assert any(row["time"] for row in hops)
