@@ -315,7 +315,9 @@ def _write_part(
     mapping &= current
     flows = flow_hashes(table)
     heard = answers_of(table, responder, flows)
-    sightings, habits = sight(Answers(*(column[purpose != Purpose.SAMPLE] for column in heard)))
+    # Beside later ones, outdated results would pass for a balancer's or a limit's.
+    counts = (purpose != Purpose.SAMPLE) & ~is_old
+    sightings, habits = sight(Answers(*(column[counts] for column in heard)))
     is_alias = purpose == Purpose.ALIAS
     arrived = mapping & (shown == Outcome.REACHED)
     return _Part(
