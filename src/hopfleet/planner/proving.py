@@ -150,6 +150,13 @@ class Proving:
         for near, far, gap, per_packet in rows:
             (self._add_doubted if per_packet else self._add_proven)((near, far, gap))
 
+    def inherit(self, earlier: "Proving") -> None:
+        """From before an outage or route change, which may have caused its silences and doubts."""
+        self.wavering |= earlier.wavering
+        for near, far, gap in sorted(earlier.proven):
+            if not gap and self.wavering.isdisjoint((near, far)):
+                self._add_proven((near, far, gap))
+
     async def finish(self) -> None:
         """Ask the silences again, and wait for the proofs that new suspicions have reopened."""
         gaps, self._gaps = self._gaps, []
