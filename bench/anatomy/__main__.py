@@ -117,6 +117,7 @@ def main():
             "paths": round(run.score.paths.accuracy.share, 4),
             "last_hops": round(run.score.targets.last_hops.share, 5),
             "failures": run.failures(),
+            "examples": run.score.examples if run.failures() else {},
         }
     return stop(bool(figures["audit"]["failures"]))
 

@@ -95,6 +95,7 @@ class _Turn:
         self._tracer, self._tree, self._prefix = tracer, tree, prefix
         self._last_hop, self._entries = last_hop, entries
         self._ways_back: set[Interface] = set()
+        self._met: set[Interface] = set()
         self._aim = Aim()
 
     async def run(self, through: Interface, keys: list[int]) -> None:
@@ -102,7 +103,10 @@ class _Turn:
         tracer, aim, asked = self._tracer, self._aim, 0
         hops = through is not self._last_hop
         for _ in range(constants.MOST_WAVES):
-            if not (keys or tracer.allows(self._tree, "loop", self._last_hop)):
+            # A new way in is owed its search, but not flows that mostly go astray.
+            is_owed = keys and aim.sent <= 2 * aim.hits + constants.AIMED_TRIES
+            routers = self._last_hop, *self._met
+            if not (is_owed or all(tracer.allows(self._tree, "loop", each) for each in routers)):
                 break
             width = max(len(self._ways_back), len(self._entries) or 2)
             self._tree.refresh()
@@ -123,6 +127,7 @@ class _Turn:
         footprint = [(self._last_hop.address, constants.PASSING)]
         with suppress(Unsent):
             last = await tracer.test(tree, flow, hop, footprint, "loop")
+            self._met.update([last] if last else ())
             if last and last.node in self._last_hop.node.before:  # a longer or a shorter branch
                 last = await tracer.test(tree, flow, hop := hop + 1, footprint, "loop")
             if last is None or (last not in entries and last.node is not self._last_hop.node):
@@ -130,6 +135,7 @@ class _Turn:
             likely = [link.near for link in last.before[:1]] or [through]
             footprint = [(likely[0].address, constants.PASSING)]
             if back := await tracer.test(tree, flow, hop + 1, footprint, "loop"):
+                self._met.add(back)
                 is_elsewhere = last.is_shared and back.node is not through.node and bool(back.after)
                 if not entries or (last in entries and not is_elsewhere):
                     self._aim.hits += 1
