@@ -177,3 +177,20 @@ def test_no_vantage_that_is_asked_for_is_dropped(tmp_path):
     assert [json.loads(line)["vantage"] for line in lines] == ["v0", "v1"]
     for command in ["diff", at, at], ["history", "--map", at, prefix(0)]:
         assert "only once" in str(CliRunner().invoke(app, command + both).exception)
+
+
+@pytest.mark.parametrize(("is_measured", "expected"), [(False, []), (True, ["unconfirmed"])])
+def test_another_guess_between_two_ways_that_both_held_is_no_change(
+    tmp_path, is_measured, expected
+):
+    old, new = Sketch(3, vantages=1), Sketch(3, vantages=1)
+    for sketch, side in (old, [30, 35]), (new, [40, 45]):
+        sketch.route(0, 0, [10, 30, 35, 70])
+        sketch.route(0, 1, [10, 40, 45, 80])
+        sketch.join(2, 0, [10, *side, 60])
+        sketch.onward(2, [60, 90])
+        for table, *row in ("trees", None), ("members", 2), ("ends", Ending.DARK, 0, 0, 5, 90):
+            sketch.add(table, 2, *row)
+        sketch.hop(0, 2, 5, 90)
+        sketch.probe(0, 2, [10, *side] * is_measured, flow=side[0])
+    assert changes(built(tmp_path, old, new), (0, 2)) == [expected]

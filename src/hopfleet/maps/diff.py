@@ -15,7 +15,7 @@ from hopfleet.core.prefix_table import keys_of
 from hopfleet.maps import answers
 from hopfleet.maps.arrays import NONE, Array
 from hopfleet.maps.changes.alignment import Side
-from hopfleet.maps.changes.causes import find_causes
+from hopfleet.maps.changes.causes import BRANCHES_KNOWN, find_causes
 from hopfleet.maps.changes.endings import end_otherwise
 from hopfleet.maps.changes.moves import have_moved
 from hopfleet.maps.changes.pairs import KINDS, Comparison
@@ -48,7 +48,10 @@ def diff(
     ended = traced[end_otherwise(both, traced, counterparts[traced])]
     ended = ended[scope.concerns(comparison, ended, lambda found: found.kinds["ending"])]
 
-    ranked = sorted(enumerate(findings), key=lambda each: -len(tally.caused[each[0]]))
+    # A failure stands before the link that has taken its place.
+    worth = {both.old: 1, both.new: BRANCHES_KNOWN}
+    ranks = [-len(tally.caused[n]) * worth[each.culprit.side] for n, each in enumerate(findings)]
+    ranked = sorted(enumerate(findings), key=lambda each: ranks[each[0]])
     blamed, absent = {}, {}
     for side in both.old, both.new:
         rows = [each.culprit.rows for _, each in ranked if each.culprit.side is side]

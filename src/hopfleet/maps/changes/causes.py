@@ -14,12 +14,13 @@ import numpy as np
 
 from hopfleet.core.addresses import share_a_link
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, components, distinct, find, packed
+from hopfleet.maps.arrays import NONE, Array, components, distinct, packed
 from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.changes.alignment import Side
 from hopfleet.maps.changes.links import Missing
 from hopfleet.maps.changes.pairs import Comparison
 from hopfleet.maps.changes.ways import Ways, ways_of
+from hopfleet.maps.sightings import link_key
 from hopfleet.maps.wires import Wires
 
 MOST_MOVED = 10_000  # pairs with a moved flow that are weighed, beside each link's own witnesses
@@ -63,9 +64,9 @@ def find_causes(comparison: Comparison) -> list[Finding]:
     now = ways_of(new, vantages, prefixes)
     is_open, suspects = {}, list[Suspect]()  # by side and step: nothing accounts for it yet
     for ways in was, now:
-        places = comparison.missing[ways.side].places(ways)
-        is_open[ways.side] = places != NONE
-        suspects += _suspects(ways, comparison.missing[ways.side], places)
+        missing = comparison.missing[ways.side]
+        is_open[ways.side] = (missing.places(ways) != NONE) | missing.are_unsought(ways)
+        suspects += _suspects(ways, missing)
     stranded = cache(Suspect.stranded)
 
     def weight(suspect: Suspect) -> int:
@@ -89,8 +90,12 @@ def find_causes(comparison: Comparison) -> list[Finding]:
 
     findings, weights = [], {each: weight(each) for each in suspects}
     while any(weights.values()):
-        pairs = max(weights, key=weights.__getitem__).pairs
+        pairs = (top := max(weights, key=weights.__getitem__)).pairs
         rivals = [s for s, count in sharing(pairs).items() if weights[s] and 2 * count > len(pairs)]
+        ups = [each for each in rivals if each.side is new]
+        if top.side is new:  # a better account than several links that went
+            enough = BRANCHES_KNOWN * is_open[old][rows_at(was.pair, pairs)[1]].sum()
+            rivals = ups + [s for s in rivals if s.side is old and account(s) >= enough]
         # If one way has replaced another, the old one has failed. But a shorter may have come back.
         sides = {each.side for each in _heaviest(rivals, weights)}
         side = new if new in sides and now.length[pairs].sum() < was.length[pairs].sum() else old
@@ -122,35 +127,34 @@ def _witnesses(comparison: Comparison) -> tuple[Array, Array]:
     return ix.low(keys), ix.high(keys)
 
 
-def _suspects(ways: Ways, missing: Missing, places: Array) -> Iterator[Suspect]:
-    side, rows, order = ways.side, missing.absent, places.argsort()
-    ordered, links = places[order], side.index.links
-    wires = Wires(side.index, np.append(rows, missing.unsought), side.router)
-    router = wires.router
+def _suspects(ways: Ways, missing: Missing) -> Iterator[Suspect]:
+    side, rows, links = ways.side, missing.absent, ways.side.index.links
+    order = (crossed := link_key(ways.near, ways.address, ways.gap)).argsort()
+    crossed = crossed[order]
+    router = side.router
+    for _ in range(2):  # each way back also shows two aliases, which may find further ones
+        wires = Wires(side.index, np.append(rows, missing.unsought), router)
+        backs = [wires.back(links.near[[row]], links.far[[row]]) for row in rows]
+        there, back = rows.repeat(list(map(len, backs))), np.concatenate([rows[:0], *backs])
+        ends = (
+            np.append(links.near[there], links.far[there]),
+            np.append(links.far[back], links.near[back]),
+        )
+        router = components(len(router), *(wires.router[each] for each in ends))[wires.router]
     near, far = router[links.near[rows]], router[links.far[rows]]
-    backs = [wires.back(links.near[[row]], links.far[[row]]) for row in rows]
 
     groups = defaultdict(list)
-    for place, wire in enumerate(_wires(near, far, rows, backs).tolist()):
+    for place, wire in enumerate(
+        ix.pair_key(np.minimum(near, far), np.maximum(near, far)).tolist()
+    ):
         groups[False, wire].append(place)
-    for ends in near, far:
-        for place in np.flatnonzero(~np.isin(ends, router[side.answers_other])).tolist():
-            groups[True, ends[place]].append(place)
+    for end in near, far:
+        for place in np.flatnonzero(~np.isin(end, router[side.answers_other])).tolist():
+            groups[True, end[place]].append(place)
     for (is_router, _), members in groups.items():
-        back = np.concatenate([backs[each] for each in members])
-        steps = order[rows_at(ordered, distinct(np.array(members)))[1]]
-        yield Suspect(ways, np.union1d(rows[members], back), steps, is_router)
-
-
-def _wires(near: Array, far: Array, rows: Array, backs: list[Array]) -> Array:
-    """Equal for links between the same two routers, and for a link and its way back."""
-    ends = ix.pair_key(np.minimum(near, far), np.maximum(near, far))
-    _, first, kind = np.unique(ends, return_index=True, return_inverse=True)
-    places, order = np.arange(len(rows)), rows.argsort()
-    owners = places.repeat([len(back) for back in backs])
-    mates = find(rows[order], np.concatenate([rows[:0], *backs]))
-    a, b = owners[mates != NONE], order[mates[mates != NONE]]
-    return components(len(rows), np.append(places, a), np.append(first[kind], b))
+        own = distinct(np.concatenate([rows[members], *(backs[each] for each in members)]))
+        keys = link_key(side.node[links.near[own]], links.far[own], links.gap[own])
+        yield Suspect(ways, own, order[rows_at(crossed, keys)[1]], is_router)
 
 
 def _unlikeliness(suspect: Suspect) -> tuple[int, bool, int]:

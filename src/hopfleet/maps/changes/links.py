@@ -47,12 +47,6 @@ class Missing:
         """For each step, the position of its link in `absent`, or NONE."""
         return find(self._keys, link_key(ways.near, ways.address, ways.gap))
 
-    def are_parallel(self, ways: Ways) -> Array:
-        """By step: whether an absent link joined the same two routers."""
-        near, far, gap = link_of(self._keys)
-        bundles = link_key(near, ways.side.node[far], gap)
-        return np.isin(link_key(ways.near, ways.node, ways.gap), bundles[gap == 0])
-
     def are_unsought(self, ways: Ways) -> Array:
         return np.asarray(find(self._unsought, link_key(ways.near, ways.address, ways.gap)) != NONE)
 

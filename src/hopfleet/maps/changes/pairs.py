@@ -97,8 +97,8 @@ class Comparison:
         ends_otherwise, may_end_otherwise = compare_endings(
             self.both, earlier, (vantages, prefixes)
         )
-        is_open = ~is_whole | ~(lost.has_shared_way | gained.has_shared_way)
-        is_open |= self._is_untested(lost) | self._is_untested(gained)
+        is_open = ~(lost.has_shared_way | gained.has_shared_way | self._is_guess(lost, gained))
+        is_open |= ~is_whole | self._is_untested(lost) | self._is_untested(gained)
         rtt_ms, has_other_time = compare_times(was, now, is_rerouted)
         kinds: dict[Kind, Array] = {
             "path": is_rerouted & is_apart,
@@ -143,18 +143,29 @@ class Comparison:
         found = find(keys[proofs], hashed(vantages, _classes(new, prefixes)))
         return np.asarray(np.append(proofs, NONE)[found])
 
+    def _is_guess(self, lost: Difference, gained: Difference) -> Array:
+        """By pair: whether its vantage's flows have held on both sides of where its ways part, and
+        one map has only inferred which side it takes. Such a difference is no sign of a change."""
+        have_held, is_measured = np.ones((2, len(lost.has_shared_way)), bool)
+        for each in lost, gained:
+            ways, steps = each.ways, np.flatnonzero(each.is_parting)
+            senders = ways.vantages[ways.pair[steps]]
+            is_held = self.repeats.have_held(ways.side, ways.address[steps], senders)
+            have_held &= ways.pairs_with(steps[is_held])
+            is_measured &= ways.pairs_with(each.is_own & (find(ways.heard, ways.keys) != NONE))
+        return np.asarray(have_held & ~is_measured)
+
     def _is_untested(self, difference: Difference) -> Array:
         """By pair: whether it has a branch of its own that may be gone. The other round has only
-        missed one if it has its first link, and a flow has stayed as it was at the fork.
-        Beside an absent link, this map may have missed that one."""
+        missed one if it has its first link, and a flow has stayed as it was at the fork."""
         ways = difference.ways
         forks = ix.pair_key(ways.pair, ways.near + 1)
-        tested = forks[self.repeats.held[ways.side][ways.address]]
+        tested = forks[self.repeats.have_held(ways.side, ways.address)]
         steps = np.flatnonzero(difference.is_parting)
-        is_unsought = self.missing[ways.side].are_unsought(ways)[steps]
+        # No round looks for every way across a silence.
+        is_unsought = (self.missing[ways.side].are_unsought(ways) & (ways.gap == 0))[steps]
         steps = steps[is_unsought | ~np.isin(forks[steps], tested)]
-        beside = np.flatnonzero(self.missing[ways.side].are_parallel(ways))
-        return ways.pairs_with(np.append(steps, beside))
+        return ways.pairs_with(steps)
 
 
 def _classes(side: Side, prefixes: Array) -> Array:

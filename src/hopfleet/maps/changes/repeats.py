@@ -10,7 +10,7 @@ import numpy as np
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Contradiction
-from hopfleet.maps.arrays import NONE, Array, hashed, search, spans
+from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, search, spans
 from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.changes.alignment import Alignment, Side
 
@@ -31,10 +31,16 @@ class Repeats:
         is_moved &= ~np.isin(old.router[before], wavering) & ~np.isin(new.router[after], wavering)
         self.moved = {old: was[is_moved], new: now[is_moved]}  # rows of replies
         self.senders = {old: before[is_moved], new: after[is_moved]}  # of those
-        self.held = {  # by address: it answered one probe in both rounds
-            side: np.bincount(senders[is_held], minlength=len(side.router)) > 0
-            for side, senders in ((old, before), (new, after))
+        self._held = {  # keys (address, vantage): it answered that one's same probe in both rounds
+            side: distinct(ix.pair_key(senders, side.index.replies.vantage(rows))[is_held])
+            for side, senders, rows in ((old, before, was), (new, after, now))
         }
+
+    def have_held(self, side: Side, addresses: Array, vantages: Array | None = None) -> Array:
+        """Whether each answered one probe in both rounds: from its vantage, or else from any."""
+        if vantages is None:
+            return np.isin(addresses, ix.high(self._held[side]))
+        return np.asarray(find(self._held[side], ix.pair_key(addresses, vantages)) != NONE)
 
     def pairs(self, side: Side) -> tuple[Array, Array]:
         """The vantage and the prefix of each proof."""

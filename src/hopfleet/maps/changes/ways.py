@@ -38,11 +38,14 @@ class Ways:
         return ix.pair_key(self.pair, self.side.shared[self.address])
 
     @cached_property
-    def met(self) -> Array:
-        """The same in order, and with all that answered the pair itself."""
+    def heard(self) -> Array:
+        """The same for the senders of `replies`, in order."""
         pairs, rows = self.replies
-        senders = self.side.shared[self.side.index.replies.address[rows]]
-        return distinct(np.append(self.keys, ix.pair_key(pairs, senders)))
+        return distinct(ix.pair_key(pairs, self.side.shared[self.side.index.replies.address[rows]]))
+
+    @cached_property
+    def met(self) -> Array:
+        return distinct(np.append(self.keys, self.heard))
 
     def pairs_with(self, steps: Array) -> Array:
         """By pair: whether it has any of the chosen steps."""
