@@ -1,5 +1,8 @@
 """Black holes, refusals and loops that pass. None is where a path ends."""
 
+from itertools import product
+from random import Random
+
 import pytest
 
 from hopfleet.core.findings import Ending
@@ -8,6 +11,9 @@ from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
+from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.reader import Map
+from hopfleet.planner.probing import Flows
 from tests.support.census import Count
 from tests.support.scripted import Round
 
@@ -29,7 +35,7 @@ def sites(targets=8, seed=0):
 def disturb(monkeypatch):
     """For a while, probes toward `prefixes` get no further than `hop`."""
 
-    def disturb(network, kind, prefixes, hop, at_s, for_s=30):
+    def disturb(network, kind, prefixes, hop, at_s, for_s=30, vantages=range(3)):
         draft, space = Routers.draft, {network.target(prefix, 0)[:8] for prefix in prefixes}
 
         def disturbed(self, vantage, method, target, label, ports, hop_limit, sent_s):
@@ -39,7 +45,7 @@ def disturb(monkeypatch):
             answer = ask(hop_limit)
             # The audit asks at time 0 how paths truly end.
             is_on = sent_s > 0 and 0 <= sent_s - self._began_s - at_s < for_s
-            if not (is_on and target[:8] in space and hop_limit > hop):
+            if not (is_on and vantage in vantages and target[:8] in space and hop_limit > hop):
                 return answer
             if kind == "loop":
                 return ask(hop - (hop_limit - hop) % 2)
@@ -102,14 +108,54 @@ def test_a_covering_route_leads_to_another_last_hop(disturb):
     check(Count(network))
 
 
+def check_map(drawing, network, out, *incidents):
+    conditions = Conditions(incidents=incidents)
+    result = Round(network, network.job(), out, drawing.names, conditions=conditions)
+    score = result.check_promises().score
+    assert score.targets.last_hops.share == score.paths.accuracy.share == 1
+    map_ = Map(out)
+    for vantage, (prefix, fate) in product(range(3), enumerate(network.prefixes["fate"])):
+        route = detailed_route(map_, network.vantage_name(vantage), network.prefix_text(prefix))
+        assert route.ending == ENDINGS[fate].name.lower()
+    return result
+
+
+def retraced(result):
+    tables = [batch["outdated"] for batch in result.run.batches if "outdated" in batch]
+    return {prefix for table in tables for prefix in table["prefix"].to_pylist()}
+
+
 @pytest.mark.parametrize(("at_s", "crash_s"), [(0, None), (3, None), (42, None), (0, 25)])
 @pytest.mark.parametrize("kind", KINDS)
 def test_the_map_keeps_nothing_of_an_outage(disturb, tmp_path, kind, at_s, crash_s):
-    drawing = sites()
-    network = drawing.network()
+    network = (drawing := sites()).network()
     disturb(network, kind, range(8), 4, at_s)
-    crash = Conditions(incidents=(Incident(crash_s, Mishap.CRASH, "shard"),) * bool(crash_s))
-    result = Round(network, network.job(), tmp_path, drawing.names, conditions=crash)
-    targets = result.score.targets
-    assert (targets.last_hops.share, targets.wrong_ends) == (1, 0)
-    assert result.check_promises().score.paths.accuracy.share == 1
+    crashes = [Incident(crash_s, Mishap.CRASH, "shard")] * bool(crash_s)
+    assert retraced(check_map(drawing, network, tmp_path, *crashes)) <= set(range(8))
+
+
+@pytest.mark.parametrize("vantage", range(3))
+@pytest.mark.parametrize("kind", KINDS)
+def test_nor_of_one_that_a_single_vantage_met(disturb, tmp_path, kind, vantage):
+    network = (drawing := sites()).network()
+    disturb(network, kind, range(8), 4, 0, 15, [vantage])
+    check_map(drawing, network, tmp_path)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_later_reply_from_beyond_an_end_withdraws_it(disturb, kind):
+    """The outage outlasts the census. Its router is the true last hop of 100 other prefixes."""
+    drawing = Drawing().sites("core agg", 1, 100, [Fate.DARK])
+    network = as_one_origin(drawing.sites("core agg pop edge", 1, 30, [Fate.DARK]))
+    disturb(network, kind, range(100, 130), 4, 0, 500)
+    count = Count(network)
+    census, prober = count.census, count.prober
+
+    async def walk():
+        await prober.sleep(500)
+        flow = Flows(count.job, Random(0)).draw(0, 110, 0, roam=False)
+        for hop in range(1, 7):
+            census.vantages.heard(flow, await prober.probe(flow, hop, (), ("walk",)))
+        assert await census.appeals.decide() == set(range(100, 130))
+
+    prober.run(walk())

@@ -43,7 +43,6 @@ def test_a_round_behind_a_silent_router_ends_while_faults_go_on(tmp_path, fate):
     assert run.finished
 
 
-@known_issue("a last hop that limits each source")
 def test_a_last_hop_that_limits_each_source_is_asked_by_many(tmp_path):
     targets = 200
     drawing = Drawing(vantages=12).sites("core agg edge", targets=targets)

@@ -88,7 +88,7 @@ class TimedProber:
     def heat(self, address):
         return self._load_s[address] / self._hottest_s
 
-    def learned_rate(self, address):
+    def learned_rate(self, address, kind=None):
         return None
 
     def note(self, table, *row):

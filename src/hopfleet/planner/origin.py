@@ -54,7 +54,6 @@ class Origin:
         affordable = crew.tracer.allowance(destination).probes // constants.TREE_PROBES
         affordable //= len(crew.tracer.graph.vantages)
         destination.spare_trees = constants.MOST_ROUTES + math.isqrt(len(prefixes)) + affordable
-        self._rerouted: Task[bool] | None = None
         self._census = self._tracer.tasks.spawn(self._count())
 
     async def sort(self) -> None:
@@ -119,21 +118,9 @@ class Origin:
         await mostly
         destination.learn_networks()
         size = len(self.prefixes)
-        route = Route(self._tracer, crew.spines, tree, size, self._respan, spanned)
+        route = Route(self._tracer, crew.spines, tree, size, spanned)
         self.routes.append(route)
         return route
-
-    async def _respan(self, tree: Tree) -> bool:
-        """If the route has changed, or its paths would be spliced from the old and the new."""
-        crew = self._crew
-        self._rerouted = self._rerouted or self._tracer.tasks.spawn(
-            crew.census.has_rerouted(self.prefixes)
-        )
-        if rerouted := await self._rerouted:
-            vantages = [vantage for [(vantage, _)] in tree.doors.values()]
-            tree.clear()
-            await crew.spanning.span(tree, list({*vantages, *crew.census.trusted()}))
-        return rerouted
 
     async def _split_all(self) -> None:
         group, self._classes = Group(self._tracer.tasks), len(self.routes)

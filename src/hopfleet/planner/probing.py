@@ -7,7 +7,7 @@ from typing import Any, NamedTuple, Protocol, TypeAlias
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.blocklist import Blocklist
-from hopfleet.core.findings import NO_PREFIX, Findings, Purpose
+from hopfleet.core.findings import NO_PREFIX, Findings, LimitKind, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Method, Result, steady_flow
 from hopfleet.core.tasks import Future, Tasks
@@ -91,8 +91,8 @@ class Prober(Protocol):
         """The time that a router needs for all that the fleet has asked of it, queued probes
         included. Pooled over what may be one router."""
 
-    def learned_rate(self, address: Address) -> float | None:
-        """Of a router that has turned out to be tighter than configured."""
+    def learned_rate(self, address: Address, kind: LimitKind | None = None) -> float | None:
+        """Of a router that has turned out to be tighter than configured: its lowest, by default."""
 
     def heat(self, address: Address) -> float:
         """That, as a share of the hottest router's."""

@@ -1,11 +1,11 @@
 """One routing class: a tree from every vantage, and a tail for each of its other last hops."""
 
-from collections.abc import Callable, Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable, Mapping
 from dataclasses import dataclass
 from itertools import takewhile
 
 from hopfleet.core.findings import Ending
-from hopfleet.core.tasks import Future, Task, Work
+from hopfleet.core.tasks import Future, Task
 from hopfleet.planner import constants
 from hopfleet.planner.arrivals import Arrivals
 from hopfleet.planner.census import End
@@ -34,10 +34,7 @@ class Site:
 
 
 class Route:
-    """Searches `tree` once its last walks, `spanned`, are done. It serves about `prefixes`.
-
-    `respan` spans a tree afresh if its route has changed meanwhile, and says whether it did.
-    """
+    """Searches `tree` once its last walks, `spanned`, are done. It serves about `prefixes`."""
 
     def __init__(
         self,
@@ -45,10 +42,8 @@ class Route:
         spines: Spines,
         tree: Tree,
         prefixes: int,
-        respan: Callable[[Tree], Work[bool]] | None = None,
         spanned: Task[None] | None = None,
     ) -> None:
-        self._respan = respan
         self.tree = tree
         self.members: list[int] = []
         self.joined: dict[int, tuple[int, End]] = {}  # each prefix that is in a tree, with that

@@ -186,7 +186,7 @@ class Sample:
                 if each.responder:
                     self._vantages.heard(check, each)
             if all(each.responder for each in fresh) or await self._vantages.was_hearing(
-                check, since, wait_s
+                check, since
             ):
                 return results + fresh
             if not await self._vantages.recovers(check):

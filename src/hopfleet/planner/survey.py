@@ -65,9 +65,9 @@ class Survey:
             saved = _NOTHING
 
         tracer = self._new_tracer()
-        tracer.vantages.was_alone = len(saved["alone"]) > 0
-        tracer.vantages.restore(saved["hops"])
-        self.census = self._census(tracer, saved)
+        self.census = Census(
+            prober, job, tracer.flows, random, saved, previous, tracer.vantages, tracer.proving.loss
+        )
         self._mapper = Mapper(
             tracer, self.census, saved, len(prefixes), _placed(saved), replaces=self._is_upgraded
         )
@@ -94,7 +94,7 @@ class Survey:
             await self._conclude()
         await self._repair()
         absent = self._mapper.absentees.vantages - self.census.vantages.bad
-        awaited = self.census.latecomers.awaited
+        awaited = self.census.appeals.awaited
         return bool(absent or awaited or any(each.vantages for each in self._samples))
 
     async def _map_all(self) -> None:
@@ -152,19 +152,13 @@ class Survey:
 
     async def _repair(self) -> None:
         while True:
-            await self._consult_latecomers()
+            if fallen := await self.census.appeals.decide():
+                await self._ledger.updated()
+                self._note("outdated", self._ledger.last_id, sorted(fallen - self._restless()))
             await self._ledger.updated()
             if not (outdated := self._ledger.outdated() - self._restless()):
                 return
             await self._retrace(self._ledger.with_dependants(outdated))
-
-    async def _consult_latecomers(self) -> None:
-        """The views of a few may have ended short, and trees were built on that."""
-        vantages = self.census.vantages
-        was_alone = vantages.was_alone and not self._ledger.times_retraced()
-        if (was_alone and len(vantages.hearing()) > 1) or await self.census.latecomers.find_stop():
-            await self._ledger.updated()
-            self._note("outdated", self._ledger.last_id, self._block_of.keys() - self._restless())
 
     async def _retrace(self, prefixes: set[int]) -> None:
         """With an empty graph, since the old one may offer links and ends that are gone. What was
@@ -177,12 +171,9 @@ class Survey:
         tracer.vantages = old.tracer.vantages
         tracer.graph.identify(self._identities)
         tracer.proving.follow([(*k, False) for k in sorted(old.tracer.proving.proven) if not k[2]])
-        census = self._census(tracer, _NOTHING)
-        census.identify(self._identities)
+        self.census.reopen()
         self._share = len(prefixes) / len(self._block_of)
-        if self._share == 1:
-            self.census = census
-        self._mapper = Mapper(tracer, census, _NOTHING, len(prefixes), replaces=True)
+        self._mapper = Mapper(tracer, self.census, _NOTHING, len(prefixes), replaces=True)
         self._mapper.absentees.adopt(old.absentees, without=prefixes)
         self._samples.append(Sample(tracer, self._job, prefixes, _NOTHING))
         largest_first = sorted(blocks.values(), key=len, reverse=True)
@@ -192,10 +183,6 @@ class Survey:
     def _restless(self) -> set[int]:
         times = self._ledger.times_retraced()
         return {prefix for prefix in times if times[prefix] >= constants.MOST_RETRACES}
-
-    def _census(self, tracer: Tracer, saved: Findings) -> Census:
-        given = self._prober, self._job, tracer.flows, tracer.random, saved, self._previous
-        return Census(*given, tracer.vantages, tracer.proving.loss)
 
     def _note(self, table: str, id: int, prefixes: Iterable[int]) -> None:
         for prefix in prefixes:

@@ -70,10 +70,12 @@ class Gauges:
     def has_learned(self) -> bool:
         return bool(self._learned)
 
-    def learned_rate(self, address: Address) -> float | None:
+    def learned_rate(self, address: Address, kind: int | None = None) -> float | None:
         learned = self._learned
         rates = learned.get(address) or learned.get(self.identities.get(address, address))
-        return min(rates.values()) if rates else None
+        if not rates:
+            return None
+        return min(rates.values()) if kind is None else rates.get(kind)
 
     def heat(self, address: Address) -> float:
         return self.load_s(address) / self.hottest_s

@@ -1,8 +1,9 @@
 """Sending one vantage's probes into one block, with footprints from those that went before."""
 
+import math
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Hashable, Mapping, Sequence
+from dataclasses import dataclass, field
 from random import Random
 
 from hopfleet.core.addresses import Address
@@ -13,7 +14,7 @@ from hopfleet.planner import constants
 from hopfleet.planner.census.trace import End, Trace, WayBack, is_from_host
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.loss import Loss
-from hopfleet.planner.probing import Flow, Flows, Footprint, Prober, Unsent
+from hopfleet.planner.probing import Flows, Footprint, Prober, Unsent
 
 
 class Unheard(Exception):
@@ -34,8 +35,7 @@ class Context:
     lossy_after: set[Address] = field(default_factory=set)  # silence past these has misled
     usual_start: float = constants.FIRST_GUESS
     own_loss: Loss = field(default_factory=Loss)  # of repeats, each at another router
-    last_id: int = 0  # of any result
-    ended: set[int] = field(default_factory=set)  # prefixes
+    ends: dict[int, End] = field(default_factory=dict)  # by prefix, as last saved
     ways_back: dict[tuple[Address, Address], WayBack] = field(default_factory=dict)  # if sure
     # By a loop's last two addresses: the routers before the first, on ways to the second.
     before_loops: dict[tuple[object, ...], set[Address | None]] = field(default_factory=dict)
@@ -55,6 +55,18 @@ class Context:
 
     def router(self, address: Address) -> Address:
         return self.identities.get(address, address)
+
+    def await_others(self, ends: Mapping[int, End], present: set[int]) -> bool:
+        """If too few vantages have tried these ends, the others do once they come."""
+        away = set(range(len(self.job.vantages))) - present
+        # A large fleet does without a few, so that no restart can repeat its round.
+        if len(present) > max(constants.MOST_OPINIONS, len(away)):
+            return False
+        few = sorted(ends)[:: math.ceil(len(ends) / constants.MOST_OPINIONS)]
+        self.prober.note("few_witnesses", few, sorted(present))
+        if away:
+            self.unasked.append(({prefix: ends[prefix] for prefix in few}, away))
+        return True
 
     @property
     def loss(self) -> float:
@@ -102,7 +114,6 @@ class Asker:
         self._odds: defaultdict[Hashable, _Odds] = defaultdict(lambda: _Odds(context.prober.tasks))
         self._least_wait_s = 0.0
         self._traces = 0
-        self.first: tuple[Flow, Result] | None = None  # the farthest router of its first answers
 
     def new_trace(self, prefix: int, *, roam: bool = False, is_begun: bool = False) -> Trace:
         """The bulk of a block yields to its spanning, and goes before its grafts and searches.
@@ -159,19 +170,6 @@ class Asker:
         asks = [(hop, footprint, kind, None) for hop, footprint in footprints]
         return await self._send(trace, asks, wait_s, None)
 
-    async def find_change(self) -> Result | None:
-        """Ask for its first answer again. The new result, if the route has changed since."""
-        if self.first is None:
-            return None
-        flow, old = self.first
-        trace, hop = Trace(flow), old.hop_limit
-        for _ in range(constants.FEW_TRIES):
-            await self.ask_of(trace, [(hop, [(old.responder, 1.0)])], "repeat", constants.REFILL_S)
-            if flow.results[hop].responder:
-                break
-        new = flow.results[hop]
-        return None if new.responder == old.responder else new
-
     async def pause(self) -> None:
         """Before a retry: long enough for a token, and not in step with others."""
         await self.context.prober.sleep(constants.REFILL_S * (0.5 + self.context.random.random()))
@@ -204,12 +202,8 @@ class Asker:
                 if wait_s >= constants.DISCOVERY_S:
                     trace.awaited = max(trace.awaited, hop)
             trace.take(result)
-            self.context.last_id = max(self.context.last_id, result.id)
             if odds:
                 odds.count(spender and router(spender), guess and router(guess))
-        # A trace that is revisited has dropped its old results.
-        if self.first is None and (top := flow.results.get(trace.top)) and top.responder:
-            self.first = replace(flow, results={}), top
-        if has_missed and not await vantages.was_hearing(flow, since, wait_s):
+        if has_missed and not await vantages.was_hearing(flow, since):
             raise Unheard
         return [future.value for future in futures if future.value]

@@ -10,10 +10,10 @@ from hopfleet.core.job import Job
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import by_last_hop
+from hopfleet.planner.census.appeals import Appeals
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
 from hopfleet.planner.census.inheritance import Inheritance, last_ends
-from hopfleet.planner.census.latecomers import Latecomers
 from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.census.views import Views
@@ -39,16 +39,20 @@ class Census:
         self._context = Context(prober, job, flows, random, self.vantages, proofs_loss)
         self.lossy_after = self._context.lossy_after
         self._hint = last_ends(Map(previous), job) if previous else lambda _: None
-        self._blocks: dict[int, Block] = {}  # by first prefix
         self._inherited = Inheritance(saved)
-        self.latecomers = Latecomers(self._context, saved, self._inherited.ends)
+        self.appeals = Appeals(self._context, saved, self._inherited.ends)
+        self.vantages.on_reply = self.appeals.hear
         is_resumed = self._inherited.ends and "searched" in saved
         rows = saved["searched"].column(0).to_pylist() if is_resumed else ()
         self._context.reviewed = {key for keys in rows for key in keys}
 
     @property
     def ended(self) -> int:
-        return len(self._context.ended)
+        return len(self._context.ends)
+
+    def reopen(self) -> None:
+        """Before prefixes are traced again: what a predecessor has cleared counts no more."""
+        self._context.reviewed.clear()
 
     def identify(self, identities: Mapping[Address, Address]) -> None:
         self._context.identities.update(identities)
@@ -68,7 +72,7 @@ class Census:
         `on_traced` hears when only revisions are left to come."""
         if (key := hash((prefixes[0], len(prefixes)))) in self._context.reviewed:
             self._inherited.unsure.difference_update(prefixes)
-        block = self._blocks[prefixes[0]] = Block(self._context, prefixes, rank, self._hint, on_end)
+        block = Block(self._context, prefixes, rank, self._hint, on_end)
         await block.run(self._inherited, on_traced)
         self._context.prober.note("searched", [key])
 
@@ -84,12 +88,10 @@ class Census:
             nonlocal left
             own: dict[int, End] = {}
             await self.run(blocks[rank], rank, own.__setitem__)
-            del self._blocks[blocks[rank][0]]
             ends.update(own)
             if (left := left - 1) in (int(constants.LATE_BLOCKS * len(blocks)), 0):
                 origins = by_last_hop({p: end.last_hop for p, end in ends.items() if end.last_hop})
-                # `run` traces each one's first prefix again, so that a route change will show.
-                self._inherited.ends |= {p: ends[p] for each in origins for p in each[1:]}
+                self._inherited.ends |= {p: ends[p] for each in origins for p in each}
                 ends.clear()
                 on_origins(origins)
 
@@ -106,8 +108,3 @@ class Census:
             for vantage in sorted(self.vantages.bad)
             for prefix in prefixes
         )
-
-    async def has_rerouted(self, prefixes: list[int]) -> bool:
-        """Whether a block's route has changed since its census began. Each block is asked once."""
-        block = self._blocks.pop(prefixes[0], None)
-        return block is not None and await block.has_rerouted()

@@ -11,7 +11,7 @@ from hopfleet.maps.arrays import NONE, inverse, packed
 from hopfleet.maps.index import NO_ENDING
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
-from hopfleet.planner.census.repeats import repeats_in
+from hopfleet.planner.census.repeat import repeats_in
 from hopfleet.planner.census.trace import End
 
 

@@ -60,16 +60,20 @@ class Inquiry:
         self._last, self._guess = last, guess
         self._tried: list[int] = []
         self._failure = Ending.NO_VANTAGE
-        self._is_refused = False
+        self.opinions: list[Opinion] = []
 
     async def run(self, first: Opinion | None = None) -> Opinion | End:
         """The opinion that holds, or an end that says why none does."""
-        self._tried += [first.view.vantage] if first else []
+        if first:
+            self._tried.append(first.view.vantage)
+            self.opinions.append(first)
         if first := first or await self._hear(None):
             self._failure = Ending.INCONCLUSIVE
             if verdict := first if first.is_certain else await self._confirm(first):
                 self._views.vouch(verdict.view)
-                verdict.trace.is_refused_elsewhere = self._is_refused
+                verdict.trace.is_refused_elsewhere = any(
+                    each.trace.refusal for each in self.opinions
+                )
                 ways_in = WaysIn(self._context, self._views, lambda v, n: self._trace(v, None, n))
                 return await ways_in.clearest(verdict)
         return End(self._failure, None, 0, self._tried[0] if self._tried else 0)
@@ -89,7 +93,7 @@ class Inquiry:
 
     async def resume(self, saved: End, *, is_confirmed: bool) -> Opinion | End:
         """A predecessor's end has had its long look, and perhaps its second opinion."""
-        if (view := self._views.best([], saved.vantage)) and view.vantage == saved.vantage:
+        if view := self._views.of(saved.vantage):
             trace = view.asker.new_trace(self._prefix)
             trace.looked_past = trace.awaited = saved.hop
             if not is_confirmed:
@@ -127,7 +131,6 @@ class Inquiry:
             row = self._prefix, end.ending, end.vantage, end.hop, end.last_hop
             self._context.prober.note("glimpses", *row)
         if not (second := await self._hear(first)):
-            self._context.vantages.note_alone(first.view.vantage)
             is_alone = len(self._context.job.vantages) == 1 and not first.trace.is_rewritten()
             return first if is_alone else await self._decide([first])
         if jury.agree(first, second) and not (first.is_odd or first.address in self._views.stops):
@@ -215,10 +218,11 @@ class Inquiry:
         context, tried, last = self._context, self._tried, self._last
         wanted = self._precedents.rivals.get(first.address) if first else last and last.vantage
         most = constants.OPINIONS * (1 if first else 2)  # silence from a few is no verdict
-        while len(tried) < most and (view := self._views.best(tried, wanted)):
+        while len(tried) < most and (view := self._views.next(tried, wanted)):
             try:
                 opinion = await self._trace(view, first)
             except Shunned:
+                self._views.give_back(view)
                 continue
             except Unsent:
                 if context.flows.address(self._prefix) in context.prober.blocklist:
@@ -229,7 +233,7 @@ class Inquiry:
                 continue
             tried.append(view.vantage)
             if opinion:
-                self._is_refused |= opinion.trace.refusal is not None
+                self.opinions.append(opinion)
                 return opinion
             if self._failure is Ending.NO_VANTAGE:
                 self._failure = Ending.NO_REPLY
@@ -247,11 +251,15 @@ class Inquiry:
                 trace.flow.number = number
             trace.twin = first.address if first and trace.names_router(first.address) else None
             try:
+                hands = self._views.hands
                 await view.window.enter(0)
                 try:
+                    if hands == 1 < self._views.hands and number is None:  # since it was chosen
+                        raise Shunned
                     await view.approach(trace, self._likely_end(view, first), is_late=is_late)
                 finally:
                     view.window.leave()
+                self._views.count_end(view.end_of(trace))
                 is_brief = bool(first and self._adds_nothing(first, Opinion.of(view, trace)))
                 if not is_brief:
                     await view.finish(trace)

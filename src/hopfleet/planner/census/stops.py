@@ -6,7 +6,7 @@ silent one. So the number of vantages says nothing, and only what shows an order
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
@@ -52,7 +52,14 @@ class Case:
 class Stops:
     """Puts a block's ends to witnesses, which are further vantages, one last hop at a time."""
 
-    def __init__(self, context: Context, views: Views, allowance: Allowance) -> None:
+    def __init__(
+        self,
+        context: Context,
+        views: Views,
+        allowance: Allowance,
+        on_heard: Callable[[list[Opinion], Ending], None] = lambda *_: None,
+    ) -> None:
+        self._on_heard = on_heard
         self._context, self._views, self._allowance = context, views, allowance
         self._cases: defaultdict[Address | int, Case] = defaultdict(Case)
         self._case_of: dict[int, Case] = {}
@@ -109,8 +116,8 @@ class Stops:
             key = hash((first, max(case.ends), len(case.ends), case.ends[first].hop))
             if key not in context.reviewed and not (found := await self._test(case, ends, views)):
                 context.prober.note("searched", [key])
-        if ends and not found:
-            self._note_unasked(case, ends)
+        if case.ends and len(case.witnesses) < case.earned and not (found or case.lacks_witnesses):
+            case.lacks_witnesses = context.await_others(case.ends, case.witnesses | case.vantages)
         self._stopped.update(found.keys())
         case.is_on = False
         return found
@@ -119,20 +126,6 @@ class Stops:
         """Whether one of these gets past the last hop that the ends share."""
         views = [self._witness(vantage) for vantage in sorted(witnesses)]
         return any((await self._test(Case(dict(ends)), ends, views)).values())
-
-    def _note_unasked(self, case: Case, ends: Mapping[int, End]) -> None:
-        """Those who were away, or are added, are asked later, if the others were too few."""
-        context, present = self._context, case.witnesses | case.vantages
-        if case.lacks_witnesses or not case.ends or len(case.witnesses) >= case.earned:
-            return
-        away = set(range(len(context.job.vantages))) - present
-        # A large fleet does without a few, so that no restart can repeat its round.
-        if len(present) <= max(constants.MOST_OPINIONS, len(away)):
-            case.lacks_witnesses = True
-            few = sorted(ends)[:: math.ceil(len(ends) / constants.MOST_OPINIONS)]
-            context.prober.note("few_witnesses", few, sorted(present))
-            if away:
-                context.unasked.append(({prefix: ends[prefix] for prefix in few}, away))
 
     async def _test(
         self, case: Case, ends: Mapping[int, End], views: list[View]
@@ -157,6 +150,7 @@ class Stops:
                 if view.vantage not in context.prober.alive:
                     case.witnesses.discard(view.vantage)
                 return
+            self._on_heard([other], end.ending)
             is_reached = other.trace.arrival is not None and end.ending is not Ending.REACHED
             if other.address == end.last_hop:
                 found.update({prefix: other.end} if is_reached else {})
@@ -193,6 +187,7 @@ class Stops:
             lacking = 0 if self._is_early else least - self._required[router]
             self._required[router] += (more := max(count - case.earned, lacking, 0))
             case.earned += more
+            self._allowance.take("witness", probes=more * constants.WITNESS_PROBES)
         while case.earned < min(wanted, len(self._context.job.vantages)) and self._allowance.take(
             "witness", address, probes=constants.WITNESS_PROBES
         ):

@@ -12,13 +12,14 @@ from functools import partial
 from itertools import pairwise
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.probes import Outcome
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker, Unheard
 from hopfleet.planner.census.loops import Loops
 from hopfleet.planner.census.records import Record
-from hopfleet.planner.census.repeats import Repeat
+from hopfleet.planner.census.repeat import Repeat
 from hopfleet.planner.census.trace import End, Trace, distance
 from hopfleet.planner.probing import Footprint, Unsent
 from hopfleet.topology import ends
@@ -28,7 +29,7 @@ _REFUSAL_S = constants.DISCOVERY_S + constants.LATE_REPLY_S  # for a late one, f
 
 
 class Shunned(Unsent):
-    """The view's flows take several paths each, and another vantage's may not."""
+    """Another vantage should do this work, as when this one's flows take several paths each."""
 
 
 class View:
@@ -38,6 +39,7 @@ class View:
         self.start = 0  # the hop limit of a first probe; 0 until some path's length is known
         self.window = Turnstile(asker.context.prober.tasks, 1)  # of traces that need `start`
         self.is_vouched = False  # it has seen some path's true end
+        self.quiet_since = -math.inf
         self._context, self._prober = asker.context, asker.context.prober
         self._is_large = size > constants.LARGE_BLOCK
         self._is_fickle = False  # one flow has taken two paths
@@ -163,7 +165,9 @@ class View:
         if not lengths:  # a running quantile
             context.usual_start += (constants.START_QUANTILE - (hop < context.usual_start)) / 2
         lengths[hop] += 1
-        self.widen()
+        # Later it only doubles, since a trace that has begun cannot be given to another vantage.
+        is_narrow = self.window.width < constants.USUAL_ENDS
+        self.window.width += constants.WINDOW_GROWTH if is_narrow else 1
         left = constants.START_QUANTILE * lengths.total()
         self.start = 1 + next(n for n in sorted(lengths) if (left := left - lengths[n]) <= 0)
 
@@ -355,7 +359,9 @@ class View:
         if trace.asked_at < record.rested_at:
             trace.sweeps = 0
             return True
-        if self._lacks_long_look(trace):
+        # A router that serves no prefix itself may have a successor whose tokens others took.
+        may_lead_on = not (record.has_host or record.has_refused)
+        if self._lacks_long_look(trace) or (may_lead_on and trace.asked_at < self.quiet_since):
             return True
         return trace.sweeps < self._quiet_sweeps(trace) or bool(self._wanted(trace, 1, 1))
 
@@ -425,23 +431,48 @@ class View:
         await self._climb(trace)
         return False
 
-    async def meets_again(self, prefix: int, repeat: Repeat) -> bool:
-        """Whether a probe draws the answer that it once did."""
-        (number, hop, responder), router = repeat.answer, self._context.router
-        trace = self.asker.new_trace(prefix, is_begun=True)
-        trace.flow.number = number
-        is_random = self._is_fickle or self._is_patchy
+    @property
+    def is_random(self) -> bool:
+        """Whether the same probe may well draw another answer, or none."""
+        return self._is_fickle or self._is_patchy
+
+    async def find_change(self, prefix: int, repeat: Repeat) -> Result | None:
+        """None if the probe draws the answer that it once did."""
+        (_, hop, responder), router = repeat.answer, self._context.router
+        trace, results = self._trace_for(prefix, repeat), []
         wait_s = _REFUSAL_S if repeat.is_refusal else constants.LATE_REPLY_S
-        for tries in range(constants.MOST_TRIES if is_random else constants.FEW_TRIES):
+        for tries in range(constants.MOST_TRIES if self.is_random else constants.FEW_TRIES):
             [result] = await self.asker.ask_of(trace, [(hop, [(responder, 1.0)])], "repeat", wait_s)
+            results.append(result)
             if not (result.responder and repeat.is_like(result)):
                 continue
-            if router(result.responder) == router(responder) or (is_random and not trace.arrival):
+            if router(result.responder) == router(responder) or (
+                self.is_random and not trace.arrival
+            ):
                 if repeat.is_refusal:
                     record = self.record(trace, repeat.last_hop, distance(result))
                     record.count_refusal(self._prober.now, was_lost=tries > 0)
-                return True
-        return False
+                return None
+        return max(reversed(results), key=lambda each: each.responder is not None)
+
+    async def has_changed(self, prefix: int, repeat: Repeat, change: Result) -> bool:
+        """Whether the route has. A silence may be a limit's, so the path must end elsewhere."""
+        if self.is_random or change.responder:
+            return not self.is_random
+        router, trace = self._context.router, self._trace_for(prefix, repeat)
+        await self.approach(trace, None, is_late=True)
+        end = self.end_of(trace)
+        if end.last_hop is None or self._prober.learned_rate(repeat.last_hop):
+            return False
+        if router(end.last_hop) != router(repeat.last_hop):
+            return not self.record(trace, end.last_hop, end.hop).is_strained
+        may_be_lost = repeat.is_refusal and self.record(trace, end.last_hop, end.hop).lost_refusals
+        return end.ending is not repeat.ending and not (end.ending is Ending.DARK and may_be_lost)
+
+    def _trace_for(self, prefix: int, repeat: Repeat) -> Trace:
+        trace = self.asker.new_trace(prefix, is_begun=True)
+        trace.flow.number = repeat.answer.flow
+        return trace
 
     async def _ask_past(self, trace: Trace, hops: Sequence[int], wait_s: float = 0.0) -> None:
         top, record = trace.top, self._record_at_top(trace)

@@ -1,9 +1,12 @@
 """A block's views: which vantage to ask next, and whether one is stopped on its own way."""
 
+import math
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import LimitKind
 from hopfleet.core.probes import Method
 from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
@@ -23,11 +26,17 @@ class Views:
         self._views: dict[int, View] = {}  # the best first
         self._has_yielded = False
         self._owners: dict[tuple[int, Address, Address], Task[bool]] = {}
+        self.hands = 1  # vantages to which the prefixes are dealt
+        self._dealt: Counter[int] = Counter()  # traces, by vantage
+        self._ends: Counter[Address | None] = Counter()  # by router
+        self._count = 0  # of those
         self._struck: set[int] = set()
         self.stops: set[Address] = set()  # where some vantages end, and another gets further
 
-    def askers(self) -> list[Asker]:
-        return [view.asker for view in self._views.values()]
+    def fall_quiet(self) -> None:
+        """None of the block's other probes takes a token now."""
+        for view in self._views.values():
+            view.quiet_since = self._prober.now
 
     def doubt_ends_near(self, own: View, hop: int) -> None:
         """At or before a router that one view has at this hop, and the others at any."""
@@ -36,6 +45,30 @@ class Views:
 
     def forget(self) -> None:
         self._views = {}
+
+    def count_end(self, end: End) -> None:
+        """A last hop that limits each source is asked by so many that none waits long."""
+        self._ends[router := end.last_hop and self._context.router(end.last_hop)] += 1
+        self._count += 1
+        if end.last_hop and (rate := self._prober.learned_rate(end.last_hop, LimitKind.SOURCE)):
+            needed_s = self._ends[router] / self._count * len(self._prefixes) / rate
+            hands = min(math.ceil(needed_s / constants.DEALT_S), constants.MOST_OPINIONS)
+            self.hands = max(self.hands, hands)
+
+    def next(self, tried: Sequence[int], wanted: int | None) -> View | None:
+        """The best, or the least used where prefixes are dealt and any vantage will do."""
+        if self.hands > 1 and len(tried) < 2 and not (self.stops or self._struck):
+            trusted = set(self._vantages.trusted()).difference(tried)
+            free = [v for v, view in self._views.items() if v in trusted and not view.is_shunned]
+            wanted = self._vantages.pick(self._views) if len(self._views) < self.hands else None
+            if wanted is None:
+                wanted = min(free, key=self._dealt.__getitem__, default=None)
+        if view := self.best(tried, wanted):
+            self._dealt[view.vantage] += 1
+        return view
+
+    def give_back(self, view: View) -> None:
+        self._dealt[view.vantage] -= 1
 
     def best(self, tried: Sequence[int], wanted: int | None) -> View | None:
         """Of those not yet tried, and that of the `wanted` vantage if it will do."""

@@ -7,7 +7,7 @@ from hopfleet.planner.census.asker import Context
 from hopfleet.topology.ends import Basis, End, Verdict
 
 
-class Ledger:
+class BlockEnds:
     def __init__(self, context: Context, on_end: Callable[[int, End], None]) -> None:
         self._context, self._on_end = context, on_end
         self.ends: dict[int, End] = {}
@@ -32,7 +32,7 @@ class Ledger:
             insort(self._in_order, prefix)
         if self.ends.get(prefix) != end:
             self.ends[prefix] = end
-            self._context.ended.add(prefix)
+            self._context.ends[prefix] = end
             self._on_end(prefix, end)
 
     def between_neighbours(self, prefix: int, vantage: int) -> End | None:

@@ -1,0 +1,75 @@
+"""Asking past silent ends again, when what has been learned since puts them in doubt."""
+
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from typing import TypeAlias
+
+from hopfleet.core.tasks import Task, Work
+from hopfleet.planner import constants
+from hopfleet.planner.census.asker import Context, Unheard
+from hopfleet.planner.census.opinions import Opinion
+from hopfleet.planner.census.trace import Trace, distance
+from hopfleet.planner.census.view import View
+from hopfleet.planner.census.views import Views
+from hopfleet.planner.probing import Unsent
+
+SIFTED_AT_ONCE = 300  # ends, some 5 ms of work; a shard that stalls misses its slots
+
+Open: TypeAlias = tuple[View, Trace]
+
+
+class Review:
+    """One block's. It calls `retrace` for an end that falls, with the trace that went on."""
+
+    def __init__(
+        self, context: Context, views: Views, retrace: Callable[[int, Opinion | None], Work[None]]
+    ) -> None:
+        self._context, self._tasks = context, context.prober.tasks
+        self._views, self._retrace = views, retrace
+        self.open: dict[int, Open] = {}  # ends that later replies may revise
+        self._looks: dict[int, Task[None]] = {}  # past those, one at a time
+
+    def at_rest(self, prefixes: Iterable[int]) -> dict[int, Open]:
+        """Their open ends, but for those that are being looked at."""
+        return {p: self.open[p] for p in prefixes if p in self.open and p not in self._looks}
+
+    async def sweep(self, can_wait: Callable[[int], bool]) -> None:
+        """Ask past the doubtful ends again, until a whole sweep finds nothing. A router with a
+        tight limit would have answered at least one probe of it."""
+        while True:
+            prefixes = [prefix for prefix in self.open if not can_wait(prefix)]
+            doubtful = await self._doubtful(prefixes, widely=False)
+            if not (doubtful := doubtful or await self._doubtful(prefixes, widely=True)):
+                return
+            self._context.random.shuffle(doubtful)
+            await self._context.prober.sleep(constants.REFILL_S)
+            await self._tasks.each(doubtful, self.look, min(len(doubtful), constants.WIDEST_WINDOW))
+
+    async def _doubtful(self, prefixes: list[int], *, widely: bool) -> list[int]:
+        async def sift(first: int) -> list[int]:
+            part = self.at_rest(prefixes[first : first + SIFTED_AT_ONCE]).items()
+            return [p for p, (view, trace) in part if view.is_in_doubt(trace, widely=widely)]
+
+        parts = await self._tasks.gather(map(sift, range(0, len(prefixes), SIFTED_AT_ONCE)))
+        return [prefix for part in parts for prefix in part]
+
+    async def look(self, prefix: int, *, is_late: bool = False) -> None:
+        while (look := self._looks.get(prefix)) and not look.done:
+            await look
+        if opened := self.open.get(prefix):
+            look = self._looks[prefix] = self._tasks.spawn(self._ask(prefix, opened, is_late))
+            await look
+            if self._looks.get(prefix) is look:
+                del self._looks[prefix]
+
+    async def _ask(self, prefix: int, opened: Open, is_late: bool) -> None:
+        (view, trace), first = opened, None
+        with suppress(Unsent, Unheard):
+            if await view.ask_again(trace, is_late=is_late):
+                return
+            if trace.refusal:  # it may have taken the token that another path's refusal needed
+                self._views.doubt_ends_near(view, distance(trace.refusal))
+            await view.finish(trace)
+            first = Opinion.of(view, trace)
+        if self.open.get(prefix) is opened:
+            await self._retrace(prefix, first)

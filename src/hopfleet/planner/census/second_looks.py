@@ -1,0 +1,121 @@
+"""An end that rests on a silence, a refusal or a loop holds once it has outlasted an outage."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from contextlib import suppress
+from typing import Protocol
+
+from hopfleet.core.addresses import Address
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Result
+from hopfleet.core.tasks import Group, Turnstile
+from hopfleet.planner import constants
+from hopfleet.planner.census.asker import Context, Unheard
+from hopfleet.planner.census.opinions import Opinion
+from hopfleet.planner.census.pool import Pool
+from hopfleet.planner.census.repeat import Repeat
+from hopfleet.planner.census.views import Views
+from hopfleet.planner.probing import Unsent
+from hopfleet.topology import outages
+
+
+class Retracer(Protocol):
+    async def trace(self, prefix: int) -> None: ...
+
+    def recall(self, prefixes: list[int]) -> None: ...
+
+    async def look_past(self, prefix: int) -> None: ...
+
+
+class SecondLooks:
+    """One block's. They run in its `work`."""
+
+    def __init__(self, context: Context, views: Views, work: Group, block: Retracer) -> None:
+        self._context, self._prober = context, context.prober
+        self._views, self._work, self._block = views, work, block
+        self.young: dict[int, Repeat] = {}  # ends that have not yet lasted
+        self._former: defaultdict[int, list[Repeat]] = defaultdict(list)  # given up while young
+        self._falls: Counter[int] = Counter()
+        self._pools: defaultdict[Address, Pool] = defaultdict(lambda: Pool(context.random))
+        self._window = Turnstile(self._prober.tasks, constants.WIDEST_WINDOW)
+
+    def start(self, prefix: int, vantage: int, repeat: Repeat) -> None:
+        self.young[prefix] = repeat
+        self._work.start(self._look(prefix, vantage, repeat))
+
+    def give_up(self, prefix: int, repeat: Repeat | None = None) -> None:
+        """The prefix is traced again. If it ends as before, the time since then counts."""
+        if repeat := repeat or self.young.pop(prefix, None):
+            self._former[prefix].append(repeat)
+
+    def take(self, opinion: Opinion, began: float) -> bool:
+        """The end that an inquiry has found. False if the prefix keeps ending anew."""
+        trace, router = opinion.trace, self._context.router
+        prefix, repeat = trace.flow.prefix, Repeat.of(trace, opinion.end, self._prober.now)
+        if repeat.ending is Ending.REACHED and trace.is_at_host():
+            repeat.since = None  # it rests on answers alone
+        for old in (former := self._former.get(prefix, [])):
+            if router(old.last_hop) != router(repeat.last_hop):
+                self._block.recall(self._pools[old.last_hop].dissolve())
+                continue
+            trace.is_refused_elsewhere |= old.is_refusal
+            if old.ending is repeat.ending and repeat.since is not None:
+                has_lasted = old.since is None or outages.has_lasted(old.since, began)
+                repeat.since = None if has_lasted else old.since
+        if repeat.since is not None:
+            if self._falls[prefix] > constants.FEW_TRIES:
+                return False
+            self.start(prefix, opinion.view.vantage, repeat)
+        if former or repeat.since is not None:
+            self._prober.note("repeats", prefix, *repeat.row())
+        return True
+
+    def take_dissent(self, opinions: Iterable[Opinion], ending: Ending) -> None:
+        """The map shows a pair its own refusal or loop, though the prefix has another `ending`."""
+        for view, trace, end, _ in opinions:
+            if end.ending is not ending and (trace.refusal or trace.turn):
+                repeat = Repeat.of(trace, end, self._prober.now)
+                self._work.start(self._look(trace.flow.prefix, view.vantage, repeat))
+
+    async def _look(self, prefix: int, vantage: int, repeat: Repeat) -> None:
+        assert repeat.since is not None
+        await self._prober.until(outages.due(repeat.since))
+        await self._window.enter(0)
+        if self.young.get(prefix) is repeat:
+            await self._try(prefix, vantage, repeat)
+        elif not repeat.is_silence:
+            with suppress(Unsent, Unheard):
+                if change := await self._find_change(prefix, vantage, repeat):
+                    await self._outdate(prefix, vantage, repeat, change)
+        self._window.leave()
+
+    async def _try(self, prefix: int, vantage: int, repeat: Repeat) -> None:
+        holds = False
+        with suppress(Unsent, Unheard):
+            if change := await self._find_change(prefix, vantage, repeat):
+                await self._outdate(prefix, vantage, repeat, change)
+            holds = change is None
+        if self.young.get(prefix) is repeat:
+            self._falls.update([] if holds else [prefix])
+            await (self._block.look_past if holds else self._block.trace)(prefix)
+        if self.young.get(prefix) is repeat:
+            del self.young[prefix]
+            repeat.since = None
+            self._prober.note("repeats", prefix, *repeat.row())
+
+    async def _find_change(self, prefix: int, vantage: int, repeat: Repeat) -> Result | None:
+        """Each silent end is asked past its router in any case, which costs no reply. That the
+        router is still on the way, a sample of its prefixes can show."""
+        pool = self._pools[repeat.last_hop]
+        if repeat.is_silence and pool.spares(prefix):
+            return None
+        if (view := self._views.of(vantage)) is None:
+            raise Unsent
+        if not (change := await view.find_change(prefix, repeat)):
+            pool.agree()
+        return change
+
+    async def _outdate(self, prefix: int, vantage: int, repeat: Repeat, change: Result) -> None:
+        """Void the prefix's results so far, unless a limit or a balancer can explain the change."""
+        if (view := self._views.of(vantage)) and await view.has_changed(prefix, repeat, change):
+            self._prober.note("outdated", prefix, change.id)
