@@ -34,6 +34,7 @@ FEW_TRIES, MOST_TRIES = 3, 16  # where one lost reply would mislead, and where m
 # Of probes past a router where one flow has paths of several lengths, and where that router itself
 # answers only some probes, as at the end of a rare long branch.
 FICKLE_MISSES, PATCHY_MISSES = 0.6, 0.9
+RAREST_BRANCH_TRIES = 144  # all miss one of a balancer's 16 branches with FALSE_END_RISK
 DISCOVERY_S = 3.6  # Address Unreachable waits 3 s for neighbour discovery (RFC 4861)
 LATE_SHARE = 0.1  # of probes into a prefix that seem unanswered draw one
 REFILL_S = 1.0  # the tightest common limit gains a token in this time

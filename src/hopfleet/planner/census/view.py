@@ -334,7 +334,10 @@ class View:
             least = 2 * constants.FEW_TRIES  # other work may keep that router's bucket drained
         if top in trace.zeroes and record.quotes:
             least = 2 * constants.FEW_TRIES  # it has answered for the router before it
-        if self._is_on_rare_branch(record):
+        is_rare = self._is_on_rare_branch(record)
+        if (is_rare or self._is_fickle) and trace.misses.get(top, 0) >= constants.FEW_TRIES:
+            least = constants.RAREST_BRANCH_TRIES  # few probes meet even this router
+        if is_rare:
             tries = max(least, record.tries(constants.PATCHY_MISSES))
         else:
             missing = constants.FICKLE_MISSES if self._is_fickle else min(self._context.loss, 0.5)
