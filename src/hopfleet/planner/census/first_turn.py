@@ -49,7 +49,8 @@ async def earlier_flow(asker: Asker, loop: Trace, turn: range) -> int | None:
             repeats[number] = met == await ask(other, turn)
             seen.update(places(other))
 
-    for flows in doubling(constants.TURN_FLOWS, constants.WAYS_INTO_LOOP):
+    # Fewer would too often all take the same of two links.
+    for flows in doubling(constants.TURN_FLOWS, constants.MOST_TRIES):
         numbers = [asker.context.random.randint(0, MAX_FLOW) for _ in flows]
         await together(asker.context.prober.tasks, map(compare, numbers))
         if any(repeats.values()):
