@@ -117,7 +117,9 @@ def main():
             "paths": round(run.score.paths.accuracy.share, 4),
             "last_hops": round(run.score.targets.last_hops.share, 5),
             "failures": run.failures(),
-            "examples": run.score.examples if run.failures() else {},
+            "examples": {
+                kind: some[:2] for kind, some in run.score.examples.items() if "false" in kind
+            },
         }
     return stop(bool(figures["audit"]["failures"]))
 

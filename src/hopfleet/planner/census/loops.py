@@ -21,7 +21,7 @@ class Loops:
 
     def __init__(self, asker: Asker) -> None:
         self._asker = asker
-        self._walked: dict[_Members, tuple[range, Trace]] = {}
+        self._walked: dict[_Members, list[tuple[range, Trace]]] = {}  # one for each way in
         self._walking: dict[_Members, Future[None]] = {}
 
     def forget(self) -> None:
@@ -44,8 +44,7 @@ class Loops:
         is_unbroken = not trace.arrival and max(trace.misses, default=0) < top - period
         if members in self._walking:
             await self._walking[members]
-        if members in self._walked:
-            turn, walked = self._walked[members]
+        for turn, walked in self._walked.get(members, ()):
             if await self._enters_alike(trace, walked, turn):
                 if is_unbroken or await self._goes_on(trace, top, turn):
                     trace.routers, trace.turn = walked.routers | routers, turn
@@ -72,7 +71,7 @@ class Loops:
             trace.turn = turn
             # Where addresses take turns, another prefix may not have heard those of this turn.
             if not trace.is_fickle and trace.earlier_flow is None:
-                self._walked[members] = turn, trace
+                self._walked.setdefault(members, []).append((turn, trace))
 
     async def _read(self, trace: Trace, turn: range) -> tuple[range, WayBack]:
         """Where a router changes what its neighbour hashes, the first turn may cross another of
