@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from hopfleet.budget.limits import PATIENCE
+from hopfleet.budget.limits import PATIENCE_S
 from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.core.job import Job
 from hopfleet.lab.emulator.buckets import Tokens
@@ -113,6 +113,14 @@ def test_pieces_that_drain_one_bucket_share_its_limit():
     assert counter.calendar.routers[ROUTER].router.rate == 10
 
 
+def test_a_pieces_limit_goes_if_the_whole_has_outrun_it():
+    ask(5, lambda *_: True, counter := new_counter())
+    counter.calendar.restore([(PIECE, Kind.TOTAL, 1.0, 0)])
+    counter.calendar.routers.identify({PIECE: ROUTER})
+    assert not ask(8, lambda *_: True, counter)
+    assert not any({row[:2]: row[2] for row in counter.calendar.limits_changed}.values())
+
+
 def test_a_limit_that_is_gone_is_lifted_only_if_probes_wait_for_it():
     for at_once, limits in (1, {Kind.TOTAL: 10}), (60, {}):
         counter = new_counter()
@@ -125,4 +133,4 @@ def test_a_trial_that_brings_drops_is_undone_and_not_soon_repeated():
     counter.calendar.restore([(ROUTER, Kind.TOTAL, 10.0, 100)])
     assert ask(300, answers, counter) == {Kind.TOTAL: 10}
     assert 0 < answers.drops < 30
-    assert counter.calendar.limits_changed[-3] == (ROUTER, Kind.TOTAL, 10, 4 * PATIENCE)
+    assert counter.calendar.limits_changed[-3] == (ROUTER, Kind.TOTAL, 10, 4 * 10 * PATIENCE_S)

@@ -6,7 +6,7 @@ import numpy as np
 
 from hopfleet.budget import drops, pools
 from hopfleet.budget._calendar import Account, Clerk, Client
-from hopfleet.budget.limits import PATIENCE, TRIAL_PATIENCE, Limit, Limits
+from hopfleet.budget.limits import PATIENCE_S, TRIAL_PATIENCE, Limit, Limits
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEARNED_CAUTION, LEAST_ROOM, Router, Routers
 from hopfleet.budget.turns import Turns
@@ -65,6 +65,7 @@ class Calendar:
         self._pools = pools.Pools(self.routers.usual.reserve, now)
         self._aliasing, self._paced_for = Account(), -1.0
         self._served_at = 0.0
+        self._limited: set[Address] = set()  # under which limits have been told
         self._remembered = 0
         self._clerk = clerk = Clerk()
         clerk.interfaces, clerk.pools = self.routers, self._pools
@@ -108,9 +109,8 @@ class Calendar:
             if rate is None:
                 continue
             if limits := self._limits_of(router := self._router(address)):
-                limits.hold(
-                    Kind(kind), Limit(rate, max((patience or PATIENCE) // 2, TRIAL_PATIENCE))
-                )
+                patience = (patience or round(PATIENCE_S * rate)) // 2
+                limits.hold(Kind(kind), Limit(rate, max(patience, TRIAL_PATIENCE)))
                 self._impose(router)
             else:  # it has been listed since
                 self.limits_changed.append((address, kind, None, 0))
@@ -240,12 +240,15 @@ class Calendar:
             if router.limits and router.limits.take_rest():
                 router.owe(REST_S, self.routers.now)
 
-    def _fit(self, pieces: list[Router]) -> bool:
-        """Whether one bucket for them all changes their limits."""
+    def _replies_of(self, pieces: list[Router]) -> drops.Probes:
         interfaces = [self.routers[address] for each in pieces for address in each.addresses]
         packed = b"".join([self._clerk.replies_of(each, FITTED_REPLIES) for each in interfaces])
         replies = np.frombuffer(packed, drops.PROBE)
-        replies = replies[np.argsort(replies["at"], kind="stable")[-FITTED_REPLIES:]]
+        return replies[np.argsort(replies["at"], kind="stable")[-FITTED_REPLIES:]]
+
+    def _fit(self, pieces: list[Router]) -> bool:
+        """Whether one bucket for them all changes their limits."""
+        replies = self._replies_of(pieces)
         since = replies["at"].min(initial=np.inf)
         suspects = {each: each.limits for each in pieces if each.limits and each.limits.is_suspect}
         misses = [miss for limits in suspects.values() for miss in limits.misses_since(since)]
@@ -263,6 +266,9 @@ class Calendar:
     def _hear(self, router: Router, vantage: int, refused: bool) -> None:
         if (limits := router.limits) is None:
             return
+        if limits.is_inherited:
+            limits.refute(self._replies_of([router]))
+            self._impose(router)
         keys = {Kind.SOURCE: (Kind.SOURCE, vantage), Kind.UNREACHABLES: Kind.UNREACHABLES}
         accounts = {
             kind: router.gates.get(keys[kind]) if kind else router  # type: ignore[call-overload]
@@ -280,6 +286,11 @@ class Calendar:
             router.limits.drop_above(router.pace.budget.rate)
         self.routers.review(router)
         standing = router.limits.standing if router.limits else {}
+        # A row under another of its addresses would outlive the change.
+        others = self._limited.intersection(router.addresses) - {router.face.address}
+        self._limited -= others
+        self._limited.add(router.face.address)
         for kind in Kind:
             rate, patience = standing.get(kind) or (None, 0)
+            self.limits_changed += [(address, kind, None, 0) for address in sorted(others)]
             self.limits_changed.append((router.face.address, kind, rate, patience))

@@ -26,6 +26,8 @@ BASELINE_S = 10.0  # before the first miss
 
 Probes = NDArray[np.void]
 Mask = NDArray[np.bool_]
+Rows = NDArray[np.int64]
+Reals = NDArray[np.float64]
 
 
 def explain(
@@ -35,19 +37,12 @@ def explain(
     from `since` on."""
     unanswered = np.array([(at, 0, vantage, refused) for at, vantage, refused, _ in misses], PROBE)
     probes = np.concatenate([replies, unanswered])
-    delays_s = np.full(probes["vantage"].max(initial=0) + 1, LONGEST_DELAY_S)
-    np.minimum.at(delays_s, replies["vantage"], replies["delay_s"])
-    probes["at"] += delays_s[probes["vantage"]]
-    order = np.argsort(probes["at"], kind="stable")
+    order = _by_arrival(probes, replies)
     probes, missed = probes[order], order >= len(replies)
     sure = np.array([False] * len(replies) + [miss[-1] for miss in misses], bool)[order]
     found: dict[Kind, float] = {}
     while sure.sum() >= SURE_MISSES:
-        scopes = {  # a tie goes to the one that slows the fewest probes
-            Kind.UNREACHABLES: np.flatnonzero(probes["refused"]),
-            Kind.SOURCE: np.argsort(probes["vantage"], kind="stable"),
-            Kind.TOTAL: np.arange(len(probes)),
-        }
+        scopes = _scopes(probes)
         fits = [
             (*fit, kind)
             for kind, rows in scopes.items()
@@ -62,6 +57,45 @@ def explain(
     return found
 
 
+def has_outrun(replies: Probes, kind: Kind, rate: float) -> bool:
+    """Whether no such bucket could have given these."""
+    probes, rates = replies.copy(), np.array([rate])
+    probes = probes[_by_arrival(probes, replies)]
+    probes = probes[_scopes(probes)[kind]]
+    in_use = _in_use(probes, np.arange(len(probes)), kind, rates)
+    return bool((in_use >= _largest_burst(rates)).any())
+
+
+def _by_arrival(probes: Probes, replies: Probes) -> Rows:
+    """Add each vantage's delay to the probes' times, and return their order."""
+    delays_s = np.full(probes["vantage"].max(initial=0) + 1, LONGEST_DELAY_S)
+    np.minimum.at(delays_s, replies["vantage"], replies["delay_s"])
+    probes["at"] += delays_s[probes["vantage"]]
+    return np.argsort(probes["at"], kind="stable")
+
+
+def _scopes(probes: Probes) -> dict[Kind, Rows]:
+    """The probes that each kind of limit counts. A tie goes to the first, which slows fewest."""
+    return {
+        Kind.UNREACHABLES: np.flatnonzero(probes["refused"]),
+        Kind.SOURCE: np.argsort(probes["vantage"], kind="stable"),
+        Kind.TOTAL: np.arange(len(probes)),
+    }
+
+
+def _in_use(probes: Probes, replies_before: Rows, kind: Kind, rates: Reals) -> Reals:
+    """The tokens that its bucket lacks, by rate and probe."""
+    gaps_s = np.diff(probes["at"], prepend=probes["at"][:1])
+    if kind is Kind.SOURCE:  # a gap that fills any bucket comes before each source
+        gaps_s[np.diff(probes["vantage"], prepend=-1) != 0] = len(probes)
+    drawn = replies_before - rates[:, None] * np.cumsum(gaps_s)
+    return np.asarray(drawn - np.minimum.accumulate(drawn, axis=1))
+
+
+def _largest_burst(rates: Reals) -> Reals:
+    return np.maximum(LARGEST_BURST, LONGEST_BURST_S * rates)
+
+
 def _fit(
     probes: Probes, missed: Mask, sure: Mask, kind: Kind, since: float
 ) -> tuple[float, float, Mask] | None:
@@ -69,16 +103,12 @@ def _fit(
     if sure.sum() < SURE_MISSES or missed.all():
         return None
     at, vantage = probes["at"], probes["vantage"]
-    gaps_s = np.diff(at, prepend=at[0])
-    is_first = (np.diff(vantage, prepend=-1) != 0) & (kind is Kind.SOURCE)  # of its bucket
-    gaps_s[is_first] = len(at)  # which fills any
-    replies_before: NDArray[np.int64] = np.cumsum(~missed) - ~missed
-    drawn = replies_before - RATES[:, None] * np.cumsum(gaps_s)
-    in_use = drawn - np.minimum.accumulate(drawn, axis=1)  # by rate and probe
+    replies_before: Rows = np.cumsum(~missed) - ~missed
+    in_use = _in_use(probes, replies_before, kind, RATES)
     most = in_use[:, ~missed].max(axis=1)
     # By rate, jitter and probe.
     is_empty = in_use[:, None] > (most[:, None] - RATES[:, None] * JITTERS_S)[..., None] + 1e-6
-    is_empty &= (most < np.maximum(LARGEST_BURST, LONGEST_BURST_S * RATES))[:, None, None]
+    is_empty &= (most < _largest_burst(RATES))[:, None, None]
 
     # Loss may be one vantage's, or come and go, so only the probes beside the misses are compared.
     is_near = (at >= max(at[missed].min() - BASELINE_S, since)) & (at <= at[missed].max())
@@ -100,7 +130,7 @@ def _fit(
     return float(score), float(RATES[rate]), is_empty[rate, jitter] & missed
 
 
-def _entropy(a: NDArray[np.int64], b: NDArray[np.int64]) -> NDArray[np.float64]:
+def _entropy(a: Rows, b: Rows) -> Reals:
     """Of so many misses and replies, in nats.
 
     >>> round(float(_entropy(np.array(1), np.array(1))), 2)

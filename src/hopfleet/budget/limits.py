@@ -15,15 +15,16 @@ from hopfleet.core.findings import LimitKind as Kind
 
 KEPT_MISSES = 96
 FIT_GROWTH = 8  # a fit is due after one new miss for every so many that are kept
-# Replies that others had to wait behind, before a trial and before each further doubling.
-PATIENCE, TRIAL_PATIENCE, MOST_PATIENCE = 1_000, 40, 60_000
+# Replies that others had to wait behind: before a trial, in seconds of the limit; before each
+# further doubling; and at most.
+PATIENCE_S, TRIAL_PATIENCE, MOST_PATIENCE = 600, 40, 60_000
 FIRST_REST = 8  # misses; each further rest takes twice as many
 REVISED_S = 5.0  # for which the same drops may yet be explained by another kind of limit
 
 
 class Limit(NamedTuple):
     rate: float
-    patience: int = PATIENCE
+    patience: int
 
 
 class Limits:
@@ -33,6 +34,7 @@ class Limits:
         self._misses: dict[tuple[float, int], tuple[bool, bool]] = {}
         self.forgotten_at = -math.inf  # of the latest miss that is no longer kept
         self._unfitted, self._unrested, self._rests = 0, 0, 0
+        self.is_inherited = False  # from a piece, and not yet held against the whole's replies
         self._learned_at: dict[Kind, float] = {}
         self._waited: Counter[Kind] = Counter()
 
@@ -72,8 +74,9 @@ class Limits:
                 del self.standing[kind], self.rates[kind]
         for kind, rate in sorted(found.items() - before.items()):
             self._learned_at[kind] = now
-            has_failed = self._is_on_trial(kind)
-            patience = 4 * max(self.standing[kind].patience, PATIENCE) if has_failed else PATIENCE
+            patience = round(PATIENCE_S * rate)
+            if self._is_on_trial(kind):
+                patience = 4 * max(self.standing[kind].patience, patience)
             self.hold(kind, Limit(rate, min(patience, MOST_PATIENCE)))
         return self.rates != before
 
@@ -87,9 +90,18 @@ class Limits:
     def absorb(self, other: "Limits") -> None:
         """Of another piece of the router."""
         self._misses |= other._misses
-        self._unfitted = len(self._misses)
+        self._unfitted, self.is_inherited = len(self._misses), True
         for kind, limit in other.standing.items():
             self.hold(kind, max(limit, self.standing.get(kind, limit)))
+
+    def refute(self, replies: drops.Probes) -> None:
+        """Lift those that it has outrun. One for all may then have been one for each source."""
+        self.is_inherited = False
+        for kind in Kind:
+            if (limit := self.standing.get(kind)) and drops.has_outrun(replies, kind, limit.rate):
+                del self.standing[kind], self.rates[kind]
+                if kind is Kind.TOTAL and Kind.SOURCE not in self.standing:
+                    self.hold(Kind.SOURCE, limit)
 
     def hear(self, binding: list[Kind]) -> bool:
         """Whether a reply raises one of the limits that probes wait for."""

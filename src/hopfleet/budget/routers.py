@@ -348,9 +348,9 @@ class Routers(dict[Address, Interface]):
         if not old.addresses:
             new.remembered += old.remembered
             new.taken_s += old.taken_s
-            if old.limits and new.name is None:
+            if (old.limits or new.limits) and new.name is None:
                 new.limits = new.limits or Limits()
-                new.limits.absorb(old.limits)
+                new.limits.absorb(old.limits or Limits())
             for piece in old, *old.hosted:
                 self._unhost(piece)
             del self.by_identity[old.identity], old.face
