@@ -87,7 +87,8 @@ def build(
         book, labels = numbering.result(), labelling.result()
         bare, identity, tally = _index(job, found, selection, book, labels, out_dir, pool, aside)
         del selection
-        bare = withdraw_replies_past_targets(replace(bare, refusals=own.refusals(book)))
+        bare = replace(bare, refusals=own.refusals(book))
+        bare = withdraw_replies_past_targets(bare, own.past_targets(book))
         bare, shortfalls = withdraw_short_ends(spines.with_turn_offs(bare))
         if cancelled:
             withdraw_lifted_blocks(bare.prefixes, job)

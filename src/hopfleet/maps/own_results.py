@@ -45,6 +45,9 @@ class OwnResults:
         self._refused = self._current(
             hops.select(_REFUSAL).filter(pc.is_in(hops["outcome"], refusals))
         )
+        self._past = hops.select(["prefix", "responder"]).filter(
+            pc.equal(hops["purpose"], Purpose.LINK.value)
+        )
         self._traced = hops.schema.empty_table()
         if job.watched:
             prefixes = pa.array(distinct(ix.high(self.watched)), pa.uint32())
@@ -60,6 +63,11 @@ class OwnResults:
         kept = first_rows(hashed(*columns))
         kept = kept[np.lexsort((to_numpy(rows["id"])[kept], key[kept]))]
         return ix.Refusals(*(column[kept] for column in columns))
+
+    def past_targets(self, book: AddressBook) -> Array:
+        """The keys (prefix, address) that were met in a look past its target."""
+        rows = self._past.drop_null()
+        return ix.pair_key(to_numpy(rows["prefix"]), book.ids(rows["responder"]))
 
     def traces(self) -> dict[int, list[Result]]:
         """By (prefix, vantage), in the order of sending."""

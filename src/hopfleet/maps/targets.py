@@ -7,22 +7,25 @@ import numpy as np
 from hopfleet.core.findings import Ending
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find
-from hopfleet.maps.branching.arcs import rows_under
+from hopfleet.maps.branching.arcs import rows_at, rows_under
 from hopfleet.maps.branching.steps import last_hops
 from hopfleet.maps.walk import chunks, walk
 
 
-def withdraw_replies_past_targets(index: ix.Index) -> ix.Index:
+def withdraw_replies_past_targets(index: ix.Index, met: Array) -> ix.Index:
     """A target that answers may be a router, and the prefix's other addresses then lead on past
-    the end of its path. Their replies from there are no sign that the path is cut short."""
+    the end of its path. Their replies from there are no sign that the path is cut short.
+    `met` has the keys (prefix, address) that the planner found where a target had answered."""
     prefixes, replies, router = index.prefixes, index.replies, index.addresses.router
     tree = np.where(prefixes.ending == Ending.REACHED, prefixes.tree, NONE)
     links = index.links.take(index.links.were_travelled())
     onward = distinct(ix.pair_key(router[links.near], links.far))
-    past = _past_ends(index, onward)
-    met = np.flatnonzero(np.isin(replies.address, ix.low(past)))
-    keys = ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met])
-    if not len(dropped := met[find(past, keys) != NONE]):
+    ends, met = last_hops(index), ix.pair_key(tree[ix.high(met)], ix.low(met))
+    ends = ends[np.isin(ix.high(ends), ix.high(met))]
+    held = ix.high(np.intersect1d(_past_ends(index, onward, ends), met))
+    ends = ends[np.isin(ix.high(ends), held)]
+    past = _past_ends(index, onward, np.append(ends, _beside(index, tree, ends)))
+    if not len(dropped := _replies_of(replies, tree, past)):
         return index
     refusals = index.refusals
     is_past = find(past, ix.pair_key(tree[ix.high(refusals.key)], refusals.address)) != NONE
@@ -34,11 +37,26 @@ def withdraw_replies_past_targets(index: ix.Index) -> ix.Index:
     )
 
 
-def _past_ends(index: ix.Index, onward: Array) -> Array:
-    """The keys (tree, address) of what follows its ends, up to the first router of any other tree.
+def _replies_of(replies: ix.Replies, tree: Array, keys: Array) -> Array:
+    """The rows of some sorted keys (tree, address)."""
+    met = np.flatnonzero(np.isin(replies.address, ix.low(keys)))
+    own = ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met])
+    rows: Array = met[find(keys, own) != NONE]
+    return rows
+
+
+def _beside(index: ix.Index, tree: Array, ends: Array) -> Array:
+    """The keys (tree, address) that some pair met at the hop of one of these ends. A target's
+    router may have several ways in."""
+    replies = index.replies
+    _, rows = rows_at(replies.key, distinct(replies.key[_replies_of(replies, tree, ends)]))
+    return distinct(ix.pair_key(tree[ix.high(replies.key[rows])], replies.address[rows]))
+
+
+def _past_ends(index: ix.Index, onward: Array, ends: Array) -> Array:
+    """The keys (tree, address) of what follows the ends, up to the first router of another tree.
     `onward` has the links' keys (router, far end)."""
-    router, ends = index.addresses.router, last_hops(index)
-    passed = np.append(index.onward.key, ends)
+    router, passed = index.addresses.router, np.append(index.onward.key, last_hops(index))
     planned = distinct(ix.pair_key(ix.high(passed), router[ix.low(passed)]))
     is_on_paths = np.zeros(len(router), bool)
     is_on_paths[ix.low(planned)] = is_on_paths[router[ix.low(index.approaches.key)]] = True
