@@ -1,0 +1,26 @@
+# Where `::1` was a router's own address, that router had no link
+
+## How it showed
+On Linux routers, no link led to the edge router, and the map estimated its path accuracy at 0.
+
+## Cause
+The census and the trees go to the target's own address, which the router answers as a host. The sample's flows go to other addresses, met the router, and so refuted every path.
+
+## Fix
+Paths still end before the target. The sample also asks the target's own address at its last hop. `planner/past_targets.py` sends one probe to another address of each reached prefix, and proves the links of any new router.
+
+Other steps' flows roam too, and their replies from past the end made paths `unknown`. The builder sets those aside. Three attempts failed first:
+
+- Leaving the links to the usual leads filled the pairs with such replies: 45% of paths were whole. The probes now have a purpose of their own.
+- Setting aside whatever a link leads to from a tree's end took loops' ways back too, and cost 0.2 points of branch recall on `plain`.
+- Sparing routers that lead back into the tree still cost 0.2 points of paths on `rough`. Now the look past the target must have met the router. On three networks without such targets, no reply is set aside.
+
+Moving such a prefix to another address would list the router in its paths. It was not built: successors, watched pairs and `diff` all rely on one steady address.
+
+With branches before the router, 3 of 40 drawn rounds still had some paths that end in `unknown`.
+
+## Test
+`tests/planner/test_past_targets.py`.
+
+## Cost
+About 300 probes in a round of 3,000 prefixes, or 0.1%, and one for each pair of the sample.
