@@ -108,9 +108,9 @@ def test_a_covering_route_leads_to_another_last_hop(disturb):
     check(Count(network))
 
 
-def check_map(drawing, network, out, *incidents):
+def check_map(drawing, network, out, *incidents, **options):
     conditions = Conditions(incidents=incidents)
-    result = Round(network, network.job(), out, drawing.names, conditions=conditions)
+    result = Round(network, network.job(**options), out, drawing.names, conditions=conditions)
     score = result.check_promises().score
     assert score.targets.last_hops.share == score.paths.accuracy.share == 1
     map_ = Map(out)
@@ -132,6 +132,13 @@ def test_the_map_keeps_nothing_of_an_outage(disturb, tmp_path, kind, at_s, crash
     disturb(network, kind, range(8), 4, at_s)
     crashes = [Incident(crash_s, Mishap.CRASH, "shard")] * bool(crash_s)
     assert retraced(check_map(drawing, network, tmp_path, *crashes)) <= set(range(8))
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_nor_where_targets_have_no_origin(disturb, tmp_path, kind):
+    network = (drawing := sites()).network()
+    disturb(network, kind, range(8), 4, 0)
+    check_map(drawing, network, tmp_path, asn=False)
 
 
 @pytest.mark.parametrize("vantage", range(3))

@@ -48,6 +48,7 @@ class Origin:
         self._classes = 0  # with those that are being spanned
         self._asides: dict[Hashable, Task[Route]] = {}  # for strangers
         self._has_ends: Future[None] = Future()
+        self._is_traced = False  # the census has only loops and revisions left
         destination.lossy_after = crew.census.lossy_after
         destination.prefixes = len(prefixes)
         # They may cost about as many probes again as it takes to find the strangers.
@@ -69,7 +70,7 @@ class Origin:
         routes = {prefix: route for route in self.routes for prefix in route.members}
         group = Group(self._tracer.tasks)
         while not self._census.done:
-            self._place(routes, group, can_wait=True)
+            self._place(routes, group, can_wait=not self._is_traced)
             await self._tracer.prober.sleep(constants.IDENTITY_S)
         self._place(routes, group, can_wait=False)
         await group.finish()
@@ -81,8 +82,13 @@ class Origin:
 
     async def _count(self) -> None:
         rank = self._tracer.rank(self._destination, Stage.SPAN)
-        await self._crew.census.run(self.prefixes, rank, self._on_end)
+        await self._crew.census.run(self.prefixes, rank, self._on_end, self._on_traced)
         self._tracer.tasks.resolve(self._has_ends, None)
+
+    def _on_traced(self) -> None:
+        self._is_traced = True
+        if self._ends:
+            self._tracer.tasks.resolve(self._has_ends, None)
 
     def _on_end(self, prefix: int, end: End) -> None:
         if end.ending in _FITNESS and end.last_hop and prefix not in self._crew.placed:

@@ -48,6 +48,7 @@ class Context:
     reviewed: set[int] = field(default_factory=set)  # keys of blocks and of last hops that are done
     # Some ends at each last hop that was cleared while these vantages were away.
     unasked: list[tuple[dict[int, End], set[int]]] = field(default_factory=list)
+    looping: set[int] = field(default_factory=set)  # prefixes that seem to, and so take long
     routed: dict[int, int] = field(default_factory=dict)  # a traced prefix, by block
 
     def __post_init__(self) -> None:

@@ -44,9 +44,10 @@ class Block:
         rank: int,
         hint: Callable[[int], End | None],
         on_end: Callable[[int, End], None],
+        on_traced: Callable[[], None],
     ) -> None:
         self._context, self._prober, self._prefixes = context, context.prober, prefixes
-        self._rank, self._hint = rank, hint
+        self._rank, self._hint, self._on_traced = rank, hint, on_traced
         self._views = Views(context, prefixes, rank)
         allowance = Allowance(self._prober, len(prefixes))
         self._no_precedents = partial(Precedents, context, self._views, allowance, self.recall)
@@ -60,26 +61,30 @@ class Block:
         self._retried: set[int] = set()  # after that
         self._present = set(range(len(context.job.vantages)))  # at all of those retries
         self._tracing: set[int] = set()
-        self._traced = self._most = 0  # inquiries that are over, and when all but a few first are
+        self._untraced: set[int] = set()  # that have had no inquiry yet
+        self._inquiries = 0  # that are over
         self._suspects: dict[int, End] = {}  # a predecessor's, which need another trace
         self._glimpses: dict[int, End] = {}  # and those that need a second opinion
         self._further: dict[int, End | None] = {}  # what a witness found past a prefix's stop
         self._behind: Counter[Address] = Counter()
 
-    async def run(self, inherited: Inheritance, on_traced: Callable[[], None]) -> None:
+    async def find(self, inherited: Inheritance) -> None:
+        """Until each prefix has an end."""
         prefixes = [prefix for prefix in self._prefixes if not self._inherit(prefix, inherited)]
         self._saved.begin(prefixes)
-        if not (most := math.ceil((1 - constants.STRAGGLERS) * len(prefixes))):
-            self._stops.top_up()
-        self._most = most
+        self._untraced.update(prefixes)
         self._context.random.shuffle(prefixes)  # so that each last hop has work from the start
         await self._trace_all(prefixes)
+        self._stops.top_up()
         self._call_witnesses()
         await self._sweep()
-        on_traced()
-        traced = -1
-        while traced < self._traced:  # each new end may call for all of this again
-            traced = self._traced
+        self._on_traced()
+
+    async def settle(self) -> None:
+        """Until none can be revised any more."""
+        inquiries = -1
+        while inquiries < self._inquiries:  # each new end may call for all of this again
+            inquiries = self._inquiries
             self._call_witnesses()
             self._work.start(self._retry_failures())
             await self._work.finish()
@@ -209,9 +214,7 @@ class Block:
         else:
             verdict = await (inquiry.canvass() if is_canvass else inquiry.run(first))
         self._tracing.remove(prefix)
-        self._traced += 1
-        if self._traced == self._most:
-            self._stops.top_up()
+        self._inquiries += 1
         if isinstance(verdict, Opinion):
             self._conclude(verdict, began)
             self._second_looks.take_dissent(inquiry.opinions, verdict.end.ending)
@@ -219,6 +222,12 @@ class Block:
             self._saved.save(prefix, Verdict(verdict))
             if verdict.ending in _MAY_PASS and prefix not in self._retried:
                 self._failed[prefix] = self._prober.now
+        if prefix in self._untraced:
+            self._untraced.remove(prefix)
+            if len(self._untraced) < constants.STRAGGLERS * len(self._prefixes):
+                self._stops.top_up()
+            if self._untraced <= self._context.looping:
+                self._on_traced()
 
     def _conclude(self, opinion: Opinion, began: float) -> None:
         view, trace, end, _ = opinion

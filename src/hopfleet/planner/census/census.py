@@ -7,6 +7,7 @@ from random import Random
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings
 from hopfleet.core.job import Job
+from hopfleet.core.tasks import Task
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import by_last_hop
@@ -39,6 +40,9 @@ class Census:
         self._context = Context(prober, job, flows, random, self.vantages, proofs_loss)
         self.lossy_after = self._context.lossy_after
         self._hint = last_ends(Map(previous), job) if previous else lambda _: None
+        # By prefix, where a block has mixed origins: its rest, and who hears of revisions.
+        self._regrouped: dict[int, Task[None]] = {}
+        self._listeners: dict[int, Callable[[int, End], None]] = {}
         self._inherited = Inheritance(saved)
         self.appeals = Appeals(self._context, saved, self._inherited.ends)
         self.vantages.on_reply = self.appeals.hear
@@ -69,33 +73,67 @@ class Census:
         on_traced: Callable[[], None] = lambda: None,
     ) -> None:
         """Find one block's ends. `on_end` hears of each at once, and again if it is revised.
-        `on_traced` hears when only revisions are left to come."""
-        if (key := hash((prefixes[0], len(prefixes)))) in self._context.reviewed:
+        `on_traced` hears when only loops and revisions are left to come, and again after the loops.
+        """
+        if prefixes[0] not in self._regrouped:
+            return await self._settle(await self._find(prefixes, rank, on_end, on_traced), prefixes)
+        settlings = dict.fromkeys(map(self._regrouped.pop, prefixes))
+        self._listeners |= dict.fromkeys(prefixes, on_end)
+        for prefix in prefixes:
+            on_end(prefix, self._context.ends[prefix])
+        on_traced()
+        for settling in settlings:
+            await settling
+        for prefix in prefixes:
+            del self._listeners[prefix]
+
+    async def _find(
+        self,
+        prefixes: list[int],
+        rank: int,
+        on_end: Callable[[int, End], None],
+        on_traced: Callable[[], None] = lambda: None,
+    ) -> Block:
+        if _key(prefixes) in self._context.reviewed:
             self._inherited.unsure.difference_update(prefixes)
-        block = Block(self._context, prefixes, rank, self._hint, on_end)
-        await block.run(self._inherited, on_traced)
-        self._context.prober.note("searched", [key])
+        block = Block(self._context, prefixes, rank, self._hint, on_end, on_traced)
+        await block.find(self._inherited)
+        return block
+
+    async def _settle(self, block: Block, prefixes: list[int]) -> None:
+        await block.settle()
+        self._context.prober.note("searched", [_key(prefixes)])
 
     async def regroup(
         self, blocks: list[list[int]], at_once: int, on_origins: Callable[[list[list[int]]], None]
     ) -> None:
-        """Find the ends of blocks that mix origins, and hand over a block for each origin: once
-        when only the slowest are left, and again for those."""
-        ends: dict[int, End] = {}
-        left = len(blocks)
+        """Find the ends of blocks that mix origins, and hand over a block for each origin, to be
+        `run`: when only the slowest are left, again for those, and last for any late ends."""
+        tasks, left = self._context.prober.tasks, len(blocks)
+        settlings: dict[int, Task[None]] = {}
+
+        def tell(prefix: int, end: End) -> None:
+            if listener := self._listeners.get(prefix):
+                listener(prefix, end)
+
+        def hand_over() -> None:
+            ends = self._context.ends
+            last_hops = {p: a for p in settlings if p in ends and (a := ends[p].last_hop)}
+            self._regrouped |= {prefix: settlings.pop(prefix) for prefix in last_hops}
+            on_origins(by_last_hop(last_hops))
 
         async def count(rank: int) -> None:
             nonlocal left
-            own: dict[int, End] = {}
-            await self.run(blocks[rank], rank, own.__setitem__)
-            ends.update(own)
+            block = await self._find(blocks[rank], rank, tell)
+            settling = tasks.spawn(self._settle(block, blocks[rank]))
+            settlings.update(dict.fromkeys(blocks[rank], settling))
             if (left := left - 1) in (int(constants.LATE_BLOCKS * len(blocks)), 0):
-                origins = by_last_hop({p: end.last_hop for p, end in ends.items() if end.last_hop})
-                self._inherited.ends |= {p: ends[p] for each in origins for p in each}
-                ends.clear()
-                on_origins(origins)
+                hand_over()
 
-        await self._context.prober.tasks.each(range(len(blocks)), count, at_once)
+        await tasks.each(range(len(blocks)), count, at_once)
+        for settling in settlings.values():
+            await settling
+        hand_over()
 
     async def redeem(self) -> None:
         """Try the bad vantages on prefixes of several blocks that others have traced. One that
@@ -108,3 +146,7 @@ class Census:
             for vantage in sorted(self.vantages.bad)
             for prefix in prefixes
         )
+
+
+def _key(block: list[int]) -> int:
+    return hash((block[0], len(block)))

@@ -19,6 +19,7 @@ from hopfleet.planner.census.view import Shunned, View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.census.ways_in import WaysIn
 from hopfleet.planner.probing import Unsent
+from hopfleet.topology.loops import is_plain
 
 Guess: TypeAlias = Callable[[int, int], End | None]  # by prefix and vantage
 
@@ -38,7 +39,10 @@ class Precedents:
         self.jury = Jury(context.router, views.stops)
         self.counterparts: dict[tuple[Address, int], End] = {}  # as another vantage saw it
         self.rivals: dict[Address, int] = {}  # the vantage that had the best other opinion
-        self.pools: defaultdict[Address, Pool] = defaultdict(lambda: Pool(context.random))
+        # Also by whether it loops, since two vantages may read a loop in two ways.
+        self.pools: defaultdict[tuple[Address, bool], Pool] = defaultdict(
+            lambda: Pool(context.random)
+        )
         # With a second opinion's last hop: that of the winner, once a third was heard.
         self.disputes: dict[tuple[Address, Address], Future[Address | None]] = {}
 
@@ -109,10 +113,10 @@ class Inquiry:
     async def _confirm(self, first: Opinion) -> Opinion | None:
         """Whether a router stops this vantage is a question about the router, so at a hot one a
         sample of its prefixes answers for all."""
-        is_odd = first.is_odd or first.trace.turn or first.trace.is_rewritten()
+        is_odd = first.is_odd or first.trace.is_rewritten() or not is_plain(first.trace)
         if is_odd or first.address in self._views.stops:
             return await self._ask_others(first)
-        pool = self._precedents.pools[first.address]
+        pool = self._precedents.pools[first.address, bool(first.trace.turn)]
         take = self._precedents.allowance.take
         if pool.spares(
             self._prefix, lambda: take("opinion", first.address, probes=constants.WITNESS_PROBES)

@@ -93,6 +93,8 @@ class Stops:
 
     def top_up(self) -> None:
         """Most of the block is traced, so each last hop gets all the witnesses that it lacks."""
+        if not self._is_early:
+            return
         self._is_early = False
         self._served_routers = set(map(self._context.router, self._served))
         for case in self._cases.values():

@@ -173,7 +173,8 @@ class View:
 
     async def _climb(self, trace: Trace) -> None:
         while trace.is_open():
-            if len(trace.routers) > 1:
+            if trace.period():
+                self._context.looping.add(trace.flow.prefix)
                 await self._loops.follow(trace)
             if not trace.is_open() or trace.top + 1 in trace.misses or trace.is_at_target():
                 return
@@ -464,6 +465,7 @@ class View:
             return not self.is_random
         router, trace = self._context.router, self._trace_for(prefix, repeat)
         await self.approach(trace, None, is_late=True)
+        await self.finish(trace)
         end = self.end_of(trace)
         if end.last_hop is None or self._prober.learned_rate(repeat.last_hop):
             return False
