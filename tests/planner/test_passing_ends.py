@@ -134,6 +134,15 @@ def test_the_map_keeps_nothing_of_an_outage(disturb, tmp_path, kind, at_s, crash
     assert retraced(check_map(drawing, network, tmp_path, *crashes)) <= set(range(8))
 
 
+@pytest.mark.parametrize(("hop", "at_s", "for_s"), [(2, 0, 30), (6, 4, 2)])
+def test_nor_of_refusals_by_a_vantages_own_router_or_the_last_hop(
+    disturb, tmp_path, hop, at_s, for_s
+):
+    network = (drawing := sites(1)).network()
+    disturb(network, "no route", [0], hop, at_s, for_s)
+    assert retraced(check_map(drawing, network, tmp_path)) == {0}
+
+
 @pytest.mark.parametrize("kind", KINDS)
 def test_nor_where_targets_have_no_origin(disturb, tmp_path, kind):
     network = (drawing := sites()).network()

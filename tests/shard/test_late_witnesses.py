@@ -57,6 +57,6 @@ def test_late_witnesses_who_agree_repeat_nothing(tmp_path):
 
 
 def test_only_the_prefixes_that_were_stopped_are_traced_again(tmp_path):
-    batches = late_round(tmp_path, 100).run.batches
+    batches = late_round(tmp_path, 50).run.batches
     tables = [batch["outdated"] for batch in batches if "outdated" in batch]
     assert {prefix for table in tables for prefix in table["prefix"].to_pylist()} == set(range(8))

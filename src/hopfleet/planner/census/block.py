@@ -58,6 +58,7 @@ class Block:
         self._second_looks = SecondLooks(context, self._views, self._work, self)
         self._stops = Stops(context, self._views, allowance, self._second_looks.take_dissent)
         self._failed: dict[int, float] = {}  # when no vantage found an end
+        self._rejected: dict[int, list[Opinion]] = {}  # and what they had found instead
         self._retried: set[int] = set()  # after that
         self._present = set(range(len(context.job.vantages)))  # at all of those retries
         self._tracing: set[int] = set()
@@ -99,6 +100,7 @@ class Block:
             if (end := self._saved.ends[p]).ending in _MAY_PASS
         }:
             self._context.await_others(failed, self._present)
+        self._second_looks.close()
         self._prober.note("settled", self._prefixes, True)
         # These lead back here, and a shard collects no cycles.
         del self._review, self._second_looks, self._stops, self._precedents, self._no_precedents
@@ -217,8 +219,10 @@ class Block:
         self._inquiries += 1
         if isinstance(verdict, Opinion):
             self._conclude(verdict, began)
-            self._second_looks.take_dissent(inquiry.opinions, verdict.end.ending)
+            others = inquiry.opinions + self._rejected.pop(prefix, [])
+            self._second_looks.take_dissent(others, verdict.end)
         else:
+            self._rejected.setdefault(prefix, inquiry.opinions)
             self._saved.save(prefix, Verdict(verdict))
             if verdict.ending in _MAY_PASS and prefix not in self._retried:
                 self._failed[prefix] = self._prober.now

@@ -3,6 +3,7 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import replace
 from typing import Protocol
 
 from hopfleet.core.addresses import Address
@@ -14,6 +15,8 @@ from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.pool import Pool
 from hopfleet.planner.census.repeat import Repeat
+from hopfleet.planner.census.trace import End
+from hopfleet.planner.census.view import View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Unsent
 from hopfleet.topology import outages
@@ -35,6 +38,7 @@ class SecondLooks:
         self._views, self._work, self._block = views, work, block
         self.young: dict[int, Repeat] = {}  # ends that have not yet lasted
         self._former: defaultdict[int, list[Repeat]] = defaultdict(list)  # given up while young
+        self._unrefused: dict[int, tuple[Repeat, Result]] = {}  # that now seem dark at that router
         self._falls: Counter[int] = Counter()
         self._pools: defaultdict[Address, Pool] = defaultdict(lambda: Pool(context.random))
         self._window = Turnstile(self._prober.tasks, constants.WIDEST_WINDOW)
@@ -70,52 +74,64 @@ class SecondLooks:
             self._prober.note("repeats", prefix, *repeat.row())
         return True
 
-    def take_dissent(self, opinions: Iterable[Opinion], ending: Ending) -> None:
-        """The map shows a pair its own refusal or loop, though the prefix has another `ending`."""
+    def take_dissent(self, opinions: Iterable[Opinion], verdict: End) -> None:
+        """The map shows a pair its own refusal or loop, wherever the prefix ends for others."""
         for view, trace, end, _ in opinions:
-            if end.ending is not ending and (trace.refusal or trace.turn):
+            if (trace.refusal or trace.turn) and not self._are_alike(end, verdict):
                 repeat = Repeat.of(trace, end, self._prober.now)
                 self._work.start(self._look(trace.flow.prefix, view.vantage, repeat))
+
+    def close(self) -> None:
+        """Once the block's sweeps are over, a refusal that was only lost has come again."""
+        for prefix, (repeat, change) in self._unrefused.items():
+            if not self._are_alike(repeat, self._context.ends[prefix]):
+                self._prober.note("outdated", prefix, change.id)
+
+    def _are_alike(self, one: End | Repeat, other: End | Repeat) -> bool:
+        routers = {each.last_hop and self._context.router(each.last_hop) for each in (one, other)}
+        return one.ending is other.ending and len(routers) == 1
 
     async def _look(self, prefix: int, vantage: int, repeat: Repeat) -> None:
         assert repeat.since is not None
         await self._prober.until(outages.due(repeat.since))
         await self._window.enter(0)
-        if self.young.get(prefix) is repeat:
-            await self._try(prefix, vantage, repeat)
-        elif not repeat.is_silence:
-            with suppress(Unsent, Unheard):
-                if change := await self._find_change(prefix, vantage, repeat):
-                    await self._outdate(prefix, vantage, repeat, change)
-        self._window.leave()
-
-    async def _try(self, prefix: int, vantage: int, repeat: Repeat) -> None:
-        holds = False
+        view, holds, change = self._views.of(vantage), False, None
         with suppress(Unsent, Unheard):
-            if change := await self._find_change(prefix, vantage, repeat):
-                await self._outdate(prefix, vantage, repeat, change)
-            holds = change is None
+            if view and (self.young.get(prefix) is repeat or not repeat.is_silence):
+                change = await self._find_change(prefix, view, repeat)
+                holds = change is None
         if self.young.get(prefix) is repeat:
             self._falls.update([] if holds else [prefix])
             await (self._block.look_past if holds else self._block.trace)(prefix)
+        self._window.leave()
+        if view and change and not view.is_random:
+            self._outdate(prefix, repeat, change)
         if self.young.get(prefix) is repeat:
             del self.young[prefix]
             repeat.since = None
             self._prober.note("repeats", prefix, *repeat.row())
 
-    async def _find_change(self, prefix: int, vantage: int, repeat: Repeat) -> Result | None:
+    async def _find_change(self, prefix: int, view: View, repeat: Repeat) -> Result | None:
         """Each silent end is asked past its router in any case, which costs no reply. That the
         router is still on the way, a sample of its prefixes can show."""
         pool = self._pools[repeat.last_hop]
         if repeat.is_silence and pool.spares(prefix):
             return None
-        if (view := self._views.of(vantage)) is None:
-            raise Unsent
         if not (change := await view.find_change(prefix, repeat)):
             pool.agree()
         return change
 
-    async def _outdate(self, prefix: int, vantage: int, repeat: Repeat, change: Result) -> None:
-        """Void the prefix's results so far, unless a limit or a balancer can explain the change."""
-        if (view := self._views.of(vantage)) and await view.has_changed(prefix, repeat, change):
-            self._prober.note("outdated", prefix, change.id)
+    def _outdate(self, prefix: int, repeat: Repeat, change: Result) -> None:
+        """Void the prefix's results up to the change, unless a limit can explain that."""
+        if change.responder is None:
+            now = self.young.get(prefix) or self._context.ends.get(prefix)
+            if (
+                not now
+                or self._are_alike(repeat, now)
+                or self._prober.learned_rate(repeat.answer.responder)
+            ):
+                return
+            if repeat.is_refusal and self._are_alike(replace(repeat, ending=Ending.DARK), now):
+                self._unrefused[prefix] = repeat, change
+                return
+        self._prober.note("outdated", prefix, change.id)

@@ -57,7 +57,7 @@ class Stops:
         context: Context,
         views: Views,
         allowance: Allowance,
-        on_heard: Callable[[list[Opinion], Ending], None] = lambda *_: None,
+        on_heard: Callable[[list[Opinion], End], None] = lambda *_: None,
     ) -> None:
         self._on_heard = on_heard
         self._context, self._views, self._allowance = context, views, allowance
@@ -152,7 +152,7 @@ class Stops:
                 if view.vantage not in context.prober.alive:
                     case.witnesses.discard(view.vantage)
                 return
-            self._on_heard([other], end.ending)
+            self._on_heard([other], end)
             is_reached = other.trace.arrival is not None and end.ending is not Ending.REACHED
             if other.address == end.last_hop:
                 found.update({prefix: other.end} if is_reached else {})

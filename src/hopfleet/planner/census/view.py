@@ -12,7 +12,6 @@ from functools import partial
 from itertools import pairwise
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Turnstile
 from hopfleet.planner import constants
@@ -442,8 +441,12 @@ class View:
 
     async def find_change(self, prefix: int, repeat: Repeat) -> Result | None:
         """None if the probe draws the answer that it once did."""
-        (_, hop, responder), router = repeat.answer, self._context.router
-        trace, results = self._trace_for(prefix, repeat), []
+        trace, results, router = (
+            self.asker.new_trace(prefix, is_begun=True),
+            [],
+            self._context.router,
+        )
+        trace.flow.number, hop, responder = repeat.answer
         wait_s = _REFUSAL_S if repeat.is_refusal else constants.LATE_REPLY_S
         for tries in range(constants.MOST_TRIES if self.is_random else constants.FEW_TRIES):
             [result] = await self.asker.ask_of(trace, [(hop, [(responder, 1.0)])], "repeat", wait_s)
@@ -458,26 +461,6 @@ class View:
                     record.count_refusal(self._prober.now, was_lost=tries > 0)
                 return None
         return max(reversed(results), key=lambda each: each.responder is not None)
-
-    async def has_changed(self, prefix: int, repeat: Repeat, change: Result) -> bool:
-        """Whether the route has. A silence may be a limit's, so the path must end elsewhere."""
-        if self.is_random or change.responder:
-            return not self.is_random
-        router, trace = self._context.router, self._trace_for(prefix, repeat)
-        await self.approach(trace, None, is_late=True)
-        await self.finish(trace)
-        end = self.end_of(trace)
-        if end.last_hop is None or self._prober.learned_rate(repeat.last_hop):
-            return False
-        if router(end.last_hop) != router(repeat.last_hop):
-            return not self.record(trace, end.last_hop, end.hop).is_strained
-        may_be_lost = repeat.is_refusal and self.record(trace, end.last_hop, end.hop).lost_refusals
-        return end.ending is not repeat.ending and not (end.ending is Ending.DARK and may_be_lost)
-
-    def _trace_for(self, prefix: int, repeat: Repeat) -> Trace:
-        trace = self.asker.new_trace(prefix, is_begun=True)
-        trace.flow.number = repeat.answer.flow
-        return trace
 
     async def _ask_past(self, trace: Trace, hops: Sequence[int], wait_s: float = 0.0) -> None:
         top, record = trace.top, self._record_at_top(trace)
