@@ -194,3 +194,9 @@ def test_another_guess_between_two_ways_that_both_held_is_no_change(
         sketch.hop(0, 2, 5, 90)
         sketch.probe(0, 2, [10, *side] * is_measured, flow=side[0])
     assert changes(built(tmp_path, old, new), (0, 2)) == [expected]
+
+
+def test_a_router_that_only_fell_silent_is_not_blamed(tmp_path):
+    maps = built(tmp_path, *(traced(*[[10, hop, 30, 90]] * 10) for hop in (20, None)))
+    for order in maps, maps[::-1]:
+        assert (diff(*order).causes, changes(order, (0, 0))) == ([], [["unconfirmed"]])

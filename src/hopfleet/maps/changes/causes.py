@@ -7,7 +7,7 @@ and routers are sought that account for all the others.
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import cache, cached_property
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -44,6 +44,7 @@ class Suspect:
     def pairs(self) -> Array:
         return distinct(self.ways.pair[self.steps])
 
+    @cached_property
     def stranded(self) -> Array:
         """The steps that lie on no whole way without it."""
         _, steps = rows_at(self.ways.pair, self.pairs)
@@ -61,59 +62,76 @@ def find_causes(comparison: Comparison) -> list[Finding]:
     old, new = comparison.both.old, comparison.both.new
     vantages, prefixes = _witnesses(comparison)
     was = ways_of(old, new.other_vantages(vantages), new.other_prefixes(prefixes))
-    now = ways_of(new, vantages, prefixes)
-    is_open, suspects = {}, list[Suspect]()  # by side and step: nothing accounts for it yet
-    for ways in was, now:
-        missing = comparison.missing[ways.side]
-        is_open[ways.side] = (missing.places(ways) != NONE) | missing.are_unsought(ways)
-        suspects += _suspects(ways, missing)
-    stranded = cache(Suspect.stranded)
+    return list(_Cover(comparison, was, ways_of(new, vantages, prefixes)))
 
-    def weight(suspect: Suspect) -> int:
-        steps = suspect.steps[is_open[suspect.side][suspect.steps]]
+
+class _Cover:
+    """A greedy search. A step is *open* while nothing accounts for its missing link."""
+
+    def __init__(self, comparison: Comparison, was: Ways, now: Ways) -> None:
+        self._was, self._now = was, now
+        self._is_open, suspects = {}, list[Suspect]()
+        for ways in was, now:
+            missing = comparison.missing[ways.side]
+            self._is_open[ways.side] = (missing.places(ways) != NONE) | missing.are_unsought(ways)
+            suspects += _suspects(ways, missing)
+        self._weights = {each: self._weight(each) for each in suspects}
+        self._by_pair = defaultdict(list)
+        for suspect in suspects:
+            for pair in suspect.pairs.tolist():
+                self._by_pair[pair].append(suspect)
+
+    def __iter__(self) -> Iterator[Finding]:
+        was, now, weights = self._was, self._now, self._weights
+        while any(weights.values()):
+            rivals = self._rivals(top := max(weights, key=weights.__getitem__))
+            # Where one way replaced another, the old one failed. But a shorter may have come back.
+            sides = {each.side for each in self._heaviest(rivals)}
+            is_shorter = now.length[top.pairs].sum() < was.length[top.pairs].sum()
+            side = now.side if now.side in sides and is_shorter else was.side
+            tied = self._heaviest([each for each in rivals if each.side is side] or rivals)
+            most = max(map(self._account, tied))
+            culprit, *others = sorted(
+                (s for s in tied if self._account(s) == most), key=_unlikeliness
+            )
+            self._close(culprit, both_sides=culprit.side is was.side or was.side not in sides)
+            yield Finding(culprit, [s for s in others if not (s.is_router or weights[s])])
+
+    def _rivals(self, top: Suspect) -> list[Suspect]:
+        """Those on most of its pairs. One link that came is likelier than many that went."""
+        old, pairs = self._was.side, top.pairs
+        shared = self._sharing(pairs)
+        rivals = [each for each in shared if self._weights[each] and 2 * shared[each] > len(pairs)]
+        if top.side is old:
+            return rivals
+        enough = BRANCHES_KNOWN * self._is_open[old][rows_at(self._was.pair, pairs)[1]].sum()
+        return [each for each in rivals if each.side is not old or self._account(each) >= enough]
+
+    def _close(self, culprit: Suspect, both_sides: bool) -> None:
+        self._is_open[culprit.side][culprit.stranded] = False
+        if both_sides:
+            other = self._now if culprit.ways is self._was else self._was
+            self._is_open[other.side][rows_at(other.pair, culprit.pairs)[1]] = False
+        self._weights.update({each: self._weight(each) for each in self._sharing(culprit.pairs)})
+
+    def _sharing(self, pairs: Array) -> Counter[Suspect]:
+        return Counter(each for pair in pairs.tolist() for each in self._by_pair[pair])
+
+    def _heaviest(self, suspects: list[Suspect]) -> list[Suspect]:
+        least = BRANCHES_KNOWN * max(self._weights[each] for each in suspects)
+        return [each for each in suspects if self._weights[each] >= least]
+
+    def _weight(self, suspect: Suspect) -> int:
+        """The pairs with an open step across it."""
+        steps = suspect.steps[self._is_open[suspect.side][suspect.steps]]
         if 2 * len(steps) <= len(suspect.steps):  # left over from a cause whose branch they lack
             return 0
         return len(distinct(suspect.ways.pair[steps]))
 
-    def account(suspect: Suspect) -> float:
-        """A router must clearly outdo each of its wires."""
-        steps = int(is_open[suspect.side][stranded(suspect)].sum())
+    def _account(self, suspect: Suspect) -> float:
+        """The open steps that it strands. A router must clearly outdo each of its wires."""
+        steps = int(self._is_open[suspect.side][suspect.stranded].sum())
         return steps * (BRANCHES_KNOWN if suspect.is_router else 1)
-
-    crossing = defaultdict(list)
-    for suspect in suspects:
-        for pair in suspect.pairs.tolist():
-            crossing[pair].append(suspect)
-
-    def sharing(pairs: Array) -> Counter[Suspect]:
-        return Counter(each for pair in pairs.tolist() for each in crossing[pair])
-
-    findings, weights = [], {each: weight(each) for each in suspects}
-    while any(weights.values()):
-        pairs = (top := max(weights, key=weights.__getitem__)).pairs
-        rivals = [s for s, count in sharing(pairs).items() if weights[s] and 2 * count > len(pairs)]
-        ups = [each for each in rivals if each.side is new]
-        if top.side is new:  # a better account than several links that went
-            enough = BRANCHES_KNOWN * is_open[old][rows_at(was.pair, pairs)[1]].sum()
-            rivals = ups + [s for s in rivals if s.side is old and account(s) >= enough]
-        # If one way has replaced another, the old one has failed. But a shorter may have come back.
-        sides = {each.side for each in _heaviest(rivals, weights)}
-        side = new if new in sides and now.length[pairs].sum() < was.length[pairs].sum() else old
-        tied = _heaviest([each for each in rivals if each.side is side] or rivals, weights)
-        most = max(map(account, tied))
-        culprit, *others = sorted((s for s in tied if account(s) == most), key=_unlikeliness)
-        is_open[culprit.side][stranded(culprit)] = False
-        other = was if culprit.side is new else now
-        if culprit.side is old or old not in sides:
-            is_open[other.side][rows_at(other.pair, culprit.pairs)[1]] = False
-        weights |= {each: weight(each) for each in sharing(culprit.pairs)}
-        findings.append(Finding(culprit, [s for s in others if not (s.is_router or weights[s])]))
-    return findings
-
-
-def _heaviest(suspects: list[Suspect], weights: dict[Suspect, int]) -> list[Suspect]:
-    least = BRANCHES_KNOWN * max(weights[each] for each in suspects)
-    return [each for each in suspects if weights[each] >= least]
 
 
 def _witnesses(comparison: Comparison) -> tuple[Array, Array]:
@@ -144,9 +162,8 @@ def _suspects(ways: Ways, missing: Missing) -> Iterator[Suspect]:
     near, far = router[links.near[rows]], router[links.far[rows]]
 
     groups = defaultdict(list)
-    for place, wire in enumerate(
-        ix.pair_key(np.minimum(near, far), np.maximum(near, far)).tolist()
-    ):
+    between = ix.pair_key(np.minimum(near, far), np.maximum(near, far))
+    for place, wire in enumerate(between.tolist()):
         groups[False, wire].append(place)
     for end in near, far:
         for place in np.flatnonzero(~np.isin(end, router[side.answers_other])).tolist():

@@ -36,6 +36,7 @@ class Missing:
         # If only its far end still answers, what now precedes that may be the same router.
         has_near = np.isin(side.router[near], there.router[there.answers])
         is_missed, self.witnesses = _would_have_shown(both, side, keys, is_dead)
+        is_missed &= ~_differ_by_silence(side, rows)
         is_absent = ((proofs != NONE) | is_missed) & (is_dead | has_near)
         # It may not have come to look for balancers' branches.
         is_absent &= not there.map.manifest.cancelled
@@ -65,6 +66,28 @@ def _lacking(side: Side) -> Array:
     # The interface by which a path entered the near router makes no other link.
     is_lacking = ~np.isin(keys, keys[is_kept])
     return np.asarray(rows[is_lacking][first_rows(keys[is_lacking])])
+
+
+def _differ_by_silence(side: Side, rows: Array) -> Array:
+    """Whether each link is at a router that the other map has as a silence, or across a silence
+    that it has as a router. That router may just have stopped answering, or begun to."""
+    links, there = side.index.links, side.other
+    first, second, spanned = _by_own_routers(side)
+    is_bridged = np.isin(spanned, hashed(there.links, there.index.links.gap))
+    is_bridge = np.isin(hashed(side.links[rows], links.gap[rows]), _by_own_routers(there)[2])
+    bridged = side.links[np.append(first[is_bridged], second[is_bridged])]
+    return is_bridge | np.isin(side.links[rows], bridged)
+
+
+def _by_own_routers(side: Side) -> tuple[Array, Array, Array]:
+    """Each link into an interface that only this side met, one out of it, and a hash of the one
+    link that they would make if it were silent."""
+    links = side.index.links
+    into = np.flatnonzero(~side.answers_other[links.far])
+    owners, second = rows_at(np.asarray(links.near), links.far[into])
+    first = into[owners]
+    ends = ix.pair_key(ix.high(side.links[first]), ix.low(side.links[second]))
+    return first, second, hashed(ends, links.gap[first] + links.gap[second] + 1)
 
 
 def _steps(side: Side, rows: Array) -> tuple[Array, Array, Array]:
