@@ -186,7 +186,7 @@ def _spans(map_: Map, rows: pa.RecordBatch, opens: Array) -> tuple[Array, Array]
     sent = rows["time"].to_numpy(zero_copy_only=False)
     answered = sent + to_numpy(rows["rtt_ms"].fill_null(0)) / 1000
     starts, record = np.flatnonzero(opens), opens.cumsum() - 1
-    began = np.nan_to_num(np.minimum.reduceat(sent, starts), nan=map_.manifest.started)
+    began = np.nan_to_num(np.minimum.reduceat(sent, starts), nan=int(map_.manifest.started))
     ended = np.nan_to_num(np.maximum.reduceat(answered, starts), nan=map_.manifest.finished)
     return began[record], ended[record]
 
