@@ -42,12 +42,17 @@ def true_paths(network):
 
 
 def place_of(link, network, answer):
-    """Where the answer names the link."""
-    ends = set(network.edges["near"][network.edges["link"] == link].tolist())
+    """Where the answer names the link. One to a silent router is named by the way across that."""
+    ends = network.edges["near"][network.edges["link"] == link]
+    heard, gap = set(ends[~network.mute[ends]].tolist()), network.mute[ends].sum()
 
     def has(links):
-        routers = ({network.router_of(parse(e.address)) for e in (k.near, k.far)} for k in links)
-        return ends in routers
+        routers = (
+            {network.router_of(parse(e.address)) for e in (k.near, k.far)}
+            for k in links
+            if k.gap >= gap
+        )
+        return any(heard <= each for each in routers)
 
     for number, cause in enumerate(answer.causes, 1):
         if has(cause.links) or has(cause.alternatives):

@@ -149,7 +149,7 @@ def _suspects(ways: Ways, missing: Missing) -> Iterator[Suspect]:
     side, rows, links = ways.side, missing.absent, ways.side.index.links
     order = (crossed := link_key(ways.near, ways.address, ways.gap)).argsort()
     crossed = crossed[order]
-    router = side.router
+    router = _with_parallel_ingresses(ways, missing)
     for _ in range(2):  # each way back also shows two aliases, which may find further ones
         wires = Wires(side.index, np.append(rows, missing.unsought), router)
         backs = [wires.back(links.near[[row]], links.far[[row]]) for row in rows]
@@ -172,6 +172,18 @@ def _suspects(ways: Ways, missing: Missing) -> Iterator[Suspect]:
         own = distinct(np.concatenate([rows[members], *(backs[each] for each in members)]))
         keys = link_key(side.node[links.near[own]], links.far[own], links.gap[own])
         yield Suspect(ways, own, order[rows_at(crossed, keys)[1]], is_router)
+
+
+def _with_parallel_ingresses(ways: Ways, missing: Missing) -> Array:
+    """By address, its router. Those from which one pair has lost links to one interface are taken
+    for the ends of a bundle."""
+    steps = np.flatnonzero(missing.places(ways) != NONE)
+    keys = link_key(ways.pair[steps], ways.address[steps], ways.gap[steps])
+    _, first, kind = np.unique(keys, return_index=True, return_inverse=True)
+    router, near = ways.side.router, ways.near[steps]
+    return np.asarray(
+        components(router.max(initial=0) + 1, router[near], router[near[first[kind]]])[router]
+    )
 
 
 def _unlikeliness(suspect: Suspect) -> tuple[int, bool, int]:
