@@ -170,7 +170,7 @@ class Survey:
             self._prober.note("outdated", prefix, since)
         tracer.vantages = old.tracer.vantages
         tracer.graph.identify(self._identities)
-        tracer.proving.follow([(*k, False) for k in sorted(old.tracer.proving.proven) if not k[2]])
+        tracer.proving.inherit(old.tracer.proving)
         self.census.reopen()
         self._share = len(prefixes) / len(self._block_of)
         self._mapper = Mapper(tracer, self.census, _NOTHING, len(prefixes), replaces=True)
