@@ -171,11 +171,20 @@ def test_an_unwatched_pair_has_its_own_ending_or_is_told_whose(tmp_path, reply, 
     assert (route.ending, route.code, route.borrowed) == told
 
 
+def test_a_refusal_that_was_outdated_is_no_pairs_ending(tmp_path):
+    sketch = Sketch(1, vantages=2)
+    sketch.hop(1, 0, 3, 2, outcome=Outcome.UNREACHABLE)
+    sketch.add("outdated", 0, next(sketch.ids))
+    sketch.route(0, 0, [1, 2, 3])
+    sketch.join(0, 1, [7, 2])
+    assert detailed_route(sketch.build(tmp_path), "v1", prefix(0)).ending == "dark"
+
+
 def test_a_map_without_the_tables_of_endings_answers(tmp_path):
     network = drawn("core a# edge#", PROMPT, sites=1).network()
     map_ = watch_all(network, tmp_path)
     bare = {"refusals": ix.Refusals(), "watched_ends": ix.WatchedEnds(), "arrivals": ix.Arrivals()}
-    map_.index = replace(map_.index, **bare)
+    map_.index = replace(map_.index, bases=ix.Bases(), **bare)
     for _, target, line, route in answers(network, map_):
         assert line.ending == route.ending == ENDINGS[PROMPT[target]][0]
         assert (line.hops, line.borrowed) == (5, route.borrowed)
