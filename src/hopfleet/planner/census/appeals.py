@@ -1,7 +1,7 @@
 """Ends that come into doubt once their block is done.
 
-A vantage has come that was away while they were put to witnesses, or another step has drawn a reply
-from beyond one.
+A vantage has come that was away while they were put to witnesses, another step has drawn a reply
+from beyond one, or some probe was refused on the way.
 """
 
 from collections import Counter, defaultdict
@@ -14,6 +14,7 @@ from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner import constants
 from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.census.asker import Context, Unheard
+from hopfleet.planner.census.refusals import Refusals
 from hopfleet.planner.census.stops import Stops
 from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.views import Views
@@ -25,6 +26,7 @@ class Appeals:
 
     def __init__(self, context: Context, saved: Findings, ends: Mapping[int, End]) -> None:
         self._context, self._tasks = context, context.prober.tasks
+        self._refusals = Refusals(context, saved)
         self._tries: Counter[int] = Counter()  # by vantage
         self._passed: dict[Hashable, tuple[int, End, int]] = {}  # a prefix, its end, and by whom
         for row in saved["few_witnesses"].to_pylist() if "few_witnesses" in saved else ():
@@ -39,13 +41,14 @@ class Appeals:
         return hopeful - self._context.vantages.bad
 
     def hear(self, flow: Flow, reply: Result) -> None:
+        self._refusals.hear(flow, reply)
         end = self._context.ends.get(flow.prefix)
         if end and end.last_hop and _is_from_beyond(end, flow, reply):
             self._passed[self._place(flow.prefix, end)] = flow.prefix, end, flow.vantage
 
     async def decide(self) -> set[int]:
         """The prefixes whose ends fall."""
-        context, fallen = self._context, set[int]()
+        context, fallen = self._context, await self._refusals.find_passed()
         passed, self._passed = list(self._passed.values()), {}
         if not (passed or self.awaited.intersection(context.prober.alive)):
             return fallen

@@ -6,7 +6,7 @@ end is looked at again. Witnesses are asked meanwhile. What falls is traced agai
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from functools import partial
 
@@ -78,7 +78,7 @@ class Block:
         await self._trace_all(prefixes)
         self._stops.top_up()
         self._call_witnesses()
-        await self._sweep()
+        await self._sweep(self._saved.ends)
         self._on_traced()
 
     async def settle(self) -> None:
@@ -90,7 +90,7 @@ class Block:
             self._work.start(self._retry_failures())
             await self._work.finish()
             self._views.fall_quiet()
-            await self._sweep()
+            await self._sweep(self._second_looks.young)
         for view, trace in self._review.open.values():
             if view.is_a_guess(trace):
                 self._saved.save(trace.flow.prefix, view.verdict(trace))
@@ -100,7 +100,6 @@ class Block:
             if (end := self._saved.ends[p]).ending in _MAY_PASS
         }:
             self._context.await_others(failed, self._present)
-        self._second_looks.close()
         self._prober.note("settled", self._prefixes, True)
         # These lead back here, and a shard collects no cycles.
         del self._review, self._second_looks, self._stops, self._precedents, self._no_precedents
@@ -190,9 +189,9 @@ class Block:
         await tasks.gather(map(self.trace, prefixes[:first]))
         await later
 
-    async def _sweep(self) -> None:
-        review, young, saved = self._review, self._second_looks.young, self._saved
-        await review.sweep(lambda prefix: prefix in young and prefix in saved.ends)
+    async def _sweep(self, other_than: Container[int]) -> None:
+        review, saved = self._review, self._saved
+        await review.sweep(other_than)
         # The others' ends may have changed the reading of a loop.
         for prefix, (view, trace) in review.at_rest(review.open).items():
             if not view.is_a_guess(trace):

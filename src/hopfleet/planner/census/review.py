@@ -1,6 +1,6 @@
 """Asking past silent ends again, when what has been learned since puts them in doubt."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
 from typing import TypeAlias
 
@@ -33,11 +33,11 @@ class Review:
         """Their open ends, but for those that are being looked at."""
         return {p: self.open[p] for p in prefixes if p in self.open and p not in self._looks}
 
-    async def sweep(self, can_wait: Callable[[int], bool]) -> None:
+    async def sweep(self, other_than: Container[int]) -> None:
         """Ask past the doubtful ends again, until a whole sweep finds nothing. A router with a
         tight limit would have answered at least one probe of it."""
         while True:
-            prefixes = [prefix for prefix in self.open if not can_wait(prefix)]
+            prefixes = [prefix for prefix in self.open if prefix not in other_than]
             doubtful = await self._doubtful(prefixes, widely=False)
             if not (doubtful := doubtful or await self._doubtful(prefixes, widely=True)):
                 return

@@ -38,7 +38,6 @@ class SecondLooks:
         self._views, self._work, self._block = views, work, block
         self.young: dict[int, Repeat] = {}  # ends that have not yet lasted
         self._former: defaultdict[int, list[Repeat]] = defaultdict(list)  # given up while young
-        self._unrefused: dict[int, tuple[Repeat, Result]] = {}  # that now seem dark at that router
         self._falls: Counter[int] = Counter()
         self._pools: defaultdict[Address, Pool] = defaultdict(lambda: Pool(context.random))
         self._window = Turnstile(self._prober.tasks, constants.WIDEST_WINDOW)
@@ -75,17 +74,11 @@ class SecondLooks:
         return True
 
     def take_dissent(self, opinions: Iterable[Opinion], verdict: End) -> None:
-        """The map shows a pair its own refusal or loop, wherever the prefix ends for others."""
+        """The map shows a pair the hops of its own loop, wherever the prefix ends for others."""
         for view, trace, end, _ in opinions:
-            if (trace.refusal or trace.turn) and not self._are_alike(end, verdict):
+            if trace.turn and not self._are_alike(end, verdict):
                 repeat = Repeat.of(trace, end, self._prober.now)
                 self._work.start(self._look(trace.flow.prefix, view.vantage, repeat))
-
-    def close(self) -> None:
-        """Once the block's sweeps are over, a refusal that was only lost has come again."""
-        for prefix, (repeat, change) in self._unrefused.items():
-            if not self._are_alike(repeat, self._context.ends[prefix]):
-                self._prober.note("outdated", prefix, change.id)
 
     def _are_alike(self, one: End | Repeat, other: End | Repeat) -> bool:
         routers = {each.last_hop and self._context.router(each.last_hop) for each in (one, other)}
@@ -132,6 +125,5 @@ class SecondLooks:
             ):
                 return
             if repeat.is_refusal and self._are_alike(replace(repeat, ending=Ending.DARK), now):
-                self._unrefused[prefix] = repeat, change
-                return
+                return  # it may have been lost; `Refusals` asks once the router is at rest
         self._prober.note("outdated", prefix, change.id)

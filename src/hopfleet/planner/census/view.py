@@ -420,6 +420,8 @@ class View:
             hops = list(self._long_look(trace))
             trace.long_looks += 1
             record.has_late_look |= is_late
+        elif trace.sweeps > 1 and record.has_refused and not record.passes:
+            hops = hops[:1]  # a lost refusal is all that is left to find
         wait_s = 0 if trace.arrival else _REFUSAL_S
         await self._ask_past(trace, hops, wait_s)
         await self._insist(trace, top, 1, 1)
@@ -475,8 +477,8 @@ class View:
         refusing = len(hops) * constants.LATE_SHARE if may_be_late else 0.0
         if record.has_refused and not (
             may_be_late or trace.arrival
-        ):  # and its refusal may have been lost
-            refusing = min(record.losing, constants.LATE_SHARE)
+        ):  # but each may have been lost
+            refusing = min(record.losing ** (1 + trace.sweeps), constants.LATE_SHARE)
         own = address, min(refusing, 1.0)
         footprints: list[tuple[int, Footprint]] = [
             (hop, [own, *record.successors(hop - top, passing), (None, 1 - passing)])
