@@ -76,7 +76,7 @@ class SecondLooks:
     def take_dissent(self, opinions: Iterable[Opinion], verdict: End) -> None:
         """The map shows a pair the hops of its own loop, wherever the prefix ends for others."""
         for view, trace, end, _ in opinions:
-            if trace.turn and not self._are_alike(end, verdict):
+            if (trace.turn or trace.period()) and not self._are_alike(end, verdict):
                 repeat = Repeat.of(trace, end, self._prober.now)
                 self._work.start(self._look(trace.flow.prefix, view.vantage, repeat))
 
@@ -86,11 +86,12 @@ class SecondLooks:
 
     async def _look(self, prefix: int, vantage: int, repeat: Repeat) -> None:
         assert repeat.since is not None
+        is_dissent = self.young.get(prefix) is not repeat
         await self._prober.until(outages.due(repeat.since))
         await self._window.enter(0)
         view, holds, change = self._views.of(vantage), False, None
         with suppress(Unsent, Unheard):
-            if view and (self.young.get(prefix) is repeat or not repeat.is_silence):
+            if view and (is_dissent or not repeat.is_silence or self.young.get(prefix) is repeat):
                 change = await self._find_change(prefix, view, repeat)
                 holds = change is None
         if self.young.get(prefix) is repeat:
