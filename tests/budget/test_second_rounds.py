@@ -1,8 +1,10 @@
 """What one round has found out about tight routers spares them in the next."""
 
+from hopfleet.core.findings import LimitKind
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import simulate
+from hopfleet.maps.limits import read_limits
 from tests.budget.test_overruns import tally
 from tests.support.known import known_issue
 
@@ -19,6 +21,13 @@ def test_last_hops_that_refuse_some_of_their_targets_once_a_second(tmp_path):
     drawing = Drawing(4).sites("core a# edge#", 3, targets=60, fates=MIXED)
     drawing.set("edge#", unreachable_rate=1)
     run = two_rounds(tmp_path, drawing, drawing)
+    assert run.score.load.tight_drops.share < 0.02
+
+
+def test_last_hops_with_linuxs_default_limit(tmp_path):
+    drawing = Drawing(4).sites("core a# edge#", 3, targets=60)
+    run = two_rounds(tmp_path, drawing.set("edge#", rate=10, burst=6, per_source=True), drawing)
+    assert {kind for _, kind, _, _ in read_limits(run.map_dir)} == {LimitKind.SOURCE}
     assert run.score.load.tight_drops.share < 0.02
 
 

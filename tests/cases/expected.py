@@ -1,9 +1,7 @@
 """The cases in which a limit that nobody listed is learned only by overdrawing it."""
 
-KNOWN_ISSUE = "known issue: unlisted tight routers"
-
 # By case and shape, the most of those routers' requests that may be dropped: half as much again as
-# in the worst seed. Beyond that, the failure is not the expected one.
+# in the worst seed.
 OVERDRAWN = {
     "tight_limits_are_remembered": {"for_all": 0.04, "for_each_source": 0.44},
     "unlisted_core_is_tight": {"also_upstream": 0.22, "whole_path": 0.17},

@@ -4,11 +4,11 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Fragments
 from tests.cases.shapes import seeded_shapes, shapes
 
-AS_LINUX = {"rate": 1, "burst": 6, "per_source": True}
+AS_OLD_LINUX = {"rate": 1, "burst": 6, "per_source": True}
 A_TENTH = {"rate": 10, "burst": 5}
 
 
-@seeded_shapes(for_each_source=AS_LINUX, for_all=A_TENTH)
+@seeded_shapes(for_each_source=AS_OLD_LINUX, for_all=A_TENTH)
 def test_unlisted_edges_are_tight(judge, shape, seed):
     judge(Drawing(seed=seed).sites("core agg# edge#", 6, targets=40).set("edge#", **shape))
 
@@ -53,7 +53,7 @@ def test_hub_with_a_shared_fragment_counter(judge, shape):
     judge(drawing.set("hub", echoes=True, fragments=Fragments.SHARED_COUNTER))
 
 
-@shapes(for_all=A_TENTH, for_each_source=AS_LINUX)
+@shapes(for_all=A_TENTH, for_each_source=AS_OLD_LINUX)
 def test_tight_limits_are_remembered(judge, play, shape):
     drawing = Drawing().sites("core agg# edge#", 6, targets=40).set("edge#", **shape)
 

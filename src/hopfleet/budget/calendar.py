@@ -13,7 +13,7 @@ from hopfleet.budget.turns import Turns
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.bookings import (
     ALIAS,
-    BEYOND,
+    DEAR,
     ECHO,
     LONGEST_DELAY_S,
     Booking,
@@ -214,7 +214,7 @@ class Calendar:
         if (limits := router.limits) is None or (flags & ECHO and flags & ALIAS):
             return gates
         for kind, rate in limits.rates.items():
-            if kind is Kind.SOURCE or (kind is Kind.UNREACHABLES and flags & BEYOND):
+            if kind is Kind.SOURCE or (kind is Kind.UNREACHABLES and flags & DEAR):
                 key = (kind, vantage) if kind is Kind.SOURCE else kind
                 gates.append(router.gates.get(key) or router.gates.setdefault(key, Account()))
                 self.routers.set_pace(gates[-1], self.routers.learned(rate))

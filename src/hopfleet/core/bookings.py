@@ -8,12 +8,13 @@ import msgspec
 
 from hopfleet.core.addresses import Address
 
-# A claim's flags. All but BEYOND and SEEKING are also the booking loop's.
+# A claim's flags. LIVE, ALIAS and ECHO are also the booking loop's.
 LIVE = 1  # it goes ahead of the round's work
 ALIAS = 2  # it is sent to the first router of its footprint
 BEYOND = 4  # it may pass the last router, which may refuse it
 ECHO = 8  # it is an Echo Request to the first router of its footprint; with ALIAS, no error there
 SEEKING = 16  # it looks for its prefix's last hop
+DEAR = 32  # it may be refused by a router with a limit for Unreachables
 
 NO_CLAIM, COPY = -1, -2  # the ids of an answer whose claim is forgotten, and of a further reply
 

@@ -2,10 +2,13 @@
 
 When neighbour discovery gives up, the router refuses them all at once, however far apart their
 slots were. So only a few probes that may pass the last hop are unanswered at one address, until
-their prefix has shown that it needs no discovery.
+their prefix has shown that it needs no discovery. Where a refusal is dear, they go one by one,
+since the first may show that the others are free.
 """
 
+import math
 from collections import deque
+from collections.abc import Callable
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LATE_S
@@ -21,6 +24,7 @@ HELD_PART = 0.3  # of the burst
 
 class Discovery:
     def __init__(self, budget: Budget) -> None:
+        self.is_dear: Callable[[Request], object] = lambda _: False
         self._most = max(int(HELD_PART * budget.burst), 1)
         self._is_needed: dict[int, bool] = {}  # by prefix, where that has shown
         self._sent: dict[Address, list[Request]] = {}
@@ -29,14 +33,10 @@ class Discovery:
 
     def holds(self, request: Request) -> bool:
         """Whether the probe must wait. If so, a later `tick` returns it."""
-        flow, is_needed = request.flow, self._is_needed.get(toward(request.flow))
-        if is_needed is False or request.flags & ALIAS or _falls_short(request):
+        flow, most = request.flow, self._most_beside(request)
+        if most == math.inf or request in (sent := self._held_at(flow.target)):
             return False
-        if not is_needed and sum([chance for a, chance in request.footprint if a]) >= SURE:
-            return False
-        if request in (sent := self._held_at(flow.target)):
-            return False
-        if is_full := len(sent) >= self._most:
+        if is_full := len(sent) >= most:
             self._waiting.setdefault(flow.target, deque()).append(request)
         else:
             sent.append(request)
@@ -51,8 +51,7 @@ class Discovery:
         self._now, released = now, []
         for address, waiting in list(self._waiting.items()):
             sent = self._held_at(address)
-            is_over = self._is_needed.get(toward(waiting[0].flow)) is False
-            while waiting and (is_over or len(sent) < self._most):
+            while waiting and len(sent) < self._most_beside(waiting[0]):
                 sent.append(waiting.popleft())
                 released.append(sent[-1])
             if not waiting:
@@ -72,6 +71,13 @@ class Discovery:
         """A host has answered the probe, or the time for a late error is over."""
         if not _falls_short(request):
             self._is_needed.setdefault(toward(request.flow), False)
+
+    def _most_beside(self, request: Request) -> float:
+        is_needed, is_dear = self._is_needed.get(toward(request.flow)), self.is_dear(request)
+        if (is_needed is False and not is_dear) or request.flags & ALIAS or _falls_short(request):
+            return math.inf
+        is_sure = not is_needed and sum([chance for a, chance in request.footprint if a]) >= SURE
+        return 1 if is_dear else math.inf if is_sure else self._most
 
     def _held_at(self, address: Address) -> list[Request]:
         sent = self._sent[address] = list(filter(self._may_be_held, self._sent.get(address, ())))

@@ -61,10 +61,11 @@ class Gauges:
 
     def take_limits(self, rows: Iterable[LimitRow]) -> None:
         for address, kind, rate, _ in rows:
-            rates = self._learned.setdefault(address, {})
-            rates.pop(kind, None)
-            if rate:
-                rates[kind] = rate
+            for name in address, self.identities.get(address, address):
+                rates = self._learned.setdefault(name, {})
+                rates.pop(kind, None)
+                if rate:
+                    rates[kind] = rate
 
     @property
     def has_learned(self) -> bool:

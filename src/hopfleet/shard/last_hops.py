@@ -89,7 +89,7 @@ class TightLastHops:
         return self._names[end] if may_be_at or (may_be_past and answers_past) else None
 
     def was_refused(self, prefix: int) -> bool:
-        return bool(self._endings[prefix] == Ending.UNREACHABLE)
+        return prefix != NO_PREFIX and bool(self._endings[prefix] == Ending.UNREACHABLE)
 
     def _end(self, flow: Flow) -> int:
         return NONE if flow.prefix == NO_PREFIX else int(self._ends[flow.prefix])

@@ -9,6 +9,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import (
     ALIAS,
     BEYOND,
+    DEAR,
     ECHO,
     LIVE,
     SEEKING,
@@ -17,14 +18,14 @@ from hopfleet.core.bookings import (
     Pools,
     shadow,
 )
-from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.findings import NO_PREFIX, LimitKind, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Method, Outcome, Result
 from hopfleet.planner.census.trace import distance, is_from_host
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.gauges import NEAR_HOPS, Gauges
 from hopfleet.shard.last_hops import TightLastHops
-from hopfleet.shard.requests import Request, spender
+from hopfleet.shard.requests import Request, spender, toward
 
 LIKELY = 0.25
 SURE = 0.85
@@ -44,6 +45,7 @@ class Outlook:
         # By prefix: a router that has refused it, and from which hop limit on.
         self._refusers: dict[int, tuple[Address, int]] = {}
         self._expiries: set[tuple[Address, int, int]] = set()  # at tight routers: vantage and hop
+        self._unrefused: set[int] = set()  # prefixes that cost no Unreachables
         self._met: set[bytes] = set()  # origins toward which some router has answered
         self.revise(job)
 
@@ -111,18 +113,43 @@ class Outlook:
             flags |= BEYOND * tight.was_refused(flow.prefix)
             others = sum([c for a, c in footprint if a and not self._gauges.are_one(a, end)])
             precautions += ((end, others - 1),) if others < SURE else ()
-        for address, _ in footprint if self._gauges.has_learned else ():
-            is_tight = address and self._gauges.learned_rate(address)
-            if address and is_tight and self._sight(address, flow, hop) not in self._expiries:
-                flags |= BEYOND
-        request.flags |= flags & BEYOND
+        request.flags = request.flags & ~DEAR | flags & BEYOND
+        if dear := self.dear_refuser(request):
+            precautions += ((dear, -1.0),)
+            request.flags, flags = request.flags | DEAR | BEYOND, flags | DEAR
         return precautions + footprint, flags
+
+    def dear_refuser(self, request: Request) -> Address | None:
+        """A router that has few Unreachables to give, and may spend one on this probe."""
+        flow, hop, gauges = request.flow, request.hop_limit, self._gauges
+        if not gauges.has_learned:
+            return None
+        refuser, hops = self._refusers.get(flow.prefix, (None, 0))
+        if toward(flow) in self._unrefused and not refuser:
+            return None
+        named = [address for address, _ in request.footprint]
+        if sum([chance for address, chance in request.footprint if address]) < SURE:
+            last, tight = self._last_before(request), self._tight
+            named += last and last[0], refuser if hop >= hops else None
+            if tight and tight.was_refused(flow.prefix):
+                named.append(tight.may_answer(flow, hop, _before(request), is_seeking=True))
+        for address in filter(None, [*named, flow.target]):
+            may_pass = self._sight(address, flow, hop) not in self._expiries
+            is_limited = gauges.learned_rate(address, LimitKind.UNREACHABLES)
+            if is_limited and (may_pass or (refuser and hop >= hops)):
+                return address
+        return None
 
     def take_hop(self, flow: Flow, result: Result) -> None:
         if result.responder and self._gauges.learned_rate(result.responder):
             self._expiries.add(self._sight(result.responder, flow, result.hop_limit))
         if self._tight:
             self._tight.take(flow, result)
+
+    def take_passage(self, request: Request, is_answered: bool) -> None:
+        """A host has answered the probe, or the time for a late error is over."""
+        if is_answered or request.flags & DEAR:
+            self._unrefused.add(toward(request.flow))
 
     def take_refusal(self, flow: Flow, result: Result) -> None:
         """All probes that get as far will end there, whatever their planner expects beyond."""

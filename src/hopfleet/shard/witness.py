@@ -2,6 +2,8 @@
 
 import heapq
 
+from msgspec import structs
+
 from hopfleet.budget.routers import BLOCK_BYTES, NEW_REPLIES, YOUNG_REPLIES
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, COPY, LATE_S, NO_CLAIM
@@ -22,7 +24,7 @@ class Witness:
     def __init__(
         self, booker: Booker, gauges: Gauges, outlook: Outlook, discovery: Discovery, now: float
     ) -> None:
-        self._discovery = discovery
+        self._discovery, discovery.is_dear = discovery, outlook.dear_refuser
         self._booker, self._gauges, self._outlook = booker, gauges, outlook
         self._misses = Misses(booker, gauges, outlook)
         self.repeats = self._misses.twins  # for the dispatcher to take
@@ -40,6 +42,7 @@ class Witness:
             if probe_id in self._answered_late:
                 continue
             self._discovery.take_passage(request)
+            self._outlook.take_passage(request, is_answered=False)
             if not self._tell_silence(request, now):
                 heapq.heappush(self._silent, (now + 1, probe_id, request))
         if now >= self._forget_at:
@@ -67,6 +70,7 @@ class Witness:
                 self._take_failure(flow, result)
         self._discovery.release(request)
         if not router:
+            self._outlook.take_passage(request, is_answered=True)
             self._discovery.take_passage(request)
         if router and not request.flags & ALIAS:
             self._relate(request, result, router)
@@ -83,6 +87,9 @@ class Witness:
             self._gauges.count(router, vantage)
         if request and result.code == ADDRESS_UNREACHABLE:
             self._take_failure(request.flow, result)
+            self._outlook.take_refusal(
+                request.flow, structs.replace(result, outcome=Outcome.UNREACHABLE)
+            )
         if request and router:
             self._tell(request, router, refused, result.rtt_ms)
         elif router:
