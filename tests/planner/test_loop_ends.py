@@ -145,3 +145,14 @@ def test_a_tail_that_loops_shows_the_way_back_to_each_entrance(tmp_path, seed):
     network.routes["asn"] = network.routes["asn"][0]
     result = Round(network, network.job(), tmp_path, drawing.names, seed=seed).check_promises()
     assert {f"far side{n}" for n in range(3)} <= result.links()
+
+
+@pytest.mark.parametrize("answers", [{}, LOOPBACK])
+def test_no_loop_is_misread_behind_per_packet_branches_of_which_the_shortest_is_rare(answers):
+    chain = "core f# p#|q#|r# g# s#|t#|u# mid# agg# edge#"
+    drawing = Drawing(2).sites(chain, 100, targets=1, fates=[Fate.LOOP])
+    for site in range(100):
+        drawing.link(f"f{site} g{site} mid{site}")
+    count = Count(drawing.set("f# g#", hashed=Hashed.PACKET).set("agg#", **answers).network())
+    assert not count.wrong() and not count.misplaced()
+    assert len(count.unfinished()) < 50

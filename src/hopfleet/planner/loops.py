@@ -41,8 +41,10 @@ async def _circle(tracer: Tracer, tree: Tree, prefix: int) -> None:
     vantages = [vantage for [(vantage, _)] in base.doors.values()]
     turns = cycle(tracer.random.sample(vantages, len(vantages)))
     after: dict[Interface, dict[Interface, None]] = {}  # that this loop has shown, both ways round
+    has_found = False
 
     async def send(vantage: int) -> None:
+        nonlocal has_found
         flow = tracer.flows.draw(vantage, prefix, tree.destination.rank)
         spine = base.spine(tracer.graph.vantages[vantage].node)
         hop = min(sum(arc.length for arc in spine) + constants.LONG_LOOK, constants.LONGEST_PATH)
@@ -53,6 +55,8 @@ async def _circle(tracer: Tracer, tree: Tree, prefix: int) -> None:
             likely = [*after.get(one, _beside(one)[1:])]
             if not (other := await tracer.test(tree, flow, hop + 1, _evenly(likely), "circle")):
                 return
+            both = {(one.address, other.address, 0), (other.address, one.address, 0)}
+            has_found |= not both <= tracer.proving.proven
             after.setdefault(one, {})[other] = after.setdefault(other, {})[one] = None
             await tracer.proving.prove(flow, hop, hop + 1)
             if (other.address, one.address, 0) not in tracer.proving.proven:
@@ -66,7 +70,10 @@ async def _circle(tracer: Tracer, tree: Tree, prefix: int) -> None:
         wave = min(due - sent, constants.TRIES + sent, constants.WIDEST_WAVE)
         if wave <= 0 or (sent and not after):
             return
-        if not all(tracer.allows(tree, "circle", each) for each in (tree.goal, *after) if each):
+        # A first look is owed, and so is the whole search once that has shown a new link.
+        is_owed = sent < max(constants.AIMED_TRIES, stopping_point(ways + 1) * has_found)
+        routers = filter(None, (tree.goal, *after))
+        if not (is_owed or all(tracer.allows(tree, "circle", each) for each in routers)):
             return
         sent += wave
         await tracer.tasks.gather(map(send, islice(turns, wave)))

@@ -5,10 +5,10 @@ from itertools import pairwise
 from typing import TypeAlias
 
 from hopfleet.core.addresses import Address, share_a_link
-from hopfleet.core.probes import Outcome
 from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker
+from hopfleet.planner.census.fickle_loops import read_fickle, sample
 from hopfleet.planner.census.first_turn import earlier_flow
 from hopfleet.planner.census.trace import Trace, WayBack
 from hopfleet.planner.census.way_back import is_second_turn, way_back
@@ -64,7 +64,9 @@ class Loops:
         entry = await self._entry(trace, top - period, period, set())
         if await self._goes_on(trace, top, range(entry, entry + period)):
             turn, fickle = await self._first_turn(trace, entry)
-            read = self._read_fickle(trace, turn, fickle) if fickle else self._read(trace, turn)
+            read = (
+                read_fickle(self._asker, trace, turn, fickle) if fickle else self._read(trace, turn)
+            )
             turn, trace.way_back = await read
             if not trace.is_fickle:
                 trace.earlier_flow = await earlier_flow(self._asker, trace, turn)
@@ -81,11 +83,11 @@ class Loops:
         verdict = await way_back(context, trace, turn)
         before, a = routers.get(hop - 1), routers.get(hop)
         tries = constants.FEW_TRIES if verdict is WayBack.YES else constants.MOST_TRIES
-        if a and len(await self._sample(trace, hop, {a}, tries) | {a}) > 1:
+        if a and len(await sample(self._asker, trace, hop, {a}, tries) | {a}) > 1:
             # Behind a per-packet balancer, `a` may have come from another branch than the turn.
             members = {router for at, router in routers.items() if at > turn[-1]}
             start = await self._entry(trace, turn[0], len(turn), members)
-            return await self._read_fickle(trace, range(start, start + len(turn)), members)
+            return await read_fickle(self._asker, trace, range(start, start + len(turn)), members)
         if verdict is WayBack.NO or len(turn) > 2 or not (before and a and share_a_link(before, a)):
             return turn, verdict
         if turn[0] not in routers or trace.come_back_alike(hop - 1, turn[0]) is False:
@@ -95,53 +97,6 @@ class Loops:
             await self._router(trace, hop - 2, None, constants.FEW_TRIES)
             return await self._read(trace, range(hop - 1, hop + 1))
         return turn, WayBack.TORN if is_second is None else verdict
-
-    async def _read_fickle(
-        self, trace: Trace, turn: range, members: set[Address]
-    ) -> tuple[range, WayBack]:
-        """Each reply may come by another branch, or the route has changed. So the first turn is
-        put together from many replies, and every address before it may be the way back's twin."""
-        trace.is_fickle = True
-        if len(turn) > 2:
-            return turn, WayBack.TORN
-        heard = {hop: await self._sample(trace, hop, members) for hop in (turn[0] - 1, *turn)}
-        first = turn[0]
-        while first < turn[0] + constants.LONG_LOOK and members.isdisjoint(heard[first]):
-            first += 1
-            heard[first + 1] = await self._sample(trace, first + 1, members)
-        if members.isdisjoint(heard[first]):
-            return turn, WayBack.TORN
-        trace.routers[first] = min(heard[first] & members)
-        if seconds := heard[first + 1] & members - heard[first]:
-            trace.routers[first + 1] = min(seconds)
-        else:  # the other router is silent
-            trace.routers.pop(first := first - 1, None)
-            heard[first - 1] = await self._sample(trace, first - 1, members)
-        turn, doubtful = range(first, first + 2), []
-        trace.flow.results.pop(first - 1, None)
-        for before in sorted(set().union(*heard.values()) - members) * (first > 1):
-            trace.routers[first - 1] = before
-            verdict = await way_back(self._asker.context, trace, turn)
-            if verdict is WayBack.YES:
-                return turn, verdict
-            if verdict is not WayBack.NO:
-                doubtful.append((before, verdict))
-        if not doubtful:
-            return turn, WayBack.NO
-        trace.routers[first - 1], verdict = doubtful[0]
-        return turn, verdict
-
-    async def _sample(
-        self, trace: Trace, hop: int, members: set[Address], tries: int = constants.MOST_TRIES
-    ) -> set[Address]:
-        """Who answers at a hop now."""
-        footprint = [(each, 1 / len(members)) for each in sorted(members)]
-        asks = [(hop, footprint)] * tries * (hop > 0)
-        results = await self._asker.ask_of(trace, asks, "among")
-        if asks and not any(each.responder for each in results):  # its bucket may be empty
-            await self._asker.pause()
-            results = await self._asker.ask_of(trace, asks[: constants.FEW_TRIES], "among")
-        return {r.responder for r in results if r.responder and r.outcome is Outcome.TIME_EXCEEDED}
 
     async def _enters_alike(self, trace: Trace, walked: Trace, turn: range) -> bool:
         """Two prefixes may go round between the same routers, and come in at different ones."""
@@ -183,11 +138,11 @@ class Loops:
         # Behind a per-packet balancer each hop may show any of them, or a router before them.
         is_fickle = len(members) > period or (period == 1 and max(trace.misses, default=0) > start)
         if period > 2 and not is_fickle:  # by chance they may have come in order
-            is_fickle = len(await self._sample(trace, trace.top, members)) > 1
+            is_fickle = len(await sample(self._asker, trace, trace.top, members)) > 1
         if period == 1:
             period = max(min([len(members), *(gap for gap in gaps if gap > 1)]), 2)
         for hop in list(range(trace.top - period + 1, trace.top + 1)) * is_fickle:
-            members |= await self._sample(trace, hop, members)
+            members |= await sample(self._asker, trace, hop, members)
         entry = await self._entry(trace, start, period, members if is_fickle else set())
         for hop in range(entry, entry + period):
             await self._in_phase(trace, hop, period)
@@ -227,7 +182,9 @@ class Loops:
                 continue
             expected, found = await self._in_phase(trace, entry - 1, period)
             if found not in members and fickle:
-                found = min(await self._sample(trace, entry - 1, members) & members, default=found)
+                found = min(
+                    await sample(self._asker, trace, entry - 1, members) & members, default=found
+                )
             if found not in members and found != expected:
                 break
             entry -= 1

@@ -34,7 +34,7 @@ async def way_back(context: Context, loop: Trace, turn: range) -> WayBack:
     verdict = WayBack.UNTOLD
     with suppress(Unsent):
         verdict = await _Ways(context, loop, turn).judge()
-    if verdict.is_sure:
+    if verdict.is_sure and not loop.is_fickle:
         context.ways_back[a, c] = verdict
     return verdict
 
@@ -49,6 +49,23 @@ async def is_second_turn(context: Context, loop: Trace, turn: range) -> bool | N
         if (verdict := await ways.compare()) is not WayBack.UNTOLD:
             return verdict is WayBack.YES or (verdict is WayBack.OPEN and ways.are_as_traced())
     return None
+
+
+async def passed_toward(
+    context: Context, loop: Trace, address: Address | None, hops: list[int]
+) -> set[Address | None]:
+    """Routers that lie before an address, and so do not have it. Behind a per-packet balancer, a
+    few ways may all miss one and then seem to end alike."""
+    if not (address and loop.names_router(address)):
+        return set()
+    way, passed = _way(loop, address, 0, None), set()
+
+    async def ask(hop: int) -> None:
+        with suppress(Unsent):
+            passed.add(await _ask(context, way, hop))
+
+    await context.prober.tasks.gather(ask(hop) for hop in hops * constants.MOST_TRIES if hop > 0)
+    return passed - {None}
 
 
 class _Ways:
@@ -173,6 +190,14 @@ def _distances(ways: list[Trace]) -> set[int]:
     return {distance(each) for each in arrivals if each.responder == each.target}
 
 
+def _way(loop: Trace, address: Address, number: int, method: Method | None) -> Trace:
+    own = loop.flow
+    method = own.method if method is None else method
+    flow = Flow(own.vantage, method, address, own.number ^ number, rank=own.rank)
+    flow.purpose = Purpose.ALIAS
+    return Trace(flow)
+
+
 async def way_to(
     context: Context,
     loop: Trace,
@@ -182,10 +207,7 @@ async def way_to(
     method: Method | None = None,
 ) -> Trace:
     """The last hops toward an address that is thought to be about `hop` away."""
-    own = loop.flow
-    method = own.method if method is None else method
-    flow = Flow(own.vantage, method, address, own.number ^ number, rank=own.rank)
-    flow.purpose, way = Purpose.ALIAS, Trace(flow)
+    way = _way(loop, address, number, method)
 
     async def ask(at: int) -> None:
         await _ask(context, way, at, loop.routers.get(at) if at < hop else None)

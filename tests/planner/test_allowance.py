@@ -1,0 +1,116 @@
+"""Optional steps stop where they would hold the round up, by one rule in a job of any size."""
+
+from random import Random
+
+import pytest
+
+from hopfleet.core.findings import Ending
+from hopfleet.core.probes import Outcome
+from hopfleet.planner.allowance import Allowance, has_room
+from hopfleet.planner.arrivals import Arrivals
+from hopfleet.planner.census import End
+from hopfleet.planner.loops import turn_back
+from hopfleet.planner.search import Search
+from hopfleet.planner.spanning import Spanning
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Destination, Tree
+from tests.planner.test_rare_ways import draw, planted
+from tests.support.instant import InstantProber, address
+from tests.support.maps import Sketch
+
+ROUTER = address("z")
+
+
+def loaded(load_s, hottest_s):
+    prober = InstantProber(None, heat=lambda _: load_s / hottest_s)
+    prober.load_s = lambda _: load_s
+    return prober
+
+
+def spend(allowance, step, **options):
+    replies = 0
+    while allowance.allows(step, ROUTER, **options):
+        allowance.charge(step, ROUTER)
+        replies += 1
+    return replies
+
+
+def replies_of(prober, name):
+    return sum(result.responder == address(name) for _, result in prober.sent)
+
+
+@pytest.mark.parametrize(
+    ("load_s", "hottest_s", "room"), [(50, 50, True), (400, 1000, True), (600, 1000, False)]
+)
+def test_a_router_has_room_until_it_nears_the_hottest(load_s, hottest_s, room):
+    assert has_room(loaded(load_s, hottest_s), ROUTER) == room
+
+
+def test_each_step_gets_a_share_of_what_the_hottest_gives_however_late():
+    allowance = Allowance(prober := loaded(125, 1000), prefixes=10, rate=50)
+    assert spend(allowance, "first") == 5_000
+    prober.now += 1e6
+    assert spend(allowance, "second") == 5_000
+
+
+def test_the_hottest_router_spares_only_a_reply_for_each_prefix_behind_it():
+    allowance = Allowance(loaded(1000, 1000), prefixes=10, rate=50)
+    assert spend(allowance, "spot") == 0
+    assert spend(allowance, "spot", is_last_hop=True) == 10
+
+
+def test_a_step_that_has_spent_its_probes_leaves_the_others_theirs():
+    allowance = Allowance(loaded(0, 1000), prefixes=10)
+    assert allowance.take("first", probes=allowance.probes)
+    assert not allowance.take("first")
+    assert allowance.take("second")
+
+
+def compared(block, job):
+    """The prober, once a block's prefixes have been compared with their tree."""
+
+    def answer(_, hop, now):
+        reply = {"outcome": Outcome.TIME_EXCEEDED, "quoted_hop_limit": 1}
+        return reply | {"responder": address("abcz"[hop - 1])} if hop <= 4 else None
+
+    tracer = Tracer(prober := InstantProber(answer), Sketch(job).job, Random(1))
+    goal = tracer.graph.interface(ROUTER)
+    tree = Tree(tracer.graph, Destination(0, 0.01, prefixes=block), 0, goal)
+    prober.run(Spanning(tracer).span(tree, [0, 1, 2]))
+    ends = dict.fromkeys(range(block), End(Ending.DARK, ROUTER, 4, 0))
+    assert prober.run(Arrivals(tracer, tree).strangers(ends)) == {}
+    return prober
+
+
+def test_a_block_is_checked_alike_in_a_job_of_any_size():
+    assert len(compared(20, job=20).sent) == len(compared(20, job=30_000).sent)
+
+
+def test_a_large_block_draws_less_than_a_reply_a_prefix_from_its_last_hop():
+    assert 1_000 < replies_of(compared(4_000, job=4_000), "z") < 2_000
+
+
+def test_a_search_loses_its_patience_where_flows_stray_to_a_router_without_room():
+    def strays(load_s):
+        prober, tracer, tree = planted(lambda _: "a x c z", "a r c z", vantages=1)
+        tracer.effort.finds = 100  # which earns the most care
+        prober.heat = lambda at: 0.6 * (at == address("x"))
+        prober.load_s = lambda _: load_s
+        prober.run(Search(tracer, tree).run())
+        return replies_of(prober, "x")
+
+    assert strays(600) < strays(6) / 4
+
+
+def test_a_known_loop_gets_only_a_first_look_at_a_router_without_room():
+    prober, tracer, tree = planted(lambda flow: "a b " + f"z b{draw(flow, 4)} " * 20, "a b z")
+    prober.run(turn_back(tracer, tree, 0))
+    assert len([pair for pair in tracer.proving.proven if pair[0] == ROUTER]) == 4
+
+    def again(heat):
+        prober.heat = lambda _: heat
+        prober.sent.clear()
+        prober.run(turn_back(tracer, tree, 0))
+        return len(prober.sent)
+
+    assert again(0.0) / 4 > again(1.0) > 0

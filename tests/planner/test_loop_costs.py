@@ -1,0 +1,41 @@
+"""A loop is read in waves, and once for all the prefixes that enter it."""
+
+import pytest
+
+from hopfleet.lab.emulator.drawing import Drawing
+from hopfleet.lab.emulator.tables import Fate, Filter, Source
+from hopfleet.planner.census.waves import doubling
+from tests.support.census import Count
+
+
+def loop(prefixes):
+    return Drawing(12).sites("core mid agg edge", targets=prefixes, fates=[Fate.LOOP])
+
+
+def may_have_turned(prefixes):
+    """Its way in shows an address twice, and differs from flow to flow."""
+    drawing = loop(prefixes).set("agg", echoes=True).set("core mid", answers_from="fe80::1")
+    drawing.widen("mid agg", 4)
+    return drawing
+
+
+def reads_in_two_ways(prefixes):
+    return loop(prefixes).set("edge", source=Source.LOOPBACK).set("up#", filters=Filter.GUARDS)
+
+
+def test_waves_double_up_to_their_total():
+    assert [len(wave) for wave in doubling(96, 8)] == [8, 8, 16, 32, 32]
+
+
+def test_flows_that_look_for_an_earlier_turn_go_together():
+    count = Count(may_have_turned(1).network())
+    assert not count.wrong() and not count.misplaced()
+    assert count.prober.kinds["turn"] > 200
+    assert count.heard_at[0] < 25
+
+
+@pytest.mark.parametrize("draw", [loop, may_have_turned, reads_in_two_ways])
+def test_further_prefixes_share_a_loops_reading(draw):
+    few, many = (Count(draw(prefixes).network()) for prefixes in (20, 60))
+    assert not many.wrong() and not many.misplaced()
+    assert (many.probes - few.probes) / 40 < 50
