@@ -78,7 +78,8 @@ class Scenario:
         self.lost = {each for each in self.lost if not cluster.serving(each)}
         directory = cluster.directory(index)
         stored = [path for path in sorted(directory.rglob("*")) if path.is_file()]
-        stored = [path for path in stored if path.stat().st_size and "scratch" not in path.parts]
+        scratch = directory / "scratch"
+        stored = [path for path in stored if path.stat().st_size and scratch not in path.parents]
         if stored and len(self.lost | {index}) <= cluster.size // 2:
             self.lost.add(index)
             path = self.random.choice(stored)
