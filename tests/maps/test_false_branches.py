@@ -174,12 +174,20 @@ def test_two_routers_stay_apart_that_share_only_an_address_on_a_lan(sketch, tmp_
     assert path_of(sketch.build(tmp_path), 1, 0) == "11 2 30|31|32 40|41 45"
 
 
-@known_issue("a path turns back")
-def test_a_path_ends_at_a_last_hop_that_it_passes_by_another_address(sketch, tmp_path):
-    sketch.route(0, 0, [1, 60, 5, 4])
-    graft(sketch, 1, 0, [5, 61])
-    sketch.add("identities", 61, 60)
-    assert path_of(sketch.build(tmp_path), 0, 1) == "1 60"
+@pytest.mark.parametrize("is_egress", [False, True])
+def test_a_path_does_not_come_back_by_the_link_that_it_left_by(sketch, tmp_path, is_egress):
+    """Only the budget takes 60 and 7 for one router. 6 and 7 are the ends of one link, which a flow
+    meets in a row if a router answers from its egress."""
+    one_router(sketch, 5, 6)
+    sketch.add("identities", 7, 60)
+    sketch.add("hosts", 60, 60)
+    for path in [1, 60, 6], [6 if is_egress else 5, 7, 20]:
+        sketch.link(path)
+    sketch.onward(0, [1, 60, 6, 7, 20])
+    sketch.join(0, 0, [1])
+    sketch.add("trees", 0, None)
+    sketch.add("members", 0, 0)
+    assert path_of(sketch.build(tmp_path), 0, 0) == ("1 60 6 7 20" if is_egress else "1 60 20")
 
 
 @known_issue("a small map can miss a gate")

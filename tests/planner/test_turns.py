@@ -40,11 +40,12 @@ def test_a_small_fleet_tells_faces_from_branches(tmp_path, vantages):
 
 @pytest.mark.parametrize("seed", [8, 12, 16, 20])
 @pytest.mark.parametrize("signals", [ALIASED, {}], ids=["confirmed", "unconfirmed"])
-def test_a_path_takes_its_turn_off_a_line(tmp_path, seed, signals):
+@pytest.mark.parametrize("last", ["e", "r"], ids=["beside it", "on it"])
+def test_a_path_takes_its_turn_off_a_line(tmp_path, seed, signals, last):
     line = " ".join(f"r{n}" for n in range(8))
     spurs = [f"gw{n} r{2 * n + 1}" for n in range(4)] + [f"r{n} e{n}" for n in range(8)]
     script = Script(
-        line, *spurs, vantages="gw0 gw1 gw2 gw3", prefixes={f"e{n}": 3 for n in range(8)}
+        line, *spurs, vantages="gw0 gw1 gw2 gw3", prefixes={f"{last}{n}": 3 for n in range(8)}
     )
     network = script.set(line, **signals).network
     network.routes["asn"] = 64500
@@ -56,8 +57,8 @@ def test_a_path_takes_its_turn_off_a_line(tmp_path, seed, signals):
     for vantage, prefix in product(range(4), range(24)):
         start, stop = 2 * vantage + 1, prefix // 3
         step = 1 if stop > start else -1
-        way = [f"r{n}" for n in range(start, stop + step, step)]
-        assert result.path(vantage, prefix).split() == [f"gw{vantage}", *way, f"e{stop}"]
+        way = [f"r{n}" for n in range(start, stop + step, step)] + [f"e{stop}"] * (last == "e")
+        assert result.path(vantage, prefix).split() == [f"gw{vantage}", *way]
 
 
 def recall_at_egresses(out, seed):

@@ -7,9 +7,10 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from hopfleet.core.addresses import share_a_link
 from hopfleet.core.probes import MAX_HOP_LIMIT
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, run_starts, search, spans
+from hopfleet.maps.arrays import NONE, Array, find, packed, run_starts, search, spans
 from hopfleet.maps.branching.arcs import arcs_between, rows_at
 
 END, SILENT, UNKNOWN = -1, -2, -3
@@ -168,6 +169,8 @@ def _cut_detours(index: ix.Index, cells: Array, prefixes: Array) -> None:
     order = keys.argsort(kind="stable")
     is_again = keys[order[1:]] == keys[order[:-1]]
     first, again = order[:-1][is_again], order[1:][is_again]
+    turns = _turns_back(index, paths, columns, addresses)
+    first, again = np.append(first, turns), np.append(again, turns + 2)
     is_detour = (again - first > 1) & ~index.prefixes.loops(prefixes[paths[first]])
     first, again = first[is_detour], again[is_detour]
     gaps = columns[first + 1] - columns[first] - 1
@@ -182,6 +185,19 @@ def _cut_detours(index: ix.Index, cells: Array, prefixes: Array) -> None:
         paths[first[widest]], columns[first[widest]], columns[again[widest]], strict=True
     ):
         cells[path, start + 1 :] = np.append(cells[path, stop + 1 :], [END] * (stop - start))
+
+
+def _turns_back(index: ix.Index, paths: Array, columns: Array, addresses: Array) -> Array:
+    """The hops after which a path has the two ends of one link, which no flow met in a row. So it
+    leaves a router by that link and comes back by it, whether or not its aliases are known."""
+    identity, links = index.identities.identity, index.links
+    rows = np.flatnonzero((paths[:-2] == paths[2:]) & (columns[:-2] + 2 == columns[2:]))
+    router = identity if len(identity) else index.addresses.router
+    rows = rows[router[addresses[rows]] == router[addresses[rows + 2]]]
+    owners, known = rows_at(links.near, addresses[rows + 1])
+    rows = np.delete(rows, owners[links.far[known] == addresses[rows[owners] + 2]])
+    ends = (packed(index.addresses.address[addresses[rows + n]]) for n in (1, 2))
+    return np.compress(list(map(share_a_link, *ends)), rows)
 
 
 def _turn_faces(faces: ix.Faces, cells: Array, vantages: Array) -> None:

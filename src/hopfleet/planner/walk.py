@@ -1,5 +1,6 @@
 """Doubletree's walk: follow one flow until it joins its tree, probing only where in doubt."""
 
+from collections.abc import Iterator
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -7,9 +8,10 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future, Task
 from hopfleet.planner import constants
 from hopfleet.planner.forecast import Advice, Step
-from hopfleet.planner.graph import Between, Interface, Link
+from hopfleet.planner.graph import Arc, Between, Interface, Link
 from hopfleet.planner.probing import Flow
 from hopfleet.planner.reading import Reading
+from hopfleet.planner.silences import placing_probe
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Evidence, Tree, network_of
 
@@ -38,7 +40,7 @@ class Walk:
         """
         self._reading.update()
         for _ in range(constants.TRIES):
-            if (legs := await self._follow(start, hop)) is None:
+            if (legs := await self._place_silences(start, hop)) is None:
                 return None
             unproven = [leg for leg in legs if leg.proof and not await leg.proof]
             is_heard = not legs or await self._holds(legs[-1])
@@ -51,6 +53,26 @@ class Walk:
                 return self._commit(legs)
             break
         return None
+
+    async def _place_silences(self, start: Interface, hop: int) -> list[_Leg] | None:
+        """The flow's way, once no silence on it rests on an inferred distance."""
+        legs = await self._follow(start, hop)
+        while legs and not self._tree.loops:
+            if not (probe := placing_probe(self._tree, self._reading, hop, self._steps(legs))):
+                break
+            await self._tracer.ask(self._flow, *probe, self._step)
+            self._reading.update()
+            legs = await self._follow(start, hop)
+        return legs
+
+    def _steps(self, legs: list[_Leg]) -> Iterator[Arc | int]:
+        """A vantage's first path goes on along the tree."""
+        self._tree.refresh()
+        for leg in legs:
+            arc = leg.hop is None and leg.near.node.arcs.get((leg.far.node, leg.between))
+            yield arc or len(leg.between) + 1
+        if self._step == "span":
+            yield from self._tree.spine(legs[-1].far.node)
 
     async def _holds(self, last: _Leg) -> bool:
         if last.far is not self._graph.end or last.hop is None:
