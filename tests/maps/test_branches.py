@@ -238,7 +238,7 @@ def test_a_silence_says_whether_the_pair_met_it(sketch, tmp_path):
     sketch.add("members", 1, 0)
     own, like = (route.hops[1] for route in routes(sketch.build(tmp_path), [0, 0], [0, 1]))
     silent = {"hop": 2, "addresses": (), "evidence": "silent"}
-    assert msgspec.to_builtins([own, like]) == [silent | {"met": True}, silent]
+    assert msgspec.to_builtins([own, like]) == [silent | {"met": True}, silent | {"placed": True}]
 
 
 def test_a_balancer_leaves_out_the_links_that_it_has_no_room_for(sketch, tmp_path):

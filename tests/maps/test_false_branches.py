@@ -7,7 +7,6 @@ import pytest
 from hopfleet.core.findings import Ending
 from hopfleet.maps.paths import routes
 from tests.maps.test_branches import infer, measure, one_budget, one_router
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip, path_of
 
 
@@ -190,7 +189,6 @@ def test_a_path_does_not_come_back_by_the_link_that_it_left_by(sketch, tmp_path,
     assert path_of(sketch.build(tmp_path), 0, 0) == ("1 60 6 7 20" if is_egress else "1 60 20")
 
 
-@known_issue("a small map can miss a gate")
 def test_a_vantage_that_sent_nothing_past_a_per_packet_balancer_gets_a_whole_flow(sketch, tmp_path):
     take_turns(sketch, 0, [1, 2, 3, 30, 40, 6], [1, 2, 4, 31, 41, 6])
     sketch.onward(0, [1, 2, 3, 31, 41, 6])

@@ -9,13 +9,14 @@ import numpy as np
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
-from hopfleet.maps.arrays import NONE, Array, distinct, find, run_starts, search, spans
+from hopfleet.maps.arrays import NONE, Array, distinct, find, run_starts, spans
 from hopfleet.maps.bases import basis_words
 from hopfleet.maps.branching.layers import lay_out
 from hopfleet.maps.branching.vetoes import for_tree_or_base
 from hopfleet.maps.branching.widening import widen
 from hopfleet.maps.doubts import Listing, is_dead_end, judge_silences
 from hopfleet.maps.heard import furthest_hops, rows_of, sightings
+from hopfleet.maps.per_packet import merging, scattered
 from hopfleet.maps.reader import Map
 from hopfleet.maps.silences import Results, results_toward
 from hopfleet.maps.support import weakest
@@ -66,7 +67,11 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
         branches[~is_traced[ix.high(branches) // WIDTH]],
         disputed[~is_traced[ix.high(disputed)]],
     )
-    flat = cells.ravel()
+    flat, trees = cells.ravel(), index.prefixes.tree[prefixes]
+    # A tree's members share its routes, so its own prefix's branches are theirs too.
+    lent = _first_turn(index, results[1].heard, trees)
+    lent = lent[~((trees == prefixes) | is_traced)[ix.high(lent) // WIDTH]]
+    from_base = scattered(index, vantages, np.where(is_traced, NONE, trees))
     # No other flow's reply adds to a trace that came to its own end, or puts it in doubt.
     is_whole = is_traced & index.watched_ends.are_shown(vantages, prefixes)
     is_aside = is_whole[own // WIDTH] & (flat[own] != own_address)
@@ -76,19 +81,16 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     _reopen(index, cells, known, own[own_hop], own_address[own_hop], prefixes)
     _fill_in(cells, own[own_hop], own_address[own_hop])
     # A longer way to a listed router is no known flow's, so its reply cannot join the list.
+    # Behind a per-packet balancer no flow is known, and such replies are the rule.
+    wavers = for_tree_or_base(index, index.wavering.key, trees[own // WIDTH], own_address)
+    is_steady = own_hop & (~wavers | is_traced[own // WIDTH])
+    furthest = np.minimum(furthest, furthest_hops(own[is_steady], len(prefixes)))
     owners, columns = spans(np.minimum(lengths(cells), furthest), furthest)
     cells[owners, columns] = UNKNOWN
     _keep_one_turn(index, cells, distinct(own // WIDTH))
     got = distinct(ix.pair_key(own, own_address))
     own = ix.pair_key(own, own_address)[own_hop]
 
-    # A tree's members share its routes, so its own prefix's branches are theirs too.
-    # A prefix that loops gives no branches: its replies may be from past the first turn.
-    trees = index.prefixes.tree[prefixes]
-    lent = results[1].heard
-    lent = lent[
-        ~((trees == prefixes) | index.prefixes.loops(trees) | is_traced)[ix.high(lent) // WIDTH]
-    ]
     places = np.flatnonzero(flat >= 0)
     expected = np.concatenate([ix.pair_key(places, flat[places]), branches])
 
@@ -97,9 +99,8 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     # It would make a measured hop inferred. But a pair's own replies may mix per-packet branches.
     lent_to = ix.pair_key(trees[ix.high(lent) // WIDTH], ix.low(lent))
     lent = lent[~measured[ix.high(lent)] | (find(index.wavering.key, lent_to) != NONE)]
-    scattered = _scattered(index, vantages, np.where(is_traced, NONE, trees))
-    sighted = np.concatenate([own, _merging(index, flat, trees), lent, scattered])
-    sighted = sighted[~index.prefixes.loops(prefixes)[ix.high(sighted) // WIDTH]]
+    sighted = np.concatenate([own, merging(index, flat, trees), lent, from_base])
+    sighted = _first_turn(index, sighted, prefixes)
     extra = distinct(np.concatenate([branches, sighted]))
     listed = distinct(np.append(expected, extra))
     listing = Listing(vantages, prefixes, cells, np.sort(expected), listed, disputed)
@@ -121,6 +122,18 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
         doubted,
         placed,
     )
+
+
+def _first_turn(index: ix.Index, heard: Array, toward: Array) -> Array:
+    """Replies toward a prefix that loops may be from any turn. Of those, only the ones behind a
+    per-packet balancer are known to be from before it."""
+    prefixes = toward[ix.high(heard) // WIDTH]
+    is_known = ~index.prefixes.loops(prefixes)
+    trees = index.prefixes.tree[prefixes[~is_known]]
+    is_known[~is_known] = for_tree_or_base(
+        index, index.wavering.key, trees, ix.low(heard[~is_known])
+    )
+    return np.compress(is_known, heard)
 
 
 def _on_other_branches(
@@ -160,59 +173,6 @@ def _widened(
         known = ix.pair_key(graphs.path[graphs.far[graphs.edge]], graphs.address)
     unmask_cells(index, cells, prefixes)
     return cells, branches, disputed, known
-
-
-def _merging(index: ix.Index, flat: Array, trees: Array) -> Array:
-    """The keys (flat position, address) of the other ways in where per-packet branches merge."""
-    merges = index.merges
-    places = np.flatnonzero((flat[:-2] >= 0) & (flat[2:] >= 0) if len(merges.key) else []) + 2
-    keys = ix.pair_key(flat[places - 2], flat[places])
-    owners, rows = spans(search(merges.key, keys), search(merges.key, keys + 1))
-    places, others = places[owners], merges.other[rows]
-    is_used = for_tree_or_base(index, index.wavering.key, trees[places // WIDTH], others)
-    return ix.pair_key(places, others)[is_used | (not len(index.wavering.key))]
-
-
-def _scattered(index: ix.Index, vantages: Array, trees: Array) -> Array:
-    """What the vantage met toward the tree's base, behind a per-packet balancer and not past the
-    graft. No link is proved there, so a spine may mix branches."""
-    bases = np.where(trees == NONE, NONE, index.prefixes.base[trees])
-    bases[index.prefixes.loops(bases) | (not len(index.wavering.key))] = NONE
-    places, address, fixes = sightings(index, vantages, bases)
-    fixes &= find(index.wavering.key, ix.pair_key(bases[places // WIDTH], address)) != NONE
-    places, address = places[fixes], address[fixes]
-    pairs, path = np.unique(places // WIDTH, return_inverse=True)
-    if not len(pairs):
-        return places
-    column, node = places % WIDTH, index.nodes.node
-
-    owners, columns, spine = answering(walk_masked(index, vantages[pairs], trees[pairs]))
-    is_tail = find(index.onward.key, ix.pair_key(trees[pairs[owners]], spine)) != NONE
-    in_tail = np.isin(ix.pair_key(path, node[address]), ix.pair_key(owners, node[spine])[is_tail])
-    graft = np.full(len(pairs), WIDTH)
-    np.minimum.at(
-        graft,
-        np.append(owners[is_tail], path[in_tail]),
-        np.append(columns[is_tail], column[in_tail]),
-    )
-    # Longer branches put a router at later hops too.
-    met = ix.pair_key(path, address)
-    is_shared = np.isin(met, met[(column <= graft[path]) & (graft[path] < WIDTH)])
-    # And shorter ones put those that follow the graft at earlier hops.
-    past = _past_graft(index, vantages[pairs], trees[pairs])
-    is_shared &= ~np.isin(ix.pair_key(path, node[address]), past)
-    return ix.pair_key(places, address)[is_shared]
-
-
-def _past_graft(index: ix.Index, vantages: Array, tails: Array) -> Array:
-    """The keys (pair, node) on the base's spine after the tail has left it."""
-    owners, columns, spine = answering(walk_masked(index, vantages, index.prefixes.base[tails]))
-    is_tail = find(index.onward.key, ix.pair_key(tails[owners], spine)) != NONE
-    graft = np.full(len(tails), WIDTH)
-    np.minimum.at(graft, owners[is_tail], columns[is_tail])
-    keys = ix.pair_key(owners, index.nodes.node[spine])[columns > graft[owners]]
-    owners, _, spine = answering(walk_masked(index, vantages, tails))
-    return np.setdiff1d(keys, ix.pair_key(owners, index.nodes.node[spine]))
 
 
 def _reopen(

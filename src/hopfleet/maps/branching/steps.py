@@ -51,7 +51,7 @@ def by_pairs(replies: ix.Replies) -> list[slice]:
 def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
     bundles = index.bundles.key
     inward = np.sort(ix.pair_key(ix.low(bundles), np.arange(len(bundles))))
-    slices, circling = by_pairs(index.replies), _circling(index)
+    slices, circling = by_pairs(index.replies), find_circling(index)
     parts = [
         part
         for trees in _servings(index.prefixes.tree)
@@ -61,7 +61,7 @@ def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
     return ix.Taken(*counted(taken, flows))
 
 
-def _circling(index: ix.Index) -> Array:
+def find_circling(index: ix.Index) -> Array:
     """The sorted keys (prefix that loops, address whose replies may be from any turn). Those are
     its last hop, and all that links lead to from there."""
     replies, prefixes, node = index.replies, index.prefixes, index.nodes.node
