@@ -46,9 +46,10 @@ def judge_silences(index: ix.Index, paths: Listing, results: list[Results]) -> t
     is_astray = _are_astray(index, paths, own.heard, silent)
     is_placed |= place(tree, tree.missed) & ~is_astray
     is_astray |= _are_astray(index, paths, tree.heard, silent)
-    is_placed |= place(base, base.missed) & ~(is_astray | is_grafted)
+    is_answered = np.isin(silent, ix.high(np.append(own.heard, tree.heard)))
+    is_placed |= place(base, base.missed) & ~(is_astray | is_grafted | is_answered)
 
-    is_astray |= np.isin(silent, ix.high(own.heard)) | (hops > _undisputed(index, paths)[rows])
+    is_astray |= is_answered | (hops > _undisputed(index, paths)[rows])
     is_astray |= is_dead_end(index, paths.vantages[rows], paths.prefixes[rows], hops)
     is_loose = is_bypassed & _have_rivals(index, paths.listed, silent)
     return silent[is_placed], silent[~is_placed & (is_astray | is_loose)]

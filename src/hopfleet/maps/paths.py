@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,7 +19,7 @@ from hopfleet.maps.doubts import Listing, is_dead_end, judge_silences
 from hopfleet.maps.heard import furthest_hops, rows_of, sightings
 from hopfleet.maps.per_packet import merging, scattered
 from hopfleet.maps.reader import Map
-from hopfleet.maps.silences import Results, results_toward
+from hopfleet.maps.silences import Results, misgivings, results_toward
 from hopfleet.maps.support import weakest
 from hopfleet.maps.walk import (
     END,
@@ -60,8 +61,7 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     furthest[index.prefixes.loops(prefixes)] = 0  # its replies may be from past the first turn
     if not len(index.nodes.node):  # the first release's paths are one flow, however long others are
         furthest[:] = 0
-    results = results_toward(index, vantages, prefixes)
-    cells, branches, disputed, known = _widened(index, vantages, prefixes, furthest, results)
+    cells, branches, disputed, known, results = _widened(index, vantages, prefixes, furthest)
     is_traced = follow_traces(index.traces, cells, vantages, prefixes)
     branches, disputed = (
         branches[~is_traced[ix.high(branches) // WIDTH]],
@@ -154,25 +154,29 @@ def published(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     return infer(shown, vantages, prefixes)
 
 
-def _widened(
-    index: ix.Index, vantages: Array, prefixes: Array, least: Array, results: list[Results]
-) -> tuple[Array, ...]:
-    """One flow of each pair, the keys (flat position, address) of all its flows, those
-    (pair, node) where its spine is disputed, and (pair, address) of all branches, however long."""
+class _Widened(NamedTuple):
+    cells: Array  # one flow of each pair
+    branches: Array  # the keys (flat position, address) of all its flows
+    disputed: Array  # as in `Graphs`
+    known: Array  # the keys (pair, address) of all branches, however long
+    results: list[Results]
+
+
+def _widened(index: ix.Index, vantages: Array, prefixes: Array, least: Array) -> _Widened:
     cells = walk_masked(index, vantages, prefixes)
     branches = disputed = known = np.zeros(0, np.int64)
-    if len(index.arcs.key):
-        graphs = widen(index, cells, vantages, prefixes)
-        layers = lay_out(
-            graphs, least, np.any([each.likely(each.heard) for each in results], axis=0)
-        )
+    graphs = widen(index, cells, vantages, prefixes) if len(index.arcs.key) else None
+    passed = ix.pair_key(graphs.path, graphs.node)[graphs.node != NONE] if graphs else known
+    results = results_toward(index, vantages, prefixes, passed)
+    if graphs:
+        layers = lay_out(graphs, least, misgivings(results))
         disputed = graphs.disputed
         cells[layers.paths] = layers.cells
         addresses = unmask(index, layers.addresses, prefixes[layers.places // WIDTH])
         branches = ix.pair_key(layers.places, addresses)
         known = ix.pair_key(graphs.path[graphs.far[graphs.edge]], graphs.address)
     unmask_cells(index, cells, prefixes)
-    return cells, branches, disputed, known
+    return _Widened(cells, branches, disputed, known, results)
 
 
 def _reopen(

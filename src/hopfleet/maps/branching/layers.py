@@ -11,10 +11,9 @@ from hopfleet.maps.branching.widening import Graphs
 from hopfleet.maps.walk import END, SILENT, WIDTH
 
 # A flow's price is the sum over its edges. A silent hop hides other flows' answers, so the list
-# follows a flow with the least silence. Of those it takes one whose silences the vantage met, or
-# else come earliest: a false branch is mostly a detour, and would shift them to a wrong hop. Of
-# those it takes the longest.
-_OFF_SPINE, _LATE, _SILENCE, _NO_ADDRESS = 1, WIDTH, WIDTH**3, WIDTH**4
+# follows a flow with the least silence. Of those it takes one whose silences raise the least
+# misgivings, and of those the longest.
+_OFF_SPINE, _MISGIVING, _SILENCE, _NO_ADDRESS = 1, WIDTH, WIDTH**3, WIDTH**4
 _UNREACHED = WIDTH**5
 
 
@@ -25,23 +24,23 @@ class Layers(NamedTuple):
     addresses: Array
 
 
-def lay_out(graphs: Graphs, least: Array, met: Array) -> Layers:
-    """A list has at `least` so many hops, if any of its flows has. `met` has a row for each path,
-    and says at which hops its vantage met a silence."""
+def lay_out(graphs: Graphs, least: Array, misgivings: Array) -> Layers:
+    """A list has at `least` so many hops, if any of its flows has. `misgivings` has a row for each
+    path, and a column for each hop."""
     shown = np.full(len(graphs.near), NONE)
     firsts = run_starts(graphs.edge)
     shown[graphs.edge[firsts]] = graphs.address[firsts]
-    arrivals, prices, ways = _spread(graphs, shown, met)
+    arrivals, prices, ways = _spread(graphs, shown, misgivings)
 
-    length, end = np.zeros(len(met), int), np.zeros(len(met), int)
+    length, end = np.zeros(len(misgivings), int), np.zeros(len(misgivings), int)
     ends = np.flatnonzero(graphs.is_end)
-    silences = np.full(len(met), most := _NO_ADDRESS // _LATE - 1)
+    silences = np.full(len(misgivings), most := _NO_ADDRESS // _MISGIVING - 1)
     for hops, price in enumerate(prices):
         silences[length < least] = most
-        whole = ends[price[ends] // _LATE <= silences[graphs.path[ends]]]
+        whole = ends[price[ends] // _MISGIVING <= silences[graphs.path[ends]]]
         whole = whole[price[whole].argsort(kind="stable")[::-1]]  # the cheapest is assigned last
         length[graphs.path[whole]], end[graphs.path[whole]] = hops, whole
-        silences[graphs.path[whole]] = price[whole] // _LATE
+        silences[graphs.path[whole]] = price[whole] // _MISGIVING
     if len(prices) > MAX_HOP_LIMIT + 1:
         length[graphs.path[prices[-1] < _UNREACHED]] = 0
     paths = np.flatnonzero(length)
@@ -63,7 +62,7 @@ def lay_out(graphs: Graphs, least: Array, met: Array) -> Layers:
     return Layers(paths, cells, places[owners], graphs.address[rows])
 
 
-def _spread(graphs: Graphs, shown: Array, met: Array) -> tuple[list[Array], ...]:
+def _spread(graphs: Graphs, shown: Array, misgivings: Array) -> tuple[list[Array], ...]:
     """By hop: the edges that end there, and for each place the least price and its last edge."""
     cost = _OFF_SPINE * ~graphs.on_spine + _NO_ADDRESS * (shown == NONE)
     cost += _SILENCE * graphs.gap.astype(np.int64)
@@ -78,8 +77,8 @@ def _spread(graphs: Graphs, shown: Array, met: Array) -> tuple[list[Array], ...]
         owners, leaving = spans(bounds[reached], bounds[reached + 1])
         edge, due = np.append(edge, leaving), np.append(due, hop + graphs.gap[leaving])
         price = prices[-1][reached[owners]]
-        is_unmet = (graphs.gap[leaving] > 0) & ~met[graphs.path[reached[owners]], hop - 1]
-        offer = np.append(offer, price + cost[leaving] + _LATE * hop * is_unmet)
+        misgiving = (graphs.gap[leaving] > 0) * misgivings[graphs.path[reached[owners]], hop - 1]
+        offer = np.append(offer, price + cost[leaving] + _MISGIVING * misgiving)
         if not len(edge):
             break
         now = (due == hop) | (hop > MAX_HOP_LIMIT)
