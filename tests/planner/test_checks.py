@@ -5,7 +5,7 @@ from itertools import pairwise
 import pytest
 
 from hopfleet.planner.checks import _has_rival, check_steps
-from hopfleet.planner.tree import Evidence
+from hopfleet.planner.tree import Evidence, Tree
 from tests.planner.test_chains import VANTAGES, bench
 from tests.support.instant import address
 
@@ -49,6 +49,22 @@ def test_a_step_that_many_vantages_share_is_checked_and_put_right():
 )
 def test_a_step_that_is_not_worth_it_is_left_alone(other, vantages, heat):
     assert checked("a b z", "a b z", other, vantages, heat) == ([], "b z")
+
+
+def test_a_tail_does_not_leave_its_base_on_a_forecast():
+    prober, tracer, base = bench(lambda _: "v a b door y", "z")
+    graph, start = tracer.graph, tracer.graph.vantages[0]
+    base.doors[start] = [(0, 0)]
+    for link in links(graph, "v a b door z", start):
+        base.add(link, Evidence.MEASURED)
+    [shortcut, last] = links(graph, "a door y")
+    base.outside.add(shortcut.near.node)
+    tail = Tree(graph, base.destination, 1, last.far, base)
+    tail.add(shortcut, Evidence.BRIDGED)
+    for link in last, graph.link(last.far, graph.end, ()):
+        tail.add(link, Evidence.MEASURED)
+    prober.run(check_steps(tracer, tail))
+    assert tail.next[shortcut.near.node][0] is base.next[shortcut.near.node][0]
 
 
 def test_one_flow_crosses_a_rivalled_silence_for_many_vantages():

@@ -25,13 +25,17 @@ async def check_steps(tracer: Tracer, tree: Tree, prefixes: int = 0) -> None:
     for near, (arc, *_) in tree.next.items():
         if not near.before or tree.is_measured(arc):
             continue
-        if _has_rival(arc) or _is_common_silence(tracer, tree, arc, known):
+        if _has_rival(arc) or _is_common_silence(tracer, tree, arc):
             checks.append(_check_silence(tracer, tree, arc.links[0]))
         elif arc.far is not tracer.graph.end.node:
             worth = tree.passing(near, known).bit_count() / arc.far.price / constants.CHECKED_FROM
             if not tree.base and worth > 1 and worth * (1 - _chance(tracer, arc)) > 1:
                 checks.append(_check_step(tracer, tree, arc.links[0]))
-            elif not tracer.is_hot(arc.links[0].far):
+            elif tracer.is_hot(arc.links[0].far):
+                continue
+            elif tree.base and near in tree.base.outside and not tree.base.has(arc):
+                checks.append(_check_step(tracer, tree, arc.links[0]))  # it turns all passers off
+            else:
                 rest.append((worth * (1 + tree.is_guessed(arc)), arc.links[0]))
     most = max(prefixes * tracer.allowance(tree.destination).each // _PROBES, prefixes)
     afforded = nlargest(most, rest, key=itemgetter(0))
@@ -52,11 +56,12 @@ def _has_rival(arc: Arc) -> bool:
     return any(len(link.between) < len(arc.between) for far in fars for link in far.before)
 
 
-def _is_common_silence(tracer: Tracer, tree: Tree, arc: Arc, known: dict[Node, int]) -> bool:
+def _is_common_silence(tracer: Tracer, tree: Tree, arc: Arc) -> bool:
     """Its rival may be found only after the tree is written, and would void too many paths."""
-    if tree.base or None not in arc.between or arc.far is tracer.graph.end.node:
+    if None not in arc.between or arc.far is tracer.graph.end.node:
         return False
-    return tree.passing(arc.near, known).bit_count() >= constants.COMMON_SILENCE * len(tree.doors)
+    tree = tree.base or tree
+    return tree.passing(arc.near, {}).bit_count() >= constants.COMMON_SILENCE * len(tree.doors)
 
 
 def _is_settled(tree: Tree, near: Interface) -> bool:
