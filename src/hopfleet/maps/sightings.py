@@ -98,7 +98,8 @@ class _Hops:
 
         self.place = place[starts].view(np.int64)  # consecutive for consecutive hops of a flow
         self.vantage = answers.vantage[order[starts]]
-        self.last_id = ids[starts + probes - 1]
+        # Of the probes that a silence may need. It may be asked again long after its ends.
+        self.last_id = ids[starts + np.minimum(probes, rules.SUSPECT_SILENCES) - 1]
         self.unanswered = np.bincount(row[responder == NONE], minlength=len(starts))
 
         key = row << 32 | responder - AS_TARGET
