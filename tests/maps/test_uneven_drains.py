@@ -2,12 +2,13 @@
 
 from dataclasses import replace
 
+import pytest
+
 from hopfleet.core.findings import Ending
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.maps import traffic
 from tests.maps.test_ways_round import Drains
-from tests.support.known import known_issue
 from tests.support.maps import Sketch, ip
 
 
@@ -26,8 +27,10 @@ def test_a_watched_pair_on_a_shorter_branch_keeps_the_other_branches(tmp_path):
     assert [(drain.pairs, drain.sole.pairs) for drain in drains] == [(2, 0), (2, 0)]
 
 
-@known_issue("a missed way round")
-def test_a_longer_branch_is_a_way_round_for_prefixes_that_loop(tmp_path):
-    drawing = Drawing(3, rate=2000, burst=200).sites("core a join k edge", 1, 8, [Fate.LOOP])
+@pytest.mark.parametrize("seed", range(3))
+def test_a_longer_branch_is_a_way_round_for_prefixes_that_loop(tmp_path, seed):
+    drawing = Drawing(3, seed=seed, rate=2000, burst=200).sites(
+        "core a join k edge", 1, 8, [Fate.LOOP]
+    )
     drains = Drains(drawing.link("core b c d join"), tmp_path)
     assert [drains.of("a"), drains.of("c")] == [(24, 0), (24, 0)]

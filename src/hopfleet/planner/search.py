@@ -253,6 +253,17 @@ class Search:
                 self._enrol()
                 for arc, other in self._overlaps(far):
                     self._look_for(arc, [link.far for link in other.links])
+            self._share_forks(far)
+
+    def _share_forks(self, far: Node) -> None:
+        """Two ways into one address may be one balancer, whose search has served only one."""
+        tree, alike = self._tree, dict[tuple[Address, Interface], list[Arc]]()
+        for arc in tree.ways_in(far):
+            alike.setdefault((arc.links[0].near.identity, arc.links[0].far), []).append(arc)
+        for arc, other in (pair for arcs in alike.values() for pair in permutations(arcs, 2)):
+            if len(arc.near.arcs) == 1 and far.before:
+                forks = [k for k in tree.next[other.near] if k.far.before and not k.between]
+                self._look_for(arc, [each.links[0].far for each in forks])
 
     def _overlaps(self, far: Node) -> list[tuple[Arc, Arc]]:
         """Two ways in that share several of its addresses."""
