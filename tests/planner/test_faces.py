@@ -5,6 +5,7 @@ import pytest
 
 from hopfleet.core.job import Settings
 from hopfleet.lab.emulator.tables import Source
+from tests.maps.test_branches import measure
 from tests.support.maps import Sketch, path_of
 from tests.support.scripted import Script
 
@@ -53,3 +54,13 @@ def test_a_face_from_which_no_link_was_proved_is_no_branch(tmp_path):
             sketch.route(vantage, 1, [*way, 4])
     map_ = sketch.build(tmp_path)
     assert [path_of(map_, v, 0).split()[-1] for v in range(4)] == ["30!", "31!", "32!", "33!"]
+
+
+def test_the_faces_of_one_side_of_a_wide_diamond_are_no_branches(tmp_path):
+    sketch, others = Sketch(vantages=4), range(31, 39)
+    sketch.add("identities", 39, 30)
+    for vantage, face in enumerate([30, 30, 39, 39]):
+        ways = ([10 + vantage, 2, side, 4] for side in (face, *others))
+        measure(sketch, 0, *ways, vantage=vantage)
+    hop = path_of(sketch.build(tmp_path), 0, 0).split()[2]
+    assert {*map(int, hop.strip("!").split("|"))} == {30, *others}

@@ -22,7 +22,7 @@ def merging(index: ix.Index, flat: Array, trees: Array) -> Array:
     is_own = find(index.onward.key, ix.pair_key(trees, flat[places - 1])) != NONE
     is_used = find(index.wavering.key, ix.pair_key(trees, others)) != NONE
     is_used |= ~is_own & for_tree_or_base(index, index.wavering.key, trees, others)
-    return ix.pair_key(places, others)[is_used | (not len(index.wavering.key))]
+    return np.compress(is_used | (not len(index.wavering.key)), ix.pair_key(places, others))
 
 
 def scattered(index: ix.Index, vantages: Array, trees: Array) -> Array:

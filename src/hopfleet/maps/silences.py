@@ -30,8 +30,8 @@ class Results(NamedTuple):
 
 
 def misgivings(results: list[Results]) -> Array:
-    """By pair and hop, a rank that is lowest where the nearest results met a silence, or else place it. After
-    those come the earliest hops: a false branch is mostly a detour."""
+    """By pair and hop, a rank that is lowest where the nearest results met a silence, or else place
+    it. After those come the earliest hops: a false branch is mostly a detour."""
     signs = []
     for each in results:
         likely = each.likely(each.heard)

@@ -155,8 +155,8 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     way_out = distinct(ix.pair_key(near, far)[steady[near]])
     # They may lead to another router's faces, which the budget has mostly put together.
     before = distinct(ix.pair_key(identity[ix.low(way_out)], ix.high(way_out)))
-    pairs = ix.pair_key(*_behind_one_router(before, way_in))
-    pairs = distinct(np.append(pairs, _open_ended(index, way_in, near)))
+    pairs = ix.pair_key(*_behind_one_router(before, way_in, identity))
+    pairs = distinct(np.append(pairs, _open_ended(index, way_in, near, identity)))
     a, b = ix.high(pairs), ix.low(pairs)
 
     viewers = np.bincount(ix.high(views), minlength=len(router))
@@ -201,7 +201,7 @@ def _agreeing(router: Array, views: Array, a: Array, b: Array, ranks: Iterable[A
     return sound
 
 
-def _open_ended(index: ix.Index, way_in: Array, near: Array) -> Array:
+def _open_ended(index: ix.Index, way_in: Array, near: Array, identity: Array) -> Array:
     """The keys of pairs that answered for one tree behind one router, if nothing follows one."""
     count = len(index.addresses.router)
     goes_on = np.bincount(near, minlength=count) > 0
@@ -209,15 +209,15 @@ def _open_ended(index: ix.Index, way_in: Array, near: Array) -> Array:
     shared = (np.bincount(before)[before] > 1) & np.isin(before, before[~goes_on[address]])
     way_in = way_in[shared]
     met = heard_for(index, np.bincount(ix.high(way_in), minlength=count) > 0)
-    a, b = _behind_one_router(met, way_in)
+    a, b = _behind_one_router(met, way_in, identity)
     return ix.pair_key(a, b)[~(goes_on[a] & goes_on[b])]
 
 
-def _behind_one_router(keys: Array, way_in: Array) -> tuple[Array, Array]:
+def _behind_one_router(keys: Array, way_in: Array, identity: Array) -> tuple[Array, Array]:
     """Pairs of addresses in one group of the keys (group, address), that follow one router."""
     owners, rows = rows_under(way_in, ix.low(keys))
     place = hashed(ix.high(keys[owners]), ix.low(way_in[rows]))
-    order = place.argsort(kind="stable")
+    order = np.lexsort((identity[ix.low(keys[owners])], place))  # the likeliest side by side
     a, b = (ix.low(keys[owners[order[k]]]) for k in pairs_in_runs(place[order], MOST_COMPARED))
     return a, b
 
