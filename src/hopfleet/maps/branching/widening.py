@@ -148,7 +148,11 @@ class _Growth:
         """The rows of the spines whose arc is neither among these steps nor among their twins."""
         spines, (owners, twins) = self._spines, self._twins(taken)
         ways = _together(taken, _Moves(taken.row[owners], twins.what))
-        return np.setdiff1d(taken.row, ways.row[ways.what == spines.arc[ways.row]])
+        rows = np.setdiff1d(taken.row, ways.row[ways.what == spines.arc[ways.row]])
+        # A reply from an address with several ways in is no step, but it may have come by this one.
+        index, address = self._index, spines.address[rows]
+        is_heard = for_tree_or_base(index, index.responders.key, self._trees[rows], address)
+        return np.compress(~is_heard | (spines.arc[rows] == NONE), rows)
 
     def rejoining(self) -> _Moves:
         """The arcs newly known to lead back to the spine, with the first row that they reach."""
