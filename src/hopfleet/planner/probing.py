@@ -31,6 +31,7 @@ class Flow:
     purpose: Purpose | None = Purpose.MAP  # None keeps the results out of the findings
     rank: int = 0  # the lowest goes first where probes queue
     results: dict[int, Result] = field(default_factory=dict)  # the latest, by hop limit
+    drawn: int | None = None  # its number, if any other would do until its first probe
 
     def again(self) -> "Flow":
         """The same flow, without its results."""
@@ -144,7 +145,7 @@ class Flows:
     def steady(self, vantage: int, prefix: int, rank: int) -> Flow:
         """The same flow in every round, so that maps can be compared."""
         flow = self.draw(vantage, prefix, rank, roam=False)
-        flow.number = steady_flow(flow.target)
+        flow.number, flow.drawn = steady_flow(flow.target), None
         return flow
 
     def draw(self, vantage: int, prefix: int, rank: int, *, roam: bool = True) -> Flow:
@@ -156,4 +157,5 @@ class Flows:
             mask = (1 << bits) - 1
             low = int.from_bytes(target[14:]) & ~mask | (draw >> 16 & mask or 1)
             target = target[:14] + low.to_bytes(2)
-        return Flow(vantage, self._method, target, draw & 0xFFFF, prefix, Purpose.MAP, rank)
+        number = draw & 0xFFFF
+        return Flow(vantage, self._method, target, number, prefix, Purpose.MAP, rank, drawn=number)

@@ -25,7 +25,8 @@ from hopfleet.planner.repeats import Sent, count_losses, originals, repeat, sent
 from hopfleet.topology import outages, rules
 
 ROWS_AT_ONCE = 500  # some 5 ms of work; a shard that stalls misses its slots
-_CENSUS = pa.array(["census", "check"])  # which asks again by itself
+# The census asks again by itself, and nothing in a map rests on the other two.
+_EXEMPT = pa.array(["census", "check", "twin"])
 
 
 class Rechecks:
@@ -45,7 +46,7 @@ class Rechecks:
     async def read(self, hops: pa.Table, until: float) -> None:
         """Take further results. All that were sent before `until` have come by now."""
         hops = pa.concat_tables([self._unread, hops])
-        hops = hops.filter(pc.invert(pc.is_in(hops["step"], _CENSUS))).sort_by("time")
+        hops = hops.filter(pc.invert(pc.is_in(hops["step"], _EXEMPT))).sort_by("time")
         ripe = int(to_numpy(hops["time"]).searchsorted(until))
         hops, self._unread = hops[:ripe], hops[ripe:]
         pairs = to_numpy(hops["prefix"]).astype(np.int64) << 16 | to_numpy(hops["vantage"])

@@ -24,6 +24,7 @@ from hopfleet.shard.meanings import Meanings
 from hopfleet.shard.notebook import Notebook
 from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.places import Places
+from hopfleet.shard.replay import Replay
 from hopfleet.shard.requests import Request, bunch
 from hopfleet.shard.witness import Witness
 
@@ -52,6 +53,7 @@ class Dispatcher:
         self.heat, self.load_s, self.note = self.gauges.heat, self.gauges.load_s, notebook.note
         self.learned_rate = self.gauges.learned_rate
         self.subscribe = notebook.subscribe
+        self.replay: Replay | None = None
         self.sent = 0
         self.forgone: set[tuple[int, int]] = set()
         self.counters: defaultdict[str, int] = defaultdict(int)  # of probes, by step
@@ -96,6 +98,8 @@ class Dispatcher:
         if not self._bounds.admit(flow, hop_limit):
             self.desk.counters["out_of_bounds"] += 1
             self.tasks.resolve(request, None)
+        elif self.replay and (saved := self.replay.answer(flow, hop_limit, like[0], wait_s)):
+            self._take(request, saved)
         elif request.flags & LIVE:
             self._unclaimed.appendleft(request)
         else:
@@ -121,6 +125,8 @@ class Dispatcher:
         for probe_id in desk.expire(now):
             if request := self._leased.pop(probe_id, None):
                 self._unclaimed.append(request)
+        if self.replay and now >= self.replay.ends_at:
+            self.replay = None
         self.attendance.tick(now)
         for vantage in [v for v in self._held if not self.attendance.is_awaited(v, now)]:
             self._unclaimed += self._held.pop(vantage)
@@ -176,15 +182,18 @@ class Dispatcher:
                 self._witness.take(request, result, self.now)
                 if self._places:
                     self._places.take(flow, result)
-                if self._meanings.is_in_doubt(flow, result):
-                    self.tasks.spawn(self._hand_over_later(request, result))
-                else:
-                    self._hand_over(request, result)
+                self._take(request, result)
                 if flow.purpose is not None:
                     hops.add(vantage, flow.prefix, flow.purpose, result, request.step)
             elif not result.live:
                 # Leased by an earlier owner, or given up on. The agent will be told it is saved.
                 hops.add(vantage, NO_PREFIX, Purpose.MAP, result)
+
+    def _take(self, request: Request, result: Result) -> None:
+        if self._meanings.is_in_doubt(request.flow, result):
+            self.tasks.spawn(self._hand_over_later(request, result))
+        else:
+            self._hand_over(request, result)
 
     def _hand_over(self, request: Request, result: Result) -> None:
         request.flow.results[result.hop_limit] = result

@@ -30,6 +30,7 @@ from hopfleet.shard.live import trace_live
 from hopfleet.shard.live_turns import LiveTurns
 from hopfleet.shard.news import TABLES
 from hopfleet.shard.notebook import Notebook, gather, to_rows
+from hopfleet.shard.replay import Replay
 from hopfleet.shard.reports import Advice, Report
 
 TICK_S = 0.02
@@ -89,6 +90,7 @@ class Shard:
         self._live = LiveTurns(prober, has_round=len(job.targets) > 0)
 
         prober.sent = len(tables["hops"])
+        prober.replay = Replay(job, tables, now) if prober.sent else None
         prober.gauges.restore(tables["hops"])
         prober.attendance.expect(tables["hops"]["vantage"].unique().to_pylist())
         prober.attendance.excuse(job.departed)
