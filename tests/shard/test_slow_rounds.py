@@ -17,23 +17,26 @@ LIMIT_S = 600
     [
         ("keeper", 20),
         ("shard", 150),
-        pytest.param("shard", 20, marks=known_issue("a shard that keeps crashing")),
+        pytest.param("shard", 20, marks=known_issue("small rounds on a tight budget")),
     ],
 )
-def test_a_round_on_a_tight_budget_ends_while_faults_go_on(tmp_path, role, every_s):
+def test_a_round_on_a_tight_budget_ends_while_faults_go_on(
+    tmp_path, role, every_s, limit_s=LIMIT_S
+):
     network = Drawing(rate=10, burst=5).sites("core a#|b# agg# edge#", 3, targets=4).network()
     job = network.job(settings=Settings(budget=Budget(10, 5), shards=1))
-    crashes = [Incident(at_s, Mishap.CRASH, role) for at_s in range(every_s, LIMIT_S, every_s)]
+    crashes = [Incident(at_s, Mishap.CRASH, role) for at_s in range(every_s, limit_s, every_s)]
     conditions = Conditions(incidents=tuple(crashes))
-    run = simulate(network, job, tmp_path, conditions=conditions, limit_s=LIMIT_S)
+    run = simulate(network, job, tmp_path, conditions=conditions, limit_s=limit_s)
     assert run.failovers
     assert run.failures() == []
 
 
-@pytest.mark.parametrize(
-    "fate",
-    [Fate.ANSWERS, pytest.param(Fate.LOOP, marks=known_issue("a shard that keeps crashing"))],
-)
+def test_a_round_ends_though_no_owner_lasts_for_one_tree(tmp_path):
+    test_a_round_on_a_tight_budget_ends_while_faults_go_on(tmp_path, "shard", 20, 2 * LIMIT_S)
+
+
+@pytest.mark.parametrize("fate", [Fate.ANSWERS, Fate.LOOP])
 def test_a_round_behind_a_silent_router_ends_while_faults_go_on(tmp_path, fate):
     drawing = Drawing(3).sites("core agg# edge#", 1, 4, [Fate.ANSWERS, fate])
     network = drawing.set("agg#", silent=True).network()

@@ -15,16 +15,18 @@ import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Findings
-from hopfleet.core.probes import Outcome, Result
+from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome, Result
 from hopfleet.core.tasks import Group
-from hopfleet.maps.arrays import Array, run_starts, to_numpy
+from hopfleet.maps.arrays import Array, hashed, octets, to_numpy
 from hopfleet.maps.hops import flow_hashes
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Prober
-from hopfleet.planner.repeats import Sent, count_losses, originals, repeat, sent_in
+from hopfleet.planner.repeats import RARE_WAY_TURNS, Sent, count_losses, originals, repeat, sent_in
 from hopfleet.topology import outages, rules
 
 ROWS_AT_ONCE = 500  # some 5 ms of work; a shard that stalls misses its slots
+SHORTEST_TURN = 2  # hops, of a loop
+SLOTS = 1 << 22  # several for each pair of vantage and router in a large shard
 # The census asks again by itself, and nothing in a map rests on the other two.
 _EXEMPT = pa.array(["census", "check", "twin"])
 
@@ -37,6 +39,7 @@ class Rechecks:
         self._noted: float = pc.max(saved["rechecked"]["time"]).as_py() or 0.0
         hops = saved["hops"]
         self._unread = originals(hops.filter(pc.greater_equal(hops["time"], self._noted)))
+        self._distances = _Distances(SLOTS)
         self._runs: dict[int, list[Sent]] = {}  # by pair
         self._stops: set[tuple[int, Address]] = set()  # prefixes, and who refuses or loops them
         self._checks, self._numbers = Group(prober.tasks), count()
@@ -45,13 +48,15 @@ class Rechecks:
 
     async def read(self, hops: pa.Table, until: float) -> None:
         """Take further results. All that were sent before `until` have come by now."""
-        hops = pa.concat_tables([self._unread, hops])
-        hops = hops.filter(pc.invert(pc.is_in(hops["step"], _EXEMPT))).sort_by("time")
+        hops = pa.concat_tables([self._unread, hops]).sort_by("time")
         ripe = int(to_numpy(hops["time"]).searchsorted(until))
         hops, self._unread = hops[:ripe], hops[ripe:]
         pairs = to_numpy(hops["prefix"]).astype(np.int64) << 16 | to_numpy(hops["vantage"])
-        passed = _passed(hops)
-        rows = np.flatnonzero(np.isin(pairs, [*self._runs, *pairs[~passed]]))
+        is_target = to_numpy(pc.equal(hops["responder"], hops["target"]).fill_null(False))
+        passed = outages.got_through(to_numpy(hops["outcome"]), to_numpy(hops["code"]), is_target)
+        passed &= ~self._have_looped(hops)
+        counts = ~to_numpy(pc.is_in(hops["step"], _EXEMPT))
+        rows = np.flatnonzero(counts & np.isin(pairs, [*self._runs, *pairs[counts & ~passed]]))
 
         async def take(some: Array) -> None:
             columns = sent_in(hops.take(some)), pairs[some].tolist(), passed[some]
@@ -73,6 +78,14 @@ class Rechecks:
         self._note(began)
         self._stops.clear()
         self._outdated.clear()
+
+    def _have_looped(self, hops: pa.Table) -> Array:
+        """A vantage's flows differ in length too, so between them only a second turn tells."""
+        vantages = to_numpy(hops["vantage"])
+        flows, by_flow = hashed(vantages, flow_hashes(hops)), _Distances(16 * len(hops) + 1)
+        looped: Array = by_flow.have_looped(hops, flows, SHORTEST_TURN)
+        looped |= self._distances.have_looped(hops, vantages, 2 * SHORTEST_TURN)
+        return looped
 
     def _note(self, time: float) -> None:
         if time > self._noted:
@@ -124,8 +137,12 @@ class Rechecks:
         sent, reply = next(iter(replies.items()))
         turns = constants.PROOF_TURNS
         most = rules.LIMITED_SHARE * turns
-        lost = await count_losses(self._prober, sent, reply, turns, most)
-        return None if lost is None else reply
+        for _ in range(RARE_WAY_TURNS // turns):
+            if await count_losses(self._prober, sent, reply, turns, most) is None:
+                return None
+            if needed > 1 or self._outdated:  # or the one reply may have come by a rare branch
+                break
+        return reply
 
     async def _replies(self, probes: list[Sent]) -> dict[Sent, Result]:
         results = await self._prober.tasks.gather(map(self._reply, probes))
@@ -156,16 +173,24 @@ def _nearest_first(probes: Iterable[Sent]) -> list[Sent]:
     return sorted(ordered, key=lambda each: each is not firsts[each.hop_limit])
 
 
-def _passed(hops: pa.Table) -> Array:
-    """Whether each probe got through, to a router that its flow had not met before."""
-    outcome, code, hop = (to_numpy(hops[name]) for name in ("outcome", "code", "hop_limit"))
-    is_target = to_numpy(pc.equal(hops["responder"], hops["target"]).fill_null(False))
-    responder = to_numpy(pc.index_in(hops["responder"], hops["responder"].unique()))
-    visit = flow_hashes(hops) ^ (responder.astype(np.uint64) << 16 | to_numpy(hops["vantage"]))
-    order = np.lexsort((hop, visit))
-    starts = run_starts(visit[order])
-    nearest = np.empty_like(hop)
-    nearest[order] = hop[order[starts]].repeat(np.diff(starts, append=len(hop)))
-    loops = (hop - nearest > 1) & (outcome == Outcome.TIME_EXCEEDED) & ~is_target
-    passed: Array = outages.got_through(outcome, code, is_target) & ~loops
-    return passed
+class _Distances:
+    """The nearest hop at which each sender has met each router. Of two in a slot, one is lost."""
+
+    def __init__(self, slots: int) -> None:
+        self._tags, self._hops = np.zeros(slots, np.uint16), np.zeros(slots, np.uint8)
+
+    def have_looped(self, hops: pa.Table, senders: Array, turn: int) -> Array:
+        """Whether each reply came from a router that its sender has met a `turn` nearer."""
+        is_router = pc.equal(hops["outcome"], Outcome.TIME_EXCEEDED.value)
+        is_router = pc.and_kleene(is_router, pc.not_equal(hops["responder"], hops["target"]))
+        replies = hops.select(["hop_limit", "responder"]).filter(is_router)
+        hop, responder = map(to_numpy, replies.columns)
+        key = hashed(senders[to_numpy(is_router)], *octets(responder).view("<u4").T)
+        slot, tag = (key >> 24) % len(self._tags), (key >> 48).astype(np.uint16) | 1
+        is_new = self._tags[slot] != tag
+        self._tags[slot[is_new]], self._hops[slot[is_new]] = tag[is_new], MAX_HOP_LIMIT
+        is_own = self._tags[slot] == tag
+        np.minimum.at(self._hops, slot[is_own], hop[is_own])
+        looped = np.zeros(len(hops), bool)
+        looped[to_numpy(is_router)] = is_own & (hop >= self._hops[slot] + turn)
+        return looped

@@ -12,6 +12,8 @@ from hopfleet.core.probes import Method, Result
 from hopfleet.planner.probing import Flow, Footprint, Prober
 
 STEP = "recheck"
+WAVE = 4
+RARE_WAY_TURNS = 224  # in which a way that one packet in 32 takes shows, but for once in 1,000
 
 
 class Sent(NamedTuple):
@@ -53,16 +55,19 @@ async def repeat(prober: Prober, sent: Sent, footprint: Footprint, kin: Hashable
 async def count_losses(
     prober: Prober, sent: Sent, reply: Result, turns: int, most: float
 ) -> int | None:
-    """Of so many repeats, sent one at a time so that no bucket is drained. None if there are more
-    than the `most`, or if any draws another reply, as behind a per-packet balancer."""
-    lost = 0
-    for _ in range(turns):
-        if not (result := await repeat(prober, sent, [(reply.responder, 0.9)], "again")):
-            return None
-        if result.responder is None:
-            lost += 1
-        elif (result.responder, result.outcome) != (reply.responder, reply.outcome):
-            return None
+    """Of so many repeats, in waves that drain no bucket. None if there are more than the `most`,
+    or if any draws another reply, as behind a per-packet balancer."""
+    lost, footprint = 0, [(reply.responder or sent.responder, 0.9)]
+    for _ in range(turns // WAVE):
+        wave = (repeat(prober, sent, footprint, "again") for _ in range(WAVE))
+        for result in await prober.tasks.gather(wave):
+            if result and result.responder is None:
+                lost += 1
+            elif not result or (result.responder, result.outcome) != (
+                reply.responder,
+                reply.outcome,
+            ):
+                return None
         if lost > most:
             return None
     return lost

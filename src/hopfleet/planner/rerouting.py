@@ -17,11 +17,10 @@ from hopfleet.core.findings import ADDRESS, SCHEMAS
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner import constants
 from hopfleet.planner.ledger import Ledger
-from hopfleet.planner.repeats import Sent, count_losses, repeat, sent_in
+from hopfleet.planner.repeats import RARE_WAY_TURNS, Sent, count_losses, repeat, sent_in
 from hopfleet.planner.tracer import Tracer
 from hopfleet.topology import outages
 
-RARE_WAY_TURNS = 224  # in which a way that one packet in 32 takes shows, but for once in 1,000
 # Answers that are drawn at random, to show changes that leave every interface in use.
 DRAWN_SHARE, MOST_DRAWN = 0.1, 3_000
 
