@@ -3,7 +3,7 @@
 import numpy as np
 
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, find, search, spans
+from hopfleet.maps.arrays import NONE, Array, find, first_rows, search, spans
 from hopfleet.maps.branching.vetoes import for_tree_or_base
 from hopfleet.maps.heard import sightings
 from hopfleet.maps.walk import WIDTH, answering, walk_masked
@@ -51,6 +51,12 @@ def scattered(index: ix.Index, vantages: Array, trees: Array) -> Array:
     # Longer branches put a router at later hops too.
     met = ix.pair_key(path, address)
     is_shared = np.isin(met, met[(column <= graft[path]) & (graft[path] < WIDTH)])
+    # Whatever it met nearer than a router of the tail's own is on the way there.
+    nearest = first_rows(met)
+    is_passed = np.isin(ix.pair_key(path, node[address])[nearest], ix.pair_key(owners, node[spine]))
+    shared = np.zeros(len(pairs), int)
+    np.maximum.at(shared, path[nearest[is_passed]], column[nearest[is_passed]])
+    is_shared |= np.isin(met, met[column < shared[path]])
     # And shorter ones put those that follow the graft at earlier hops.
     past = _past_graft(index, vantages[pairs], trees[pairs])
     is_shared &= ~np.isin(ix.pair_key(path, node[address]), past)

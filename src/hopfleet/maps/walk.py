@@ -188,16 +188,23 @@ def _cut_detours(index: ix.Index, cells: Array, prefixes: Array) -> None:
 
 
 def _turns_back(index: ix.Index, paths: Array, columns: Array, addresses: Array) -> Array:
-    """The hops after which a path has the two ends of one link, which no flow met in a row. So it
-    leaves a router by that link and comes back by it, whether or not its aliases are known."""
+    """The hops whose router a path may be back at two hops later, if more speaks for that.
+
+    It does if those two are the ends of one link, which no flow met in a row. Or the step away was
+    never proved, and lies behind a per-packet balancer: it then leads back into a longer branch.
+    """
     identity, links = index.identities.identity, index.links
     rows = np.flatnonzero((paths[:-2] == paths[2:]) & (columns[:-2] + 2 == columns[2:]))
     router = identity if len(identity) else index.addresses.router
     rows = rows[router[addresses[rows]] == router[addresses[rows + 2]]]
+    is_mixed = arcs_between(index, addresses[rows], addresses[rows + 1], np.array(0)) == NONE
+    if is_mixed.any():
+        is_mixed &= np.isin(addresses[rows], links.far[np.asarray(links.doubt) == ix.PER_PACKET])
+    mixed, rows = rows[is_mixed], rows[~is_mixed]
     owners, known = rows_at(links.near, addresses[rows + 1])
     rows = np.delete(rows, owners[links.far[known] == addresses[rows[owners] + 2]])
     ends = (packed(index.addresses.address[addresses[rows + n]]) for n in (1, 2))
-    return np.compress(list(map(share_a_link, *ends)), rows)
+    return np.append(mixed, np.compress(list(map(share_a_link, *ends)), rows))
 
 
 def _turn_faces(faces: ix.Faces, cells: Array, vantages: Array) -> None:

@@ -18,7 +18,7 @@ LEAST_AGREEMENT = 0.8  # between two vantages' faces, for one to stand in for th
 def find_faces(node: Array, links: ix.Links, seen: Array) -> tuple[ix.Faces, Array]:
     """Each vantage's faces, and which addresses are faces. `seen` are keys (address, vantage)."""
     # A face's own link may be left unproved, since another's says as much of the routers.
-    met = links.take(np.isin(links.doubt, (0, ix.UNCONFIRMED)))
+    met = links.take(np.isin(links.doubt, (0, ix.UNCONFIRMED, ix.PER_PACKET)))
     met = met.take(node[met.near] != node[met.far])
     arc = arc_key(node[met.near], node[met.far], met.gap)
     _, a, b = neighbours(distinct(ix.pair_key(distinct(arc).searchsorted(arc), met.far)))

@@ -151,7 +151,8 @@ def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tup
     """Pairs of addresses behind one router that lead on alike, and share no vantage."""
     sure = index.links.doubt == 0
     near, far, steady = index.links.near[sure], index.links.far[sure], ~varies(router, views)
-    way_in = distinct(ix.pair_key(far, router[near])[steady[far]])
+    met = index.links.take(sure | (index.links.doubt == ix.PER_PACKET))
+    way_in = distinct(ix.pair_key(met.far, router[met.near])[steady[met.far]])
     way_out = distinct(ix.pair_key(near, far)[steady[near]])
     # They may lead to another router's faces, which the budget has mostly put together.
     before = distinct(ix.pair_key(identity[ix.low(way_out)], ix.high(way_out)))
