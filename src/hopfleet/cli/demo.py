@@ -54,9 +54,8 @@ def demo(
         Path | None, typer.Option(metavar="DIR", help="Keep the inputs, logs and maps here.")
     ] = None,
     serve: Annotated[
-        bool | None,
-        typer.Option(help="Go on serving the page until Ctrl-C.", show_default="on a terminal"),
-    ] = None,
+        bool, typer.Option("--serve", help="Go on serving the maps on the same page, until Ctrl-C.")
+    ] = False,
     as_json: AsJson = False,
 ) -> None:
     """Map an emulated network, and audit the map.
@@ -78,9 +77,7 @@ def demo(
         asn=asn,
         address=bool(network.routers["filters"].any()),  # which may pass that address alone
         fault_every_s=fault_every if faults else None,
-        serves=sys.stdin.isatty() and sys.stdout.isatty() and not as_json
-        if serve is None
-        else serve,
+        serves=serve,
         options=options,
     )
     print(
@@ -115,6 +112,7 @@ def _tidy(directory: Path, maps: list[str]) -> None:
 
 def _summary(outcome: "Outcome", maps: list[str]) -> list[str]:
     score, sample, maps = outcome.score, outcome.sample, list(map(shlex.quote, maps))
+    listen = outcome.page.removeprefix("http://")  # so that a tab that is open goes on
     verdict = f"FAILED: {', '.join(outcome.failures)}" if outcome.failures else "passed every gate"
     return [
         f"Map {outcome.version} took {score.round_s:,.0f} s and {score.load.probes:,} probes, "
@@ -123,9 +121,8 @@ def _summary(outcome: "Outcome", maps: list[str]) -> list[str]:
         f"of its paths are right. Routers overrun: {score.load.overruns:,}.",
         "Try next:",
         f"  hopfleet path --map {maps[-1]} --vantage {sample.vantage} {sample.prefix}",
-        f"  hopfleet diff {maps[-2]} {maps[-1]}"
-        if maps[1:]
-        else f"  hopfleet serve --map {maps[0]}",
+        *([f"  hopfleet diff {maps[-2]} {maps[-1]}"] if maps[1:] else []),
+        f"  hopfleet serve --listen {listen} --map {' --map '.join(maps)}",
     ]
 
 
