@@ -1,5 +1,7 @@
 # Telling change from balancer noise
 
+[A later design](diff-by-branches.md) has replaced most of these rules.
+
 ## The problem
 
 Of 3,000 pairs on one unchanged `small` network, mapped twice, 75% to 82% had different routers in
