@@ -6,7 +6,6 @@ from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.limits import read_limits
 from tests.budget.test_overruns import tally
-from tests.support.known import known_issue
 
 MIXED = [Fate.UNREACHABLE, Fate.DARK, Fate.LATE_UNREACHABLE, Fate.DARK, Fate.ANSWERS]
 
@@ -42,9 +41,11 @@ def test_a_frail_router_in_mid_path_that_the_last_map_has_met(tmp_path):
     )
 
 
-@known_issue("a tight router that shares its address")
 def test_a_tight_router_that_answers_as_the_target_like_a_fast_one(tmp_path):
+    """No packet tells the two apart, so both are held to the tight one's limit."""
     drawing = Drawing(4).sites("core agg# edge#", 20, targets=6)
     drawing.set("gw1 up0", answers_from="destination").set("up0", rate=1, burst=6, per_source=True)
-    run = two_rounds(tmp_path, drawing, drawing, limit_s=600)
+    run = two_rounds(tmp_path, drawing, drawing)
     assert run.finished and run.score.load.tight_drops.share < 0.02
+    requests = sum(tally(drawing, run, name)["requests"] for name in ("gw1", "up0"))
+    assert run.round_s < 2 * requests / run.job.settings.share

@@ -71,6 +71,7 @@ typedef struct {
     double replies, queued, review_replies, review_load, reserve;
     double room, tightness, rush, rush_at;
     Interface *face;
+    unsigned char nearest; /* the lowest hop limit that has expired there */
 } Account;
 
 struct Interface {

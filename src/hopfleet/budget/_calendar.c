@@ -207,7 +207,8 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries 
     int was_booked = claim && is_booked_at(claim, router) && (entry->chance || entry->precaution);
     if (was_booked) {
         double chance = larger(entry->chance, entry->precaution);
-        double paid = router->frail ? chance : part_paid(router, chance, entry->named);
+        double paid = router->frail ? larger(chance, part_paid(router, 0, entry->named))
+                                    : part_paid(router, chance, entry->named);
         owe(router, router->slot_s * (1 - paid), now);
         tally(router, 0, entry->chance > entry->precaution);
     } else { /* a surprise, for which the router's booked probes make way */
@@ -225,6 +226,8 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries 
     clerk->answering += !responder->replies++;
     router->replies++;
     router->copies *= 1 - weight_of_reply(router);
+    if (claim && !answer->is_refused && (!router->nearest || claim->hop_limit < router->nearest))
+        router->nearest = claim->hop_limit;
     if (claim) log_reply(clerk, responder, claim, answer);
     clerk->replies++;
     if (router->limited) {

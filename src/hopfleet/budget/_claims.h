@@ -196,6 +196,21 @@ static int add_gates(Clerk *clerk, const Claim *claim, const Entry *entry, int f
     return 0;
 }
 
+static int names_frail(const Account *pool) {
+    for (int i = 0; i < pool->likely_count; i++)
+        if (pool->likely[i].interface->router->frail) return 1;
+    return 0;
+}
+
+/* Whether a pool's chance of a frail router is only that of other hops or vantages. */
+static int is_elsewhere(const Claim *claim, const Entry *entry) {
+    const Outlook *o = &claim->outlook;
+    if (!entry->account->frail || o->pooled <= WIDE_POOLS) return 0;
+    const Account *origin = o->pools[o->pooled - 4], *place = o->pools[o->pooled - 3];
+    if (origin->heard < SCOUTS || place->heard < SCOUTS || names_frail(place)) return 0;
+    return entry->chance < REMOTE || claim->hop_limit < entry->account->nearest;
+}
+
 /* Every account that a claim needs now, and what it costs there. The routers keep them alive. */
 static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries) {
     const Outlook *o = &claim->outlook;
@@ -215,8 +230,9 @@ static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries)
         Account *router = entry->account;
         if (router->allowance_s > router->slot_s) unproven += entry->chance / UNLIKELY;
         entry->chance = larger(entry->chance, entry->precaution);
-        /* No whole pool waits for a router whose place is known, nor for a learned limit. */
-        if (router->is_placed || (router->crawls && entry->chance < REMOTE))
+        /* No whole pool waits for a router that lies elsewhere, nor for a learned limit. */
+        if (router->is_placed || is_elsewhere(claim, entry) ||
+            (router->crawls && entry->chance < REMOTE))
             if (!(entry->chance = entry->named)) continue;
         /* At a frail router they cost much too, and would keep it idle for minutes. */
         entry->tier = (entry->chance < UNLIKELY) != router->frail ? 1 : 2;

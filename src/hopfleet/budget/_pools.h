@@ -184,7 +184,5 @@ static void count_strays(const Clerk *clerk, double now) {
 }
 
 static PyObject *account_names_frail(Account *pool, PyObject *unused) {
-    for (int i = 0; i < pool->likely_count; i++)
-        if (pool->likely[i].interface->router->frail) Py_RETURN_TRUE;
-    Py_RETURN_FALSE;
+    return PyBool_FromLong(names_frail(pool));
 }

@@ -64,7 +64,7 @@ class Meter:
             interfaces=len(router.addresses),
             rate=min(rates.get(Kind.TOTAL, math.inf), router.pace.budget.rate),
             replies=round(router.replies),
-            replies_per_s=self._rates.get(router, 0.0),
+            replies_per_s=round(self._rates.get(router, 0.0), 3),
             waiting=waiting,
             backed_off=bool(rates),
             known_s=max(now - router.known_since, 0.0),
