@@ -28,7 +28,7 @@ def test_a_step_back_into_the_longer_branch_is_cut(tmp_path):
     sketch.add("identities", 51, 50)
     sketch.add("hosts", 50, 50)
     sketch.join(0, 1, [11, 2])
-    assert hops(sketch, tmp_path, 1, 0) == [{11}, {2}, {3}, {50}, {6}, {7}]
+    assert hops(sketch, tmp_path, 1, 0) == [{11}, {2}, {3, 4}, {40, 50}, {6}, {7}]
 
 
 def test_a_tail_that_is_grafted_before_the_balancer_has_its_bases_branches(tmp_path):

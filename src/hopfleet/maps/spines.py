@@ -30,7 +30,7 @@ class Silences:
     """Tells whether a link bears out a step's silent hops. If none does, paths are unknown."""
 
     def __init__(self, links: ix.Links, stand_ins: ix.StandIns) -> None:
-        # A planner repeats a silence before the ends, so it holds even if those then waver.
+        # A silence that was repeated holds even if the ends waver.
         sure = links.were_travelled() | (links.doubt == ix.PER_PACKET)
         self._gaps = distinct(ix.pair_key(links.gap[sure], links.far[sure]))
         # Many routers answer from one such address, so a gap elsewhere says nothing of these.
