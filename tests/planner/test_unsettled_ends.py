@@ -10,7 +10,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.build import build
-from hopfleet.planner.census.trace import End
+from hopfleet.topology.ends import End
 from tests.planner.test_witnesses import stopped
 from tests.support.census import Count
 

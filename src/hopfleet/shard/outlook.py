@@ -21,11 +21,11 @@ from hopfleet.core.bookings import (
 from hopfleet.core.findings import NO_PREFIX, LimitKind, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, Method, Outcome, Result
-from hopfleet.planner.census.trace import distance, is_from_host
 from hopfleet.planner.probing import Flow, Footprint
 from hopfleet.shard.gauges import NEAR_HOPS, Gauges
 from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.requests import Request, spender, toward
+from hopfleet.topology.trace import distance, is_from_host
 
 LIKELY = 0.25
 SURE = 0.85

@@ -66,8 +66,7 @@ def verdict(trace: Trace, ends_at: EndsAt = _no_others) -> Verdict:
     if not trace.turn:
         if candidates := _rivals(trace, end):
             return Verdict(end, code, Basis.LIKELY, candidates)
-        is_quoted = end.ending is Ending.REACHED and trace.is_at_target() and trace.is_quoted()
-        return Verdict(end, code, Basis.QUOTED if is_quoted else Basis.SINGLE)
+        return Verdict(end, code, Basis.QUOTED if is_quoted(trace, end) else Basis.SINGLE)
     hop, *others = loops.readings(trace, ends_at)
     candidates = tuple({trace.routers[each]: None for each in (hop, *others)} if others else ())
     if loops.is_a_guess(trace, ends_at):
@@ -75,6 +74,11 @@ def verdict(trace: Trace, ends_at: EndsAt = _no_others) -> Verdict:
             End(Ending.INCONCLUSIVE, None, 0, end.vantage), 0, Basis.AMBIGUOUS, candidates
         )
     return Verdict(end, code, Basis.LIKELY if others else Basis.SINGLE, candidates)
+
+
+def is_quoted(trace: Trace, end: End) -> bool:
+    """Whether the destination's own quote has put it right behind the last hop."""
+    return end.ending is Ending.REACHED and trace.is_at_target() and trace.is_quoted()
 
 
 def _rivals(trace: Trace, end: End) -> tuple[Address, ...]:

@@ -6,6 +6,6 @@ At the end, `stops` puts the ends that no target bears out to witnesses.
 """
 
 from hopfleet.planner.census.census import Census
-from hopfleet.planner.census.trace import End
+from hopfleet.topology.ends import End
 
 __all__ = ["Census", "End"]

@@ -16,9 +16,9 @@ from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.refusals import Refusals
 from hopfleet.planner.census.stops import Stops
-from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Flow, Unsent
+from hopfleet.topology.ends import End
 
 
 class Appeals:

@@ -11,10 +11,12 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Tasks, Turnstile
 from hopfleet.planner import constants
-from hopfleet.planner.census.trace import End, Trace, WayBack, is_from_host
+from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flows, Footprint, Prober, Unsent
+from hopfleet.topology.ends import End
+from hopfleet.topology.trace import WayBack, is_from_host
 
 
 class Unheard(Exception):

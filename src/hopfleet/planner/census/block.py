@@ -23,12 +23,11 @@ from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.review import Review
 from hopfleet.planner.census.second_looks import SecondLooks
 from hopfleet.planner.census.stops import Case, Stops
-from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.view import View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Unsent
 from hopfleet.topology import outages
-from hopfleet.topology.ends import Verdict
+from hopfleet.topology.ends import End, Verdict
 from hopfleet.topology.loops import is_plain
 
 SIFTED_AT_ONCE = 300  # ends, some 5 ms of work; a shard that stalls misses its slots

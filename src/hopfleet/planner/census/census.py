@@ -15,11 +15,11 @@ from hopfleet.planner.census.appeals import Appeals
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
 from hopfleet.planner.census.inheritance import Inheritance, last_ends
-from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flows, Prober
+from hopfleet.topology.ends import End
 
 
 class Census:

@@ -10,8 +10,9 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Outcome
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker
-from hopfleet.planner.census.trace import Trace, WayBack
+from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.way_back import passed_toward, way_back
+from hopfleet.topology.trace import WayBack
 
 
 class _Order(NamedTuple):

@@ -12,7 +12,7 @@ from hopfleet.maps.index import NO_ENDING
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
 from hopfleet.planner.census.repeat import repeats_in
-from hopfleet.planner.census.trace import End
+from hopfleet.topology.ends import End
 
 
 class Inheritance:

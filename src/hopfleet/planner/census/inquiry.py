@@ -14,11 +14,11 @@ from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Jury, Opinion
 from hopfleet.planner.census.pool import Pool
-from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.view import Shunned, View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.census.ways_in import WaysIn
 from hopfleet.planner.probing import Unsent
+from hopfleet.topology.ends import End
 from hopfleet.topology.loops import is_plain
 
 Guess: TypeAlias = Callable[[int, int], End | None]  # by prefix and vantage

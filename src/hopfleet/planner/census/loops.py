@@ -10,8 +10,9 @@ from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker
 from hopfleet.planner.census.fickle_loops import read_fickle, sample
 from hopfleet.planner.census.first_turn import earlier_flow
-from hopfleet.planner.census.trace import Trace, WayBack
+from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.way_back import is_second_turn, way_back
+from hopfleet.topology.trace import WayBack
 
 _Members: TypeAlias = tuple[Address | None, ...]
 

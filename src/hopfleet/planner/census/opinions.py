@@ -8,12 +8,12 @@ from collections.abc import Callable, Container, Sequence
 from typing import NamedTuple
 
 from hopfleet.core.addresses import Address
-from hopfleet.core.findings import Ending
 from hopfleet.planner import constants
 from hopfleet.planner.blocks import ALLOCATION_BITS
 from hopfleet.planner.census.records import Record
-from hopfleet.planner.census.trace import End, Trace
+from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.view import View
+from hopfleet.topology.ends import End, is_quoted
 
 
 class Opinion(NamedTuple):
@@ -38,9 +38,7 @@ class Opinion(NamedTuple):
 
     @property
     def is_certain(self) -> bool:
-        """Whether the destination's own quote has put it right behind the last hop."""
-        trace = self.trace
-        return trace.is_at_target() and trace.is_quoted() and self.end.ending is Ending.REACHED
+        return is_quoted(self.trace, self.end)
 
     @property
     def record(self) -> Record:

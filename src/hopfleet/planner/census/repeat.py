@@ -6,7 +6,8 @@ from typing import NamedTuple
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.probes import Outcome, Result
-from hopfleet.planner.census.trace import End, Trace
+from hopfleet.planner.census.trace import Trace
+from hopfleet.topology.ends import End
 
 
 class Answer(NamedTuple):

@@ -8,10 +8,11 @@ from hopfleet.core.tasks import Task, Work
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Opinion
-from hopfleet.planner.census.trace import Trace, distance
+from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.view import View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Unsent
+from hopfleet.topology.trace import distance
 
 SIFTED_AT_ONCE = 300  # ends, some 5 ms of work; a shard that stalls misses its slots
 

@@ -15,11 +15,11 @@ from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.pool import Pool
 from hopfleet.planner.census.repeat import Repeat
-from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.view import View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Unsent
 from hopfleet.topology import outages
+from hopfleet.topology.ends import End
 
 
 class Retracer(Protocol):

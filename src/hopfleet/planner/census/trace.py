@@ -5,9 +5,9 @@ from hopfleet.planner.constants import REFILL_S
 from hopfleet.planner.probing import Flow
 from hopfleet.topology import trace
 from hopfleet.topology.ends import End
-from hopfleet.topology.trace import WayBack, distance, is_from_host
+from hopfleet.topology.trace import distance
 
-__all__ = ["End", "Trace", "WayBack", "distance", "is_from_host"]
+__all__ = ["End", "Trace"]
 
 
 class Trace(trace.Trace):

@@ -19,9 +19,11 @@ from hopfleet.planner.census.asker import Asker, Unheard
 from hopfleet.planner.census.loops import Loops
 from hopfleet.planner.census.records import Record
 from hopfleet.planner.census.repeat import Repeat
-from hopfleet.planner.census.trace import End, Trace, distance
+from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.probing import Footprint, Unsent
 from hopfleet.topology import ends
+from hopfleet.topology.ends import End
+from hopfleet.topology.trace import distance
 
 _NOBODY: Footprint = ((None, 0.9),)
 _REFUSAL_S = constants.DISCOVERY_S + constants.LATE_REPLY_S  # for a late one, from a slow router

@@ -14,9 +14,10 @@ from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Method
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context
-from hopfleet.planner.census.trace import Trace, WayBack, distance
+from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.waves import doubling, together
 from hopfleet.planner.probing import Flow, Unsent
+from hopfleet.topology.trace import WayBack, distance
 
 _End: TypeAlias = tuple[int, Address]  # a way's last router, after its hop
 

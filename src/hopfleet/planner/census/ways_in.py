@@ -8,12 +8,12 @@ from hopfleet.core.tasks import Future, Work
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.opinions import Opinion
-from hopfleet.planner.census.trace import WayBack
 from hopfleet.planner.census.view import View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.census.waves import doubling
 from hopfleet.planner.probing import Unsent
 from hopfleet.topology.loops import is_plain
+from hopfleet.topology.trace import WayBack
 
 
 class WaysIn:
