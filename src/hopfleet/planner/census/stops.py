@@ -232,6 +232,10 @@ class Stops:
             if way is _Way.UNTOLD:  # it may be guarded, or not lead through the filter
                 holder = own.trace.flow.target[: ALLOCATION_BITS // 8]
                 is_outside = other.address.startswith(holder) and not own.address.startswith(holder)
+                if end.ending is Ending.UNREACHABLE and other.address == own.trace.flow.target:
+                    is_outside = (
+                        False  # one router may borrow that address, and refuse from its own
+                    )
                 if not (is_outside or await self._views.is_blind(own)):
                     return False
             return await self._way(other, own.address) < max(way, _Way.PASSES)

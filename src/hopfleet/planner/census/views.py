@@ -57,8 +57,10 @@ class Views:
 
     def next(self, tried: Sequence[int], wanted: int | None) -> View | None:
         """The best, or the least used where prefixes are dealt and any vantage will do."""
-        if self.hands > 1 and len(tried) < 2 and not (self.stops or self._struck):
-            trusted = set(self._vantages.trusted()).difference(tried)
+        is_needed = bool(self.stops) and not tried and wanted in self._context.passers
+        any_will_do = not is_needed and len(self._struck) < constants.OPINIONS
+        if self.hands > 1 and len(tried) < 2 and any_will_do:
+            trusted = set(self._vantages.trusted()).difference(tried, self._struck)
             free = [v for v, view in self._views.items() if v in trusted and not view.is_shunned]
             wanted = self._vantages.pick(self._views) if len(self._views) < self.hands else None
             if wanted is None:
