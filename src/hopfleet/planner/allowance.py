@@ -16,14 +16,15 @@ from hopfleet.planner.probing import Prober
 SHARE, STEP_SHARE = 0.5, 0.1
 # The least that those come to. A round's round trips and timeouts take longer anyway.
 LEAST_LOAD_S, LEAST_STEP_LOAD_S = 60.0, 30.0
+LEAST_SEARCH_LOAD_S = 180.0  # for steps that find links, of which a small map can spare few
 
 # For each step of a block. The second lets a small block have all its prefixes checked closely.
 PREFIX_PROBES, BLOCK_PROBES = 4, 512
 
 
-def has_room(prober: Prober, router: Address) -> bool:
+def has_room(prober: Prober, router: Address, least_s: float = LEAST_LOAD_S) -> bool:
     """Whether a router may be asked an optional probe. Any of its addresses names it."""
-    return prober.heat(router) <= SHARE or prober.load_s(router) <= LEAST_LOAD_S
+    return prober.heat(router) <= SHARE or prober.load_s(router) <= least_s
 
 
 class Allowance:

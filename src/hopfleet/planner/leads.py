@@ -73,7 +73,7 @@ async def _branch_out(tracer: Tracer, far: Interface, flow: Flow, hop: int) -> i
     """It may be one of a bundle, and the start of a branch. Returns the count of new leads."""
     siblings = [
         tracer.flows.draw(flow.vantage, flow.prefix, flow.rank)
-        for _ in range(constants.AIMED_TRIES * (not tracer.is_hot(far)))
+        for _ in range(constants.AIMED_TRIES * tracer.may_search(far.address))
     ]
     met = await tracer.tasks.gather(_look(tracer, each, hop, far) for each in siblings)
     if not far.after:

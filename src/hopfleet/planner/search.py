@@ -11,7 +11,6 @@ from hopfleet.core.bookings import NAMELESS
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
-from hopfleet.planner.allowance import has_room
 from hopfleet.planner.effort import flows_due, stopping_point
 from hopfleet.planner.graph import THE_TARGET, Arc, Interface, Node, key_of
 from hopfleet.planner.probing import Flow, Unsent
@@ -165,8 +164,8 @@ class Search:
             await tracer.tasks.gather(self._send(tally, place) for place in places if place)
 
     def _tally(self, at: Interface) -> _Tally:
-        fars = (arc.links[0].far for arc in self._tree.next.get(at.node, ()))
-        tally = _Tally(at=at, is_allowed=not any(map(self._tracer.is_hot, fars)))
+        fars = (arc.links[0].far.address for arc in self._tree.next.get(at.node, ()))
+        tally = _Tally(at=at, is_allowed=all(map(self._tracer.may_search, fars)))
         tally.promise = self._care(tally)
         return tally
 
@@ -339,7 +338,7 @@ class Search:
             aimed.missed += 1
             aimed.waste += sum([self._surcharge(flow, each) for each in flow.results.values()])
         met = filter(None, map(router_of, flow.results.values()))
-        if aimed.is_allowed and not all(has_room(tracer.prober, router) for router in met):
+        if aimed.is_allowed and not all(map(tracer.may_search, met)):
             aimed.is_allowed, aimed.promise = False, 1
 
     def _surcharge(self, flow: Flow, result: Result) -> float:

@@ -13,7 +13,7 @@ from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
-from hopfleet.planner.allowance import Allowance, has_room
+from hopfleet.planner.allowance import LEAST_SEARCH_LOAD_S, Allowance, has_room
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.counts import Counts
 from hopfleet.planner.effort import Effort
@@ -176,6 +176,10 @@ class Tracer:
     def is_hot(self, at: Interface) -> bool:
         """Whether further checks at this router would hold the round up by much."""
         return not has_room(self.prober, at.address)
+
+    def may_search(self, router: Address) -> bool:
+        """Whether optional flows that look for links may draw its replies."""
+        return has_room(self.prober, router, LEAST_SEARCH_LOAD_S)
 
     def allowance(self, destination: Destination) -> Allowance:
         if destination.allowance is None:
