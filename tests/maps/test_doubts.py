@@ -129,3 +129,14 @@ def test_a_pair_that_skips_a_router_is_no_way_in():
     doubts = [ix.DOUBTS.index(why) for why in ("expired", None)]
     links = ix.Links(*np.array([[0, 0], [1, 1], [0, 1], doubts]))
     assert find_entrances(links, 2).least_gap[1] == 1
+
+
+def test_a_tails_silence_is_in_doubt_if_the_base_has_its_routers_further_away(sketch, tmp_path):
+    sketch.add("trees", 2, 0)
+    sketch.add("members", 2, 2)
+    sketch.onward(2, tail := [2, 30, None, 7, 8])
+    sketch.link(tail)
+    sketch.probe(1, 2, [11, 30, None, 7])
+    assert path_of(sketch.build(tmp_path / "unheard"), 0, 2).split()[3] == "*"
+    sketch.hop(0, 0, 6, 7)
+    assert path_of(sketch.build(tmp_path / "heard"), 0, 2).split()[3] == "?"

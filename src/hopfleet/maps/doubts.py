@@ -51,6 +51,7 @@ def judge_silences(index: ix.Index, paths: Listing, results: list[Results]) -> t
 
     is_astray |= is_answered | (hops > _undisputed(index, paths)[rows])
     is_astray |= is_dead_end(index, paths.vantages[rows], paths.prefixes[rows], hops)
+    is_astray |= _are_shifted(index, paths, np.append(tree.heard, base.heard))[rows]
     is_loose = is_bypassed & _have_rivals(index, paths.listed, silent)
     return silent[is_placed], silent[~is_placed & (is_astray | is_loose)]
 
@@ -61,6 +62,19 @@ def _are_astray(index: ix.Index, paths: Listing, heard: Array, silent: Array) ->
     is_astray: Array = _after_strays(index, paths.cells.ravel(), paths.expected, heard)[silent]
     is_astray |= silent % WIDTH >= _ends(index, paths, strays)[silent // WIDTH]
     return np.asarray(is_astray | _have_rivals(index, strays, silent))
+
+
+def _are_shifted(index: ix.Index, paths: Listing, heard: Array) -> Array:
+    """By path, whether one of its routers answered from a distance at which no branch has it."""
+    router, rows = index.addresses.router, ix.high(heard) // WIDTH
+    places, listed, met = (
+        ix.high(paths.expected),
+        router[ix.low(paths.expected)],
+        router[ix.low(heard)],
+    )
+    is_shifted = np.isin(ix.pair_key(rows, met), ix.pair_key(places // WIDTH, listed))
+    is_shifted &= ~np.isin(ix.pair_key(ix.high(heard), met), ix.pair_key(places, listed))
+    return np.bincount(rows[is_shifted], minlength=len(paths.cells)) > 0
 
 
 def _runs(silent: Array) -> tuple[Array, Array]:
