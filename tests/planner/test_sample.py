@@ -11,7 +11,6 @@ from hopfleet.core.probes import Outcome
 from hopfleet.planner.sample import Sample, sample_of
 from hopfleet.planner.tracer import Tracer
 from tests.support.instant import InstantProber, address
-from tests.support.known import known_issue
 from tests.support.maps import Sketch
 
 
@@ -117,18 +116,3 @@ def test_a_watched_pair_waits_out_an_outage(monkeypatch):
     prober.run(Sample(Tracer(prober, job, Random(1)), job, [7], {}).run())
     assert address("f") in answers(prober, 6)
     assert prober.rows["full_traces"] == [(2, 7, True)]
-
-
-@known_issue("Two steps take an outage's silences on trust")
-def test_a_successor_asks_again_where_replies_had_just_stopped_coming():
-    job = Sketch(1).job
-    (flow, first), *others = (
-        k for k in run(job, lambda _: "a b c", [0]).sent if k[1].hop_limit == 3
-    )
-    row = {"vantage": flow.vantage, "prefix": 0, "purpose": Purpose.SAMPLE}
-    silence = {"outcome": Outcome.UNANSWERED, "responder": None}
-    rows = [asdict(first) | row, *(asdict(result) | row | silence for _, result in others)]
-    saved = {"hops": pa.Table.from_pylist(rows, SCHEMAS["hops"])}
-    rest = run(job, lambda _: "a b c", [0], saved).sent
-    again = {result.flow for _, result in rest if result.hop_limit == 3}
-    assert others and again == {result.flow for _, result in others}

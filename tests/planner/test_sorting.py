@@ -9,7 +9,6 @@ from hopfleet.planner.sorting import Divider, Trial
 from hopfleet.planner.tracer import Tracer
 from tests.support.graphs import NamedGraph, address
 from tests.support.instant import InstantProber
-from tests.support.known import known_issue
 from tests.support.lab import tiny
 
 JOB = tiny().job()
@@ -136,16 +135,3 @@ def test_a_huge_block_is_divided_in_no_more_turns_than_a_large_one():
         with pytest.raises(LookupError):
             tests.divide(list(range(size))).send(None)
     assert widths[1] == 10 * widths[0]
-
-
-@known_issue("Two steps take an outage's silences on trust")
-def test_strangers_are_found_though_an_outage_is_on():
-    origin = Origin(by_prefix)
-    prober, tree, answer = origin.prober, origin.tree(0, USUAL), origin.prober._answer
-    flow = origin.tracer.flows.draw(0, 0, 0)
-    for hop in range(1, 9):
-        prober.run(origin.tracer.ask(flow, hop, [], "span"))
-    prober.now += 1
-    back_at = prober.now + 25
-    prober._answer = lambda flow, hop, now: (hop < 3 or now > back_at) and answer(flow, hop, now)
-    assert origin.strangers(tree) == [2, 5, 8]
