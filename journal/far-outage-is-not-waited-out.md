@@ -1,4 +1,6 @@
-# An outage far from the vantages is not waited out (open)
+# An outage far from the vantages is not waited out
+
+Later cured: see [results have a time](results-have-a-time.md).
 
 ## Who found it
 
