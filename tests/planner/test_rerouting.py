@@ -163,3 +163,19 @@ def test_a_round_ends_though_its_routes_never_rest(tmp_path):
         drawing.reroute(f"j{n} a{n} j{n + 1}", f"j{n} b{n} j{n + 1}", 20 + 30 * n)
     result = play(drawing.sites("j10 edge#", 2, targets=3), tmp_path)
     assert restarts(result) == constants.MOST_RETRACES
+
+
+def test_progress_stays_below_the_whole_while_a_part_is_traced_again(tmp_path, searching_s):
+    drawing, shown = rerouted(searching_s + 2).sites("core other# last#", 12, targets=6), []
+    play(drawing, tmp_path, progress=lambda _, statuses: shown.append(statuses[0].progress))
+    assert max(shown) <= 1
+
+
+def test_a_successor_gives_a_vantage_the_paths_that_it_missed_in_a_retrace(tmp_path, searching_s):
+    drawing = rerouted(searching_s + 2)
+    away = Incident(searching_s, Mishap.CRASH, "agent", 3, 1e6)
+    end_s = play(drawing, tmp_path / "away", conditions=Conditions(incidents=(away,))).run.round_s
+    back = Incident(searching_s, Mishap.CRASH, "agent", 3, end_s - searching_s - 1)
+    incidents = back, Incident(end_s - 2, Mishap.CRASH, "shard")
+    result = play(drawing, tmp_path / "back", conditions=Conditions(incidents=incidents))
+    assert (result.run.failovers, ways(result)) == (1, {"p q"})

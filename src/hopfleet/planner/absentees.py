@@ -13,6 +13,8 @@ import pyarrow.compute as pc
 
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending, Findings
+from hopfleet.maps.arrays import last_rows, to_numpy
+from hopfleet.maps.index import pair_key
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Unsent
 from hopfleet.planner.route import Route
@@ -188,7 +190,9 @@ def _inherited(saved: Findings, vantages: int, *, with_members: bool) -> list[_L
         end["prefix"]: _Lead(end["prefix"], end["last_hop"], Ending(end["ending"]))
         for end in ends.to_pylist()
     }
-    doors = pa.concat_tables(saved[t].select(["tree", "vantage"]) for t in ("joins", "crossings"))
+    doors = saved["joins"]
+    doors = doors.take(last_rows(pair_key(to_numpy(doors["tree"]), to_numpy(doors["vantage"]))))
+    doors = doors.filter(pc.field("head") >= 0)  # the others were taken back
     grouped = doors.group_by("tree").aggregate([("vantage", "distinct")])
     joined = dict(zip(grouped["tree"].to_pylist(), grouped["vantage_distinct"], strict=True))
 

@@ -54,7 +54,7 @@ class Mapper:
     @property
     def progress(self) -> float:
         """The census, the spanning and the search each take about a third of the probes."""
-        ended = self.census.ended / max(self._targets, 1)
+        ended = min(self.census.ended / max(self._targets, 1), 1)  # it may have other targets too
         return (ended + (self._sorted + self._done) / max(self._count, 1)) / 3
 
     async def _map(self, prefixes: list[int], rank: int, then: Callable[[list[int]], None]) -> None:
