@@ -167,7 +167,12 @@ def test_a_round_ends_though_its_routes_never_rest(tmp_path):
 
 def test_progress_stays_below_the_whole_while_a_part_is_traced_again(tmp_path, searching_s):
     drawing, shown = rerouted(searching_s + 2).sites("core other# last#", 12, targets=6), []
-    play(drawing, tmp_path, progress=lambda _, statuses: shown.append(statuses[0].progress))
+    play(
+        drawing,
+        tmp_path,
+        progress=lambda _, statuses: shown.append(statuses[0].progress),
+        progress_every_s=1,
+    )
     assert max(shown) <= 1
 
 

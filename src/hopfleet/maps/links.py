@@ -8,10 +8,11 @@ from collections.abc import Callable
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from hopfleet.core.findings import Findings
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
+from hopfleet.maps.arrays import NONE, Array, distinct, find, spans, to_numpy
 from hopfleet.maps.compact import AddressBook, identities
 from hopfleet.maps.sightings import Habits, Sightings, link_key, link_of, merge
 from hopfleet.topology import rules
@@ -25,7 +26,7 @@ def judge(
     # An address that names a router and follows itself is in a loop. Any other may be two routers'.
     near, far, _ = link_of(sightings.key)
     sightings = Sightings(*(each[(near != far) | ~book.is_identity[far]] for each in sightings))
-    seen, noted, noted_doubt = _with_verdicts(sightings, found["links"], book)
+    seen, noted, noted_doubt = _with_verdicts(sightings, _standing(found, book), book)
     near, far, gap = link_of(seen.key)
     wavering, quoting = (
         np.bincount(a, minlength=len(book)) for a in (habits.wavering, habits.quoting)
@@ -121,6 +122,20 @@ def _limited(habits: Habits, limits: pa.Table, book: AddressBook, identity: Arra
     learned = limits.filter(limits["rate"].is_valid())
     limited[identity[book.ids(learned["address"])]] = True
     return limited[identity]
+
+
+def _standing(found: Findings, book: AddressBook) -> pa.Table:
+    """The verdicts, but for silences that an outage may have caused."""
+
+    def keys(table: pa.Table) -> Array:
+        return link_key(*book.columns(table.select(["near", "far", "gap"])).values())
+
+    links, passages = found["links"], found["passages"]
+    passages = passages.filter(pc.greater(passages["gap"], 0))
+    is_outdated = pc.is_in(passages["prefix"], found["outdated"]["prefix"].combine_chunks())
+    old, current = (keys(passages.filter(rows)) for rows in (is_outdated, pc.invert(is_outdated)))
+    is_withdrawn = np.isin(keys(links), np.setdiff1d(old, current))
+    return links.filter(to_numpy(links["per_packet"]) | ~is_withdrawn)
 
 
 def _with_verdicts(
