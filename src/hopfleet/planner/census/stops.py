@@ -20,10 +20,11 @@ from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.blocks import ALLOCATION_BITS
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Opinion
-from hopfleet.planner.census.trace import End, Trace
+from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.view import View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Flow, Unsent
+from hopfleet.topology.ends import End
 
 
 class _Way(IntEnum):

@@ -4,10 +4,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.planner.constants import REFILL_S
 from hopfleet.planner.probing import Flow
 from hopfleet.topology import trace
-from hopfleet.topology.ends import End
 from hopfleet.topology.trace import distance
-
-__all__ = ["End", "Trace"]
 
 
 class Trace(trace.Trace):

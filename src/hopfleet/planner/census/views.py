@@ -12,11 +12,10 @@ from hopfleet.core.tasks import Task
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Asker, Context, Unheard
 from hopfleet.planner.census.opinions import Opinion
-from hopfleet.planner.census.trace import End
 from hopfleet.planner.census.view import View
 from hopfleet.planner.census.way_back import way_to
 from hopfleet.planner.probing import Unsent
-from hopfleet.topology.ends import likeliest_end
+from hopfleet.topology.ends import End, likeliest_end
 
 
 class Views:
