@@ -94,9 +94,10 @@ def test_a_drain_of_a_router_is_close_to_the_truth(changing):
     for router in [router for router in truth if not network.mute[router]][::3]:
         own = passing.mask(np.isin(map_.index.addresses.address, network.addresses_of(router)))
         counts = usage.count(map_.index, 3, passing.Subject(own), exact=True)
+        pairs = counts.by_prefix[[passing.ANY, passing.SOLE]]
         true += truth[router].sum(axis=1)
-        found += counts.by_prefix.sum(axis=1)
-        right += np.minimum(truth[router], counts.by_prefix).sum(axis=1)
+        found += pairs.sum(axis=1)
+        right += np.minimum(truth[router], pairs).sum(axis=1)
     assert true.min() > 100
     assert (right / true).min() > 0.95
     assert right[passing.ANY] / found[passing.ANY] > 0.97

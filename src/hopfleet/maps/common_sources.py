@@ -14,7 +14,7 @@ _WAYS_BACK = np.array([way_back(left) for left in range(256)], np.uint8)
 
 
 def corroborate(aliases: pa.Table, hops: pa.Table) -> pa.Table:
-    """Without the common sources whose refusal came from another distance than any reply of the
+    """Without the common sources whose refusal came from nearer than any reply of the
     address itself to that vantage."""
     is_common = to_numpy(aliases["signals"]) & Signals.COMMON_SOURCE.value != 0
     hops = hops.select(
@@ -25,17 +25,18 @@ def corroborate(aliases: pa.Table, hops: pa.Table) -> pa.Table:
     )
     refusals = hops.filter(is_refusal & (pc.field("purpose") == Purpose.ALIAS.value))
     own = hops.filter(pc.is_in(hops["responder"], aliases["address"].filter(is_common).unique()))
-    met = _distances(refusals, "target").join(
-        _distances(own, "responder"), ["address", "vantage", "routers"], join_type="left semi"
+    met = _distances(refusals, "target", "max").join(
+        _distances(own, "responder", "min"), ["address", "vantage"], join_type="inner"
     )
+    met = met.filter(pc.field("routers_max") >= pc.field("routers_min"))
     stands = ~is_common | to_numpy(pc.is_in(aliases["address"], met["address"].unique()))
     alias = pc.if_else(stands, aliases["alias"], None)
     return aliases.set_column(aliases.schema.get_field_index("alias"), "alias", alias)
 
 
-def _distances(replies: pa.Table, address: str) -> pa.Table:
+def _distances(replies: pa.Table, address: str, extreme: str) -> pa.Table:
     routers = _WAYS_BACK[to_numpy(replies["reply_hop_limit"])]
     table = pa.table(
         {"address": replies[address], "vantage": replies["vantage"], "routers": routers}
     )
-    return table.group_by(table.column_names).aggregate([])
+    return table.group_by(["address", "vantage"]).aggregate([("routers", extreme)])
