@@ -130,7 +130,12 @@ class Survey:
         await changes
 
     async def _sample(self) -> None:
-        while not self._is_mapped and self._mapper.progress < constants.SAMPLE_FROM:
+        """Not long after the census, or its silences would be the last to be asked about again."""
+        while not (
+            self._is_mapped
+            or self._mapper.progress >= constants.SAMPLE_FROM
+            or self.census.ended == len(self._block_of)
+        ):
             await self._prober.sleep(constants.REPRICE_S)
         await self._samples[-1].run()
 
