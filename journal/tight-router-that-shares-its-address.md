@@ -1,4 +1,4 @@
-# A tight router that shares its address is seldom learned (open)
+# A tight router that shares its address was seldom learned
 
 ## Who found it
 
@@ -16,13 +16,11 @@ And no footprint names them, so a silence there gets no twin and shows no miss. 
 
 ## Fix
 
-None. Naming the account in a search's footprints was tried on `field`, and the router still dropped 69%.
-Limits would have to be learned for each place where such a router is met, beside the shared budget. That was not built.
+A silence at a vantage and hop where such an address last answered is now a miss, and only the replies to vantages with misses are held against it.
+The limit is then learned, and holds for all routers with that address: see [the figures](limits-from-drops.md).
+
+Naming the account in a search's footprints was tried on `field`, and the router still dropped 69%.
 
 ## Test
 
-`tests/budget/test_second_rounds.py::test_a_tight_router_that_answers_as_the_target_like_a_fast_one`, expected to fail.
-
-## Cost
-
-None.
+`tests/budget/test_second_rounds.py::test_a_tight_router_that_answers_as_the_target_like_a_fast_one`.

@@ -8,6 +8,8 @@ from hopfleet.lab.emulator import routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import run, simulate
+from tests.budget import test_places
+from tests.budget.test_overruns import overrun
 
 COPIER_HOP = 6
 
@@ -80,3 +82,10 @@ def test_a_last_hop_refuses_all_that_it_held_at_once(play, sites, targets, seed)
     drawing = Drawing(6, seed=seed).sites("core agg edge", sites, targets, [Fate.LATE_UNREACHABLE])
     played = play(Discovering, drawing.set("edge", inventory=True), seed)
     assert played.failures() == []
+
+
+def test_one_with_a_small_burst_holds_one_probe_at_a_time(tmp_path, monkeypatch):
+    monkeypatch.setattr(run, "Routers", Discovering)
+    fates = [Fate.LATE_UNREACHABLE]
+    drawing = test_places.beside_others("core x tight", 2, 8, fates, rate=20, burst=2)
+    assert not overrun(drawing, test_places.play(tmp_path, drawing, "x"))

@@ -1,13 +1,16 @@
 """How many probes may wait at a last hop for one address."""
 
 from hopfleet.core.bookings import LATE_S
-from hopfleet.core.job import Budget
 from hopfleet.core.probes import Method, Outcome, Result
+from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.probing import Flow
 from hopfleet.shard.discovery import Discovery
+from hopfleet.shard.gauges import Gauges
+from hopfleet.shard.outlook import Outlook
 from hopfleet.shard.requests import Request
 
 TARGET = bytes([0x20, 1]) + bytes(14)
+OUTLOOK = Outlook(Drawing().sites("core edge").network().job(), Gauges(8))
 
 
 def crowd(discovery):
@@ -21,13 +24,13 @@ def crowd(discovery):
 
 def test_an_answer_makes_room_before_the_planner_has_it():
     """Its meaning may take a further probe to that address."""
-    requests = crowd(discovery := Discovery(Budget()))
+    requests = crowd(discovery := Discovery(OUTLOOK))
     discovery.release(requests[0])
     assert discovery.tick(0.1) == [requests[3]]
 
 
 def test_a_silence_keeps_its_place_until_no_late_error_can_come():
-    requests = crowd(discovery := Discovery(Budget()))
+    requests = crowd(discovery := Discovery(OUTLOOK))
     for each in requests[:3]:
         each.done, each.value = True, Result(0, Method.UDP, TARGET, 0, 20, Outcome.UNANSWERED)
     assert not discovery.tick(LATE_S - 0.1)

@@ -18,7 +18,7 @@ def told(*traces):
     booker = Booker(0, 1)
     gauges = Gauges(len(traces))
     job = Drawing().sites("core edge").network().job()
-    witness = Witness(booker, gauges, Outlook(job, gauges), Discovery(job.settings.budget), 0.0)
+    witness = Witness(booker, gauges, outlook := Outlook(job, gauges), Discovery(outlook), 0.0)
     for vantage, trace in enumerate(traces):
         flow = Flow(vantage, Method.UDP, TARGET, 0)
         for hop, responder, quoted in trace:

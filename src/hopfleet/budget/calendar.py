@@ -6,7 +6,7 @@ import numpy as np
 
 from hopfleet.budget import drops, pools
 from hopfleet.budget._calendar import Account, Clerk, Client
-from hopfleet.budget.limits import PATIENCE_S, TRIAL_PATIENCE, Limit, Limits
+from hopfleet.budget.limits import TRIAL_PATIENCE, Limit, Limits
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEARNED_CAUTION, LEAST_ROOM, Router, Routers
 from hopfleet.budget.turns import Turns
@@ -109,8 +109,7 @@ class Calendar:
             if rate is None:
                 continue
             if limits := self._limits_of(router := self._router(address)):
-                patience = (patience or round(PATIENCE_S * rate)) // 2
-                limits.hold(Kind(kind), Limit(rate, max(patience, TRIAL_PATIENCE)))
+                limits.hold(Kind(kind), Limit(rate, max(patience // 2, TRIAL_PATIENCE)))
                 self._impose(router)
             else:  # it has been listed since
                 self.limits_changed.append((address, kind, None, 0))

@@ -8,14 +8,12 @@ since the first may show that the others are free.
 
 import math
 from collections import deque
-from collections.abc import Callable
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import ALIAS, LATE_S
-from hopfleet.core.job import Budget
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.planner.probing import Flow
-from hopfleet.shard.outlook import SURE
+from hopfleet.shard.outlook import SURE, Outlook
 from hopfleet.shard.requests import Request, toward
 
 DISCOVERY_S = 3.0  # RFC 4861
@@ -23,9 +21,8 @@ HELD_PART = 0.3  # of the burst
 
 
 class Discovery:
-    def __init__(self, budget: Budget) -> None:
-        self.is_dear: Callable[[Request], object] = lambda _: False
-        self._most = max(int(HELD_PART * budget.burst), 1)
+    def __init__(self, outlook: Outlook) -> None:
+        self._outlook = outlook
         self._is_needed: dict[int, bool] = {}  # by prefix, where that has shown
         self._sent: dict[Address, list[Request]] = {}
         self._waiting: dict[Address, deque[Request]] = {}
@@ -65,7 +62,7 @@ class Discovery:
         """An Address Unreachable. Return the others that may have come with it, if it was held for
         less than a whole discovery. Its router's slots must then be so much further apart."""
         self._is_needed[toward(flow)] = True
-        return self._most - 1 if prompt_s < result.rtt_ms / 1000 < DISCOVERY_S else 0
+        return self._most(flow) - 1 if prompt_s < result.rtt_ms / 1000 < DISCOVERY_S else 0
 
     def take_passage(self, request: Request) -> None:
         """A host has answered the probe, or the time for a late error is over."""
@@ -73,11 +70,17 @@ class Discovery:
             self._is_needed.setdefault(toward(request.flow), False)
 
     def _most_beside(self, request: Request) -> float:
-        is_needed, is_dear = self._is_needed.get(toward(request.flow)), self.is_dear(request)
+        is_needed, is_dear = (
+            self._is_needed.get(toward(request.flow)),
+            self._outlook.dear_refuser(request),
+        )
         if (is_needed is False and not is_dear) or request.flags & ALIAS or _falls_short(request):
             return math.inf
         is_sure = not is_needed and sum([chance for a, chance in request.footprint if a]) >= SURE
-        return 1 if is_dear else math.inf if is_sure else self._most
+        return 1 if is_dear else math.inf if is_sure else self._most(request.flow)
+
+    def _most(self, flow: Flow) -> int:
+        return max(int(HELD_PART * self._outlook.burst_toward(flow)), 1)
 
     def _held_at(self, address: Address) -> list[Request]:
         sent = self._sent[address] = list(filter(self._may_be_held, self._sent.get(address, ())))

@@ -65,7 +65,7 @@ class Dispatcher:
         self._unclaimed: deque[Request] = deque()
         self._claimed: dict[int, Request] = {}
         self._leased: dict[int, Request] = {}
-        self._copies, self._discovery = Copies(self, self._outlook), Discovery(job.settings.budget)
+        self._copies, self._discovery = Copies(self, self._outlook), Discovery(self._outlook)
         self._witness = Witness(self.booker, self.gauges, self._outlook, self._discovery, now)
         self.attendance = Attendance(desk, len(job.vantages), now)
         self._meanings, self._bounds = Meanings(self), Bounds(len(job.vantages), len(job.targets))

@@ -6,6 +6,7 @@ from collections.abc import Hashable
 import msgspec
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.bookings import (
     ALIAS,
     BEYOND,
@@ -46,11 +47,21 @@ class Outlook:
         self._refusers: dict[int, tuple[Address, int]] = {}
         self._expiries: set[tuple[Address, int, int]] = set()  # at tight routers: vantage and hop
         self._unrefused: set[int] = set()  # prefixes that cost no Unreachables
+        self._bursts: dict[bytes, int] = {}  # by origin
         self._met: set[bytes] = set()  # origins toward which some router has answered
         self.revise(job)
 
     def revise(self, job: Job) -> None:
-        self._listed = {address for router in job.inventory for address in router.addresses}
+        self._listed = {a: router.budget for router in job.inventory for a in router.addresses}
+        self._usual_burst = job.settings.budget.burst
+        self._placed = [
+            (Blocklist(it.toward), it.budget.burst) for it in job.inventory if it.toward
+        ]
+
+    def burst_toward(self, flow: Flow) -> int:
+        """The smallest of any router that is placed there, or has refused its origin."""
+        bursts = [burst for space, burst in self._placed if flow.target in space]
+        return min([*bursts, self._bursts.get(self.origin(flow), self._usual_burst)])
 
     def is_router(self, address: Address) -> bool:
         return address in self._listed or address in self._gauges.seen_by
@@ -156,6 +167,8 @@ class Outlook:
         if result.responder and not is_from_host(result) and flow.prefix != NO_PREFIX:
             is_forwarded = result.code == ADDRESS_UNREACHABLE  # so not if it expires there
             self._refusers[flow.prefix] = result.responder, distance(result) + is_forwarded
+            if budget := self._listed.get(result.responder):
+                self._bursts[self.origin(flow)] = min(budget.burst, self.burst_toward(flow))
 
     def count(self, request: Request, router: Address | None) -> None:
         """Take who answered, once no late error is likely any more."""

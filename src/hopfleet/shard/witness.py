@@ -24,7 +24,7 @@ class Witness:
     def __init__(
         self, booker: Booker, gauges: Gauges, outlook: Outlook, discovery: Discovery, now: float
     ) -> None:
-        self._discovery, discovery.is_dear = discovery, outlook.dear_refuser
+        self._discovery = discovery
         self._booker, self._gauges, self._outlook = booker, gauges, outlook
         self._misses = Misses(booker, gauges, outlook)
         self.repeats = self._misses.twins  # for the dispatcher to take
