@@ -49,11 +49,16 @@ class Discovering(routers.Routers):
         return answer
 
 
+@pytest.fixture(autouse=True)
+def buckets_that_look_ahead(monkeypatch):
+    """A held probe takes its token 3 s ahead of the others."""
+    monkeypatch.setattr("hopfleet.lab.emulator.buckets.DISORDER_S", 5.0)
+
+
 @pytest.fixture
 def play(tmp_path, monkeypatch):
     def play_with(kind, drawing, seed=0):
         monkeypatch.setattr(run, "Routers", kind)
-        monkeypatch.setattr("hopfleet.lab.emulator.buckets.DISORDER_S", 5.0)
         network = drawing.network()
         return simulate(network, network.job(settings=Settings(seed=seed)), tmp_path, seed=seed)
 

@@ -1,6 +1,7 @@
 """The calendar asks routers that behave in set ways, and learns a limit only from a bucket."""
 
 from collections import defaultdict
+from itertools import cycle
 from random import Random
 
 import pytest
@@ -111,6 +112,13 @@ def test_pieces_that_drain_one_bucket_share_its_limit():
     assert answers.drops < 60
     counter.calendar.routers.identify({PIECE: ROUTER})
     assert counter.calendar.routers[ROUTER].router.rate == 10
+
+
+def test_a_tight_router_that_was_taken_for_a_piece_of_a_fast_one_gets_its_limit():
+    counter, tight, turns = new_counter(), limited(Kind.TOTAL, 5, 5), cycle([False, True])
+    counter.calendar.routers.identify({PIECE: ROUTER})
+    limits = ask(8, lambda *probe: next(turns) or tight(*probe), counter, routers=(ROUTER, PIECE))
+    assert limits == {Kind.TOTAL: 5}
 
 
 def test_a_pieces_limit_goes_if_the_whole_has_outrun_it():

@@ -227,46 +227,46 @@ class Calendar:
         return router.limits
 
     def _take_misses(self, misses: list[Miss]) -> None:
-        due: dict[Router, None] = {}
+        due: dict[Router, Limits] = {}
         for address, at, vantage, refused, is_sure in misses:
             limits = self._limits_of(router := self._router(address))
-            if limits and limits.miss(at, vantage, refused, is_sure):
-                due[router] = None
-        for router in due:
-            # Its tokens may have gone to other pieces of the same router.
-            if not self._fit([router]) and router.whole.hosted:
-                self._fit([router.whole, *router.whole.hosted])
-            if router.limits and router.limits.take_rest():
+            if limits and limits.miss(address, at, vantage, refused, is_sure):
+                due[router] = limits
+        for router, limits in due.items():
+            # An identity may be only a piece of a router, or hold another router too.
+            family = [a for each in (router.whole, *router.whole.hosted) for a in each.addresses]
+            groups = {len(it): it for it in (router.addresses, family, [limits.most_missed])}
+            if not any(map(self._fit, groups.values())) and limits.take_rest():
                 router.owe(REST_S, self.routers.now)
 
-    def _replies_of(self, pieces: list[Router]) -> drops.Probes:
-        interfaces = [self.routers[address] for each in pieces for address in each.addresses]
+    def _replies_of(self, addresses: list[Address]) -> drops.Probes:
+        interfaces = [self.routers[address] for address in addresses]
         packed = b"".join([self._clerk.replies_of(each, FITTED_REPLIES) for each in interfaces])
         replies = np.frombuffer(packed, drops.PROBE)
         return replies[np.argsort(replies["at"], kind="stable")[-FITTED_REPLIES:]]
 
-    def _fit(self, pieces: list[Router]) -> bool:
-        """Whether one bucket for them all changes their limits."""
-        replies = self._replies_of(pieces)
+    def _fit(self, addresses: list[Address]) -> bool:
+        """Whether one bucket for them all explains their misses."""
+        replies, pieces = self._replies_of(addresses), map(self._router, addresses)
         since = replies["at"].min(initial=np.inf)
-        suspects = {each: each.limits for each in pieces if each.limits and each.limits.is_suspect}
-        misses = [miss for limits in suspects.values() for miss in limits.misses_since(since)]
-        if not is_identity(pieces[0].identity):  # other vantages may hear other routers under it
+        suspects = {
+            it: it.limits for it in dict.fromkeys(pieces) if it.limits and it.limits.is_suspect
+        }
+        misses = [m for it in suspects.values() for m in it.misses_of(addresses) if m[0] > since]
+        if not is_identity(addresses[0]):  # other vantages may hear other routers under it
             replies = replies[np.isin(replies["vantage"], [miss[1] for miss in misses if miss[3]])]
         since = max([since, *(limits.forgotten_at for limits in suspects.values())])
         found = drops.explain(replies, misses, since)
-        changed = [
-            it for it, limits in suspects.items() if limits.learn(found, it.pace.budget.rate)
-        ]
-        for router in changed:
-            self._impose(router)
-        return bool(changed)
+        for router, limits in suspects.items():
+            if limits.learn(found, router.pace.budget.rate):
+                self._impose(router)
+        return bool(found)
 
     def _hear(self, router: Router, vantage: int, refused: bool) -> None:
         if (limits := router.limits) is None:
             return
         if limits.is_inherited:
-            limits.refute(self._replies_of([router]))
+            limits.refute(self._replies_of(router.addresses))
             self._impose(router)
         keys = {Kind.SOURCE: (Kind.SOURCE, vantage), Kind.UNREACHABLES: Kind.UNREACHABLES}
         accounts = {

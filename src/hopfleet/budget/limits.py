@@ -11,6 +11,7 @@ from itertools import islice
 from typing import NamedTuple
 
 from hopfleet.budget import drops
+from hopfleet.core.addresses import Address
 from hopfleet.core.findings import LimitKind as Kind
 
 KEPT_MISSES = 96
@@ -31,16 +32,16 @@ class Limits:
     def __init__(self) -> None:
         self.standing: dict[Kind, Limit] = {}  # what a later round starts with
         self.rates: dict[Kind, float] = {}  # in force: higher during a trial
-        self._misses: dict[tuple[float, int], tuple[bool, bool]] = {}
+        self._misses: dict[tuple[float, int], tuple[bool, bool, Address]] = {}
         self.forgotten_at = -math.inf  # of the latest miss that is no longer kept
         self._unfitted, self._unrested, self._rests = 0, 0, 0
         self.is_inherited = False  # from a piece, and not yet held against the whole's replies
         self._learned_at: dict[Kind, float] = {}
         self._waited: Counter[Kind] = Counter()
 
-    def miss(self, at: float, vantage: int, refused: bool, is_sure: bool) -> bool:
+    def miss(self, address: Address, at: float, vantage: int, refused: bool, is_sure: bool) -> bool:
         """Whether a fit is due. A miss may be told again, once it is sure."""
-        self._misses[at, vantage] = refused, is_sure
+        self._misses[at, vantage] = refused, is_sure, address
         for oldest in [*islice(self._misses, max(len(self._misses) - KEPT_MISSES, 0))]:
             del self._misses[oldest]
             self.forgotten_at = max(self.forgotten_at, oldest[0])
@@ -53,7 +54,7 @@ class Limits:
 
     @property
     def is_suspect(self) -> bool:
-        return sum(sure for _, sure in self._misses.values()) >= drops.SURE_MISSES
+        return sum(sure for _, sure, _ in self._misses.values()) >= drops.SURE_MISSES
 
     def take_rest(self) -> bool:
         """Whether it should be left alone for a moment. A bucket that is never full again looks
@@ -62,8 +63,12 @@ class Limits:
             self._unrested, self._rests = 0, self._rests + 1
         return is_due
 
-    def misses_since(self, since: float) -> list[tuple[float, int, bool, bool]]:
-        return [(*key, *value) for key, value in self._misses.items() if key[0] > since]
+    def misses_of(self, addresses: list[Address]) -> list[tuple[float, int, bool, bool]]:
+        return [(*key, *it[:2]) for key, it in self._misses.items() if it[2] in addresses]
+
+    @property
+    def most_missed(self) -> Address:
+        return Counter(address for *_, address in self._misses.values()).most_common(1)[0][0]
 
     def learn(self, found: dict[Kind, float], configured: float) -> bool:
         """Whether any of these limits is news."""

@@ -17,12 +17,13 @@ from hopfleet.shard.outlook import SURE, Outlook
 from hopfleet.shard.requests import Request, toward
 
 DISCOVERY_S = 3.0  # RFC 4861
-HELD_PART = 0.3  # of the burst
+# Of the burst: at first, and once a bunch has been seen.
+FIRST_PART, HELD_PART = 0.3, 0.2
 
 
 class Discovery:
     def __init__(self, outlook: Outlook) -> None:
-        self._outlook = outlook
+        self._outlook, self._part = outlook, FIRST_PART
         self._is_needed: dict[int, bool] = {}  # by prefix, where that has shown
         self._sent: dict[Address, list[Request]] = {}
         self._waiting: dict[Address, deque[Request]] = {}
@@ -62,7 +63,10 @@ class Discovery:
         """An Address Unreachable. Return the others that may have come with it, if it was held for
         less than a whole discovery. Its router's slots must then be so much further apart."""
         self._is_needed[toward(flow)] = True
-        return self._most(flow) - 1 if prompt_s < result.rtt_ms / 1000 < DISCOVERY_S else 0
+        if not prompt_s < result.rtt_ms / 1000 < DISCOVERY_S:
+            return 0
+        self._part = HELD_PART
+        return self._most(flow) - 1
 
     def take_passage(self, request: Request) -> None:
         """A host has answered the probe, or the time for a late error is over."""
@@ -80,7 +84,7 @@ class Discovery:
         return 1 if is_dear else math.inf if is_sure else self._most(request.flow)
 
     def _most(self, flow: Flow) -> int:
-        return max(int(HELD_PART * self._outlook.burst_toward(flow)), 1)
+        return max(int(self._part * self._outlook.burst_toward(flow)), 1)
 
     def _held_at(self, address: Address) -> list[Request]:
         sent = self._sent[address] = list(filter(self._may_be_held, self._sent.get(address, ())))

@@ -28,6 +28,7 @@ from hopfleet.shard.last_hops import TightLastHops
 from hopfleet.shard.requests import Request, spender, toward
 from hopfleet.topology.trace import distance, is_from_host
 
+FAIR = 0.1
 LIKELY = 0.25
 SURE = 0.85
 PROVING_PROBES = 12  # past a router, until which it is taken to refuse them all
@@ -128,9 +129,11 @@ class Outlook:
         if dear := self.dear_refuser(request):
             precautions += ((dear, -1.0),)
             request.flags, flags = request.flags | DEAR | BEYOND, flags | DEAR
+        elif self.dear_refuser(request, least=0):  # it pays only by its chance
+            flags |= DEAR
         return precautions + footprint, flags
 
-    def dear_refuser(self, request: Request) -> Address | None:
+    def dear_refuser(self, request: Request, least: float = FAIR) -> Address | None:
         """A router that has few Unreachables to give, and may spend one on this probe."""
         flow, hop, gauges = request.flow, request.hop_limit, self._gauges
         if not gauges.has_learned:
@@ -138,7 +141,7 @@ class Outlook:
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
         if toward(flow) in self._unrefused and not refuser:
             return None
-        named = [address for address, _ in request.footprint]
+        named = [address for address, chance in request.footprint if chance >= least]
         if sum([chance for address, chance in request.footprint if address]) < SURE:
             last, tight = self._last_before(request), self._tight
             named += last and last[0], refuser if hop >= hops else None
