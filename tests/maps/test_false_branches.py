@@ -173,6 +173,14 @@ def test_two_routers_stay_apart_that_share_only_an_address_on_a_lan(sketch, tmp_
     assert path_of(sketch.build(tmp_path), 1, 0) == "11 2 30|31|32 40|41 45"
 
 
+def test_the_budgets_guess_alone_cuts_no_path(sketch, tmp_path):
+    """It often joins routers that follow one another. A planner measures the step from 60."""
+    sketch.route(0, 0, [1, 60, 5, 4])
+    graft(sketch, 1, 0, [5, 61])
+    sketch.add("identities", 61, 60)
+    assert path_of(sketch.build(tmp_path), 0, 1) == "1 60 5 61"
+
+
 @pytest.mark.parametrize("is_egress", [False, True])
 def test_a_path_does_not_come_back_by_the_link_that_it_left_by(sketch, tmp_path, is_egress):
     """Only the budget takes 60 and 7 for one router. 6 and 7 are the ends of one link, which a flow

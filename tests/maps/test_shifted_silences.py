@@ -3,6 +3,8 @@ inferred detour that the vantage's flows never take would put it where a router 
 
 import pytest
 
+from hopfleet.maps.answers import Hop
+from hopfleet.maps.paths import routes
 from tests.maps.test_branches import measure
 from tests.support.maps import Sketch, path_of
 
@@ -39,6 +41,11 @@ def test_a_probe_that_may_have_been_past_the_end_places_no_silence(tmp_path):
     sketch.hop(1, 1, 5, 7)
     sketch.hop(1, 1, 5, None, flow=1)
     assert path_of(sketch.build(tmp_path), 1, 1) == "11 2 3|20 * 7!"
+
+
+def test_a_silence_after_a_shortcut_that_the_vantage_never_met_is_not_called_placed(tmp_path):
+    [route] = routes(forked(LONG, SHORT).build(tmp_path), [1], [1])
+    assert route.hops[3] == Hop(4, (), "silent", met=False, placed=False)
 
 
 @pytest.mark.parametrize(("heard", "silent"), [({}, []), ({3: 20}, [6])])

@@ -175,7 +175,7 @@ def _index(
     vouching = pool.submit(withdraw_unheard_ends, prefixes, tally.replies)
     links = judge(tally.sightings, tally.habits, found, book, router)
     merges = pool.submit(find_merges, links, tally.replies)
-    silences = spines.Silences(links, stand_ins)
+    silences = spines.Silences(links, stand_ins, tally.sightings)
     begun = pool.submit(spines.beginnings, found, prefixes, silences, book)
     onward = pool.submit(spines.onward, found["onward"], prefixes, silences, book)
     crossings = pool.submit(spines.crossings, begun, onward)

@@ -81,11 +81,10 @@ def judge(
     limited |= named & (gap == 1) & before[identity[near]] & after[identity[far]]
     limited |= ~named & _hide_routers(identity[near], far, gap, identity, ~expired, ~expired)
     silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
-    was_repeated = silent | (gap == 0)
     silent |= noted & ~shortcut
 
     doubts = [
-        ("per_packet", ~proven & was_repeated & (scrambled | wavers & named & ~expired)),
+        ("per_packet", ~proven & (scrambled | wavers & named & ~expired)),
         ("expired", ~proven & expired),
         ("unconfirmed", ~proven & named | (gap > 0) & ~silent),
         ("rate_limited", limited),

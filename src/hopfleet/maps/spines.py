@@ -16,6 +16,8 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, last_rows
 from hopfleet.maps.branching.arcs import rows_under
 from hopfleet.maps.compact import AddressBook
+from hopfleet.maps.sightings import Sightings, link_key
+from hopfleet.topology import rules
 
 Columns = dict[str, Array]
 
@@ -29,9 +31,11 @@ class Beginnings:
 class Silences:
     """Tells whether a link bears out a step's silent hops. If none does, paths are unknown."""
 
-    def __init__(self, links: ix.Links, stand_ins: ix.StandIns) -> None:
-        # A silence that was repeated holds even if the ends waver.
-        sure = links.were_travelled() | (links.doubt == ix.PER_PACKET)
+    def __init__(self, links: ix.Links, stand_ins: ix.StandIns, seen: Sightings) -> None:
+        # A silence that was repeated holds even if its ends waver.
+        repeated = seen.key[seen.silences >= rules.silences_needed(suspect=True)]
+        sure = np.isin(link_key(links.near, links.far, links.gap), repeated)
+        sure = sure & (links.doubt == ix.PER_PACKET) | links.were_travelled()
         self._gaps = distinct(ix.pair_key(links.gap[sure], links.far[sure]))
         # Many routers answer from one such address, so a gap elsewhere says nothing of these.
         refuted = links.doubt == ix.DOUBTS.index("rate_limited")

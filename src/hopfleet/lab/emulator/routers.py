@@ -88,6 +88,7 @@ class Routers:
         self._errors: dict[int, Meter] = {}
         self._echoes: dict[int, Meter] = {}
         self._fragmented: dict[int | Address, int] = {}
+        self._used_by_others: dict[int | Address, int] = {}  # fragment ids
         self._lowered_mtu: dict[tuple[int, int], float] = {}
         self._failed: tuple[int, ...] = ()
         self._failed_at_s: tuple[float, ...] = ()
@@ -213,7 +214,10 @@ class Routers:
         if traits.salt & 0x1000:
             return count + (traits.salt >> 13) % 4
         start = random.Random(f"{traits.salt}{counter!r}").getrandbits(32)
-        return (start + count + int(arrival_s * ((traits.salt >> 13) % 4))) & 0xFFFFFFFF
+        # Probes are handled in the order of sending, so time may seem to step back. Ids do not.
+        used = max(int(arrival_s * ((traits.salt >> 13) % 4)), self._used_by_others.get(counter, 0))
+        self._used_by_others[counter] = used
+        return (start + count + used) & 0xFFFFFFFF
 
     def fail_link(self, link: int) -> None:
         self.network = self.network.without_link(link)
