@@ -99,11 +99,14 @@ def infer(index: ix.Index, vantages: Array, prefixes: Array) -> Paths:
     # It would make a measured hop inferred. But a pair's own replies may mix per-packet branches.
     lent_to = ix.pair_key(trees[ix.high(lent) // WIDTH], ix.low(lent))
     lent = lent[~measured[ix.high(lent)] | (find(index.wavering.key, lent_to) != NONE)]
-    sighted = np.concatenate([own, merging(index, flat, trees), lent, from_base])
+    merged = merging(index, flat, trees)
+    sighted = np.concatenate([own, merged, lent, from_base])
     sighted = _first_turn(index, sighted, prefixes)
     extra = distinct(np.concatenate([branches, sighted]))
     listed = distinct(np.append(expected, extra))
-    listing = Listing(vantages, prefixes, cells, np.sort(expected), listed, disputed)
+    listing = Listing(
+        vantages, prefixes, cells, distinct(np.append(expected, merged)), listed, disputed
+    )
     placed, doubted = judge_silences(index, listing, results)
     flat[doubted := doubted[~is_whole[doubted // WIDTH]]] = UNKNOWN
     shown = flat[ix.high(extra)]

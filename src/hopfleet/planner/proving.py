@@ -168,6 +168,8 @@ class Proving:
         their turn. A false one is seen again and again, so they get it ever more rarely."""
         vantage = flow.vantage
         if {(vantage, pair[0]), (vantage, pair[1])} <= self._wavering_from:
+            if pair[2] and pair not in self.doubted:
+                return True  # its silence may be one branch's, and another answer there
             self._doubt(pair, flow, near_hop)
             return False
         if pair not in self._failures:
