@@ -54,7 +54,11 @@ class Limits:
 
     @property
     def is_suspect(self) -> bool:
-        return sum(sure for _, sure, _ in self._misses.values()) >= drops.SURE_MISSES
+        return self._sure >= drops.SURE_MISSES
+
+    @property
+    def _sure(self) -> int:
+        return sum(sure for _, sure, _ in self._misses.values())
 
     def take_rest(self) -> bool:
         """Whether it should be left alone for a moment. A bucket that is never full again looks
@@ -73,6 +77,8 @@ class Limits:
     def learn(self, found: dict[Kind, float], configured: float) -> bool:
         """Whether any of these limits is news."""
         found = {kind: rate for kind, rate in found.items() if rate < configured}
+        if not found and self._sure >= FIRST_REST:  # a trial has failed, whatever the cause
+            found = {k: it.rate for k, it in self.standing.items() if self._is_on_trial(k)}
         before, (now, _) = dict(self.rates), max(self._misses)
         for kind in self.rates.keys() - found.keys() if found else ():
             if kind in self._learned_at and now < self._learned_at[kind] + REVISED_S:
