@@ -159,7 +159,7 @@ def test_a_failed_link_is_told_from_those_that_only_lost_their_traffic(tmp_path)
     answer = diff(old, new)
     assert [(each.kind, each.moved.pairs) for each in answer.causes] == [("link_down", 12)]
     assert list(map(routers, answer.gone.links)) == [["x", "y"]]
-    assert answer.bypassed.count >= 6
+    assert answer.bypassed.count == 8
     assert [each.kind for each in diff(new, old).causes] == ["link_up"]
     targets = [before.prefix_text(number) for number in range(9)]
     pairs = list(product(["v000", "v001"], targets))

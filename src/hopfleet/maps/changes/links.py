@@ -93,7 +93,7 @@ def _by_own_routers(side: Side) -> tuple[Array, Array, Array]:
 def _steps(side: Side, rows: Array) -> tuple[Array, Array, Array]:
     """Each two replies in succession to the flows of these, and the key of the link between."""
     replies = side.index.replies
-    pairs = distinct(replies.key[rows[: len(replies.flow)]] >> 16) << 16
+    pairs = distinct(replies.key[rows if len(replies.flow) else rows[:0]] >> 16) << 16
     _, rows = spans(search(replies.key, pairs), search(replies.key, pairs + (1 << 16)))
     near, far, gap, *_ = flow_steps(replies, rows)
     return near, far, link_key(side.node[replies.address[near]], replies.address[far], gap)
