@@ -1,7 +1,6 @@
 """The profiles, and the command that runs them side by side."""
 
 import os
-import signal
 import subprocess
 import sys
 from itertools import takewhile
@@ -71,8 +70,10 @@ def test_a_drawing_runs_on_real_processes(tmp_path):
             lines = list(takewhile(lambda line: "until Ctrl-C" not in line, demo.stdout))
             (page,) = (line.split()[-1] for line in lines if line.startswith("Watch the round"))
             assert Client(page).manifest().traced == 8
+            demo.terminate()
+            demo.wait(60)
         finally:
-            demo.send_signal(signal.SIGINT)
+            demo.kill()
     assert demo.returncode == 0, "".join(lines)
     (suggested,) = (line.split() for line in lines if line.startswith("  hopfleet path"))
     assert ": traced" in hopfleet(*suggested[1:]).stdout

@@ -5,6 +5,7 @@ import shutil
 import signal
 import sys
 import tempfile
+import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -99,9 +100,10 @@ def demo(
                 kept.append(outcome.map)
                 print("", *_summary(outcome, kept), sep="\n", flush=True)
             if scenario.serves and outcome.version == rounds:
-                with suppress(KeyboardInterrupt):
+                with suppress(KeyboardInterrupt, SystemExit):
                     print(f"\nServing {outcome.page} until Ctrl-C.", file=sys.stderr)
-                    signal.pause()
+                    while True:  # another thread may take the signal, and not end a longer wait
+                        time.sleep(0.5)
     raise typer.Exit(0 if passed else 1)
 
 
