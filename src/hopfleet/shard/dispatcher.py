@@ -98,6 +98,8 @@ class Dispatcher:
         if not self._bounds.admit(flow, hop_limit):
             self.desk.counters["out_of_bounds"] += 1
             self.tasks.resolve(request, None)
+        elif self._is_barred(flow):
+            self.tasks.resolve(request, None)
         elif self.replay and (saved := self.replay.answer(flow, hop_limit, like[0], wait_s)):
             self._take(request, saved)
         elif request.flags & LIVE:
