@@ -27,4 +27,4 @@ One Echo Request for each address with a common source, and one more error where
 
 ## Later: a second sign
 The builder now makes that comparison (`maps/common_sources.py`), and the open case passes. The budget still joins such addresses, which costs only time.
-On four `small` rounds, 25 of 798 true common sources were lost to ways back of unequal length. No probes were added.
+Asking for equal distances lost 25 of 798 true common sources on four `small` rounds. So only a refusal from nearer than every reply of the address is refused. No probes were added.

@@ -39,3 +39,24 @@ Tried and dropped:
 ## Cost
 
 That network's first round takes 664 s of virtual time for 532, and the second 558 for 585. The later draw took 717 and 904 s. Fewer hops behind such a balancer are `measured`.
+
+## Later
+
+On two draws of that network, by 10,000 pairs. No probes were added.
+
+| change | first draw | second draw |
+|---|--:|--:|
+| before | 95.0% | |
+| [placed silences](placing-silences.md); steps from before a loop | 96.0 | |
+| a looping prefix lends its wavering replies; addresses that take turns are listed at any depth | 97.4 | |
+| a wavering reply past the end leaves no `unknown` tail | 98.0 | 95.4 |
+| a tail has its base's replies from nearer than any router that they share | | 96.1 |
+| a doubted link is a way into a router's face | | 96.7 |
+| an unproved step that leads back to one budget identity is cut | | 98.0 |
+
+Seed 304 had 94.9%: a silent router lay where the branches merge, so its gap was never proved, and all hops before it were dropped. A gap whose silence was repeated now holds although its ends waver: 98.8%.
+
+**Failed:** moving the rest of a path to the nearest hop at which the vantage heard a later router. That distance is true, but ten flows a hop rarely hold all of the shortest way: 90.9% for 96.0.
+
+**Still open:** where every path crosses branches of two lengths, a tree can take a doubted step that leads backward, and its paths end in `unknown`. `tests/maps/test_per_packet.py` draws it.
+With 20 times the usual share of such balancers, three small maps had 98.9, 97.0 and 88.2%. The errors that I read in the last two were links that their balancer does not use toward those targets.

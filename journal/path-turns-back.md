@@ -35,3 +35,10 @@ That gained 0.03 points of paths on 48 `small` rounds, and 0.5 at most. `tests/p
 
 Cutting by the budget's identities failed: they join routers that follow one another, and 12 rounds fell from 97.8 to 91.7% of paths.
 So a router whose two sides share no node and no next hop can still be passed twice, as when a tail's last hop lies on the way to its door.
+
+## Both ends of one link
+
+On four maps of 5,000 and 30,000 prefixes, 0.03 to 0.3% of paths passed a router twice, while 7 to 13% passed a budget identity twice. Those that I read were wrong forecasts or branches, and no tails past their turn-off.
+Many had both ends of one link in a row. A flow meets those only at a router that answers from its egress, and then the map has that link. Without it, the reader now cuts the spine.
+That took 21 of 25 such paths from one map's 20,000, and 1 of 29 from another's. Detours over three or more routers remain, as wrong inferences.
+A last hop on the way to its own door was already measured by the planner, as `test_a_path_takes_its_turn_off_a_line` now shows.

@@ -1,4 +1,4 @@
-# A false shorter branch can put a silence where a router answers (open)
+# A false shorter branch can put a silence where a router answers
 
 ## Who found it
 
@@ -20,7 +20,7 @@ Sparing those that measured steps lead into costs 3.0, and asking for an answeri
 
 ## Test
 
-`tests/maps/test_shifted_silences.py`, an expected failure.
+`tests/maps/test_shifted_silences.py`. [Placing silences](placing-silences.md) has the later cure.
 
 ## Cost
 
