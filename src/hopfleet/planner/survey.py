@@ -126,7 +126,7 @@ class Survey:
         changes = tasks.spawn(self._find_changes())
         await sample
         await leads
-        await self._conclude()
+        await tasks.gather([self._conclude(), self._hear_appeals()])
         await changes
 
     async def _sample(self) -> None:
@@ -155,11 +155,14 @@ class Survey:
         changed = await rerouting.find_changes(self._answers.take())
         self._note("outdated", self._ledger.last_id, sorted(changed - self._restless()))
 
+    async def _hear_appeals(self) -> None:
+        if fallen := await self.census.appeals.decide():
+            await self._ledger.updated()
+            self._note("outdated", self._ledger.last_id, sorted(fallen - self._restless()))
+
     async def _repair(self) -> None:
         while True:
-            if fallen := await self.census.appeals.decide():
-                await self._ledger.updated()
-                self._note("outdated", self._ledger.last_id, sorted(fallen - self._restless()))
+            await self._hear_appeals()
             await self._ledger.updated()
             if not (outdated := self._ledger.outdated() - self._restless()):
                 return
