@@ -37,8 +37,7 @@ def test_a_census_that_starts_over_sends_no_saved_probe_again(tmp_path):
     script = Script("v a b c", vantages="v", prefixes={"c": 900})
     whole, resumed = with_and_without_crash(script, tmp_path, 15)
     assert resumed.score.targets.last_hops.share == 1
-    before, after = (sum(k["step"] != "recheck" for k in r.rows("hops")) for r in (whole, resumed))
-    assert after < before + 100
+    assert resumed.run.counters.probes < whole.run.counters.probes + 100
 
 
 @pytest.mark.parametrize("crashes", [False, True], ids=["by its owner", "by a successor"])

@@ -127,6 +127,8 @@ def _is_from_beyond(end: End, flow: Flow, reply: Result) -> bool:
     """Whether it is the target's, or from a router that the flow meets after the last hop."""
     if reply.outcome is not Outcome.TIME_EXCEEDED:
         return end.ending is not Ending.REACHED and reply.responder == flow.target != end.last_hop
+    if end.ending is Ending.LOOP:  # where other routers always follow the last hop
+        return False
     hops = {r.hop_limit: r.responder for r in flow.results.values() if r.outcome is reply.outcome}
     is_loop = len(set(hops.values())) < len(hops)
     return end.last_hop in hops.values() and hops[max(hops)] != end.last_hop and not is_loop
