@@ -184,7 +184,7 @@ def test_a_map_without_the_tables_of_endings_answers(tmp_path):
     network = drawn("core a# edge#", PROMPT, sites=1).network()
     map_ = watch_all(network, tmp_path)
     bare = {"refusals": ix.Refusals(), "watched_ends": ix.WatchedEnds(), "arrivals": ix.Arrivals()}
-    map_.index = replace(map_.index, bases=ix.Bases(), **bare)
+    map_.index = replace(map_.index, **bare)
     for _, target, line, route in answers(network, map_):
         assert line.ending == route.ending == ENDINGS[PROMPT[target]][0]
         assert (line.hops, line.borrowed) == (5, route.borrowed)

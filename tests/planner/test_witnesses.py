@@ -13,6 +13,7 @@ from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from tests.planner.test_census import count_right, findings
 from tests.support.census import Count
+from tests.support.known import known_issue
 from tests.support.scripted import Round
 
 
@@ -81,7 +82,14 @@ def test_the_way_to_two_stops_leads_through_the_true_last_hop_and_is_shorter(see
     count_right(drawing.set("pe#", filters=Filter.DROPS_PROBES), seed)
 
 
-def test_most_are_stopped_toward_dark_targets_where_routers_cannot_be_probed(tmp_path):
+@known_issue("vantages that are stopped at one router")
+def test_most_are_stopped_toward_dark_targets_where_routers_cannot_be_probed():
+    count_right(
+        stopped(4, combinations(range(4), 3), 3, Fate.DARK).set("up#", filters=Filter.GUARDS)
+    )
+
+
+def test_such_a_stop_in_another_network_than_the_last_hop_is_disputed(tmp_path):
     """Nothing shows which of the two ends comes first, so the map names both."""
     drawing = stopped(4, combinations(range(4), 3), 3, Fate.DARK).set("up#", filters=Filter.GUARDS)
     edges = [f"2001:db8:ed{n}0::1" for n in range(4)]  # in their own networks

@@ -119,9 +119,9 @@ def _coded(ending: int, code: int | None) -> PairEnding:
 
 
 def _refusals(index: ix.Index, vantage: int, prefix: int) -> list[_Refusal]:
-    """The latest first. A map without bases may have them only among its replies."""
+    """The latest first. An earlier release's map has them only among its replies."""
     table, replies = index.refusals, index.replies
-    if len(table.key) or len(index.bases.basis):
+    if table.is_listed.dtype == bool:  # the map has the table, though perhaps no rows
         _, rows = rows_at(table.key, ix.pair_key(np.array([prefix]), np.array([vantage])))
         columns = table.address, table.outcome, table.code, table.is_listed
         return list(map(_Refusal, *(column[rows[::-1]].tolist() for column in columns)))
