@@ -21,13 +21,15 @@ and a generated network of 60 vantages without an inventory at 55.
 
 That timeline widens with the interfaces that have answered, and a hub's pieces are among them. With
 200 pieces, behind routers that hide their ingress too, no packet tells it from 200 routers. A
-timeline that did not widen would hold a round of 45 million probes to 50 a second at each hop. That
-remains a known issue.
+timeline that did not widen would hold a round of 45 million probes to 50 a second at each hop.
+
+As the planner grew faster, the drawn hub of 200 pieces came to 176 and then about 200 a second, which is all that the timeline allowed. It now widens by one router's share for every 500 interfaces,
+in place of 200. That hub peaks at 82, in 384 s for 352. `small` took 409 s for 412 on `plain` 904, and 403 for 311 on `narrow` 903: one run each.
+In a network of over 1,000 interfaces this bounds no such hub.
 
 ## Test
 
-`tests/budget/test_overruns.py`: the expected failure
-`test_an_unlisted_hub_that_nothing_gives_away`.
+`tests/budget/test_overruns.py::test_an_unlisted_hub_that_nothing_gives_away`.
 
 ## Cost
 

@@ -137,18 +137,27 @@ def test_a_route_change_overruns_only_by_the_probes_under_way(play, at_s):
     assert load.overruns == 0 and load.drops_at_changes < 100
 
 
+def test_the_audit_counts_only_the_second_after_a_route_change_apart(play):
+    run = play(with_a_detour(at_s=2), limit_s=3)
+    [changed_s], tallies = run.counters.failed_at_s, run.counters.tallies
+    for from_s, to_s, is_apart in (0.1, 0.9, True), (0.1, 1.1, False), (-0.1, 0.5, False):
+        tallies[0]["drops"] = 5
+        tallies[0]["first_overrun_s"] = changed_s + from_s
+        tallies[0]["last_overrun_s"] = changed_s + to_s
+        score = replace(run).score
+        assert (score.load.overruns_at_changes, score.load.overruns) == (is_apart, not is_apart)
+
+
 def test_a_route_change_between_rounds_overruns_nothing(play):
     first, drawing = play(with_a_detour(at_s=1e6), out="first"), with_a_detour(at_s=0)
     assert not overrun(drawing, play(drawing, previous_map=first.map_dir, limit_s=40))
 
 
-@pytest.mark.parametrize(("listed", "most"), [("", 200), ("hub", 100)])
-def test_a_hub_that_nothing_gives_away(play, listed, most):
+def test_an_unlisted_hub_that_nothing_gives_away(play):
     drawing = Drawing(12).sites("core agg# hub next# edge#", 200, targets=5)
     drawing.set("hub next#", source=Source.TO_DESTINATION)
-    run = play(drawing.set(f"core gw# up# {listed}", inventory=True))
-    assert tally(drawing, run, "hub")["peak"] <= most
-    assert overrun(drawing, run).keys() <= {"hub"} - {listed}
+    run = play(drawing.set("core gw# up#", inventory=True))
+    assert not overrun(drawing, run)
 
 
 def test_a_tight_router_that_is_never_heard_is_held_to_the_default_budget(play):

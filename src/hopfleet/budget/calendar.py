@@ -31,7 +31,7 @@ SILENT_S = 3.0  # after which a shard's claims are void
 # In a small network, all that answers at one hop may be one router that nothing gives away. So the
 # probes of one hop limit get one router's rate, for every so many interfaces that have answered.
 # Alias probes, which seek out the very interfaces that are not yet tied together, likewise.
-INTERFACES_PER_RATE = 200
+INTERFACES_PER_RATE, ALIAS_INTERFACES = 500, 200
 ALIAS_RATES = 1.6  # they are few at any one router, and cost it no token but for one
 # Of its rate: for each address that an unlisted router is known or thought to have, and in all.
 ECHO_PART, MOST_ECHO_PART = 0.06, 0.5
@@ -174,12 +174,12 @@ class Calendar:
             self._hear(self._router(address), vantage, refused)
         clerk.watched.clear()
         self._take_misses(booking.misses)
-        known = max(clerk.answering, self._remembered, INTERFACES_PER_RATE)
+        known = max(clerk.answering, self._remembered, ALIAS_INTERFACES)
         if known > 1.02 * self._paced_for:
-            self._paced_for, slot_s = known, self.routers.usual.slot_s * INTERFACES_PER_RATE / known
+            self._paced_for, slot_s = known, self.routers.usual.slot_s
             for account in clerk.hops:
-                account.slot_s = slot_s
-            self._aliasing.slot_s = slot_s / ALIAS_RATES
+                account.slot_s = slot_s * min(INTERFACES_PER_RATE / known, 1)
+            self._aliasing.slot_s = slot_s * ALIAS_INTERFACES / known / ALIAS_RATES
 
     def _pace_clerk(self, job: Job) -> None:
         usual = self.routers.usual
