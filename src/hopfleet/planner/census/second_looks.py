@@ -54,7 +54,7 @@ class SecondLooks:
     def take(self, opinion: Opinion, began: float) -> bool:
         """The end that an inquiry has found. False if the prefix keeps ending anew."""
         trace, router = opinion.trace, self._context.router
-        prefix, repeat = trace.flow.prefix, Repeat.of(trace, opinion.end, self._prober.now)
+        prefix, repeat = trace.flow.prefix, Repeat.of(trace, opinion.end, began)
         if repeat.ending is Ending.REACHED and trace.is_at_host():
             repeat.since = None  # it rests on answers alone
         for old in (former := self._former.get(prefix, [])):
