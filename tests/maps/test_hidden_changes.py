@@ -1,7 +1,7 @@
 """Changes that another prefix's balancer, or a silence, could hide from `diff` and `history`."""
 
 from dataclasses import replace
-from itertools import product
+from itertools import permutations, product
 
 import pytest
 
@@ -87,9 +87,11 @@ def test_a_detour_through_silent_routers_is_a_reroute(tmp_path, order):
 def test_a_balancer_with_a_silent_branch_reroutes_nothing(tmp_path, hashed):
     drawn = drawing().sites("core x join k edge#", 2, TARGETS).link("x s t join")
     drawn.set("s t", silent=True).set("join", source=Source.LOOPBACK).set("x", **hashed)
-    answer = diff(*rounds(tmp_path, drawn, drawn))
-    assert answer.pairs_compared >= VANTAGES * TARGETS
-    assert (answer.pairs_rerouted, answer.gone.count, answer.appeared.count) == (0, 0, 0)
+    # Behind such a per-packet balancer, chance leaves more or fewer paths partly unknown.
+    answers = [diff(*pair) for pair in permutations(rounds(tmp_path, *[drawn] * 3), 2)]
+    assert sum(each.pairs_compared for each in answers) >= 2 * VANTAGES * TARGETS
+    for answer in answers:
+        assert (answer.pairs_rerouted, answer.gone.count, answer.appeared.count) == (0, 0, 0)
 
 
 @pytest.mark.parametrize(
