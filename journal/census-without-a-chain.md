@@ -62,5 +62,6 @@ That is too few to rule out the 1 to 3 in 2 million of earlier rounds. Where 60%
 ## Not done
 
 - The largest last hop still gives 2 replies a prefix. By estimate, loops are 0.4 of those, and the samples 0.3, since they go by address and not by router.
-- The census alone takes 8,157 s on `30k` of `field`. Its worst block took 704 s before and 2,154 s after: every first probe there waits at a last hop with a learned limit on Unreachables.
+- The census alone takes 8,157 s on `30k` of `field`. Its worst block took 704 s before and 2,154 s after: every first probe there waited at a last hop with a learned limit on Unreachables.
+  Since the budget books remote refusals by their chance, that block takes 1,224 s. The whole was not run again.
 - If a passing loop ends between two probes of one trace, its one or two replies stay. That pair's path then goes on with `unknown` hops: 2 of 132 random outages.
