@@ -15,7 +15,7 @@ from hopfleet.planner.probing import Prober
 # one block may add to any router's.
 SHARE, STEP_SHARE = 0.5, 0.1
 # The least that those come to. A round's round trips and timeouts take longer anyway.
-LEAST_LOAD_S, LEAST_STEP_LOAD_S = 60.0, 30.0
+LEAST_LOAD_S, LEAST_STEP_LOAD_S = 90.0, 30.0
 LEAST_SEARCH_LOAD_S = 180.0  # for steps that find links, of which a small map can spare few
 
 # For each step of a block. The second lets a small block have all its prefixes checked closely.
