@@ -12,6 +12,7 @@ from hopfleet.planner.census import End
 from hopfleet.planner.graph import Interface, Node, key_of
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.tracer import Lead, Tracer
+from hopfleet.planner.tree import Tree
 
 
 @dataclass
@@ -29,6 +30,25 @@ def note_ends(tracer: Tracer, ends: Mapping[int, End], rank: int) -> None:
         if last_hop and not last_hop.before and last_hop not in tracer.leads and end.hop > 1:
             flow = tracer.flows.steady(end.vantage, prefix, rank)
             tracer.leads[last_hop] = Lead(flow, end.hop, tracer.prober.now)
+
+
+def note_reply(tracer: Tracer, tree: Tree, flow: Flow, hop: int, at: Interface) -> None:
+    """A flow that meets a known router off its tree is on a way that no search has taken, and the
+    next link may be new. It is followed until it rejoins the tree, or becomes a lead."""
+    base = tree.base or tree
+    if at.node in tree.next or at.node in base.next or not (at.before and at.node.arcs):
+        return
+    if tracer.may_search(at.address) and tracer.claim(base.prefix, at.node.key):
+        tracer.pairings.start(_step_on(tracer, tree, flow, hop, at))
+
+
+async def _step_on(tracer: Tracer, tree: Tree, flow: Flow, hop: int, at: Interface) -> None:
+    fars = [arc.links[0].far for arc in at.node.arcs.values() if arc.links and not arc.between]
+    fars = [far for far in fars if far is not tracer.graph.end][: constants.FOOTPRINT]
+    footprint = [(far.address, constants.PASSING / len(fars)) for far in fars]
+    with suppress(Unsent):
+        if fars and (reply := await tracer.ask(flow, hop + 1, footprint, "lead")):
+            note_reply(tracer, tree, flow, hop + 1, reply)
 
 
 async def follow_leads(tracer: Tracer, is_mapped: Callable[[], bool]) -> None:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Interface, Node
+from hopfleet.planner.leads import note_reply
 from hopfleet.planner.probing import Footprint
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Place, Tree, network_of
@@ -35,7 +36,9 @@ async def _ask(
     """A path that has ended before the hop, or is silent there, meets the graph's end."""
     flow = tracer.flows.draw(place[0], prefix, tracer.rank(tree.destination, Stage.SPAN))
     result = await tracer.prober.probe(flow, place[1], footprint, (step, tree.prefix))
-    return tracer.hear(flow, result) or tracer.graph.end
+    if (reply := tracer.hear(flow, result)) and step == "sort":
+        note_reply(tracer, tree, flow, place[1], reply)
+    return reply or tracer.graph.end
 
 
 class Test(NamedTuple):

@@ -16,6 +16,7 @@ from typing import NamedTuple
 from hopfleet.core.tasks import Task, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.graph import Arc, Interface, Node
+from hopfleet.planner.leads import note_reply
 from hopfleet.planner.probing import Footprint, Unsent
 from hopfleet.planner.tracer import Stage, Tracer
 from hopfleet.planner.tree import Destination, Place, Tree
@@ -358,6 +359,8 @@ class Spots:
                     await tracer.test(self._tree, flow, beyond.place[1], beyond.footprint, "spot")
                 replies.append(reply)
                 spot.heard = reply
+                if reply:
+                    note_reply(tracer, self._tree, flow, hop, reply)
 
         await (ask() if flows == 1 else tracer.tasks.gather(ask() for _ in range(flows)))
         if len(replies) < flows:

@@ -176,6 +176,8 @@ class View:
         while trace.is_open():
             if trace.period():
                 self._context.looping.add(trace.flow.prefix)
+                if not self.start:  # the block's other traces would wait for its reading
+                    self.widen()
                 await self._loops.follow(trace)
             if not trace.is_open() or trace.top + 1 in trace.misses or trace.is_at_target():
                 return
