@@ -42,3 +42,5 @@ A limit that is now found also costs its time: the round with a shared address t
 ## Still weak
 
 A limit for Unreachables takes 8 to 20 s to learn, since few of its misses have an answered twin. Pieces of one router that are neither tied nor hosted each get the limit, and together exceed it.
+
+On `field` seed 2, a router of 11 interfaces and 1 reply a second for each source seems tied to a fast hub. It dropped 6,895 replies in 1,300 s. Judging the interface with most misses alone left 3,439 in 1,000 s.
