@@ -6,7 +6,7 @@ import numpy as np
 
 from hopfleet.budget import drops, pools
 from hopfleet.budget._calendar import Account, Clerk, Client
-from hopfleet.budget.limits import TRIAL_PATIENCE, Limit, Limits
+from hopfleet.budget.limits import Limit, Limits
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEARNED_CAUTION, LEAST_ROOM, Router, Routers
 from hopfleet.budget.turns import Turns
@@ -43,6 +43,7 @@ BUNCHES = 1 << 15
 
 FITTED_REPLIES = 512  # of a router, by which its misses are judged
 REST_S = 1.0
+RESTORED_PATIENCE = 200  # at least
 
 
 class _Shard(Client):
@@ -109,7 +110,7 @@ class Calendar:
             if rate is None:
                 continue
             if limits := self._limits_of(router := self._router(address)):
-                limits.hold(Kind(kind), Limit(rate, max(patience // 2, TRIAL_PATIENCE)))
+                limits.hold(Kind(kind), Limit(rate, max(patience // 2, RESTORED_PATIENCE)))
                 self._impose(router)
             else:  # it has been listed since
                 self.limits_changed.append((address, kind, None, 0))
