@@ -22,7 +22,9 @@ The review was a second look at every dark end anyway. It now comes 40 s after t
 A refusal or a loop costs one reply more. That evidence is each prefix's own, since a router's lasting refusals say nothing of another prefix behind it.
 
 Probes past the end cannot see one case: a covering route that leads to another last hop, as far away. So the last hop is asked again too, for a sample that thins out as more agree.
-Second opinions use the same sample, once the block's allowance is spent or the router is hot.
+Second opinions used the same sample for a while (0a80493), once the block's allowance was spent or the router hot, and the tables' figures are with that.
+It was taken out again: a router with hundreds of prefixes could pass for the last hop of one toward which it stops one vantage. A second vantage's free probes past the end
+would not cure that, since its own way to that prefix may be no longer. A drawn last hop of 2,000 prefixes now gives 4,372 replies. Not tried: one late second opinion that serves as the second look too.
 
 The checks of far routers, by which a vantage tried to notice an outage while it was on, are gone. So are the check of each block's first answer, and the restart of a shard for a late vantage.
 
@@ -61,7 +63,7 @@ That is too few to rule out the 1 to 3 in 2 million of earlier rounds. Where 60%
 
 ## Not done
 
-- The largest last hop still gives 2 replies a prefix. By estimate, loops are 0.4 of those, and the samples 0.3, since they go by address and not by router.
+- The largest last hop gave 2 replies a prefix even with sampled second opinions. By estimate, loops were 0.4 of those, and the samples 0.3, since they go by address and not by router.
 - The census alone takes 8,157 s on `30k` of `field`. Its worst block took 704 s before and 2,154 s after: every first probe there waited at a last hop with a learned limit on Unreachables.
   Since the budget books remote refusals by their chance, that block takes 1,224 s. The whole was not run again.
 - If a passing loop ends between two probes of one trace, its one or two replies stay. That pair's path then goes on with `unknown` hops: 2 of 132 random outages.

@@ -55,7 +55,8 @@ def test_a_large_last_hop_answers_about_twice_for_each_prefix_and_its_upstream_h
     fates = [Fate.DARK] * 14 + [Fate.ANSWERS] * 2 + [Fate.UNREACHABLE] * 2 + [Fate.LATE_UNREACHABLE]
     drawing = Drawing().sites(SITE, targets=2_000, fates=fates)
     count = count_right(drawing)
-    assert requests_at(count, *drawing.routers("edge0")) < 4_100
+    second_looks = 2_000 * 3 // len(fates) + 330  # at each refusal, and a sample of the silences
+    assert requests_at(count, *drawing.routers("edge0")) < 3_850 + second_looks
     assert requests_at(count, *drawing.routers("agg0")) < 10
     assert count.probes < 20 * 2_000
 

@@ -13,6 +13,7 @@ from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.simulator import Conditions, Incident, Mishap
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
+from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.probing import Flows
 from tests.support.census import Count
 from tests.support.scripted import Round
@@ -100,6 +101,16 @@ def test_a_routers_own_prefixes_do_not_speak_for_those_behind_it(disturb, kind):
     count = Count(network)
     check(count)
     assert count.revisions
+
+
+@pytest.mark.parametrize("vantage", range(3))
+def test_nor_for_one_toward_which_it_always_stops_one_vantage(disturb, monkeypatch, vantage):
+    monkeypatch.setattr(Allowance, "take", lambda *_, **__: False)  # as at the hottest router
+    drawing = Drawing().sites("core agg", 1, 400, [Fate.DARK] * 9 + [Fate.ANSWERS])
+    network = as_one_origin(drawing.sites("core agg edge", 1, 1, [Fate.DARK]))
+    disturb(network, "hole", [400], 4, 0, 3_600, [vantage])
+    for seed in range(3):
+        check(Count(network, seed=seed))
 
 
 def test_a_covering_route_leads_to_another_last_hop(disturb):

@@ -8,7 +8,6 @@ import math
 from collections import Counter
 from collections.abc import Callable, Container
 from contextlib import suppress
-from functools import partial
 
 from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
@@ -49,8 +48,7 @@ class Block:
         self._rank, self._hint, self._on_traced = rank, hint, on_traced
         self._views = Views(context, prefixes, rank)
         allowance = Allowance(self._prober, len(prefixes))
-        self._no_precedents = partial(Precedents, context, self._views, allowance, self.recall)
-        self._precedents = self._no_precedents()
+        self._precedents = Precedents(self._context, self._views)
         self._saved = BlockEnds(context, on_end)
         self._work = Group(self._prober.tasks)  # all that follows a prefix's first end
         self._review = Review(context, self._views, self.trace)
@@ -101,7 +99,7 @@ class Block:
             self._context.await_others(failed, self._present)
         self._prober.note("settled", self._prefixes, True)
         # These lead back here, and a shard collects no cycles.
-        del self._review, self._second_looks, self._stops, self._precedents, self._no_precedents
+        del self._review, self._second_looks, self._stops
         self._views.forget()
 
     def _inherit(self, prefix: int, inherited: Inheritance) -> bool:
@@ -143,7 +141,7 @@ class Block:
     async def _pass_stop(self, case: Case) -> None:
         """Trace again from a vantage that gets further. Most may be stopped there once more."""
         if stopped := await self._stops.find(case):
-            self._precedents = self._no_precedents()
+            self._precedents = Precedents(self._context, self._views)
             self._further |= stopped
             await self._trace_all(sorted(stopped))
         self._call_witnesses()
@@ -162,7 +160,7 @@ class Block:
         await self._prober.until(outages.due(max(failed.values())))
         self._present.intersection_update(self._context.vantages.hearing())
         self._views.forget()
-        self._precedents = self._no_precedents()
+        self._precedents = Precedents(self._context, self._views)
         few = list(failed)[:: math.ceil(len(failed) / constants.FEW_TRIES)]
         await self._prober.tasks.gather(self.trace(p, is_canvass=p == few[0]) for p in few)
         ends = self._saved.ends

@@ -1,6 +1,5 @@
 """Asking vantages about one prefix, until its end is more than one of them says."""
 
-from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from itertools import combinations
@@ -10,16 +9,13 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
-from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Jury, Opinion
-from hopfleet.planner.census.pool import Pool
 from hopfleet.planner.census.view import Shunned, View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.census.ways_in import WaysIn
 from hopfleet.planner.probing import Unsent
 from hopfleet.topology.ends import End
-from hopfleet.topology.loops import is_plain
 
 Guess: TypeAlias = Callable[[int, int], End | None]  # by prefix and vantage
 
@@ -27,22 +23,10 @@ Guess: TypeAlias = Callable[[int, int], End | None]  # by prefix and vantage
 class Precedents:
     """What a block's inquiries have found. All is keyed by the last hop of a first opinion."""
 
-    def __init__(
-        self,
-        context: Context,
-        views: Views,
-        allowance: Allowance,
-        recall: Callable[[list[int]], None],
-    ) -> None:
-        self.allowance = allowance
-        self.recall = recall  # has prefixes traced again that were spared a second opinion
+    def __init__(self, context: Context, views: Views) -> None:
         self.jury = Jury(context.router, views.stops)
         self.counterparts: dict[tuple[Address, int], End] = {}  # as another vantage saw it
         self.rivals: dict[Address, int] = {}  # the vantage that had the best other opinion
-        # Also by whether it loops, since two vantages may read a loop in two ways.
-        self.pools: defaultdict[tuple[Address, bool], Pool] = defaultdict(
-            lambda: Pool(context.random)
-        )
         # With a second opinion's last hop: that of the winner, once a third was heard.
         self.disputes: dict[tuple[Address, Address], Future[Address | None]] = {}
 
@@ -111,25 +95,6 @@ class Inquiry:
         return await self.run()
 
     async def _confirm(self, first: Opinion) -> Opinion | None:
-        """Whether a router stops this vantage is a question about the router, so at a hot one a
-        sample of its prefixes answers for all."""
-        is_odd = first.is_odd or first.trace.is_rewritten() or not is_plain(first.trace)
-        if is_odd or first.address in self._views.stops:
-            return await self._ask_others(first)
-        pool = self._precedents.pools[first.address, bool(first.trace.turn)]
-        take = self._precedents.allowance.take
-        if pool.spares(
-            self._prefix, lambda: take("opinion", first.address, probes=constants.WITNESS_PROBES)
-        ):
-            return first
-        verdict = await self._ask_others(first)
-        if verdict and (verdict.address == first.address or self._jury.may_be_one(first, verdict)):
-            pool.agree()
-        else:
-            self._precedents.recall(pool.dissolve())
-        return verdict
-
-    async def _ask_others(self, first: Opinion) -> Opinion | None:
         jury, disputes, end = self._jury, self._precedents.disputes, first.end
         if end.ending is Ending.DARK:
             row = self._prefix, end.ending, end.vantage, end.hop, end.last_hop
