@@ -47,6 +47,9 @@ On `giant/7`, where the unchanged code had 90% of the ends at 590 s and was done
 
 The largest last hop gives about 11 replies a second, and probes that expect nobody queue for 20 s and more. So the calendar binds, and I did not find which of its accounts.
 
+On a tiny network at 10 replies a second, a vantage checked its nearest routers after 2 s without a reply, in place of 0.5 s. Those probes fell from 1,178 and 831 to 143 and 41,
+but the two rounds took 940 and 880 s, against 840 and 850.
+
 ## What failed on the way
 
 - **One look is not a rested one.** With each end reviewed only as it was found, 3 of 240 last hops were false behind a router of one Unreachable a second: the block's other probes had taken the tokens.

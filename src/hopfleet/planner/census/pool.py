@@ -1,6 +1,5 @@
 """Evidence that the prefixes behind one router share."""
 
-from collections.abc import Callable
 from random import Random
 
 ALL_ASKED = 32  # and after so many, the chance to be asked falls as more agree
@@ -18,11 +17,8 @@ class Pool:
         self._alike = 0
         self._spared: list[int] | None = []
 
-    def spares(self, prefix: int, is_afforded: Callable[[], bool] = bool) -> bool:
-        """Unless it is in the sample, or `is_afforded` even so."""
+    def spares(self, prefix: int) -> bool:
         if self._spared is None or self._random.random() * self._alike < ALL_ASKED:
-            return False
-        if is_afforded():
             return False
         self._spared.append(prefix)
         return True
