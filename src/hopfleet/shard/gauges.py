@@ -101,6 +101,10 @@ class Gauges:
         counts = enumerate(self._unheard)
         return [v for v, n in counts if n >= DEAF_PROBES and self.heard_at[v] < now - DEAF_S]
 
+    def take_deafness(self, vantage: int) -> None:
+        """A live trace has found that. It holds until the next reply."""
+        self._unheard[vantage] = DEAF_PROBES
+
     def take(self, flow: Flow, result: Result, router: Address | None, now: float) -> None:
         vantage, hop = flow.vantage, result.hop_limit
         nearest = self._nearest.get(vantage)

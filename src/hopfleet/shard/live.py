@@ -33,6 +33,8 @@ async def trace_live(turns: LiveTurns, flow: Flow, name: str) -> list[Result] | 
             if await _stays_silent(turns, flow, results):
                 return results
     except TimeoutError:
+        if not turns.prober.desk.is_alive(flow.vantage):  # its probes never got a slot to fail in
+            return HopfleetError(f"the agent of {name} is down")
         heard = flow.results.values()
         if len(heard) < 2 or any(each.responder for each in heard):
             return HopfleetError("the trace did not end in time")
@@ -42,6 +44,7 @@ async def trace_live(turns: LiveTurns, flow: Flow, name: str) -> list[Result] | 
         if turns.prober.desk.is_alive(flow.vantage):
             return HopfleetError(f"the agent of {name} cannot send there; its log says why")
         return HopfleetError(f"the agent of {name} is down")
+    turns.prober.gauges.take_deafness(flow.vantage)
     return HopfleetError(f"{name} hears no replies; its gateway or uplink may be dead")
 
 
