@@ -20,6 +20,9 @@ LEAST_SEARCH_LOAD_S = 180.0  # for steps that find links, of which a small map c
 
 # For each step of a block. The second lets a small block have all its prefixes checked closely.
 PREFIX_PROBES, BLOCK_PROBES = 4, 512
+# Below this many replies a second a round's time follows its probes, wherever they land. So they
+# fall with the square of the rate, down to so many for each prefix.
+USUAL_RATE, FEWEST_PROBES = 50.0, 2
 
 
 def has_room(prober: Prober, router: Address, least_s: float = LEAST_LOAD_S) -> bool:
@@ -37,7 +40,8 @@ class Allowance:
         self._prober, self._prefixes, self._rate = prober, prefixes, rate
         self._sent: Counter[str] = Counter()
         self._drawn: Counter[tuple[str, Address]] = Counter()
-        self.probes = BLOCK_PROBES + PREFIX_PROBES * prefixes
+        probes = (BLOCK_PROBES + PREFIX_PROBES * prefixes) * min(rate / USUAL_RATE, 1) ** 2
+        self.probes = max(int(probes), FEWEST_PROBES * prefixes)
         self.each = self.probes // max(prefixes, 1)  # for a step that treats all prefixes alike
 
     def allows(self, step: str, router: Address, *, is_last_hop: bool = False) -> bool:
