@@ -54,3 +54,9 @@ All of those ran with the floor at 60 s. The whole origin is held by its census:
   Where few routers tell two classes apart, it can still hold a round up.
 - A search's **care** still grows on maps of few interfaces, where one bundle is over 1% of the links.
 - The price on heat still chooses where a probe goes, and the sample and the route check keep their own threshold.
+
+## Tight budgets
+
+The first allowance dropped the old rule of 2 spots at 10 replies a second, on the guess that the bound at each router would do as well. It did not: such a round is held by the calendar's pools at 30 probes a second, and no router gets hot.
+The overloaded round of the fault tests took 880 to 950 s, against 700 to 750 s at 830ce7f. A block's probes now fall with the square of the rate. Spots fell from 3,627 probes to 914, and seven seeds took 750 to 800 s.
+One of those has 94.6% of its paths right. It had 92.5% before, and 100% at 830ce7f; the cause was not found.
