@@ -12,6 +12,7 @@ budget changed in the same hours, so only the later tables show what a change ga
 |---|--:|--:|--:|--:|
 | `giant/7`, before | 690 | 1,662 | 22.5 | 2.27 |
 | after | 630 to 640 | 773 to 776 | 22.5 to 23.0 | 2.35 to 2.36 |
+| with every second opinion, as it is now | 670 | 785 | 23.4 | 2.53 |
 | `30k`, seed 31, before | 220 | 652 | 30.0 | 2.47 |
 | after | 210 | 362 | 26.7 | 2.64 |
 | `giant`, after | 3,400 | 3,619 | 16.3 | 2.03 |
@@ -22,7 +23,7 @@ The review was a second look at every dark end anyway. It now comes 40 s after t
 A refusal or a loop costs one reply more. That evidence is each prefix's own, since a router's lasting refusals say nothing of another prefix behind it.
 
 Probes past the end cannot see one case: a covering route that leads to another last hop, as far away. So the last hop is asked again too, for a sample that thins out as more agree.
-Second opinions used the same sample for a while (0a80493), once the block's allowance was spent or the router hot, and the tables' figures are with that.
+Second opinions used the same sample for a while (0a80493), once the block's allowance was spent or the router hot, and all other figures here are with that.
 It was taken out again: a router with hundreds of prefixes could pass for the last hop of one toward which it stops one vantage. A second vantage's free probes past the end
 would not cure that, since its own way to that prefix may be no longer. A drawn last hop of 2,000 prefixes now gives 4,372 replies. Not tried: one late second opinion that serves as the second look too.
 

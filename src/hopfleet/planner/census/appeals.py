@@ -58,7 +58,7 @@ class Appeals:
 
         async def test_passage(passage: tuple[int, End, int]) -> None:
             prefix, end, vantage = passage
-            if context.ends[prefix] is end:
+            if context.ends[prefix] is end and not await self._still_loops(prefix, end):
                 others = together[self._place(prefix, end)]
                 if not (moved := await self._find_moved(prefix, others)):
                     is_stop = vantage != end.vantage and await self._pass({prefix: end}, {vantage})
@@ -79,6 +79,16 @@ class Appeals:
             most = min(len(context.unasked), constants.WIDEST_WINDOW)
             await self._tasks.each(context.unasked, ask_latecomers, most)
         return fallen
+
+    async def _still_loops(self, prefix: int, end: End) -> bool:
+        """Other routers always follow a loop's last hop, and one probe is cheaper than a trace."""
+        context = self._context
+        if end.ending is not Ending.LOOP or end.vantage not in context.prober.alive:
+            return end.ending is Ending.LOOP
+        flow = context.flows.steady(end.vantage, prefix, 0)
+        hop, likely = end.hop + constants.LONG_LOOK - 1, [(end.last_hop, 0.9)]  # after whole turns
+        result = await context.prober.probe(flow, hop, likely, ("census", "loop"))
+        return result is None or result.outcome is Outcome.TIME_EXCEEDED
 
     def _place(self, prefix: int, end: End) -> Hashable:
         """Equal for the prefixes that end together."""
@@ -127,8 +137,8 @@ def _is_from_beyond(end: End, flow: Flow, reply: Result) -> bool:
     """Whether it is the target's, or from a router that the flow meets after the last hop."""
     if reply.outcome is not Outcome.TIME_EXCEEDED:
         return end.ending is not Ending.REACHED and reply.responder == flow.target != end.last_hop
-    if end.ending is Ending.LOOP:  # where other routers always follow the last hop
-        return False
     hops = {r.hop_limit: r.responder for r in flow.results.values() if r.outcome is reply.outcome}
     is_loop = len(set(hops.values())) < len(hops)
-    return end.last_hop in hops.values() and hops[max(hops)] != end.last_hop and not is_loop
+    after = [hops[hop] for hop in sorted(hops, reverse=True)]
+    # In a loop, the next router is only the way back.
+    return end.last_hop in after[1 + (end.ending is Ending.LOOP) :] and not is_loop
