@@ -44,7 +44,7 @@ All of those ran with the floor at 60 s. The whole origin is held by its census:
 | a step's share for searches too | the links of a router that one flow in 150 passes were missed. Only their extra care is optional |
 | a floor of 60 s for that care and for loops | `operators` 77101 to 77105 had 99.39 to 100% of their links, 0.2 points less on average, in a fifth less time. It is 180 s for searches |
 | no flows round a loop at a router without room | 8 links of 1,340 lost, and the gate. A first look is owed, and the whole search once it finds a link |
-| a floor of 60 s for checks of paths | `operators` 77105 had 96.7% of its paths, and 97.4% with no bound. It is 90 s again. At 830ce7f that network has 99.2%; most of the rest are faces listed as branches, and their cause was not found |
+| a floor of 60 s for checks of paths | `operators` 77105 had 96.7% of its paths, and 97.4% with no bound. It is 90 s again, and gave 98.3%. But three earlier commits had 98.3 to 98.9% with 60 s, so this may be luck. 830ce7f has 99.2% |
 | sharing repeats between a flow's consecutive links | would save 10% of the proofs on `origin`. Not built |
 | a proof in one wave | not tried: a balancer that takes turns answers interleaved probes consistently |
 
