@@ -19,6 +19,7 @@ FIRST_PART, PART_PER_REPLY = 0.12, 0.0025
 MID_PATH = 0.5  # times that for each, as only chance ties such pieces; prefixes tie a last hop's
 TIED_GAIN = 4  # where alias probes tie the pieces, which takes only seconds
 GUARDED_INTERFACES = 400  # with fewer, the hop limits guard too, and it earns up to twice that
+GUARDED_GAIN = 2  # on all its caps, while each hop limit gets only one router's share
 # A router without an alias signal may stay in a few pieces for long. So such an identity gets only
 # this part, and the rest as its replies near the busiest one's, of which it can be no small piece.
 LEAST_TRUST, TRUSTED_SHARE, LEAST_TRUSTED = 0.3, 0.5, 1_500
@@ -260,6 +261,7 @@ class Routers(dict[Address, Interface]):
         router.needs_turn = router.is_passed and not router.name and part > LEAST_TRUST
         if router.needs_turn and not router.has_turn:
             part = LEAST_TRUST
+        part *= GUARDED_GAIN if FEW_INTERFACES <= len(self) < GUARDED_INTERFACES else 1
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / part
         learned = router.limits.rates.values() if router.limits else ()
         router.limited = bool(learned)
