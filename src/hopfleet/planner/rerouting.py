@@ -120,7 +120,9 @@ class Rerouting:
     async def _other_result(self, sent: Sent) -> Result | None:
         """None if the same router answers."""
         for _ in range(constants.FEW_TRIES):
-            result = await repeat(self._tracer.prober, sent, [(sent.responder, 0.9)], "route")
+            result = await repeat(
+                self._tracer.prober, sent, [(sent.responder, 0.9)], ("route", sent.prefix)
+            )
             if result is None:
                 return None
             if result.responder == sent.responder and result.outcome is Outcome.TIME_EXCEEDED:
