@@ -19,7 +19,7 @@ def changes(tracer, blocks):
         hops.add(flow.vantage, flow.prefix, flow.purpose, result)
     answers.read(hops.table())
     rerouting = Rerouting(tracer, Ledger(prober.tasks, gather([])), blocks)
-    return prober.run(rerouting.find_changes(answers.take()))
+    return prober.run(rerouting.find_changes(answers.table()))
 
 
 def finds_change(later, wavering=""):

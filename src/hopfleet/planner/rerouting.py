@@ -5,7 +5,7 @@ flow keeps to its path for as long as routing does, so old probes tell.
 """
 
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from itertools import count
 
 import numpy as np
@@ -39,11 +39,12 @@ class Answers:
         firsts = rows.group_by(["responder", "prefix"], use_threads=False)
         self._parts.append(hops.take(np.sort(firsts.aggregate([("row", "min")])["row_min"])))
 
-    def take(self) -> pa.Table:
-        """Those that were read since the last time."""
-        answers = pa.concat_tables(self._parts).combine_chunks()
-        del self._parts[1:]
-        return answers
+    def table(self) -> pa.Table:
+        return pa.concat_tables(self._parts).combine_chunks()
+
+    def forget(self, prefixes: Iterable[int]) -> None:
+        answers, unwanted = self.table(), pa.array(list(prefixes), pa.uint32())
+        self._parts = [answers.filter(pc.invert(pc.is_in(answers["prefix"], unwanted)))]
 
 
 class Rerouting:

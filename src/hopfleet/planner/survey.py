@@ -152,7 +152,7 @@ class Survey:
         await self._ledger.updated()
         await self._rechecks.read(self._take_results(), self._prober.now - READ_S)
         rerouting = Rerouting(self._mapper.tracer, self._ledger, self._block_of)
-        changed = await rerouting.find_changes(self._answers.take())
+        changed = await rerouting.find_changes(self._answers.table())
         self._note("outdated", self._ledger.last_id, sorted(changed - self._restless()))
 
     async def _hear_appeals(self) -> None:
@@ -179,6 +179,8 @@ class Survey:
         tracer.vantages = old.tracer.vantages
         tracer.graph.identify(self._identities)
         tracer.proving.inherit(old.tracer.proving)
+        # The others' routes are checked once more, and not for ever: some route always changes.
+        self._answers.forget(self._block_of if self._ledger.times_retraced() else prefixes)
         self.census.reopen()
         self._share = len(prefixes) / len(self._block_of)
         self._mapper = Mapper(tracer, self.census, _NOTHING, len(prefixes), replaces=True)
