@@ -125,7 +125,7 @@ def _fit(
     if scores[rate, jitter] <= 0:
         return None
     # While one vantage asks, a limit for each source looks like one for all.
-    is_unlikely = kind is Kind.SOURCE and round(most[rate]) + 1 < LINUX_BURST
+    is_unlikely = kind is Kind.SOURCE and not -0.5 < most[rate] + 1 - LINUX_BURST < 1.5
     score = scores[rate, jitter] - is_unlikely / 2
     return float(score), float(RATES[rate]), is_empty[rate, jitter] & missed
 
