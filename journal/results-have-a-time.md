@@ -40,6 +40,8 @@ The repeats are 1.5 to 1.9% of a `small` round's probes, route check included, a
 - That outdated results do no harm to links. One probe with two answers looks like a per-packet balancer, and a silence and an answer like a rate limit. The repeats themselves caused that.
 - That a proof of silence outlasts an outage. It takes 2 s. Its verdict now falls with its prefix's results.
 - That confirmations could go one probe at a time. After a core link's failure they took 160 s, so they go in waves, and are short once one move is sure.
+- That the route check's probes go astray alike. In one pool they took 92 s at 10 replies a second; in one for each prefix 32 s, for each router 33 s, and for each vantage 53 s.
+- That a second check need only cover what was traced again. Other blocks then kept a way that had gone meanwhile.
 
 ## Tracing again
 
