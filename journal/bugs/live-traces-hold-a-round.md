@@ -21,5 +21,7 @@ On the network of `test_live_turns.py`, in virtual time, one run each:
 
 With or without turns, 64 users at a default rate of 20 all run out of time, since their traces advance side by side.
 
+At first all time in the queue counted. At 2 replies a second, one probe that only waited ran up 76 s, and the next trace timed out. Now only a queue that moves counts.
+
 ## Tests
 `tests/shard/test_desk.py`, `tests/shard/test_live_turns.py`.
