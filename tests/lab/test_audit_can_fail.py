@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hopfleet.budget.calendar import Calendar
 from hopfleet.planner.proving import Proving
+from hopfleet.planner.rechecks import Rechecks
 from hopfleet.shard.misses import Misses
 from tests.support.lab import tiny
 from tests.support.scripted import Round
@@ -48,6 +49,7 @@ def test_without_leases_the_audit_finds_false_silent_hops(tmp_path, monkeypatch)
 
     for repeats in "_stays_silent", "_outlasts_limit", "_ends_repeat":
         monkeypatch.setattr(Proving, repeats, believe)
+    monkeypatch.setattr(Rechecks, "_start", lambda *_: None)
     monkeypatch.setattr(Misses, "_suspect", lambda *_: None)
     monkeypatch.setattr("hopfleet.maps.links._hide_routers", lambda *_: False)
     network = tiny(1, agents=12, prefixes=400)
