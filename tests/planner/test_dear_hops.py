@@ -19,7 +19,7 @@ def replies_of_x(name, heat, plant):
     prober, tracer, tree = planted(lambda _: "a x c z", "c z", vantages=1)
     plant(tracer, tree)
     prober.heat = lambda at: heat * (at == name)
-    prober.learned_rate = lambda at: 1.0 if at == name else None
+    prober.learned_rate = lambda at, kind=None: 1.0 if at == name and kind is None else None
     answer, replies = prober._answer, []
 
     def without_identity(flow, hop, now):

@@ -26,7 +26,7 @@ class InstantProber:
         self.sent, self.rows = [], defaultdict(list)
         self._answer, self._waiting = answer, []
 
-    def learned_rate(self, at):
+    def learned_rate(self, at, kind=None):
         return None
 
     def load_s(self, at):

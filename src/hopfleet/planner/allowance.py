@@ -9,6 +9,7 @@ import math
 from collections import Counter
 
 from hopfleet.core.addresses import Address
+from hopfleet.core.findings import LimitKind
 from hopfleet.planner.probing import Prober
 
 # Of the hottest router's load: from which on a router gets no optional probe, and that one step of
@@ -48,6 +49,9 @@ class Allowance:
         """Whether a step may begin a test that this router would answer. A last hop gives a reply
         for each prefix anyway, so it has a part of that to spare even if it is the hottest."""
         prober, drawn = self._prober, self._drawn[step, router]
+        # A test has one vantage, so it would queue where required probes can be dealt out.
+        if prober.learned_rate(router, LimitKind.SOURCE) and prober.load_s(router) > LEAST_LOAD_S:
+            return False
         if not (has_room(prober, router) or (is_last_hop and drawn < self._prefixes)):
             return False
         hottest_s = prober.load_s(router) / heat if (heat := prober.heat(router)) else 0.0
