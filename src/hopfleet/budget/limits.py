@@ -15,7 +15,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.findings import LimitKind as Kind
 
 KEPT_MISSES = 96
-FIT_GROWTH = 32  # a fit is due after one new miss for every so many that are kept
+FIT_GROWTH = 8  # a fit is due after one new miss for every so many that are kept
 # Replies that others had to wait behind: before a trial, in seconds of the limit; before each
 # further doubling; and at most.
 PATIENCE_S, TRIAL_PATIENCE, MOST_PATIENCE = 600, 40, 60_000

@@ -349,8 +349,6 @@ class Spots:
     async def _ask(self, prefix: int, spot: Spot, flows: int) -> list[Interface | None]:
         tracer, (vantage, hop) = self._tracer, spot.place
         replies: list[Interface | None] = []
-        if tracer.prober.learned_rate(spot.at.address) and not self._is_due(spot):
-            raise Unsent  # a test that began before the limit was known has met only drops
 
         async def ask() -> None:
             with suppress(Unsent):
