@@ -17,7 +17,7 @@ from hopfleet.lab.emulator.routers import HOST
 from hopfleet.lab.emulator.truth import Flows as TrueFlows
 from hopfleet.lab.emulator.truth import dark_ends
 from hopfleet.planner.census import Census
-from hopfleet.planner.probing import Flows
+from hopfleet.planner.probing import AddressIds, Flows
 
 WAIT_S = 0.6
 RATE = 45.0  # at each address of a footprint, and of each kind of probe's unforeseen replies
@@ -29,6 +29,7 @@ class TimedProber:
     def __init__(self, network, job, seed):
         self.tasks, self.now, self.alive = Tasks(), 0.0, list(range(len(job.vantages)))
         self.routers, self.rows = Routers(network, seed), defaultdict(list)
+        self.addresses = AddressIds()
         self.kinds, self.unforeseen = Counter(), Counter()
         self.router_of, self.replied = {}, defaultdict(set)
         self._load_s, self._hottest_s = defaultdict(float), 1.0
@@ -90,6 +91,10 @@ class TimedProber:
 
     def learned_rate(self, address, kind=None):
         return None
+
+    def note_columns(self, table, *columns):
+        for row in self.addresses.rows(table, *columns):
+            self.note(table, *row)
 
     def note(self, table, *row):
         assert len(row) == len(SCHEMAS[table])

@@ -6,7 +6,7 @@ from hopfleet.core.addresses import parse
 from hopfleet.core.findings import SCHEMAS
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Tasks
-from hopfleet.planner.probing import Flow
+from hopfleet.planner.probing import AddressIds, Flow
 
 ROUND_TRIP_S = 0.1
 
@@ -24,6 +24,7 @@ class InstantProber:
     def __init__(self, answer, vantages=1, heat=lambda _: 0.0):
         self.tasks, self.now, self.alive, self.heat = Tasks(), 0.0, range(vantages), heat
         self.sent, self.rows = [], defaultdict(list)
+        self.addresses = AddressIds()
         self._answer, self._waiting = answer, []
 
     def learned_rate(self, at, kind=None):
@@ -50,6 +51,10 @@ class InstantProber:
     def sleep(self, seconds):
         self._waiting.append((future := Future(), None, None))
         return future
+
+    def note_columns(self, table, *columns):
+        for row in self.addresses.rows(table, *columns):
+            self.note(table, *row)
 
     def note(self, table, *row):
         assert len(row) == len(SCHEMAS[table])

@@ -49,6 +49,13 @@ class Tasks:
         self.ready.append(task)
         return task
 
+    def after(self, future: Future[Any], work: Work[None]) -> None:
+        """Spawn it once the future is done."""
+        task = self.spawn(work)
+        if not future.done:
+            self.ready.pop()
+            task.behind, future.waiter = future.waiter, task
+
     def resolve(self, future: Future[T], value: T) -> None:
         task, future.waiter = future.waiter, None
         future.done, future.value = True, value

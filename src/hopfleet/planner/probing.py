@@ -1,16 +1,20 @@
 """The seam between the planner and its shard: flows, footprints, and what each side offers."""
 
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from random import Random
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
+import numpy as np
+from numpy.typing import ArrayLike
+
 from hopfleet.core.addresses import Address
 from hopfleet.core.blocklist import Blocklist
-from hopfleet.core.findings import NO_PREFIX, Findings, LimitKind, Purpose
+from hopfleet.core.findings import ADDRESS, NO_PREFIX, SCHEMAS, Findings, LimitKind, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Method, Result, steady_flow
 from hopfleet.core.tasks import Future, Tasks
+from hopfleet.maps.arrays import NONE, Array
 
 Row: TypeAlias = tuple[Any, ...]
 
@@ -33,9 +37,45 @@ class Flow:
     results: dict[int, Result] = field(default_factory=dict)  # the latest, by hop limit
     drawn: int | None = None  # its number, if any other would do until its first probe
 
+    @property
+    def key(self) -> int:
+        """Its name among a pair's flows: the last 16 bits of its target, and its number."""
+        return int.from_bytes(self.target[14:]) << 16 | self.number
+
     def again(self) -> "Flow":
         """The same flow, without its results."""
         return replace(self, results={})
+
+
+class AddressIds:
+    """Numbers addresses from 0, in the order in which they come, for use in columns."""
+
+    def __init__(self) -> None:
+        self._ids: dict[Address, int] = {}
+        self._addresses: list[Address] = []
+
+    def __len__(self) -> int:
+        return len(self._addresses)
+
+    def __getitem__(self, id: int) -> Address:
+        return self._addresses[id]
+
+    def id(self, address: Address) -> int:
+        id = self._ids.setdefault(address, len(self._addresses))
+        if id == len(self._addresses):
+            self._addresses.append(address)
+        return id
+
+    def ids(self, addresses: Iterable[Address | None]) -> Array:
+        return np.array([self.id(each) if each else NONE for each in addresses], np.int64)
+
+    def rows(self, table: str, *columns: ArrayLike) -> Iterator[Row]:
+        """Findings from columns, in which addresses are ids and NONE is null."""
+        values = [each.tolist() for each in np.broadcast_arrays(*map(np.atleast_1d, columns))]
+        for n, kind in enumerate(SCHEMAS[table].types):
+            if kind == ADDRESS:
+                values[n] = [self._addresses[id] if id >= 0 else None for id in values[n]]
+        return zip(*values, strict=True)
 
 
 class Unsent(Exception):
@@ -51,6 +91,9 @@ class Prober(Protocol):
     @property
     def now(self) -> float:
         """Unix seconds, like `Result.time`. It never goes back, even across a takeover."""
+
+    @property
+    def addresses(self) -> AddressIds: ...
 
     @property
     def blocklist(self) -> Blocklist:
@@ -100,6 +143,9 @@ class Prober(Protocol):
 
     def note(self, table: str, *row: object) -> None:
         """Add a row to the next batch of findings."""
+
+    def note_columns(self, table: str, *columns: ArrayLike) -> None:
+        """Add the rows that `AddressIds.rows` makes of them."""
 
     def subscribe(self, reader: Callable[[Findings], None]) -> None:
         """Hand over each batch when it is taken, even an empty one."""
@@ -151,11 +197,33 @@ class Flows:
     def draw(self, vantage: int, prefix: int, rank: int, *, roam: bool = True) -> Flow:
         """A new flow. To `roam` among the prefix's addresses also moves balancers that hash only
         the destination; otherwise it goes to the target's own address."""
-        target, bits = self.address(prefix), self._free_bits[prefix]
-        draw = self._random.getrandbits(32)
-        if roam and bits > 1:
-            mask = (1 << bits) - 1
-            low = int.from_bytes(target[14:]) & ~mask | (draw >> 16 & mask or 1)
-            target = target[:14] + low.to_bytes(2)
-        number = draw & 0xFFFF
-        return Flow(vantage, self._method, target, number, prefix, Purpose.MAP, rank, drawn=number)
+        draw, own = self._random.getrandbits(32), int.from_bytes(self.address(prefix)[14:])
+        flow = self.of_key(vantage, prefix, _key(own, self._free_bits[prefix] * roam, draw), rank)
+        flow.drawn = flow.number
+        return flow
+
+    def of_key(self, vantage: int, prefix: int, key: int, rank: int = 0) -> Flow:
+        target = self._addresses[16 * prefix : 16 * prefix + 14] + (key >> 16).to_bytes(2)
+        return Flow(vantage, self._method, target, key & 0xFFFF, prefix, Purpose.MAP, rank)
+
+    def steady_keys(self, prefix: Array) -> Array:
+        """The keys of `steady` flows."""
+        numbers = [steady_flow(self.address(each)) for each in prefix.tolist()]
+        return self.keys(prefix, np.array(numbers, np.int64), roam=False)
+
+    def keys(self, prefix: Array, draws: Array | None = None, *, roam: bool = True) -> Array:
+        """The keys of new flows, as `draw` makes them from 32 random bits each."""
+        if draws is None:
+            draws = np.frombuffer(self._random.randbytes(4 * len(prefix)), np.uint32)
+        own = np.frombuffer(self._addresses, ">u2")[7::8][prefix].astype(np.int64)
+        bits = np.frombuffer(self._free_bits, np.uint8)[prefix].astype(np.int64)
+        keys: Array = _key(own, bits * roam, draws.astype(np.int64))
+        return keys
+
+
+def _key(own: Any, free_bits: Any, draw: Any) -> Any:
+    """Of numbers or of columns. No flow goes to a prefix's first address."""
+    roams = free_bits > 1
+    mask = (1 << free_bits * roams) - 1
+    host = draw >> 16 & mask
+    return (own & ~mask | host | roams & (host == 0)) << 16 | draw & 0xFFFF

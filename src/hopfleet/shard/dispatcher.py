@@ -5,13 +5,15 @@ import itertools
 from collections import defaultdict, deque
 from collections.abc import Hashable, Iterable, Sequence
 
+from numpy.typing import ArrayLike
+
 from hopfleet.core.blocklist import Blocklist
 from hopfleet.core.bookings import ALIAS, LIVE, Booking, Claim, Slots
 from hopfleet.core.findings import NO_PREFIX, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import LATEST_SEND_S, Method, Outcome, Probe, Result
 from hopfleet.core.tasks import Future, Tasks
-from hopfleet.planner.probing import Flow, Footprint
+from hopfleet.planner.probing import AddressIds, Flow, Footprint
 from hopfleet.shard.attendance import Attendance
 from hopfleet.shard.booker import MOST_CLAIMS, Booker
 from hopfleet.shard.bounds import Bounds
@@ -52,7 +54,7 @@ class Dispatcher:
         self.booker, self.gauges = Booker(index, desk.epoch), Gauges(len(job.vantages))
         self.heat, self.load_s, self.note = self.gauges.heat, self.gauges.load_s, notebook.note
         self.learned_rate = self.gauges.learned_rate
-        self.subscribe = notebook.subscribe
+        self.subscribe, self.addresses = notebook.subscribe, AddressIds()
         self.replay: Replay | None = None
         self.sent = 0
         self.forgone: set[tuple[int, int]] = set()
@@ -107,6 +109,10 @@ class Dispatcher:
         else:
             self._unclaimed.append(request)
         return request
+
+    def note_columns(self, table: str, *columns: ArrayLike) -> None:
+        for row in self.addresses.rows(table, *columns):
+            self.note(table, *row)
 
     def forgo(self, flow: Flow) -> None:
         pair = flow.prefix, flow.vantage
