@@ -8,6 +8,7 @@ import sys
 from collections import Counter
 from typing import NamedTuple
 
+from bench.anatomy.queues import Queues
 from hopfleet.agent.prober import Prober
 from hopfleet.core import tasks
 from hopfleet.lab.emulator import routers as emulated
@@ -70,6 +71,7 @@ class Wait(NamedTuple):
     how: str
     took_s: float  # after any wait for a slot
     prefix: int = -1
+    queued: dict | None = None  # seconds, by kind of account
 
 
 class Task(tasks.Task):
@@ -104,6 +106,7 @@ class Recorder:
         self.replies = Counter()  # by router and step
         self.timeline = Counter()  # by bin and step
         self.at_last_hop = Counter()  # by bin
+        self.queues = Queues()
         self.latest = {}  # each dispatcher's chain
         self._task, self._chain, self._label, self._sent = None, None, "-", "-"
         self._watch_tasks()
@@ -212,8 +215,8 @@ class Recorder:
         else:
             took_s = max(request.wait_s, prober.gauges.wait_s)
             how = "long timeout" if took_s >= 2 else "timeout"
-        span = request.began, self.world.now
-        return Wait(request.chain, request.label, *span, how, took_s, request.flow.prefix)
+        span, queued = (request.began, self.world.now), self.queues.take(prober, request)
+        return Wait(request.chain, request.label, *span, how, took_s, request.flow.prefix, queued)
 
     def _watch_network(self):
         @wrap(Fleet, "__init__")

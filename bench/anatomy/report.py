@@ -21,6 +21,10 @@ def critical_path(chain, end_s, asns):
         total = wait.ended - max(wait.began, at)
         took_s = min(wait.took_s, total)
         causes = {"polling": max(wait.began - at, 0), wait.how: took_s, "calendar": total - took_s}
+        queued = Counter(wait.queued)
+        for kind, seconds in queued.items():
+            causes[kind] = seconds * min((total - took_s) / max(queued.total(), 1e-9), 1)
+            causes["calendar"] -= causes[kind]
         by_step[wait.step].update(causes)
         if not phases or wait.step not in (phases[-1]["step"], *ASIDES):
             phases.append({"step": wait.step, "began": at, "causes": Counter(), "asns": Counter()})
@@ -49,6 +53,7 @@ def summarise(recorder, network, job, behind):
         "rss_mb": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 1024,
         "probes": recorder.probes,
         "errors": errors,
+        "waited": recorder.queues.waited,
         "core": next((by_router[router] for router in hottest if network.core[router]), {}),
         "last_hop": by_router[recorder.last_hop],
         "behind": behind,
@@ -95,7 +100,8 @@ def _show_steps(run):
 
 def _show_critical_path(run):
     path = run["critical"]
-    print("critical path:", _most(sum(map(Counter, path["steps"].values()), Counter()), 8))
+    print("critical path:", _most(sum(map(Counter, path["steps"].values()), Counter()), 14))
+    print("all probes waited at:", _most(run["waited"], 10))
     for phase in path["phases"]:
         if phase["ended"] - phase["began"] > run["round_s"] / 80:
             asns = Counter(phase["asns"])

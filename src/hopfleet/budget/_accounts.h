@@ -90,7 +90,7 @@ typedef struct {
     long long before; /* the number of that interface's reply before it */
 } Logged;
 typedef struct {
-    PyObject_HEAD PyObject *slots;
+    PyObject_HEAD PyObject *slots, *waits;
     Claim **sent, **silent; /* by id: until their answers, and then until any late ones */
     double lead_s, queue_lead_s;
     char gone;
@@ -124,7 +124,7 @@ struct Claim {
     Client *client;
     long long serial, id, bunch;
     unsigned long long booked_at; /* a Bloom filter of routers */
-    double rank, not_before, delay_s, arrival;
+    double rank, not_before, delay_s, arrival, since;
     int vantage, flags, moves, passes;
     unsigned char hop_limit;
     Outlook outlook;

@@ -45,10 +45,20 @@ static int has_bounced_enough(const Account *a, int bounces, double horizon, dou
     return bounces == MOST_BOUNCES || owed_s(a, now) > (horizon + WINDOW_S - now) / 2;
 }
 
+static int note_wait(const Claim *claim, Account *cause, double seconds) {
+    if (!claim->client->waits || !cause) return 0;
+    PyObject *row = Py_BuildValue("LOd", claim->id, cause, seconds);
+    int failed = !row || PyList_Append(claim->client->waits, row);
+    Py_XDECREF(row);
+    return failed;
+}
+
 /* Book a claim, or queue it at the account that holds it up. `turn` is the one that it waited at.
  */
 static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
     Entries entries;
+    if (note_wait(claim, turn, now - claim->since)) return FAILED;
+    claim->since = now;
     claim->outlook.doubt = doubt_of(clerk, &claim->outlook);
     if (price(clerk, claim, now, &entries)) return FAILED;
     double horizon = horizon_of(claim, now), from = turn ? horizon : soonest(claim, now);
@@ -78,7 +88,11 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
         if (entry->cost_s && (arrival = at) > limit)
             blocking = dearest ? dearest : entry, claim->moves += turn != NULL;
     }
-    if (!blocking) return commit(claim, &entries, arrival, now) ? FAILED : BOOKED;
+    if (!blocking) {
+        Account *cause = turn || !dearest ? turn : dearest->account;
+        if (note_wait(claim, cause, arrival - soonest(claim, now))) return FAILED;
+        return commit(claim, &entries, arrival, now) ? FAILED : BOOKED;
+    }
     if (enqueue(clerk, blocking->account, waiter_of(claim, blocking))) return FAILED;
     if (blocking->account == turn) return STAYS;
     return turn && ++claim->passes > FREE_PASSES ? BOUNCED : MOVED;
@@ -355,6 +369,7 @@ static void client_free(Client *client) {
     PyMem_Free(client->sent);
     PyMem_Free(client->silent);
     Py_XDECREF(client->slots);
+    Py_XDECREF(client->waits);
     Py_TYPE(client)->tp_free(client);
 }
 
@@ -400,7 +415,7 @@ TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Acc
      FLAG(Account, crawls), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
 TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));
-TYPE(Client, client_free, NULL, OBJECT(Client, slots), NUMBER(Client, lead_s),
+TYPE(Client, client_free, NULL, OBJECT(Client, slots), OBJECT(Client, waits), NUMBER(Client, lead_s),
      NUMBER(Client, queue_lead_s), FLAG(Client, gone));
 TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools),
      OBJECT(Clerk, bunches), OBJECT(Clerk, gates), OBJECT(Clerk, to_serve),

@@ -65,6 +65,7 @@ class Interface:
 
 class Client:
     slots: bytearray  # for `Slots.packed`
+    waits: list[tuple[int, Account, float]]  # if set: which claim waited where, and how long
     lead_s: float  # from a booking to its earliest sending
     queue_lead_s: float  # to its earliest arrival, if it had to wait
     gone: bool  # its claims are void

@@ -1,0 +1,54 @@
+"""Which kind of account each claim waited at, and for how long."""
+
+import linecache
+import sys
+from collections import Counter, defaultdict
+
+from hopfleet.budget import calendar
+from hopfleet.budget._calendar import Account
+from hopfleet.budget.routers import Router
+
+
+class Named(Account):
+    """Goes by the name that it was first given in the code."""
+
+    def __init__(self):
+        frame = sys._getframe(1)
+        self.kind = linecache.getline(frame.f_code.co_filename, frame.f_lineno).split()[0][:20]
+
+
+def kind_of(account):
+    if not isinstance(account, Router):
+        return getattr(account, "kind", type(account).__name__)
+    if account.is_shadow:
+        return "shadow"
+    if account.rate < account.pace.budget.rate:
+        return "learned limit"
+    if getattr(account, "needs_turn", False) and not account.has_turn:
+        return "/48 turn"
+    return "slow start" if getattr(account, "allowance_s", 0) > account.slot_s else "own slots"
+
+
+class Queues:
+    def __init__(self):
+        self.waited = Counter()  # by kind, over all claims
+        self._claims = defaultdict(Counter)  # by shard and id
+        for name, module in list(sys.modules.items()):
+            if name.startswith("hopfleet.budget.") and "._" not in name:
+                module.Account = Named
+        book = calendar.Calendar.book
+        calendar.Calendar.book = lambda *args: self._book(book, *args)
+
+    def take(self, prober, request):
+        """The seconds that its claim waited, by kind."""
+        return self._claims.pop((prober.booker._shard, request.claim), {})
+
+    def _book(self, book, keeper, booking, *args):
+        if not (shard := keeper._shards.get(booking.shard)):
+            return book(keeper, booking, *args)
+        shard.waits = []
+        slots = book(keeper, booking, *args)
+        for claim, account, seconds in shard.waits:
+            self._claims[booking.shard, claim][kind := kind_of(account)] += seconds
+            self.waited[kind] += seconds
+        return slots
