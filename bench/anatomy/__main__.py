@@ -53,6 +53,7 @@ def arguments():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--profile", default="plain")
     parser.add_argument("--set", action="append", default=[], help="as for `hopfleet simulate`")
+    parser.add_argument("--rate", type=int, default=100, help="every router's; 5000 shows chains")
     parser.add_argument("--cpu", type=float, default=np.inf, help="stop after so many CPU seconds")
     parser.add_argument("--out", type=Path, help="save the figures here, once a minute too")
     parser.add_argument("--show", type=Path, help="only print saved figures")
@@ -63,8 +64,10 @@ def prepare(options):
     """The network, the job, and how many of the largest origin's prefixes each router has."""
     case, seed = CASES[options.case], options.seed
     changes = [*case.settings.split(), *options.set]
+    budget = Budget(options.rate, max(options.rate // 10, 1))
+    changes += [f"rate={budget.rate}", f"burst={budget.burst}"]
     network = Profile.named(options.profile, SIZES[case.size], changes).network(seed)
-    job = network.job(settings=Settings(budget=Budget(100, 10), shards=case.shards, seed=seed))
+    job = network.job(settings=Settings(budget=budget, shards=case.shards, seed=seed))
     asns, sizes = np.unique(job.targets.asn, return_counts=True)
     own = job.targets.asn == asns[sizes.argmax()]
     if case.largest:
