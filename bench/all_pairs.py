@@ -17,7 +17,7 @@ from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.maps.answers import Route
 from hopfleet.maps.arrays import hashed
-from hopfleet.maps.deputies import Deputies
+from hopfleet.maps.inference.deputies import Deputies
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 

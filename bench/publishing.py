@@ -21,7 +21,7 @@ from bench.store import client, replica, spawn, timed
 from bench.synthetic import Synthetic
 from hopfleet.coordinator.chores import build_and_copy
 from hopfleet.maps.build import build
-from hopfleet.maps.compact import collect
+from hopfleet.maps.building.compact import collect
 from hopfleet.net import free_addresses
 from hopfleet.net.authority import make_credentials
 

@@ -14,7 +14,7 @@ from hopfleet.api.backend import SavedMaps, latest_kept
 from hopfleet.client import Client, NotFound, Unavailable
 from hopfleet.core.errors import InputError
 from hopfleet.fleet.delivery import deliver
-from hopfleet.maps import selection
+from hopfleet.maps.building import selection
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.export import export, tables, traces
 from hopfleet.maps.reader import Map

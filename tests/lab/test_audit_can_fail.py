@@ -51,7 +51,7 @@ def test_without_leases_the_audit_finds_false_silent_hops(tmp_path, monkeypatch)
         monkeypatch.setattr(Proving, repeats, believe)
     monkeypatch.setattr(Rechecks, "_start", lambda *_: None)
     monkeypatch.setattr(Misses, "_suspect", lambda *_: None)
-    monkeypatch.setattr("hopfleet.maps.links._hide_routers", lambda *_: False)
+    monkeypatch.setattr("hopfleet.maps.building.links._hide_routers", lambda *_: False)
     network = tiny(1, agents=12, prefixes=400)
     Round(network, network.job(), tmp_path / "leased").check_promises()
 

@@ -13,9 +13,10 @@ from hopfleet.core.job import Settings
 from hopfleet.lab.emulator import evolve
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps import passing, traffic, usage
+from hopfleet.maps import traffic
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.diff import diff
+from hopfleet.maps.drains import passing, usage
 from hopfleet.maps.paths import routes
 from hopfleet.maps.questions import watched
 from hopfleet.maps.reader import Map

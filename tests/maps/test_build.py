@@ -10,7 +10,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.core.findings import NO_PREFIX, SCHEMAS, Ending, Purpose
 from hopfleet.core.probes import Method, Outcome
 from hopfleet.inputs import parse_prefix
-from hopfleet.maps import compact, selection
+from hopfleet.maps.building import compact, selection
 from hopfleet.maps.reader import Map
 from tests.support.maps import Sketch, ip, path_of, prefix
 

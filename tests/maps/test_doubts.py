@@ -6,7 +6,7 @@ import pytest
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.branching.arcs import find_entrances
+from hopfleet.maps.arcs import find_entrances
 from tests.support.maps import Sketch, path_of
 
 

@@ -8,9 +8,9 @@ import pytest
 from hopfleet.api.live import live_trace
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
-from hopfleet.maps.compact import collect
+from hopfleet.maps.building.compact import collect
+from hopfleet.maps.building.own_results import OwnResults
 from hopfleet.maps.explain import detailed_route
-from hopfleet.maps.own_results import OwnResults
 from hopfleet.maps.questions import watched
 from tests.support.maps import Sketch, ip, prefix
 

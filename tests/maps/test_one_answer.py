@@ -10,9 +10,10 @@ import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps import traffic, usage
+from hopfleet.maps import traffic
 from hopfleet.maps.changes.scope import Only
 from hopfleet.maps.diff import diff
+from hopfleet.maps.drains import usage
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 

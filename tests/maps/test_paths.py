@@ -3,8 +3,9 @@ import pytest
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending, Purpose
 from hopfleet.core.probes import Outcome
-from hopfleet.maps import paths, walk
+from hopfleet.maps import paths
 from hopfleet.maps.explain import detailed_route
+from hopfleet.maps.inference import walk
 from tests.support.maps import Sketch, ip, path_of, prefix
 
 

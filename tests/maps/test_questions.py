@@ -7,7 +7,8 @@ import pytest
 
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
-from hopfleet.maps import sampled_usage, traffic, usage
+from hopfleet.maps import traffic
+from hopfleet.maps.drains import sampled_usage, usage
 from hopfleet.maps.paths import routes
 from hopfleet.maps.questions import neighbourhood, unfinished, unseen, watched
 from tests.support.maps import Sketch, ip, prefix, short

@@ -3,7 +3,8 @@
 import msgspec
 import pytest
 
-from hopfleet.maps import render, traffic, usage
+from hopfleet.maps import render, traffic
+from hopfleet.maps.drains import usage
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map

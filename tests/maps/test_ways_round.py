@@ -6,7 +6,8 @@ from hopfleet.core.addresses import text
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Hashed
 from hopfleet.lab.simulator import simulate
-from hopfleet.maps import render, traffic, usage
+from hopfleet.maps import render, traffic
+from hopfleet.maps.drains import usage
 from hopfleet.maps.explain import detailed_route
 from hopfleet.maps.reader import Map
 from tests.support.maps import Sketch, ip

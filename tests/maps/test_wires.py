@@ -2,7 +2,8 @@
 
 import pytest
 
-from hopfleet.maps import render, traffic, usage
+from hopfleet.maps import render, traffic
+from hopfleet.maps.drains import usage
 from tests.support.maps import Sketch, ip, prefix
 
 # Routers a and b are joined by two wires, each a /64.

@@ -1,1 +1,6 @@
-"""Published maps: building one from a round's findings, and the questions that it answers."""
+"""Published maps.
+
+The builder is `build`, with its steps in `building`. The reader is `reader` and `paths`, which read
+the `index` through `inference`. The questions are `explain`, `questions`, `traffic` with `drains`,
+`diff` with `changes`, and `export`; `answers` defines what they return.
+"""

@@ -13,6 +13,7 @@ from hopfleet.core import addresses
 Array: TypeAlias = NDArray[Any]
 
 NONE = -1  # in any column of ids or row numbers
+GOLDEN = np.uint64(0x9E3779B97F4A7C15)  # Knuth's multiplicative hash
 _FEW, _MANY = 1_000, 1 << 21
 _PIECE = 1 << 18  # rows that one thread sorts, within its cache
 _DRAWN = 64  # keys for each such piece, to cut them into even ranges
@@ -131,7 +132,7 @@ def hashed(*columns: Array) -> Array:
     mixed = np.zeros(len(columns[0]), np.uint64)
     for column in columns:
         mixed ^= mixed >> np.uint64(32) ^ column.astype(np.uint64)
-        mixed *= np.uint64(0x9E3779B97F4A7C15)  # Knuth's multiplicative hash
+        mixed *= GOLDEN
     return mixed
 
 

@@ -3,8 +3,8 @@
 import numpy as np
 
 from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_under
 from hopfleet.maps.arrays import NONE, Array, distinct, octets
-from hopfleet.maps.branching.arcs import rows_under
 from hopfleet.maps.labels import is_traced
 from hopfleet.topology.ends import Basis
 

@@ -11,17 +11,16 @@ import pyarrow.parquet as pq
 
 from hopfleet.core.findings import Ending, Findings
 from hopfleet.core.job import Job
-from hopfleet.maps import compact, spines
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, gather, strings
 from hopfleet.maps.bases import graded
-from hopfleet.maps.branching.learning import with_branches
-from hopfleet.maps.checksums import write_checksums
-from hopfleet.maps.common_sources import corroborate
-from hopfleet.maps.compact import AddressBook
-from hopfleet.maps.delays import find_delays
-from hopfleet.maps.estimate import estimate
-from hopfleet.maps.hops import (
+from hopfleet.maps.building import compact, spines
+from hopfleet.maps.building.branching.learning import with_branches
+from hopfleet.maps.building.common_sources import corroborate
+from hopfleet.maps.building.compact import AddressBook
+from hopfleet.maps.building.delays import find_delays
+from hopfleet.maps.building.estimate import estimate
+from hopfleet.maps.building.hops import (
     Tally,
     add_up,
     find_witnesses,
@@ -29,24 +28,25 @@ from hopfleet.maps.hops import (
     restore_quotes,
     write_hops,
 )
-from hopfleet.maps.inventory import with_listed_locals
-from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage, words
-from hopfleet.maps.limits import write_limits
-from hopfleet.maps.links import judge
-from hopfleet.maps.manifest import FORMAT, Manifest, new_id, write_manifest
-from hopfleet.maps.merges import find_merges
-from hopfleet.maps.omissions import (
+from hopfleet.maps.building.links import judge
+from hopfleet.maps.building.merges import find_merges
+from hopfleet.maps.building.omissions import (
     find_missing,
     withdraw_lifted_blocks,
     withdraw_unheard_ends,
     withdraw_unsettled_ends,
 )
-from hopfleet.maps.own_results import OwnResults
-from hopfleet.maps.selection import Selection, select
-from hopfleet.maps.shortfalls import withdraw_short_ends
+from hopfleet.maps.building.own_results import OwnResults
+from hopfleet.maps.building.selection import Selection, select
+from hopfleet.maps.building.shortfalls import withdraw_short_ends
+from hopfleet.maps.building.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
+from hopfleet.maps.building.watching import with_traces
+from hopfleet.maps.checksums import write_checksums
+from hopfleet.maps.inventory import with_listed_locals
+from hopfleet.maps.labels import Labels, ending_word, is_traced, tracing_vantage, words
+from hopfleet.maps.limits import write_limits
+from hopfleet.maps.manifest import FORMAT, Manifest, new_id, write_manifest
 from hopfleet.maps.spelling import prefix_column
-from hopfleet.maps.targets import withdraw_proxied_arrivals, withdraw_replies_past_targets
-from hopfleet.maps.watching import with_traces
 from hopfleet.topology.ends import Basis
 
 # Arrow and numpy release the GIL. A thread holds about 200 MB while it writes a part of the hops.

@@ -10,8 +10,8 @@ from hopfleet.core.findings import Ending
 from hopfleet.core.probes import ADDRESS_UNREACHABLE, LONG_LOOK, PORT_UNREACHABLE, Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop
+from hopfleet.maps.arcs import rows_at
 from hopfleet.maps.arrays import NONE, distinct, find
-from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.paths import replies_of
 from hopfleet.maps.reader import Map

@@ -10,11 +10,11 @@ from hopfleet.maps.answers import DetailedHop, DetailedRoute, Measurement, Miss
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, spans
 from hopfleet.maps.bases import basis_words, candidates_of
 from hopfleet.maps.endings import ending_of, is_own_unkept
+from hopfleet.maps.inference.walk import SILENT, UNKNOWN
 from hopfleet.maps.labels import ending_word, is_traced
 from hopfleet.maps.paths import Paths, hop_lists, published, replies_of
 from hopfleet.maps.reader import Map
 from hopfleet.maps.sightings import link_key
-from hopfleet.maps.walk import SILENT, UNKNOWN
 
 MAX_LIKELY = 16  # the widest common balancers
 MAX_REASONS = 3

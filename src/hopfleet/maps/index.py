@@ -339,7 +339,7 @@ class Entrances:
 
 @dataclass(frozen=True)
 class Nodes:
-    """By address. This table and the next nine are from `maps/branching`."""
+    """By address. This table and the next nine are from `building/branching`."""
 
     node: Array = field(default_factory=_no_rows)  # the lowest address that leads on alike
     has_faces: Array = field(default_factory=_no_rows)  # only `Faces` says whom it answers

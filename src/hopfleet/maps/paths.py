@@ -12,16 +12,13 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Hop, Route
 from hopfleet.maps.arrays import NONE, Array, distinct, find, run_starts, spans
 from hopfleet.maps.bases import basis_words
-from hopfleet.maps.branching.layers import lay_out
-from hopfleet.maps.branching.vetoes import for_tree_or_base
-from hopfleet.maps.branching.widening import widen
-from hopfleet.maps.doubts import Listing, is_dead_end, judge_silences
-from hopfleet.maps.heard import furthest_hops, rows_of, sightings
-from hopfleet.maps.per_packet import merging, scattered
-from hopfleet.maps.reader import Map
-from hopfleet.maps.silences import Results, misgivings, results_toward
-from hopfleet.maps.support import weakest
-from hopfleet.maps.walk import (
+from hopfleet.maps.building.branching.vetoes import for_tree_or_base
+from hopfleet.maps.inference.doubts import Listing, is_dead_end, judge_silences
+from hopfleet.maps.inference.heard import furthest_hops, rows_of, sightings
+from hopfleet.maps.inference.layers import lay_out
+from hopfleet.maps.inference.per_packet import merging, scattered
+from hopfleet.maps.inference.silences import Results, misgivings, results_toward
+from hopfleet.maps.inference.walk import (
     END,
     SILENT,
     UNKNOWN,
@@ -34,6 +31,9 @@ from hopfleet.maps.walk import (
     unmask_cells,
     walk_masked,
 )
+from hopfleet.maps.inference.widening import widen
+from hopfleet.maps.reader import Map
+from hopfleet.maps.support import weakest
 
 LEAST_TURNS = 4  # at which one address stands in a path, for that to be a loop
 _EVIDENCE = np.array(["inferred", "measured", "silent", "unknown"], object)

@@ -21,11 +21,11 @@ from hopfleet.maps.answers import (
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows
 from hopfleet.maps.bases import basis_words, candidates_of
 from hopfleet.maps.endings import ending_of, is_own_unkept, may_share_ending
+from hopfleet.maps.inference.walk import END, WIDTH, follow_traces
 from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.paths import replies_of, routes
 from hopfleet.maps.reader import Map
-from hopfleet.maps.walk import END, WIDTH, follow_traces
 
 
 def neighbourhood(map_: Map, name_or_address: str) -> Neighbourhood:

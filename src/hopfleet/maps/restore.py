@@ -3,9 +3,10 @@
 import numpy as np
 import pyarrow as pa
 
-from hopfleet.core.findings import ADDRESS, SCHEMAS
+from hopfleet.core.findings import ADDRESS, SCHEMAS, Ending
+from hopfleet.core.probes import MAX_HOP_LIMIT, Outcome
 from hopfleet.maps import index as ix
-from hopfleet.maps.arrays import NONE, Array, gather, to_arrow
+from hopfleet.maps.arrays import NONE, Array, gather, search, to_arrow
 
 
 def restore(index: ix.Index, name: str) -> pa.Table:
@@ -64,3 +65,16 @@ def _columns(index: ix.Index, name: str) -> list[Array]:
         case "aliases":
             return list(vars(index.aliases).values())
     raise KeyError(name)
+
+
+def seeming_endings(index: ix.Index) -> Array:
+    """For the next round's budget: an unsettled end with errors past it counts as refused."""
+    prefixes, keys = index.prefixes, index.replies.key
+    endings = np.array(prefixes.ending)
+    rows = np.flatnonzero((endings == ix.NO_ENDING) & (prefixes.last_hop != NONE))
+    past, stop = (
+        search(keys, ix.reply_key(rows, prefixes.vantage[rows], hop, Outcome.UNREACHABLE))
+        for hop in (prefixes.hop[rows], MAX_HOP_LIMIT)
+    )
+    endings[rows[past < stop]] = Ending.UNREACHABLE
+    return endings

@@ -9,7 +9,7 @@ from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Scope, Support
 from hopfleet.maps.arrays import NONE, Array, find, first_rows, hashed
-from hopfleet.maps.branching.steps import by_pairs, counted
+from hopfleet.maps.building.branching.steps import by_pairs, counted
 
 _SCOPES = get_args(Scope)  # the weakest first
 

@@ -7,10 +7,10 @@ from hopfleet.core.errors import InputError
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Share, Traffic, Users, WayRound
 from hopfleet.maps.arrays import Array
+from hopfleet.maps.drains.passing import ANY, SEEN_ROUND, SOLE, Subject, mask
+from hopfleet.maps.drains.usage import Counts, count
 from hopfleet.maps.listing import matching_names, matching_prefixes
-from hopfleet.maps.passing import ANY, SEEN_ROUND, SOLE, Subject, mask
 from hopfleet.maps.reader import Map
-from hopfleet.maps.usage import Counts, count
 from hopfleet.maps.wires import Wires
 
 

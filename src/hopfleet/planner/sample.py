@@ -19,7 +19,7 @@ from hopfleet.core.findings import Findings, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Group
-from hopfleet.maps.own_results import results_in
+from hopfleet.maps.hops import results_in
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow, Footprint, Unsent
 from hopfleet.planner.tracer import Tracer

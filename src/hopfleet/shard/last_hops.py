@@ -14,8 +14,8 @@ from hopfleet.core.probes import Outcome, Result
 from hopfleet.maps.arrays import NONE, distinct, packed
 from hopfleet.maps.index import high, low, pair_key
 from hopfleet.maps.limits import read_limits
-from hopfleet.maps.omissions import seeming_endings
 from hopfleet.maps.reader import Map
+from hopfleet.maps.restore import seeming_endings
 from hopfleet.planner.probing import Flow
 
 TIGHT_RATE = 10.0

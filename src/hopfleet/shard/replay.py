@@ -16,8 +16,7 @@ from hopfleet.core.findings import NO_PREFIX, Findings, Purpose
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Result
 from hopfleet.maps.arrays import Array, to_numpy
-from hopfleet.maps.hops import outdated_ids
-from hopfleet.maps.own_results import results_in
+from hopfleet.maps.hops import outdated_ids, results_in
 from hopfleet.planner import constants
 from hopfleet.planner.probing import Flow
 from hopfleet.topology import outages

@@ -14,8 +14,8 @@ import numpy as np
 
 from hopfleet.core.addresses import share_a_link
 from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_at
 from hopfleet.maps.arrays import NONE, Array, components, distinct, packed
-from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.changes.alignment import Side
 from hopfleet.maps.changes.links import Missing
 from hopfleet.maps.changes.pairs import Comparison

@@ -7,8 +7,8 @@ import numpy as np
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_at
 from hopfleet.maps.arrays import NONE, Array, find
-from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.changes.alignment import Alignment
 from hopfleet.maps.endings import ending_of
 

@@ -11,9 +11,9 @@ from hopfleet.maps.answers import PathHistory, PathVersion
 from hopfleet.maps.arrays import NONE, Array, distinct
 from hopfleet.maps.changes.pairs import Comparison
 from hopfleet.maps.explain import detailed_route, measurements
+from hopfleet.maps.inference.walk import is_complete, walk
 from hopfleet.maps.paths import replies_of
 from hopfleet.maps.reader import Map
-from hopfleet.maps.walk import is_complete, walk
 
 
 def path_history(maps: Sequence[Map], vantage: str, target: str) -> PathHistory:

@@ -3,15 +3,15 @@
 import numpy as np
 
 from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_at
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, search, spans
-from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.moves import have_moved
 from hopfleet.maps.changes.repeats import Repeats
 from hopfleet.maps.changes.ways import Ways
-from hopfleet.maps.delays import flow_steps
+from hopfleet.maps.hops import flow_steps
+from hopfleet.maps.inference.walk import chunks, is_complete, walk
 from hopfleet.maps.sightings import link_key, link_of
-from hopfleet.maps.walk import chunks, is_complete, walk
 
 # A link that so many pairs met in one round is not missed by chance in the other.
 ENOUGH_PAIRS = 8

@@ -8,8 +8,8 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Kind
+from hopfleet.maps.arcs import rows_at
 from hopfleet.maps.arrays import NONE, Array, find, first_rows, hashed
-from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.endings import compare_endings
 from hopfleet.maps.changes.latency import compare_times
@@ -17,9 +17,9 @@ from hopfleet.maps.changes.links import Missing
 from hopfleet.maps.changes.moves import have_moved
 from hopfleet.maps.changes.repeats import Repeats
 from hopfleet.maps.changes.ways import Ways, ways_of
+from hopfleet.maps.inference.walk import chunks
 from hopfleet.maps.labels import is_traced
 from hopfleet.maps.reader import Map
-from hopfleet.maps.walk import chunks
 
 KINDS: tuple[Kind, ...] = get_args(Kind)
 

@@ -10,8 +10,8 @@ import numpy as np
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Contradiction
+from hopfleet.maps.arcs import rows_at
 from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, search, spans
-from hopfleet.maps.branching.arcs import rows_at
 from hopfleet.maps.changes.alignment import Alignment, Side
 
 MOST_SIEVE_BITS = 30

@@ -12,11 +12,11 @@ from hopfleet.maps.arrays import NONE, Array, distinct
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.pairs import Comparison, Verdicts
 from hopfleet.maps.changes.ways import ways_of
-from hopfleet.maps.deputies import Deputies
+from hopfleet.maps.inference.deputies import Deputies
+from hopfleet.maps.inference.listed import steps
+from hopfleet.maps.inference.walk import chunks
 from hopfleet.maps.labels import is_traced
-from hopfleet.maps.listed import steps
 from hopfleet.maps.paths import infer
-from hopfleet.maps.walk import chunks
 
 MOST_PAIRS, SAMPLED_PAIRS = 100_000, 20_000  # of more than the first, the second are compared
 

@@ -7,12 +7,19 @@ import numpy as np
 
 from hopfleet.core.probes import Outcome
 from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_at
 from hopfleet.maps.arrays import NONE, Array, distinct, find
-from hopfleet.maps.branching.arcs import rows_at
-from hopfleet.maps.branching.widening import widen
 from hopfleet.maps.changes.alignment import Side
+from hopfleet.maps.inference.walk import (
+    answering,
+    follow_traces,
+    is_complete,
+    lengths,
+    unmask,
+    walk_masked,
+)
+from hopfleet.maps.inference.widening import widen
 from hopfleet.maps.paths import replies_of
-from hopfleet.maps.walk import answering, follow_traces, is_complete, lengths, unmask, walk_masked
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,1 @@
+"""The builder's steps, which `maps.build` runs. No reader imports them."""

@@ -1,0 +1,87 @@
+"""Balancers with more next hops than they can use, and which of them they use together."""
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import far_of, near_of, rows_at, rows_under
+from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, run_starts
+
+# Routers limit their equal-cost next hops, commonly to this many or more. Past it, one may leave
+# out some links of a bundle, and others for another destination.
+SURE_WIDTH = 16
+LEAST_CHANCE = 0.02  # of a link in use having been missed
+
+_WITHOUT, _WITH = 0, 1
+
+
+def find_company(index: ix.Index, taken: ix.Taken) -> ix.Company:
+    steps, arc = index.steps, ix.high(index.bundles.key)
+    near, width = near_of(index.arcs.key[arc]), np.bincount(arc)
+    is_wide = (np.bincount(near) > SURE_WIDTH)[near]
+    chosen = (is_wide | (width[arc] > 1))[ix.low(taken.key)]
+    tree, link = ix.high(taken.key[chosen]), ix.low(taken.key[chosen])
+    owners, rows = rows_at(steps.key, ix.pair_key(tree, near[link]))
+    beside = (steps.arc[rows] != NONE) & (steps.arc[rows] != arc[link[owners]])
+    owners, other = owners[beside], steps.arc[rows[beside]]
+    starts = run_starts(owners)
+    seen, fellows = link[owners[starts]], np.bitwise_or.reduceat(_bits(other), starts)
+    rows = first_rows(hashed(seen, fellows))
+    rows = rows[is_wide[seen[rows]]]
+
+    # A loopback hides how wide its bundle is, so a balancer can be crowded without looking it.
+    pairs, which = np.unique(ix.pair_key(arc[link[owners]], other), return_inverse=True)
+    flows = np.bincount(which, taken.flows[chosen][owners])
+    pairs = pairs[(1 - 1 / width[ix.high(pairs)]) ** flows < LEAST_CHANCE]
+    which, links = rows_under(index.bundles.key, ix.high(pairs))
+    apart = ix.pair_key(links, ix.low(pairs[which]))
+    apart = apart[find(distinct(ix.pair_key(link[owners], other)), apart) == NONE]
+
+    key = np.concatenate([seen[rows] << 1 | _WITH, ix.high(apart) << 1 | _WITHOUT])
+    order = key.argsort()
+    return ix.Company(key[order], np.concatenate([fellows[rows], _bits(ix.low(apart))])[order])
+
+
+def find_cuts(index: ix.Index, taken: ix.Taken) -> ix.Cuts:
+    """A path may lack the other side of a crowded fork. So no link is safe there unless some tree
+    took it at such a fork."""
+    steps, width = index.steps, np.bincount(ix.high(index.bundles.key))
+    rows = np.flatnonzero(steps.measured)
+    fork = np.unique(steps.key[rows], return_inverse=True)[1]
+    is_crowded = np.bincount(fork, width[steps.arc[rows]]) > SURE_WIDTH
+    rows = rows[(is_crowded & (np.bincount(fork) > 1))[fork]]
+    tree, arc = ix.high(steps.key[rows]), steps.arc[rows]
+    owners, links = rows_under(index.bundles.key, arc)
+    is_taken = find(taken.key, ix.pair_key(tree[owners], links)) != NONE
+    unsafe = ~np.isin(links, links[is_taken])
+    owners, links = owners[unsafe], links[unsafe]
+    which, rows = rows_at(steps.key, ix.pair_key(tree, far_of(index.arcs.key[arc]))[owners])
+    links, then = links[which], steps.arc[rows]
+    return ix.Cuts(
+        distinct(ix.pair_key(links[then != NONE], far_of(index.arcs.key[then[then != NONE]])))
+    )
+
+
+def in_use(company: ix.Company, balancer: Array, arc: Array, owners: Array, links: Array) -> Array:
+    """Whether each link is in use. `links` are rows of `Bundles`, after their position in `arc`.
+
+    Arcs with an equal `balancer` leave one node on one path.
+    """
+    arcs = np.zeros(balancer.max(initial=0) + 1, np.uint64)
+    np.bitwise_or.at(arcs, balancer[arc != NONE], _bits(arc[arc != NONE]))
+    own = balancer[owners]
+    others = arcs[own] & ~_bits(arc[owners])
+    used: Array = (np.bincount(own)[own] <= SURE_WIDTH) | (others == 0)
+
+    crowded = np.flatnonzero(~used)
+    which, rows = rows_at(company.key, links[crowded] << 1 | _WITH)
+    used[crowded[which[others[crowded[which]] & ~company.arcs[rows] == 0]]] = True
+    forked = np.flatnonzero(others)
+    which, rows = rows_at(company.key, links[forked] << 1 | _WITHOUT)
+    used[forked[which[others[forked[which]] & company.arcs[rows] != 0]]] = False
+    return used
+
+
+def _bits(arcs: Array) -> Array:
+    """A node's arcs are numbered in a row, so its first 64 each have their own."""
+    bits: Array = np.uint64(1) << (arcs % 64).astype(np.uint64)
+    return bits

@@ -1,0 +1,54 @@
+"""The builder's part: from an index of spines, links and replies to one that has branches."""
+
+from concurrent.futures import Executor
+from dataclasses import replace
+
+import numpy as np
+
+from hopfleet.core.probes import Outcome
+from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import find_arcs, find_entrances
+from hopfleet.maps.arrays import Array
+from hopfleet.maps.building.branching.crowding import find_company, find_cuts
+from hopfleet.maps.building.branching.diamonds import find_diamonds
+from hopfleet.maps.building.branching.faces import find_faces
+from hopfleet.maps.building.branching.mending import mend
+from hopfleet.maps.building.branching.nodes import find_nodes
+from hopfleet.maps.building.branching.steps import find_steps, find_taken, last_hops, with_twin_ends
+from hopfleet.maps.building.branching.turning import turn_off
+from hopfleet.maps.building.branching.vetoes import find_unused
+from hopfleet.maps.building.merges import find_wavering
+from hopfleet.maps.support import find_responders
+
+
+def _current(index: ix.Index) -> ix.Links:
+    """Without the links into an address that answered only before a route change, and
+    those of an address that stands for two hops."""
+    replies, count = index.replies, len(index.addresses.router)
+    old = np.bincount(replies.address[replies.key & 0xFF == Outcome.LATE], minlength=count)
+    is_gone = (old > 0) & (old == np.bincount(replies.address, minlength=count))
+    is_twofold = np.isin(np.arange(count), index.stand_ins.shown)
+    near, far = index.links.near, index.links.far
+    return index.links.take(~(is_gone[far] | is_twofold[near] | is_twofold[far]))
+
+
+def with_branches(index: ix.Index, identity: Array, pool: Executor) -> ix.Index:
+    """`identity` is equal for the addresses that the budget took for one router."""
+    ends = last_hops(index)
+    views = index.replies.views(pool)
+    node = find_nodes(index, identity, ends, views)
+    arcs, bundles = find_arcs(_current(index), node)
+    faces, has_faces = find_faces(node, index.links, views)
+    index = replace(index, nodes=ix.Nodes(node, has_faces), arcs=arcs, bundles=bundles, faces=faces)
+    index = replace(index, entrances=find_entrances(index.links, len(node)))
+    index = replace(index, responders=find_responders(index, pool))
+    taken = find_taken(index, pool)
+    steps, flows = find_steps(index, taken, with_twin_ends(index, ends), pool)
+    index = turn_off(mend(replace(index, steps=steps), flows))
+    company = pool.submit(find_company, index, taken)
+    unused, wavering = pool.submit(find_unused, index, taken), pool.submit(find_wavering, index)
+    forks, leads = find_diamonds(index, flows, pool)
+    index = replace(index, forks=forks, leads=leads, company=company.result())
+    return replace(
+        index, unused=unused.result(), cuts=find_cuts(index, taken), wavering=wavering.result()
+    )

@@ -1,0 +1,327 @@
+"""Nodes: the addresses behind which a path goes on in the same way.
+
+Mostly that is a router. But one that answers from its egress is a node for each next router, and
+aliases that no probe has confirmed count if they lead to the same interface.
+"""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from hopfleet.core.addresses import share_a_link
+from hopfleet.core.findings import Signals
+from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_under
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    components,
+    distinct,
+    find,
+    hashed,
+    neighbours,
+    octets,
+    packed,
+    pairs_in_runs,
+    strings,
+)
+
+MOST_COMPARED = 4  # of the others before the same address; the rest follow from those
+LEAST_OVERLAP = 3  # vantages that would have seen both of two addresses, were they not faces
+LEAST_VIEWERS = 4  # of two addresses together, for them to be faces, or all of a smaller fleet
+LEAST_REPLIES = 12  # to each viewer, of which a balancer would have drawn some from the other
+LEAST_ALIASES = 3  # before one set of links, for it to be all that their router has
+# No balancer gives one link 3 times as many flows as another, with 4 added to those for chance.
+UNEVEN, CHANCE_FLOWS = 3, 4
+
+_ID_HABITS = Signals.COUNTER | Signals.RANDOM_IDS
+
+
+def find_nodes(index: ix.Index, identity: Array, ends: Array, views: Array) -> Array:
+    """For each address, its node's lowest.
+
+    `identity` is equal for addresses that the budget took for one router. `ends` and `views` are
+    sorted keys: (tree, last hop) and (address, vantage that saw it).
+    """
+    links = index.links
+    near, far, gap = (column[links.doubt == 0] for column in (links.near, links.far, links.gap))
+    kinds = _Kinds(index, identity)
+    leading, ending = (np.bincount(a, minlength=len(identity)) > 0 for a in (near, ix.low(ends)))
+    heard = heard_for(index, leading & np.isin(identity, identity[ending]))
+
+    def parted(router: Array) -> Array:
+        return _by_way_out(router, near, ix.pair_key(gap, router[far]), ends, heard)
+
+    # All that precedes an ingress is one router, but many precede a loopback, a LAN or an egress.
+    after, a, b = neighbours(distinct(ix.pair_key(far, kinds.router[near])[gap == 0]))
+    telling = ~_is_shared(index, far[gap == 0], after[kinds.differ(a, b)])[after]
+    telling &= ~_may_be_egress(index, identity, near[gap == 0], far[gap == 0])[after]
+    after, a, b = after[telling], a[telling], b[telling]
+    generous = parted(_with_last_hops(kinds, _joined(kinds.router, a, b), near, ends))
+    wiring = kinds.router[near[gap == 0]], far[gap == 0]
+    telling = ~np.isin(after, after[_are_wired_apart(*wiring, generous, a, b)])
+    telling &= ~np.isin(after, _sole_ties(*wiring, len(identity)))
+    after, a, b = after[telling], a[telling], b[telling]
+    is_ingress = varies(generous, views)[after]  # it is neither a loopback nor a face
+    router = _joined(kinds.router, a[is_ingress], b[is_ingress])
+    generous = _joined(generous, np.arange(len(router)), identity)
+    alike = _alike(router[near], far, generous, (gap == 0) & np.isin(far, after))
+    # Last hops stay apart. Two that one tree ends at may each serve prefixes of their own too.
+    router = _joined(router, *alike)
+
+    a, b = _faces(index, router, identity, views)
+    router = _joined(router, a, b)
+    has_faces = np.isin(router, router[a]) & ~varies(router, views)
+    node = np.where(has_faces, router, parted(router))
+    is_apart = _is_outweighed(index, node, near[gap == 0], far[gap == 0]) & varies(node, views)
+    is_apart &= ~kinds.is_whole
+    return _renamed(np.where(is_apart, np.arange(len(node)) + len(node), node))
+
+
+def _is_outweighed(index: ix.Index, node: Array, near: Array, far: Array) -> Array:
+    """For each address: whether its link drew far fewer flows than one that seems parallel to it.
+    A balancer would have shared them out, so the two lead to different routers."""
+    ways = distinct(ix.pair_key(far, node[near]))
+    ways = ways[np.bincount(ix.high(ways))[ix.high(ways)] == 1]
+    address = ix.high(ways)
+    flows = np.bincount(index.replies.address, minlength=len(node))[address]
+    arc = np.unique(ix.pair_key(ix.low(ways), node[address]), return_inverse=True)[1]
+    most = np.zeros(len(arc), int)
+    np.maximum.at(most, arc, flows)
+    return np.isin(np.arange(len(node)), address[most[arc] > UNEVEN * (flows + CHANCE_FLOWS)])
+
+
+def _renamed(group: Array) -> Array:
+    _, firsts, which = np.unique(group, return_index=True, return_inverse=True)
+    return firsts[which].astype(np.int32)
+
+
+LAN_SHARE = 1 / 3  # of a subnet; in a pool of links, only the few egresses follow several routers
+
+
+def _is_shared(index: ix.Index, far: Array, shared: Array) -> Array:
+    """For each address: whether it is among those that are known to follow several routers, or in
+    a /64 where most are that follow several addresses. That is a LAN, or a pool of loopbacks."""
+    address = index.addresses.address
+    subnet = np.unique(strings(octets(address)[:, :8]), return_inverse=True)[1]
+    is_shared = np.bincount(shared, minlength=len(address)) > 0
+    joins = np.bincount(far, minlength=len(address)) > 1
+    found: Array = (
+        is_shared
+        | (np.bincount(subnet, is_shared) > LAN_SHARE * np.bincount(subnet, joins))[subnet]
+    )
+    return found
+
+
+def _may_be_egress(index: ix.Index, identity: Array, near: Array, far: Array) -> Array:
+    """For each address: whether one of its identity was followed by the other end of its link."""
+    ends = (packed(index.addresses.address[each]) for each in (near, far))
+    is_egress = np.fromiter(map(share_a_link, *ends), bool, len(near))
+    return np.isin(identity, identity[near[is_egress]])
+
+
+def _sole_ties(near: Array, far: Array, count: int) -> Array:
+    """The addresses that alone would join two sets of aliases, each of which shares several of its
+    own. So does an exchange's LAN, where no alias probe has told its members apart."""
+    before = distinct(ix.pair_key(far, near))
+    a, b = (ix.low(before[each]) for each in pairs_in_runs(ix.high(before), MOST_COMPARED))
+    is_firm = _in_common(distinct(ix.pair_key(near, far)), a, b) > 1
+    group = components(count, a[is_firm], b[is_firm])
+    ties = distinct(ix.pair_key(far, group[near])[np.bincount(group)[group[near]] >= LEAST_ALIASES])
+    return neighbours(ties)[0]
+
+
+def _are_wired_apart(near: Array, far: Array, node: Array, a: Array, b: Array) -> Array:
+    """Whether each two routers reach one node by separate sets of links, as aliases would not.
+
+    Few of a wide bundle's links are seen from each alias, so a set must serve several.
+    """
+    ways = distinct(key := ix.pair_key(near, node[far]))
+    _, one, other = neighbours(distinct(ix.pair_key(far, ways.searchsorted(key))))
+    links = components(len(ways), one, other)
+    sure = np.bincount(links, minlength=len(ways))[links] >= LEAST_ALIASES
+    ways, links = ways[sure], links[sure]
+    owners, ours = rows_under(ways, a)
+    theirs = find(ways, ix.pair_key(b[owners], ix.low(ways[ours])))
+    apart = (theirs != NONE) & (links[ours] != links[theirs])
+    return np.bincount(owners[apart], minlength=len(a)) > 0
+
+
+def _faces(index: ix.Index, router: Array, identity: Array, views: Array) -> tuple[Array, Array]:
+    """Pairs of addresses behind one router that lead on alike, and share no vantage."""
+    sure = index.links.doubt == 0
+    near, far, steady = index.links.near[sure], index.links.far[sure], ~varies(router, views)
+    met = index.links.take(sure | (index.links.doubt == ix.PER_PACKET))
+    way_in = distinct(ix.pair_key(met.far, router[met.near])[steady[met.far]])
+    way_out = distinct(ix.pair_key(near, far)[steady[near]])
+    # They may lead to another router's faces, which the budget has mostly put together.
+    before = distinct(ix.pair_key(identity[ix.low(way_out)], ix.high(way_out)))
+    pairs = ix.pair_key(*_behind_one_router(before, way_in, identity))
+    pairs = distinct(np.append(pairs, _open_ended(index, way_in, near, identity)))
+    a, b = ix.high(pairs), ix.low(pairs)
+
+    viewers = np.bincount(ix.high(views), minlength=len(router))
+    together = viewers[a] + viewers[b]
+    fleet = ix.low(views).max(initial=0) + 1
+    # Few vantages will do where each has sent many flows.
+    is_busy = np.bincount(index.replies.address, minlength=len(router)) >= LEAST_REPLIES * viewers
+    is_busy &= viewers > 0
+    kept = (together >= min(LEAST_VIEWERS, fleet)) | is_busy[a] & is_busy[b]
+    kept &= together <= fleet
+    kept[kept] = _in_common(way_in, a[kept], b[kept]) > 0
+    a, b = a[kept], b[kept]
+    # Few vantages may have missed each other by chance, so they need a second sign.
+    is_one = identity[a] == identity[b]
+    kept = is_one | (viewers[a] * viewers[b] >= LEAST_OVERLAP * viewers.max(initial=1))
+    is_end = np.bincount(near, minlength=len(router)) == 0  # and so has no way out to share
+    kept |= is_busy[a] & is_busy[b] & (is_end[a] | is_end[b])
+    kept[~kept] = _in_common(way_out, a[~kept], b[~kept]) > 0
+    kept[~kept] = _in_common(way_in, a[~kept], b[~kept]) > 1
+    kept[kept] = _in_common(views, a[kept], b[kept]) == 0
+    a, b, is_one = a[kept], b[kept], is_one[kept]
+    # The budget joins routers on slight signs, so common ways out count for more.
+    leads_alike = _in_common(way_out, a, b) > 1
+    ranks = is_one & leads_alike, leads_alike, is_one, np.ones(len(a), bool)
+    sound = _agreeing(router, views, a, b, ranks)
+    return a[sound], b[sound]
+
+
+def _agreeing(router: Array, views: Array, a: Array, b: Array, ranks: Iterable[Array]) -> Array:
+    """The pairs that can be joined without any vantage having seen two faces of one router.
+
+    Each of `ranks` chooses some, the surest first, so that a false pair costs no router the faces
+    that are surer.
+    """
+    sound = np.zeros(len(a), bool)
+    for chosen in ranks:
+        viewers = distinct(ix.pair_key(router[ix.high(views)], ix.low(views)))
+        clash = (router[a] != router[b]) & (_in_common(viewers, router[a], router[b]) > 0)
+        fits = chosen & ~clash
+        sound |= fits & ~varies(_joined(router, a[fits], b[fits]), views)[a]
+        router = _joined(router, a[sound], b[sound])
+    return sound
+
+
+def _open_ended(index: ix.Index, way_in: Array, near: Array, identity: Array) -> Array:
+    """The keys of pairs that answered for one tree behind one router, if nothing follows one."""
+    count = len(index.addresses.router)
+    goes_on = np.bincount(near, minlength=count) > 0
+    address, before = ix.high(way_in), ix.low(way_in)
+    shared = (np.bincount(before)[before] > 1) & np.isin(before, before[~goes_on[address]])
+    way_in = way_in[shared]
+    met = heard_for(index, np.bincount(ix.high(way_in), minlength=count) > 0)
+    a, b = _behind_one_router(met, way_in, identity)
+    return ix.pair_key(a, b)[~(goes_on[a] & goes_on[b])]
+
+
+def _behind_one_router(keys: Array, way_in: Array, identity: Array) -> tuple[Array, Array]:
+    """Pairs of addresses in one group of the keys (group, address), that follow one router."""
+    owners, rows = rows_under(way_in, ix.low(keys))
+    place = hashed(ix.high(keys[owners]), ix.low(way_in[rows]))
+    order = np.lexsort((identity[ix.low(keys[owners])], place))  # the likeliest side by side
+    a, b = (ix.low(keys[owners[order[k]]]) for k in pairs_in_runs(place[order], MOST_COMPARED))
+    return a, b
+
+
+def heard_for(index: ix.Index, chosen: Array) -> Array:
+    """The sorted keys (tree, address that answered toward it), for the chosen addresses."""
+    replies = index.replies
+    rows = np.flatnonzero(chosen[replies.address])
+    trees = index.prefixes.tree[ix.high(replies.key[rows])]
+    return distinct(ix.pair_key(trees, replies.address[rows])[trees != NONE])
+
+
+def _in_common(keys: Array, a: Array, b: Array) -> Array:
+    """How many low halves of the sorted pair keys each two high halves share."""
+    owners, rows = rows_under(keys, a)
+    shared = find(keys, ix.pair_key(b[owners], ix.low(keys[rows]))) != NONE
+    return np.bincount(owners[shared], minlength=len(a))
+
+
+def varies(node: Array, views: Array) -> Array:
+    """For each address, whether one vantage saw two of its node's."""
+    seen = np.sort(ix.pair_key(node[ix.high(views)], ix.low(views)))
+    return np.isin(node, ix.high(seen[1:][seen[1:] == seen[:-1]]))
+
+
+def _alike(near: Array, far: Array, node: Array, telling: Array) -> tuple[Array, Array]:
+    """Routers before one address, if they share that of another node too or lead nowhere else."""
+    before = distinct(ix.pair_key(far, near)[telling])
+    one, other = pairs_in_runs(ix.high(before), MOST_COMPARED)
+    key = ix.pair_key(ix.low(before[one]), ix.low(before[other]))
+    pairs = distinct(key)
+    shared = distinct(ix.pair_key(pairs.searchsorted(key), node[ix.high(before[one])]))
+    a, b = ix.high(pairs), ix.low(pairs)
+    onward = distinct(ix.pair_key(near, node[far]))
+    ways_out, count = np.bincount(ix.high(onward)), np.bincount(ix.high(shared))
+    # Two routers have different links to a neighbour that answers from its ingress.
+    alike = count >= np.minimum(np.maximum(ways_out[a], ways_out[b]), 2)
+    alike[alike] = count[alike] == _in_common(onward, a[alike], b[alike])
+    return a[alike], b[alike]
+
+
+class _Kinds:
+    """What alias probes, the inventory and the budget say against two addresses being aliases."""
+
+    def __init__(self, index: ix.Index, identity: Array) -> None:
+        self._identity = identity
+        self.router = router = index.addresses.router
+        signals = np.zeros(len(router), np.uint8)
+        np.bitwise_or.at(signals, router[index.aliases.address], index.aliases.signals)
+        self._habit = (signals & _ID_HABITS)[router]
+        # Such a router's aliases would have been confirmed.
+        is_listed = index.addresses.inventory != NONE
+        self.is_whole = is_listed | (np.bincount(router, minlength=len(router)) > 1)[router]
+
+    def differ(self, a: Array, b: Array) -> Array:
+        contrary = self._habit[a] ^ self._habit[b] == _ID_HABITS
+        differ: Array = contrary | self.is_whole[a] | self.is_whole[b]
+        differ |= self._identity[a] != self._identity[b]
+        differ &= self.router[a] != self.router[b]
+        return differ
+
+
+def _joined(router: Array, a: Array, b: Array) -> Array:
+    return components(len(router), router[a], router[b])[router]
+
+
+def _with_last_hops(kinds: _Kinds, router: Array, near: Array, ends: Array) -> Array:
+    """Where nothing follows, the last hops of one tree take the place of a common successor."""
+    goes_on = np.zeros(len(router), bool)
+    goes_on[router[near]] = True
+    tree, a, b = neighbours(ends)
+    # Before a silent last hop, they are several routers.
+    alike = ~np.isin(tree, tree[kinds.differ(a, b)]) & ~(goes_on[router[a]] | goes_on[router[b]])
+    return _joined(router, a[alike], b[alike])
+
+
+def _by_way_out(router: Array, near: Array, way: Array, ends: Array, heard: Array) -> Array:
+    """Part each router's addresses that have no next router in common.
+
+    `heard` has the keys (tree, address that answered for it) of those that something follows.
+    """
+    count = len(router)
+    is_past_silence = ix.high(way) > 0  # all such may lie behind one next router
+    way = distinct(way).searchsorted(way)
+    out = ix.pair_key(router[near], way)
+    outs = distinct(out)
+    _, a, b = neighbours(distinct(ix.pair_key(outs.searchsorted(out), near)))
+    node = components(count, a, b)
+    # An address that nothing follows belongs with a part that has several ways out, and so is no
+    # egress. Failing that, it belongs with its aliases at which the same tree ends.
+    ways_out = np.bincount(
+        ix.high(distinct(ix.pair_key(node[near], (way + 1) * ~is_past_silence))), minlength=count
+    )
+    is_end = ways_out[node] == 0
+    _, a, b = neighbours(ends[is_end[ix.low(ends)]])
+    node = _joined(node, a[router[a] == router[b]], b[router[a] == router[b]])
+    home = np.full(count, NONE, np.int32)
+    forks = np.flatnonzero(ways_out > 1)
+    home[router[forks]] = forks
+    # The next router's egresses pass for several ways out too. So a last hop stays apart, unless
+    # such a part has answered for its tree: it may be its router's address for its own prefixes.
+    tree, last = ix.high(ends), ix.low(ends)
+    homes = distinct(ix.pair_key(ix.high(heard), router[ix.low(heard)]))
+    is_shared = find(homes, ix.pair_key(tree, router[last])) != NONE
+    is_homed = ~np.isin(node, node[last]) | np.isin(node, node[last[is_shared]])
+    return np.where(is_end & is_homed & (home[router] != NONE), home[router], node)

@@ -1,0 +1,185 @@
+"""The arcs that flows toward each tree took. Routing follows the destination, so these serve every
+vantage that gets to their near end."""
+
+from concurrent.futures import Executor
+from functools import partial
+
+import numpy as np
+
+from hopfleet.core.probes import Outcome
+from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import arcs_between, gap_of, near_of, rows_at, rows_under
+from hopfleet.maps.arrays import NONE, Array, distinct, find, hashed, in_order, joined, run_starts
+from hopfleet.maps.building.branching.nodes import heard_for
+
+REPLIES_PER_TASK = 1 << 20
+STEPS_PER_TASK = 1 << 18
+
+
+def last_hops(index: ix.Index) -> Array:
+    """The sorted keys (tree, address at which one of its paths ends).
+
+    Loops are left out, since a router may answer for them from the way back.
+    """
+    prefixes, onward = index.prefixes, index.onward
+    ended = np.flatnonzero((prefixes.tree != NONE) & (prefixes.last_hop != NONE))
+    ended = ended[~prefixes.loops(ended)]
+    met = ix.pair_key(prefixes.tree[ended], prefixes.last_hop[ended])
+    planned = onward.key[onward.far == NONE]
+    return distinct(np.concatenate([met, planned[~prefixes.loops(ix.high(planned))]]))
+
+
+def with_twin_ends(index: ix.Index, ends: Array) -> Array:
+    """Before a silent last hop each branch ends at a router of its own, and all of a tree's
+    prefixes may have been traced to one of them. Adds the others that answered toward the tree."""
+    siblings, links = index.siblings, index.links
+    owners, rows = rows_at(siblings.a, ix.low(ends).astype(siblings.a.dtype))
+    twins = ix.pair_key(ix.high(ends[owners]), siblings.b[rows])[siblings.terminal[rows]]
+    node = index.nodes.node
+    twins = twins[~np.isin(node[ix.low(twins)], node[links.near])]
+    heard = heard_for(index, np.bincount(ix.low(twins), minlength=len(node)) > 0)
+    return distinct(np.append(ends, twins[find(heard, twins) != NONE]))
+
+
+def by_pairs(replies: ix.Replies) -> list[slice]:
+    """Ranges of rows for one thread each, which part no pair's."""
+    key = replies.key
+    cuts = [*distinct(key.searchsorted(key[::REPLIES_PER_TASK] >> 16 << 16)), len(key)]
+    return list(map(slice, [0, *cuts], cuts))
+
+
+def find_taken(index: ix.Index, pool: Executor) -> ix.Taken:
+    bundles = index.bundles.key
+    inward = np.sort(ix.pair_key(ix.low(bundles), np.arange(len(bundles))))
+    slices, circling = by_pairs(index.replies), find_circling(index)
+    parts = [
+        part
+        for trees in _servings(index.prefixes.tree)
+        for part in pool.map(partial(_taken, index, inward, circling, trees), slices)
+    ]
+    taken, flows = map(np.concatenate, zip(*parts, strict=True))
+    return ix.Taken(*counted(taken, flows))
+
+
+def find_circling(index: ix.Index) -> Array:
+    """The sorted keys (prefix that loops, address whose replies may be from any turn). Those are
+    its last hop, and all that links lead to from there."""
+    replies, prefixes, node = index.replies, index.prefixes, index.nodes.node
+    looping = np.flatnonzero(prefixes.loops(np.arange(len(prefixes.key))))
+    owners, rows = rows_under(replies.key, looping)
+    heard = distinct(ix.pair_key(looping[owners], replies.address[rows]))
+    toward, address = ix.high(heard), ix.low(heard)
+    inward = distinct(ix.pair_key(index.links.far, node[index.links.near]))
+    far, rows = rows_under(inward, address)
+    near = ix.pair_key(toward[far], ix.low(inward[rows]))
+    place = ix.pair_key(toward, node[address])
+    circles = node[address] == node[prefixes.last_hop[toward]]
+    while (fresh := np.isin(near, place[circles]) & ~circles[far]).any():
+        circles[far[fresh]] = True
+    return np.compress(circles, heard)
+
+
+def _servings(tree: Array) -> list[Array]:
+    """By prefix, the trees that its replies serve. One that has left its own tree to others still
+    serves that."""
+    own = np.arange(len(tree))
+    has_left = np.isin(own, tree) & (tree != own) & (tree != NONE)
+    return [tree, np.where(has_left, own, NONE)] if has_left.any() else [tree]
+
+
+def _taken(
+    index: ix.Index, inward: Array, circling: Array, trees: Array, part: slice
+) -> tuple[Array, ...]:
+    """An address with one link into it names that link. Otherwise the flow's hop before does."""
+    replies, prefixes = index.replies, index.prefixes
+    key, address, flow = replies.key[part], replies.address[part], replies.flow[part]
+    tree = trees[ix.high(key)]
+    toward = ix.high(key)
+    usable = (key & 0xFF == Outcome.TIME_EXCEEDED) & (tree != NONE)
+    looping = np.flatnonzero(prefixes.loops(toward))
+    usable[looping] &= find(circling, ix.pair_key(toward, address)[looping]) == NONE
+    # A member may be in the wrong tree, and would then lend its way to all the others.
+    usable &= (toward == tree) | (address == prefixes.last_hop[toward])
+    key, address, flow, tree = key[usable], address[usable], flow[usable], tree[usable]
+
+    ways = np.bincount(ix.high(inward), minlength=len(index.nodes.node))
+    only = np.full(len(ways), NONE)
+    only[ix.high(inward)] = ix.low(inward)
+    link = np.where(ways[address] == 1, only[address], NONE)
+    # A vantage's first routers may answer from an address that others reach by a link.
+    named = np.flatnonzero(link != NONE)
+    gaps = gap_of(index.arcs.key[ix.high(index.bundles.key[link[named]])])
+    link[named[ix.hop_of(key[named]) < gaps + 2]] = NONE
+
+    unclear = np.flatnonzero(ways[address] > 1)
+    probe = hashed(key, flow)
+    order = probe.argsort()
+    probe = probe[order]
+    for gap in distinct(gap_of(index.arcs.key)).tolist():
+        before = find(probe, hashed(key[unclear] - (gap + 1 << 8), flow[unclear]))
+        rows, near = unclear[before != NONE], address[order[before[before != NONE]]]
+        # Where answering routers lead to it too, the two ends alone do not show a silence.
+        missed = key[rows] - (1 << 8) - Outcome.TIME_EXCEEDED + Outcome.UNANSWERED
+        shown = index.entrances.least_gap[address[rows]] >= gap
+        shown[~shown] = find(index.misses.key, missed[~shown]) != NONE
+        rows, near = rows[shown], near[shown]
+        arc = arcs_between(index, near, address[rows], np.array(gap))
+        link[rows] = np.maximum(
+            link[rows], find(index.bundles.key, ix.pair_key(arc, address[rows]))
+        )
+        unclear = unclear[link[unclear] == NONE]
+
+    once = order[run_starts(probe)]  # of a probe that was repeated
+    once = once[link[once] != NONE]
+    return counted(ix.pair_key(tree, link)[once], np.ones_like(once))
+
+
+def counted(key: Array, flows: Array) -> tuple[Array, Array]:
+    order = in_order(key)
+    starts = run_starts(key[order])
+    return key[order[starts]], np.add.reduceat(flows[order], starts)
+
+
+def tree_ranges(first: Array, *others: Array) -> list[list[slice]]:
+    """For each of some sorted keys (tree, anything), its rows in the same ranges of trees."""
+    cuts = distinct(first[STEPS_PER_TASK::STEPS_PER_TASK] >> 32 << 32)
+    bounds = ([0, *keys.searchsorted(cuts).tolist(), len(keys)] for keys in (first, *others))
+    return [list(map(slice, rows, rows[1:])) for rows in bounds]
+
+
+def find_steps(
+    index: ix.Index, taken: ix.Taken, ends: Array, pool: Executor
+) -> tuple[ix.Steps, Array]:
+    """Each tree's steps, and the flows that took each."""
+
+    def part(planned: slice, measured: slice, ended: slice) -> tuple[Array, Array, Array]:
+        onward = ix.Onward(*(column[planned] for column in vars(index.onward).values()))
+        some = ix.Taken(taken.key[measured], taken.flows[measured])
+        return _steps(index, onward, some, ends[ended])
+
+    parts = pool.map(part, *tree_ranges(index.onward.key, taken.key, ends))
+    key, arc, flows = (joined(each, pool) for each in zip(*parts, strict=True))
+    return ix.Steps(key, arc, flows > 0, np.minimum(flows, 255).astype(np.uint8)), flows
+
+
+def _steps(
+    index: ix.Index, onward: ix.Onward, taken: ix.Taken, ends: Array
+) -> tuple[Array, Array, Array]:
+    node, arcs = index.nodes.node, index.arcs.key
+    planned = arcs_between(index, ix.low(onward.key), onward.far, onward.gap)
+    planned = ix.pair_key(ix.high(onward.key), planned)[planned != NONE]
+    arc = ix.high(index.bundles.key[ix.low(taken.key)])
+    key = np.concatenate([ix.pair_key(ix.high(taken.key), arc), planned])
+    flows = np.concatenate([taken.flows, np.zeros_like(planned)])
+    key, flows = counted(key, flows)
+    arc = ix.low(key)
+    key = ix.pair_key(ix.high(key), near_of(arcs[arc]))
+    # The planner's step is inferred, and gives way to any that replies show.
+    kept = (flows > 0) | (find(distinct(key[flows > 0]), key) == NONE)
+    key, arc, flows = key[kept], arc[kept], flows[kept]
+
+    ends = distinct(ix.pair_key(ix.high(ends), node[ix.low(ends)]))
+    key, arc = np.concatenate([key, ends]), np.concatenate([arc, np.full(len(ends), NONE)])
+    flows = np.concatenate([flows, np.zeros_like(ends)])
+    order = key.argsort(kind="stable")
+    return key[order], arc[order].astype(np.int32), flows[order]

@@ -1,0 +1,58 @@
+"""Each link's delay: half of what it adds to a flow's round trip. See journal/link-delays.md.
+
+The replies of its two ends may come back by different ways, which differ more the further they go.
+So the nearest vantages decide, and the spread is at least what their distance leaves open.
+"""
+
+from concurrent.futures import Executor
+from itertools import pairwise
+
+import numpy as np
+
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, find, run_starts
+from hopfleet.maps.hops import flow_steps
+from hopfleet.maps.sightings import link_key
+
+ASYMMETRY = 0.04  # the usual error of a delay, as a share of the round trip to the link
+JITTER_MS = 2.0  # and that of one flow's
+NEARBY = 2.0  # vantages count up to this multiple of the least error
+
+_REPLIES_PER_TASK = 1 << 18
+_TICKS_PER_MS, _ZERO = 100, 1 << 20  # a time is packed beside its key, for one plain sort
+
+
+def find_delays(index: ix.Index, pool: Executor) -> ix.Delays:
+    replies, links, router = index.replies, index.links, index.addresses.router
+    wires, wire = np.unique(link_key(router[links.near], links.far, links.gap), return_inverse=True)
+
+    def samples(bounds: tuple[int, int]) -> tuple[Array, Array, Array]:
+        near, far, gap, near_ms, far_ms = flow_steps(replies, np.arange(*bounds))
+        found = find(wires, link_key(router[replies.address[near]], replies.address[far], gap))
+        keys, kept = found << 16 | replies.vantage(near), found != NONE
+        return keys[kept], near_ms[kept], (far_ms - near_ms)[kept] / 2
+
+    cuts = replies.key.searchsorted(replies.key[_REPLIES_PER_TASK::_REPLIES_PER_TASK] >> 16 << 16)
+    parts = pool.map(samples, pairwise([0, *cuts, len(replies.flow)]))
+    keys, distances, delays = map(np.concatenate, zip(*parts, strict=True))
+    views, delays, flows = _medians(keys, delays)
+    errors = np.hypot(ASYMMETRY * _medians(keys, distances)[1], JITTER_MS / np.sqrt(flows))
+
+    least = np.full(len(wires), np.inf)
+    np.minimum.at(least, owner := views >> 16, errors)
+    weights = (errors <= NEARBY * least[owner]) / errors**2
+    weights /= np.bincount(owner, weights)[owner]
+    mean = np.bincount(owner, weights * delays, len(wires))
+    spread = np.sqrt(np.bincount(owner, weights * (delays - mean[owner]) ** 2, len(wires)))
+    spread = np.maximum.reduce([spread, least, -mean])
+    return ix.Delays(*(each[wire].astype(np.float32) for each in (mean.clip(0), spread)))
+
+
+def _medians(keys: Array, values: Array) -> tuple[Array, Array, Array]:
+    """The keys in order, each with the median and the count of its values."""
+    ticks = (values * _TICKS_PER_MS).round().astype(np.int64).clip(-_ZERO, _ZERO - 1) + _ZERO
+    keys, ticks = np.divmod(np.sort(keys * 2 * _ZERO + ticks), 2 * _ZERO)
+    starts = run_starts(keys)
+    counts = np.diff(starts, append=len(keys))
+    middle = (ticks[starts + counts // 2] + ticks[starts + (counts - 1) // 2]) / 2
+    return keys[starts], (middle - _ZERO) / _TICKS_PER_MS, counts

@@ -1,0 +1,151 @@
+"""Which of the pairs that flows have met are links, judged with the whole round in view.
+
+A pair that a planner has noted as proven met the rule at that time. It stands unless a result
+speaks against it, even if a neighbour became suspect too late for more repeats.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hopfleet.core.findings import Findings
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import NONE, Array, distinct, find, spans, to_numpy
+from hopfleet.maps.building.compact import AddressBook, identities
+from hopfleet.maps.sightings import Habits, Sightings, link_key, link_of, merge
+from hopfleet.topology import rules
+from hopfleet.topology.links import Links
+
+
+def judge(
+    sightings: Sightings, habits: Habits, found: Findings, book: AddressBook, router: Array
+) -> ix.Links:
+    """Every pair with its doubt."""
+    # An address that names a router and follows itself is in a loop. Any other may be two routers'.
+    near, far, _ = link_of(sightings.key)
+    sightings = Sightings(*(each[(near != far) | ~book.is_identity[far]] for each in sightings))
+    seen, noted, noted_doubt = _with_verdicts(sightings, _standing(found, book), book)
+    near, far, gap = link_of(seen.key)
+    wavering, quoting = (
+        np.bincount(a, minlength=len(book)) for a in (habits.wavering, habits.quoting)
+    )
+    named = book.is_identity[near] & book.is_identity[far]
+    wavers = (wavering[near] > 0) | (wavering[far] > 0)
+    # A vantage that has seen an end waver proves nothing there without a suspect's repeats.
+    shaken = np.zeros(len(book), np.uint64)
+    np.bitwise_or.at(shaken, habits.wavering, habits.wavering_from)
+    is_shaky = (seen.vantages > 0) & (seen.vantages & ~(shaken[near] | shaken[far]) == 0)
+    is_shaky &= gap == 0
+    scrambled = seen.scrambled | noted_doubt | is_shaky
+    # A router that never quotes more than 0 tells nothing by it.
+    expired = seen.expired & ((quoting[far] > 0) | ~noted) & (seen.weight == 0)
+
+    certain = seen.weight >= rules.weight_needed(suspect=True)
+    certain |= noted & ~scrambled & ~expired
+    likely = seen.weight >= rules.weight_needed(wavers)
+    adjacent = named & (gap == 0)
+    links: Links[int] = Links()
+    known = adjacent & (certain | likely)
+    for pair in zip(near[known].tolist(), far[known].tolist(), strict=True):
+        links.add(*pair)
+
+    def test(holds: Callable[..., bool], chosen: Array, *columns: Array) -> Array:
+        result = np.zeros(len(near), bool)
+        result[chosen] = list(map(holds, *(c[chosen].tolist() for c in (near, far, *columns))))
+        return result
+
+    shortcut = test(links.is_shortcut, likely & ~certain | (gap == 1))
+    proven = certain | likely & ~shortcut
+    # Two hops that no planner took for a pair may have been asked long apart, and so are suspect.
+    open_ = adjacent & ~proven & ~expired & ~is_shaky & (noted | ~wavers)
+    proven |= test(links.imply, open_, wavers | ~noted)
+
+    # Where a router is known to answer in a gap, it may be the one that went unheard.
+    least_gap = np.full(len(book), gap.max(initial=0))
+    np.minimum.at(least_gap, far[named & proven], gap[named & proven])
+    identity = identities(found["identities"], book)
+    is_limited = _limited(habits, found["limits"], book, identity)[near]
+    # Lost replies keep a limited router's own links from being proven, so any sighting counts.
+    sighted = named & (proven | ~expired)
+    limited = _hide_routers(identity[near], far, gap, identity, sighted, sighted & is_limited)
+    # No proof asks a router without an identity again, so its limit would not show.
+    before, after = np.zeros((2, len(book)), bool)
+    before[identity[np.append(near[(gap == 0) & ~book.is_identity[far]], habits.before_target)]] = (
+        True
+    )
+    after[identity[np.append(far[(gap == 0) & ~book.is_identity[near]], habits.after_target)]] = (
+        True
+    )
+    limited |= named & (gap == 1) & before[identity[near]] & after[identity[far]]
+    limited |= ~named & _hide_routers(identity[near], far, gap, identity, ~expired, ~expired)
+    silent = seen.silences >= rules.silences_needed(least_gap[far] < gap)
+    silent |= noted & ~shortcut
+
+    doubts = [
+        ("per_packet", ~proven & (scrambled | wavers & named & ~expired)),
+        ("expired", ~proven & expired),
+        ("unconfirmed", ~proven & named | (gap > 0) & ~silent),
+        ("rate_limited", limited),
+        ("shared_address", ~named),
+        ("same_router", router[near] == router[far]),
+    ]
+    doubt = np.select([rows for _, rows in doubts], [ix.DOUBTS.index(why) for why, _ in doubts], 0)
+    return ix.Links(near, far, gap, doubt.astype(np.uint8))
+
+
+def _hide_routers(
+    near: Array, far: Array, gap: Array, identity: Array, known: Array, chosen: Array
+) -> Array:
+    """For each pair, whether a `chosen` one ends alike but starts at a router inside its gap. If
+    that is the gap's first hop, the router must be `known` to follow the pair's near one."""
+    inner = np.flatnonzero(chosen)
+    inner, outer = inner[far[inner].argsort()], np.flatnonzero(gap)
+    owners, rows = spans(*(far[inner].searchsorted(far[outer] + n) for n in (0, 1)))
+    inner, outer = inner[rows], outer[owners]
+    follows = distinct(ix.pair_key(near, identity[far])[known & (gap == 0)])
+    is_next = find(follows, ix.pair_key(near[outer], near[inner])) != NONE
+    hides = np.zeros(len(near), bool)
+    hides[outer[gap[inner] + 1 - is_next < gap[outer]]] = True
+    return hides
+
+
+def _limited(habits: Habits, limits: pa.Table, book: AddressBook, identity: Array) -> Array:
+    """For each address, whether what may be its router has lost replies to a limit."""
+    lost, asked_again = (
+        np.bincount(identity[each], minlength=len(book))
+        for each in (habits.lost, habits.asked_again)
+    )
+    limited: Array = rules.is_limited(lost, asked_again)
+    learned = limits.filter(limits["rate"].is_valid())
+    limited[identity[book.ids(learned["address"])]] = True
+    return limited[identity]
+
+
+def _standing(found: Findings, book: AddressBook) -> pa.Table:
+    """The verdicts, but for silences that an outage may have caused."""
+
+    def keys(table: pa.Table) -> Array:
+        return link_key(*book.columns(table.select(["near", "far", "gap"])).values())
+
+    links, passages = found["links"], found["passages"]
+    passages = passages.filter(pc.greater(passages["gap"], 0))
+    is_outdated = pc.is_in(passages["prefix"], found["outdated"]["prefix"].combine_chunks())
+    old, current = (keys(passages.filter(rows)) for rows in (is_outdated, pc.invert(is_outdated)))
+    is_withdrawn = np.isin(keys(links), np.setdiff1d(old, current))
+    return links.filter(to_numpy(links["per_packet"]) | ~is_withdrawn)
+
+
+def _with_verdicts(
+    sightings: Sightings, verdicts: pa.Table, book: AddressBook
+) -> tuple[Sightings, Array, Array]:
+    """Every pair that was seen or noted, and whether it was noted as proven, and as doubted."""
+    near, far, gap, doubted = book.columns(verdicts).values()
+    valid = (near != NONE) & (far != NONE) & (near != far)
+    key, doubted = link_key(near, far, gap)[valid], doubted[valid]
+    nothing = (np.zeros(len(key), column.dtype) for column in sightings[1:])
+    seen = merge([sightings, Sightings(key, *nothing)])
+    noted = np.zeros((2, len(seen.key)), bool)
+    noted[doubted.astype(np.intp), seen.key.searchsorted(key)] = True
+    return seen, noted[0], noted[1]

@@ -1,0 +1,109 @@
+"""The results that say how one pair fared: its refusals, and a watched pair's trace."""
+
+from collections import defaultdict
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from hopfleet.core.findings import NO_PREFIX, Purpose
+from hopfleet.core.job import Job
+from hopfleet.core.probes import Outcome, Result, steady_flow
+from hopfleet.maps import index as ix
+from hopfleet.maps.arrays import (
+    NONE,
+    Array,
+    distinct,
+    find,
+    first_rows,
+    hashed,
+    packed,
+    run_starts,
+    strings,
+    to_numpy,
+)
+from hopfleet.maps.building.compact import AddressBook
+from hopfleet.maps.hops import flow_hashes, outdated_ids, results_in
+
+_REFUSAL = ["vantage", "prefix", "purpose", "id", "target", "outcome", "responder", "code"]
+
+
+class OwnResults:
+    def __init__(self, hops: pa.Table, outdated: pa.Table, job: Job) -> None:
+        """Keeps only the rows that it needs."""
+        self._targets, self._since = (
+            strings(job.targets.address),
+            outdated_ids(outdated, len(job.targets)),
+        )
+        self.watched = distinct(
+            ix.pair_key(*np.array(job.watched, np.int64).reshape(-1, 2).T[::-1])
+        )
+        hops = hops.drop_columns("mpls_labels")
+        refusals = pa.array([Outcome.UNREACHABLE, Outcome.PACKET_TOO_BIG], pa.uint8())
+        self._refused = self._current(
+            hops.select(_REFUSAL).filter(pc.is_in(hops["outcome"], refusals))
+        )
+        self._past = hops.select(["prefix", "responder"]).filter(
+            pc.equal(hops["purpose"], Purpose.LINK.value)
+        )
+        self._traced = hops.schema.empty_table()
+        if job.watched:
+            prefixes = pa.array(distinct(ix.high(self.watched)), pa.uint32())
+            toward = self._current(hops.filter(pc.is_in(hops["prefix"], prefixes)))
+            self._traced = self._traces(toward.filter(find(self.watched, _pairs(toward)) != NONE))
+
+    def refusals(self, book: AddressBook) -> ix.Refusals:
+        """Frees their rows, so it can be called only once."""
+        rows = self._refused
+        del self._refused
+        key, outcome, code = _pairs(rows), to_numpy(rows["outcome"]), to_numpy(rows["code"])
+        columns = key, _senders(rows, book), outcome, code, self._is_listed(rows)
+        kept = first_rows(hashed(*columns))
+        kept = kept[np.lexsort((to_numpy(rows["id"])[kept], key[kept]))]
+        return ix.Refusals(*(column[kept] for column in columns))
+
+    def past_targets(self, book: AddressBook) -> Array:
+        """The keys (prefix, address) that were met in a look past its target."""
+        rows = self._past.drop_null()
+        return ix.pair_key(to_numpy(rows["prefix"]), book.ids(rows["responder"]))
+
+    def traces(self) -> dict[int, list[Result]]:
+        """By (prefix, vantage), in the order of sending."""
+        rows, traces = self._traced.sort_by("id"), defaultdict(list)
+        for key, result in zip(_pairs(rows).tolist(), results_in(rows), strict=True):
+            traces[key].append(result)
+        return traces
+
+    def _current(self, hops: pa.Table) -> pa.Table:
+        prefix, purpose, outcome = (to_numpy(hops[n]) for n in ("prefix", "purpose", "outcome"))
+        is_new = to_numpy(hops["id"]) > self._since.take(prefix, mode="clip")
+        is_result = (purpose == Purpose.MAP) & (outcome <= Outcome.REACHED)
+        return hops.filter(is_new & is_result & (prefix != NO_PREFIX)).combine_chunks()
+
+    def _is_listed(self, hops: pa.Table) -> Array:
+        listed: Array = to_numpy(hops["target"]) == self._targets[to_numpy(hops["prefix"])]
+        return listed
+
+    def _traces(self, hops: pa.Table) -> pa.Table:
+        """Each pair's steady flow. If that was never begun, the one answered most widely."""
+        prefixes, owner = np.unique(to_numpy(hops["prefix"]), return_inverse=True)
+        numbers = np.array(list(map(steady_flow, packed(self._targets[prefixes]))), int)
+        is_steady = self._is_listed(hops) & (to_numpy(hops["flow"]) == numbers[owner])
+        pairs, hop = _pairs(hops), to_numpy(hops["hop_limit"])
+        _, first, flow = np.unique(hashed(pairs, flow_hashes(hops)), True, True)
+        is_heard = to_numpy(hops["outcome"]) == Outcome.TIME_EXCEEDED
+        met = ix.high(distinct(ix.pair_key(flow, hop)[is_heard]))
+        breadth = np.bincount(met, minlength=len(first))
+        is_begun = np.isin(np.arange(len(first)), flow[is_steady & (hop == 1)])
+        order = np.lexsort((-breadth, ~is_begun, pairs[first]))
+        return hops.filter(np.isin(flow, order[run_starts(pairs[first[order]])]))
+
+
+def _pairs(hops: pa.Table) -> Array:
+    return ix.pair_key(to_numpy(hops["prefix"]), to_numpy(hops["vantage"]))
+
+
+def _senders(hops: pa.Table, book: AddressBook) -> Array:
+    is_target = to_numpy(pc.equal(hops["responder"], hops["target"]).fill_null(False))
+    is_host = is_target & (to_numpy(hops["outcome"]) != Outcome.TIME_EXCEEDED)
+    return np.where(is_host, np.int32(NONE), book.ids(hops["responder"]))

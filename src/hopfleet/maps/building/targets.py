@@ -1,0 +1,94 @@
+"""Replies that say nothing of the way to a target, though they were drawn by probes toward it."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from hopfleet.core.findings import Ending
+from hopfleet.maps import index as ix
+from hopfleet.maps.arcs import rows_at, rows_under
+from hopfleet.maps.arrays import NONE, Array, distinct, find
+from hopfleet.maps.building.branching.steps import last_hops
+from hopfleet.maps.inference.walk import chunks, walk
+
+
+def withdraw_replies_past_targets(index: ix.Index, met: Array) -> ix.Index:
+    """A target that answers may be a router, and the prefix's other addresses then lead on past
+    the end of its path. Their replies from there are no sign that the path is cut short.
+    `met` has the keys (prefix, address) that the planner found where a target had answered."""
+    prefixes, replies, router = index.prefixes, index.replies, index.addresses.router
+    tree = np.where(prefixes.ending == Ending.REACHED, prefixes.tree, NONE)
+    links = index.links.take(index.links.were_travelled())
+    onward = distinct(ix.pair_key(router[links.near], links.far))
+    ends, met = last_hops(index), ix.pair_key(tree[ix.high(met)], ix.low(met))
+    ends = ends[np.isin(ix.high(ends), ix.high(met))]
+    held = ix.high(np.intersect1d(_past_ends(index, onward, ends), met))
+    ends = ends[np.isin(ix.high(ends), held)]
+    past = _past_ends(index, onward, np.append(ends, _beside(index, tree, ends)))
+    if not len(dropped := _replies_of(replies, tree, past)):
+        return index
+    refusals = index.refusals
+    is_past = find(past, ix.pair_key(tree[ix.high(refusals.key)], refusals.address)) != NONE
+    kept = refusals.is_listed | ~is_past
+    return replace(
+        index,
+        replies=ix.Replies(*(np.delete(column, dropped) for column in vars(replies).values())),
+        refusals=ix.Refusals(*(column[kept] for column in vars(refusals).values())),
+    )
+
+
+def _replies_of(replies: ix.Replies, tree: Array, keys: Array) -> Array:
+    """The rows of some sorted keys (tree, address)."""
+    met = np.flatnonzero(np.isin(replies.address, ix.low(keys)))
+    own = ix.pair_key(tree[ix.high(replies.key[met])], replies.address[met])
+    rows: Array = met[find(keys, own) != NONE]
+    return rows
+
+
+def _beside(index: ix.Index, tree: Array, ends: Array) -> Array:
+    """The keys (tree, address) that some pair met at the hop of one of these ends. A target's
+    router may have several ways in."""
+    replies = index.replies
+    _, rows = rows_at(replies.key, distinct(replies.key[_replies_of(replies, tree, ends)]))
+    return distinct(ix.pair_key(tree[ix.high(replies.key[rows])], replies.address[rows]))
+
+
+def _past_ends(index: ix.Index, onward: Array, ends: Array) -> Array:
+    """The keys (tree, address) of what follows the ends, up to the first router of another tree.
+    `onward` has the links' keys (router, far end)."""
+    router, passed = index.addresses.router, np.append(index.onward.key, last_hops(index))
+    planned = distinct(ix.pair_key(ix.high(passed), router[ix.low(passed)]))
+    is_on_paths = np.zeros(len(router), bool)
+    is_on_paths[ix.low(planned)] = is_on_paths[router[ix.low(index.approaches.key)]] = True
+    past = ends[:0]
+    while len(ends):
+        owners, rows = rows_under(onward, router[ix.low(ends)])
+        trees, fars = ix.high(ends[owners]), ix.low(onward[rows])
+        is_new = find(planned, ix.pair_key(trees, router[fars])) == NONE
+        after = np.setdiff1d(ix.pair_key(trees, fars)[is_new], past)
+        after = after[~_leads_back(index, onward, planned, after)]
+        past, ends = np.union1d(past, after), after[~is_on_paths[router[ix.low(after)]]]
+    return past
+
+
+def _leads_back(index: ix.Index, onward: Array, planned: Array, keys: Array) -> Array:
+    """For keys (tree, address): whether a link leads on to a router of that tree. The address may
+    then lie before the end, and be that of a router which answers from it both ways."""
+    router = index.addresses.router
+    owners, rows = rows_under(onward, router[ix.low(keys)])
+    is_on = find(planned, ix.pair_key(ix.high(keys[owners]), router[ix.low(onward[rows])])) != NONE
+    return np.bincount(owners[is_on], minlength=len(keys)) > 0
+
+
+def withdraw_proxied_arrivals(index: ix.Index) -> ix.Index:
+    """A box on the way may answer every SYN in the target's name. Where the census got no answer,
+    another vantage's counts only if its path comes as far as the prefix's last hop."""
+    key, prefixes, node = index.arrivals.key, index.prefixes, index.nodes.node
+    odd = key[prefixes.ending[ix.high(key)] != Ending.REACHED]
+    odd = odd[prefixes.last_hop[ix.high(odd)] != NONE]
+    is_short = np.zeros(len(odd), bool)
+    for chunk in chunks(len(odd)):
+        cells = walk(index, ix.low(odd[chunk]), ix.high(odd[chunk]))
+        last_hop = node[prefixes.last_hop[ix.high(odd[chunk])], None]
+        is_short[chunk] = ~((cells >= 0) & (node[cells.clip(0)] == last_hop)).any(axis=1)
+    return replace(index, arrivals=ix.Arrivals(np.setdiff1d(key, odd[is_short])))

@@ -1,0 +1,1 @@
+"""Which pairs cross some routers or links, and which have no other way. `maps.traffic` asks."""

@@ -1,0 +1,1 @@
+"""How a reader works out a pair's path and its branches from the index."""
