@@ -3,7 +3,6 @@
 import sys
 import tempfile
 from pathlib import Path
-from statistics import median
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -102,20 +101,7 @@ def _report(run: "Run", as_json: bool) -> bool:
             f"Round {run.manifest.version} took {run.round_s:.1f} s of virtual time "
             f"({run.cpu_s:.1f} s of CPU), with {run.failovers} failovers."
         )
-        print(*_use_of_slots(run), run.score.render(), sep="\n")
+        print(run.score.render())
         for failure in failures[len(run.score.failures()) :]:
             print(f"FAILED: {failure}")
     return not failures
-
-
-def _use_of_slots(run: "Run") -> list[str]:
-    """By the keeper's count. The median is over the seconds that any router had a backlog."""
-    loads = run.keeper.identities(0)
-    rates = [it.backlog_replies_per_s for it in loads for _ in range(round(it.backlog_s))]
-    if not rates:
-        return []
-    busiest = max(loads, key=lambda it: it.replies)
-    return [
-        f"Routers with a backlog gave a median of {median(rates):.1f} replies a second. The "
-        f"busiest was booked {busiest.slots_per_reply:.1f} slots a reply."
-    ]

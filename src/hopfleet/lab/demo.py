@@ -17,6 +17,7 @@ import msgspec
 from hopfleet.client import Client
 from hopfleet.coordinator.processes import die_with_parent
 from hopfleet.core.errors import HopfleetError
+from hopfleet.core.reports import RouterLoad
 from hopfleet.core.status import FleetStatus
 from hopfleet.fleet.one_round import running_processes
 from hopfleet.lab.audit import Score, audit
@@ -82,7 +83,13 @@ def run_demo(scenario: Scenario, directory: Path, progress: Progress) -> Iterato
         previous = maps[-1] if maps else None
         with _serving([*maps, run.out], api) if scenario.serves else nullcontext():
             score = audit(
-                network, run.out, counters, previous, inventory=scenario.inventory, round_s=round_s
+                network,
+                run.out,
+                counters,
+                previous,
+                inventory=scenario.inventory,
+                round_s=round_s,
+                loads=[*run.loads.values()],
             )
             verdicts = run.verdicts(counters, maps) if scenario.fault_every_s else []
             yield Outcome(
@@ -106,6 +113,7 @@ class _Run:
         self.out = directory / f"map-{version}"
         self.meter = Meter()
         self.faults: list[Fault] = []
+        self.loads: dict[str, RouterLoad] = {}  # of each identity, as the status last gave it
         self._scenario, self._directory, self._version = scenario, directory, version
         self._state, self._receipts = directory / "state", directory / f"receipts-{version}"
         self._api, self._readers = api, Readers(api)
@@ -157,7 +165,10 @@ class _Run:
 
     def _report(self, progress: Progress) -> None:
         with suppress(HopfleetError):
-            progress(f"http://{self._api}", Client(self._api, timeout_s=2 * PROGRESS_S).status())
+            status = Client(self._api, timeout_s=2 * PROGRESS_S).status()
+            if status.round:
+                self.loads |= {load.identity: load for load in status.round.hottest}
+            progress(f"http://{self._api}", status)
 
 
 def take_second_place() -> None:

@@ -10,7 +10,7 @@ import msgspec
 
 from hopfleet.coordinator.processes import die_with_parent
 from hopfleet.lab.audit import Score
-from hopfleet.lab.audit.score import Claim, Ratio
+from hopfleet.lab.audit.score import Claim, Ratio, tenths
 from hopfleet.maps.render import table
 
 LEAST_HELD = 0.9  # of ten or more rounds' intervals
@@ -72,6 +72,12 @@ _COLUMNS: dict[str, Callable[[Score], object]] = {
     "floors": lambda s: f"{s.round_s / s.floor_s:,.1f}",
     "probes": lambda s: f"{s.load.probes:,}",
     "hot load": lambda s: f"{s.load.hot_load:,}",
+    "core": lambda s: f"{s.pacing.core_replies:,}",
+    "replies/prefix": lambda s: tenths(s.pacing.replies_per_prefix),
+    "slots/prefix": lambda s: tenths(s.pacing.slots_per_prefix),
+    "slots/reply": lambda s: tenths(s.pacing.slots_per_reply),
+    "backlog/s": lambda s: tenths(s.pacing.backlog_replies_per_s),
+    "limits": lambda s: s.pacing.limits,
     "overruns": lambda s: s.load.overruns,
     "listed": lambda s: s.load.overruns_listed,
     "tight drops": lambda s: _percent(s.load.tight_drops) if s.load.tight_drops.whole else "-",

@@ -9,8 +9,10 @@ import numpy as np
 
 from hopfleet.core.errors import InputError
 from hopfleet.core.probes import Method
+from hopfleet.core.reports import RouterLoad
 from hopfleet.lab.audit.links import audit_links
 from hopfleet.lab.audit.load import audit_load
+from hopfleet.lab.audit.pacing import audit_pacing
 from hopfleet.lab.audit.paths import Pair, audit_paths
 from hopfleet.lab.audit.published import Published
 from hopfleet.lab.audit.score import Aliases, Claim, Examples, Honesty, Ratio, Score
@@ -34,10 +36,11 @@ def audit(
     inventory: bool = True,
     round_s: float | None = None,
     pairs: int = PAIRS,
+    loads: Sequence[RouterLoad] = (),
 ) -> Score:
     """`network` is as the round found it. `previous` and `inventory` say what the fleet knew.
 
-    Without `round_s`, the round's time is taken from the manifest.
+    Without `round_s`, the round's time is taken from the manifest. `loads` are the keeper's.
     """
     reader, map_, examples = Map(map_dir), Published(map_dir, network), Examples()
     if not reader.vantage_ids.keys() <= map_.vantages.keys():
@@ -69,6 +72,7 @@ def audit(
         floor_s=network.floor_s,
         real_graphs=network.real_graphs,
         load=load,
+        pacing=audit_pacing(map_, counters, loads, examples),
         targets=targets,
         links=links,
         paths=paths,

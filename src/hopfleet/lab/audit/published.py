@@ -30,8 +30,9 @@ class Published:
         self._impostors = set(np.flatnonzero(quirks & Quirk.AS_DESTINATION).tolist())
         self.manifest = json.loads((directory / "manifest.json").read_bytes())
         self.has_doubts = (directory / "doubtful_links.parquet").exists()  # older maps have none
-        doubts = ["doubtful_links"] * self.has_doubts
-        for name in ("destinations", "links", "interfaces", "hops", *doubts):
+        self.has_limits = (directory / "limits.parquet").exists()
+        optional = ["doubtful_links"] * self.has_doubts + ["limits"] * self.has_limits
+        for name in ("destinations", "links", "interfaces", "hops", *optional):
             path = directory / f"{name}.parquet"
             files = sorted(path.rglob("*.parquet")) if path.is_dir() else [path]
             try:
@@ -61,6 +62,10 @@ class Published:
         if self.prefix(address) >= 0:
             return self._impostors
         return self._anonymous.get(parse(address), set())
+
+    def limited_under(self, address: str) -> set[int]:
+        """The same in `limits`, where `::` also names all that answer from a probe's target."""
+        return self.senders(address) | (self._impostors if address == "::" else set())
 
     def prefix(self, address_or_prefix: str) -> int:
         return self.network.forwarder.locate(parse(address_or_prefix.partition("/")[0]))[0]

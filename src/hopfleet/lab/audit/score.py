@@ -41,6 +41,28 @@ class Load(msgspec.Struct):
     overflows: int
 
 
+class Pacing(msgspec.Struct):
+    last_hop_prefixes: int  # behind the largest last hop
+    last_hop_replies: int
+    slots_per_reply: float | None  # booked there; None without the keeper's figures
+    core_replies: int  # of the hottest core router
+    backlog_replies_per_s: float | None  # the median, over the seconds that any router had one
+    limits: int  # learned
+    false_limits: int  # of those, at routers that have none
+
+    @property
+    def replies_per_prefix(self) -> float:
+        return self.last_hop_replies / max(self.last_hop_prefixes, 1)
+
+    @property
+    def slots_per_prefix(self) -> float | None:
+        return self.slots_per_reply and self.slots_per_reply * self.replies_per_prefix
+
+
+def tenths(figure: float | None) -> str:
+    return "-" if figure is None else f"{figure:,.1f}"
+
+
 class Links(msgspec.Struct):
     recall: Ratio
     recall_by_address: Ratio  # on real graphs, `recall` pools a router's egress addresses
@@ -105,6 +127,7 @@ class Score(msgspec.Struct):
     floor_s: float
     real_graphs: bool
     load: Load
+    pacing: Pacing
     targets: Targets
     links: Links
     paths: Paths
@@ -137,12 +160,19 @@ class Score(msgspec.Struct):
 
     def render(self, examples: int = 0) -> str:
         load, links, paths, aliases = self.load, self.links, self.paths, self.aliases
-        floors = self.round_s / self.floor_s
+        pacing, floors = self.pacing, self.round_s / self.floor_s
         rows = {
             "round time": f"{self.round_s:,.1f} s, {floors:,.1f} times the floor",
             "probes": f"{load.probes:,}",
             "hottest router": f"{load.hottest_requests:,} requests",
             "hot load": f"{load.hot_load:,} requests",
+            "hottest core router": f"{pacing.core_replies:,} replies",
+            "largest last hop": f"{pacing.last_hop_prefixes:,} prefixes",
+            "  replies for each": tenths(pacing.replies_per_prefix),
+            "  slots for each": tenths(pacing.slots_per_prefix),
+            "  slots a reply": tenths(pacing.slots_per_reply),
+            "replies/s under backlog": tenths(pacing.backlog_replies_per_s),
+            "limits learned": f"{pacing.limits:,}, {pacing.false_limits:,} of them without cause",
             "highest peak": f"{load.highest_peak:.0%} of a router's rate",
             "overruns": f"{load.overruns:,} routers, {load.overruns_known:,} of them known",
             "  in the inventory": f"{load.overruns_listed:,}",

@@ -51,7 +51,7 @@ class Run:
     @cached_property
     def score(self) -> Score:
         evidence = self.network, self.map_dir, self.counters, self.previous_map
-        return audit(*evidence, inventory=bool(self.job.inventory))
+        return audit(*evidence, inventory=bool(self.job.inventory), loads=self.keeper.identities(0))
 
     def failures(self) -> list[str]:
         """The audit's, and those that only the simulator can see."""
