@@ -17,7 +17,7 @@ LOWERED = Job(range(1_000), (), (), settings=Settings(budget=Budget(3, 5)))
 @pytest.mark.parametrize("is_reloaded", [True, False])
 def test_a_lower_configured_rate_goes_before_a_learned_one(job, is_reloaded):
     calendar = Calendar(UNLISTED if is_reloaded else job, 1, 0.0)
-    calendar.restore([(TIGHT, LimitKind.TOTAL, 10.0, 0)])
+    calendar.learner.restore([(TIGHT, LimitKind.TOTAL, 10.0, 0)])
     if is_reloaded:
         calendar.revise(job)
     router = calendar.routers[TIGHT].router
@@ -27,6 +27,6 @@ def test_a_lower_configured_rate_goes_before_a_learned_one(job, is_reloaded):
 
 def test_a_learned_limit_leaves_the_map_once_its_router_is_listed():
     calendar = Calendar(UNLISTED, 1, 0.0)
-    calendar.restore([(TIGHT, LimitKind.TOTAL, 10.0, 0)])
+    calendar.learner.restore([(TIGHT, LimitKind.TOTAL, 10.0, 0)])
     calendar.revise(LISTED)
-    assert {kind: rate for _, kind, rate, _ in calendar.limits_changed}[LimitKind.TOTAL] is None
+    assert {kind: rate for _, kind, rate, _ in calendar.learner.changed}[LimitKind.TOTAL] is None

@@ -123,22 +123,22 @@ def test_a_tight_router_that_was_taken_for_a_piece_of_a_fast_one_gets_its_limit(
 
 def test_a_pieces_limit_goes_if_the_whole_has_outrun_it():
     ask(5, lambda *_: True, counter := new_counter())
-    counter.calendar.restore([(PIECE, Kind.TOTAL, 1.0, 0)])
+    counter.calendar.learner.restore([(PIECE, Kind.TOTAL, 1.0, 0)])
     counter.calendar.routers.identify({PIECE: ROUTER})
     assert not ask(8, lambda *_: True, counter)
-    assert not any({row[:2]: row[2] for row in counter.calendar.limits_changed}.values())
+    assert not any({row[:2]: row[2] for row in counter.calendar.learner.changed}.values())
 
 
 def test_a_limit_that_is_gone_is_lifted_only_if_probes_wait_for_it():
     for at_once, limits in (1, {Kind.TOTAL: 10}), (60, {}):
         counter = new_counter()
-        counter.calendar.restore([(ROUTER, Kind.TOTAL, 10.0, 100)])
+        counter.calendar.learner.restore([(ROUTER, Kind.TOTAL, 10.0, 100)])
         assert ask(60, lambda *_: True, counter, at_once) == limits
 
 
 def test_a_trial_that_brings_drops_is_undone_and_not_soon_repeated():
     counter, answers = new_counter(), limited(Kind.TOTAL, 10, 5)
-    counter.calendar.restore([(ROUTER, Kind.TOTAL, 10.0, 100)])
+    counter.calendar.learner.restore([(ROUTER, Kind.TOTAL, 10.0, 100)])
     assert ask(300, answers, counter) == {Kind.TOTAL: 10}
     assert 0 < answers.drops < 30
-    assert counter.calendar.limits_changed[-3] == (ROUTER, Kind.TOTAL, 10, 4 * 10 * PATIENCE_S)
+    assert counter.calendar.learner.changed[-3] == (ROUTER, Kind.TOTAL, 10, 4 * 10 * PATIENCE_S)

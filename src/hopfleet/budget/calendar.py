@@ -1,27 +1,22 @@
 """The fleet's one calendar: every shard's probes get their slots here."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
-import numpy as np
-
-from hopfleet.budget import drops, pools
+from hopfleet.budget import pools
 from hopfleet.budget._calendar import Account, Clerk, Client
-from hopfleet.budget.limits import Limit, Limits
+from hopfleet.budget.learner import Learner
 from hopfleet.budget.pace import BESIDE_PART, pace
-from hopfleet.budget.routers import LEARNED_CAUTION, LEAST_ROOM, Router, Routers
+from hopfleet.budget.routers import LEAST_ROOM, Router, Routers
 from hopfleet.budget.turns import Turns
-from hopfleet.core.addresses import Address, is_identity
+from hopfleet.core.addresses import Address
 from hopfleet.core.bookings import (
     ALIAS,
     DEAR,
     ECHO,
     LONGEST_DELAY_S,
     Booking,
-    Miss,
     Slots,
 )
-from hopfleet.core.findings import LimitKind as Kind
-from hopfleet.core.findings import LimitRow
 from hopfleet.core.job import Job
 from hopfleet.core.probes import LATEST_SEND_S
 
@@ -41,10 +36,6 @@ REMEMBERED_PART = 0.5  # of the last round's replies
 # say. They get what fits beside that router's own slots.
 BUNCHES = 1 << 15
 
-FITTED_REPLIES = 512  # of a router, by which its misses are judged
-REST_S = 1.0
-RESTORED_PATIENCE = 200  # at least
-
 
 class _Shard(Client):
     __slots__ = ("epoch", "heard_at", "last", "serial")
@@ -60,15 +51,14 @@ class Calendar:
     def __init__(self, job: Job, epoch: int, now: float) -> None:
         self.routers = Routers(job, now)
         self._turns = Turns(self.routers)
-        self.limits_changed: list[LimitRow] = []
         self._epoch, self._is_open = epoch, False
         self._shards: dict[int, _Shard] = {}
         self._pools = pools.Pools(self.routers.usual.reserve, now)
         self._aliasing, self._paced_for = Account(), -1.0
         self._served_at = 0.0
-        self._limited: set[Address] = set()  # under which limits have been told
         self._remembered = 0
         self._clerk = clerk = Clerk()
+        self.learner = Learner(self.routers, clerk.replies_of)
         clerk.interfaces, clerk.pools = self.routers, self._pools
         clerk.hops = [Account() for _ in range(256)]
         clerk.bunches = [Account() for _ in range(BUNCHES)]
@@ -83,7 +73,7 @@ class Calendar:
         for router in self.routers.by_identity.values():
             if router.name and router.limits:  # the inventory is believed
                 router.limits = None
-                self._impose(router)
+                self.learner.impose(router)
         self._pools.revise(self.routers.usual.reserve)
         self._paced_for = -1.0
         self._pace_clerk(job)
@@ -101,19 +91,6 @@ class Calendar:
         """Count replies that came under an earlier calendar of this round."""
         self._clerk.answering += sum(not self.routers[address].replies for address in replies)
         self.routers.credit(replies)
-
-    def restore(self, rows: Iterable[LimitRow]) -> None:
-        """Limits that were learned before. The last row of an address and kind stands. Each
-        restoring brings its trial nearer, or one that holds up few probes would never get any."""
-        standing = {row[:2]: row[2:] for row in rows}
-        for (address, kind), (rate, patience) in standing.items():
-            if rate is None:
-                continue
-            if limits := self._limits_of(router := self._router(address)):
-                limits.hold(Kind(kind), Limit(rate, max(patience // 2, RESTORED_PATIENCE)))
-                self._impose(router)
-            else:  # it has been listed since
-                self.limits_changed.append((address, kind, None, 0))
 
     def book(self, booking: Booking, now: float, authority_until: float) -> Slots:
         shard = self._shards.get(booking.shard)
@@ -172,9 +149,9 @@ class Calendar:
             self.routers.suspect(a, b)
         clerk.settle(shard, booking.answers, now)
         for address, vantage, refused in clerk.watched:
-            self._hear(self._router(address), vantage, refused)
+            self.learner.hear(self._router(address), vantage, refused)
         clerk.watched.clear()
-        self._take_misses(booking.misses)
+        self.learner.take_misses(booking.misses)
         known = max(clerk.answering, self._remembered, ALIAS_INTERFACES)
         if known > 1.02 * self._paced_for:
             self._paced_for, slot_s = known, self.routers.usual.slot_s
@@ -211,86 +188,6 @@ class Calendar:
             part = min(ECHO_PART * (len(whole.addresses) + len(whole.hosted)), MOST_ECHO_PART)
             echoes.slot_s = whole.pace.slot_s / (1.0 if whole.name else part)
             gates.append(echoes)
-        if (limits := router.limits) is None or (flags & ECHO and flags & ALIAS):
+        if flags & ECHO and flags & ALIAS:
             return gates
-        for kind, rate in limits.rates.items():
-            if kind is Kind.SOURCE or (kind is Kind.UNREACHABLES and flags & DEAR):
-                key = (kind, vantage) if kind is Kind.SOURCE else kind
-                gates.append(router.gates.get(key) or router.gates.setdefault(key, Account()))
-                self.routers.set_pace(gates[-1], self.routers.learned(rate))
-                gates[-1].caution = LEARNED_CAUTION
-        return gates
-
-    def _limits_of(self, router: Router) -> Limits | None:
-        """The inventory is believed."""
-        if router.limits is None and router.name is None:
-            router.limits = Limits()
-        return router.limits
-
-    def _take_misses(self, misses: list[Miss]) -> None:
-        due: dict[Router, Limits] = {}
-        for address, at, vantage, refused, is_sure in misses:
-            limits = self._limits_of(router := self._router(address))
-            if limits and limits.miss(address, at, vantage, refused, is_sure):
-                due[router] = limits
-        for router, limits in due.items():
-            # An identity may be only a piece of a router, or hold another router too.
-            family = [a for each in (router.whole, *router.whole.hosted) for a in each.addresses]
-            groups = {len(it): it for it in (router.addresses, family, [limits.most_missed])}
-            if not any(map(self._fit, groups.values())) and limits.take_rest():
-                router.owe(REST_S, self.routers.now)
-
-    def _replies_of(self, addresses: list[Address]) -> drops.Probes:
-        interfaces = [self.routers[address] for address in addresses]
-        packed = b"".join([self._clerk.replies_of(each, FITTED_REPLIES) for each in interfaces])
-        replies = np.frombuffer(packed, drops.PROBE)
-        return replies[np.argsort(replies["at"], kind="stable")[-FITTED_REPLIES:]]
-
-    def _fit(self, addresses: list[Address]) -> bool:
-        """Whether one bucket for them all explains their misses."""
-        replies, pieces = self._replies_of(addresses), map(self._router, addresses)
-        since = replies["at"].min(initial=np.inf)
-        suspects = {
-            it: it.limits for it in dict.fromkeys(pieces) if it.limits and it.limits.is_suspect
-        }
-        misses = [m for it in suspects.values() for m in it.misses_of(addresses) if m[0] > since]
-        if not is_identity(addresses[0]):  # other vantages may hear other routers under it
-            replies = replies[np.isin(replies["vantage"], [miss[1] for miss in misses if miss[3]])]
-        since = max([since, *(limits.forgotten_at for limits in suspects.values())])
-        found = drops.explain(replies, misses, since)
-        for router, limits in suspects.items():
-            if limits.learn(found, router.pace.budget.rate):
-                self._impose(router)
-        return bool(found)
-
-    def _hear(self, router: Router, vantage: int, refused: bool) -> None:
-        if (limits := router.limits) is None:
-            return
-        if limits.is_inherited:
-            limits.refute(self._replies_of(router.addresses))
-            self._impose(router)
-        keys = {Kind.SOURCE: (Kind.SOURCE, vantage), Kind.UNREACHABLES: Kind.UNREACHABLES}
-        accounts = {
-            kind: router.gates.get(keys[kind]) if kind else router  # type: ignore[call-overload]
-            for kind in limits.rates
-        }
-        for kind in (Kind.SOURCE, Kind.UNREACHABLES)[: 1 + refused]:
-            if gate := accounts.get(kind):
-                gate.replies += 1
-        binding = [kind for kind, account in accounts.items() if account and account.waiting]
-        if limits.hear(binding):
-            self._impose(router)
-
-    def _impose(self, router: Router) -> None:
-        if router.limits:
-            router.limits.drop_above(router.pace.budget.rate)
-        self.routers.review(router)
-        standing = router.limits.standing if router.limits else {}
-        # A row under another of its addresses would outlive the change.
-        others = self._limited.intersection(router.addresses) - {router.face.address}
-        self._limited -= others
-        self._limited.add(router.face.address)
-        for kind in Kind:
-            rate, patience = standing.get(kind) or (None, 0)
-            self.limits_changed += [(address, kind, None, 0) for address in sorted(others)]
-            self.limits_changed.append((router.face.address, kind, rate, patience))
+        return gates + self.learner.gates(router, vantage, bool(flags & DEAR))

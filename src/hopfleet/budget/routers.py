@@ -308,14 +308,16 @@ class Routers(dict[Address, Interface]):
         account.opens_at = self._opened_at + full.slot_s  # an earlier calendar may have taken that
 
     def _heat(self, router: Router, slot_s: float) -> float:
+        """The hottest router is so by its configured budget. Planners allow themselves shares of
+        its load, and a learned limit must not let them ask more of every other router."""
         whole = router.whole
         family = whole, *whole.hosted
-        load_s = sum([each.replies + each.queued for each in family]) * slot_s
-        load_s = max(load_s, *[each.busiest_gate_s for each in family])
+        load = sum([each.replies + each.queued for each in family])
+        load_s = max(load * slot_s, *[each.busiest_gate_s for each in family])
         for each in family:
             self.heated[each.identity] = load_s
-        if load_s > self.hottest_s or whole is self._hottest:
-            self.hottest_s, self._hottest = load_s, whole
+        if load * whole.pace.slot_s > self.hottest_s or whole is self._hottest:
+            self.hottest_s, self._hottest = load * whole.pace.slot_s, whole
         return load_s
 
     def _router(self, identity: Address) -> Router:

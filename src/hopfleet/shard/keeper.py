@@ -73,7 +73,7 @@ class Keeper:
             counts = last.index.addresses
             replies = zip(packed(counts.address), counts.replies.tolist(), strict=True)
             self.calendar.remember({address: count for address, count in replies if count})
-        self.calendar.restore(
+        self.calendar.learner.restore(
             [*(read_limits(last.directory) if last else ()), *to_rows(tables["limits"])]
         )
         self._history = [(name, part) for name in SHARED for part in _parts(tables[name])]
@@ -89,8 +89,8 @@ class Keeper:
         routers, had = self.calendar.routers, report.cursors
         self._moved.take(routers.moved)
         self._heat.take(routers.heated)
-        self._limits += self.calendar.limits_changed
-        self.calendar.limits_changed.clear()
+        self._limits += self.calendar.learner.changed
+        self.calendar.learner.changed.clear()
         first = max(had.news, len(self._history) if report.informed else 0)
         cursor, news = self._news_for(report.shard, first)
         resolves = report.shard == self._job.settings.shards - 1
