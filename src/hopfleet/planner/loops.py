@@ -1,150 +1,141 @@
-"""A prefix that loops shows each link into its last hop from the other side."""
+"""A prefix that loops shows each link into its last hop from the other side.
 
-import math
+A packet goes round until it expires, so far enough out any vantage's flow shows its own way back,
+whatever its distance. The last hop itself is asked only about a way back that is new.
+"""
+
+from collections import Counter
+from collections.abc import Iterator
 from contextlib import suppress
 from itertools import cycle, islice
 
 from hopfleet.planner import constants
 from hopfleet.planner.effort import stopping_point
 from hopfleet.planner.graph import Arc, Interface
-from hopfleet.planner.probing import Footprint, Unsent
+from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.search import Aim
 from hopfleet.planner.tracer import Tracer
-from hopfleet.planner.tree import Place, Tree
+from hopfleet.planner.tree import Tree
+
+CARE = 3  # times the MDA's flows where routers have room, as vantages' ways are not equally likely
 
 
 async def turn_back(tracer: Tracer, tree: Tree, prefix: int) -> None:
     """`prefix` is a member of the tree, and loops."""
+    loop = _Loop(tracer, tree, prefix)
+    await loop.search()
     tree.refresh()
-    end, turns = tracer.graph.end.node, []
-    last_hops = [node for node, arcs in tree.next.items() if arcs[0].far is end]
-    for node, arcs in tree.next.items():
-        entering = [arc for arc in arcs if arc.far in last_hops and not arc.between]
-        keys = [tracer.claim(*_name(arc)) for arc in entering]
-        if node.before and any(keys):
-            entries = {each for arc in entering for each in arc.interfaces}
-            turn = _Turn(tracer, tree, prefix, entering[0].links[0].far, entries)
-            turns.append(turn.run(entering[0].links[0].near, [key for key in keys if key]))
-    # A tree has only one of the branches that other trees have searched.
-    for node in last_hops:
-        known = {link.arc for each in node.interfaces for link in each.before if not link.between}
-        if any(hash(_name(arc)) not in tracer.searched for arc in known):
-            last_hop = node.interfaces[0]
-            turns.append(_Turn(tracer, tree, prefix, last_hop, set()).run(last_hop, []))
-    await tracer.tasks.gather([*turns, _circle(tracer, tree, prefix)])
+    arcs = [arc for node, arcs in tree.next.items() if node.before for arc in arcs]
+    ways_in = [arc for arc in arcs if tree.ends_at(arc.far) and not arc.between]
+    await tracer.tasks.gather(map(loop.search_along, ways_in))
 
 
-async def _circle(tracer: Tracer, tree: Tree, prefix: int) -> None:
-    """The tree may lack a way in. But a packet goes round until it expires, so far enough out any
-    vantage's flow shows its own way back, whatever its distance."""
-    base = tree.base or tree
-    vantages = [vantage for [(vantage, _)] in base.doors.values()]
-    turns = cycle(tracer.random.sample(vantages, len(vantages)))
-    after: dict[Interface, dict[Interface, None]] = {}  # that this loop has shown, both ways round
-    has_found = False
-
-    async def send(vantage: int) -> None:
-        nonlocal has_found
-        flow = tracer.flows.draw(vantage, prefix, tree.destination.rank)
-        spine = base.spine(tracer.graph.vantages[vantage].node)
-        hop = min(sum(arc.length for arc in spine) + constants.LONG_LOOK, constants.LONGEST_PATH)
-        known = [*after] or [k for goal in [tree.goal] if goal for k in _beside(goal)]
-        with suppress(Unsent):
-            if not (one := await tracer.test(tree, flow, hop, _evenly(known), "circle")):
-                return
-            likely = [*after.get(one, _beside(one)[1:])]
-            if not (other := await tracer.test(tree, flow, hop + 1, _evenly(likely), "circle")):
-                return
-            both = {(one.address, other.address, 0), (other.address, one.address, 0)}
-            has_found |= not both <= tracer.proving.proven
-            after.setdefault(one, {})[other] = after.setdefault(other, {})[one] = None
-            await tracer.proving.prove(flow, hop, hop + 1)
-            if (other.address, one.address, 0) not in tracer.proving.proven:
-                await tracer.test(tree, flow, hop + 2, _evenly([one]), "circle")
-                await tracer.proving.prove(flow, hop + 1, hop + 2)
-
-    sent = 0
-    for _ in range(constants.MOST_WAVES):
-        ways = sum(map(len, after.values())) // 2
-        due = math.ceil(stopping_point(ways + 1) * math.sqrt(tracer.effort.care))
-        wave = min(due - sent, constants.TRIES + sent, constants.WIDEST_WAVE)
-        if wave <= 0 or (sent and not after):
-            return
-        # A first look is owed, and so is the whole search once that has shown a new link.
-        is_owed = sent < max(constants.AIMED_TRIES, stopping_point(ways + 1) * has_found)
-        routers = filter(None, (tree.goal, *after))
-        if not (is_owed or all(tracer.allows(tree, "circle", each) for each in routers)):
-            return
-        sent += wave
-        await tracer.tasks.gather(map(send, islice(turns, wave)))
-
-
-def _beside(interface: Interface) -> list[Interface]:
-    """Itself, and then one of each router that leads to its own."""
-    return [interface, *(k.interfaces[0] for k in interface.node.ways_in if k.interfaces)]
-
-
-def _evenly(likely: list[Interface]) -> Footprint:
-    likely = likely[: constants.FOOTPRINT]
-    return [(each.address, 0.9 / len(likely)) for each in likely]
-
-
-def _name(arc: Arc) -> tuple[int, ...]:
-    return arc.far.key, arc.near.key, len(arc.interfaces)
-
-
-class _Turn:
-    """From the last hop back along the links that end at `entries`, or along any."""
-
-    def __init__(
-        self, tracer: Tracer, tree: Tree, prefix: int, last_hop: Interface, entries: set[Interface]
-    ) -> None:
+class _Loop:
+    def __init__(self, tracer: Tracer, tree: Tree, prefix: int) -> None:
         self._tracer, self._tree, self._prefix = tracer, tree, prefix
-        self._last_hop, self._entries = last_hop, entries
-        self._ways_back: set[Interface] = set()
-        self._met: set[Interface] = set()
-        self._aim = Aim()
+        self._beside: dict[Interface, dict[Interface, None]] = {}  # in one flow, both ways round
+        self._hops: dict[int, int] = {}  # at which each vantage meets a way back
+        self._ways_back = Counter[Interface]()  # and the flows that took each
+        self._has_found = False
 
-    async def run(self, through: Interface, keys: list[int]) -> None:
-        """`through` is the last hop, or the router before it that the flows should pass."""
-        tracer, aim, asked = self._tracer, self._aim, 0
-        hops = through is not self._last_hop
+    async def search(self) -> None:
+        """From all vantages in turn, since the tree may lack a way in."""
+        tracer, tree, aim = self._tracer, self._tree, Aim()
+        vantages = [vantage for [(vantage, _)] in (tree.base or tree).doors.values()]
+        turns = cycle(tracer.random.sample(vantages, len(vantages)))
         for _ in range(constants.MOST_WAVES):
-            # A new way in is owed its search, but not flows that mostly go astray.
-            is_owed = keys and aim.sent <= 2 * aim.hits + constants.AIMED_TRIES
-            routers = self._last_hop, *self._met
-            if not (is_owed or all(tracer.allows(self._tree, "loop", each) for each in routers)):
-                break
-            width = max(len(self._ways_back), len(self._entries) or 2)
-            self._tree.refresh()
-            places = []
-            for _ in range(aim.wave(stopping_point(width) - aim.hits)):
-                if place := tracer.draw_place(self._tree, through.node, asked):
-                    asked |= 1 << place[0]
-                    places.append((place[0], place[1] + hops))
-            await tracer.tasks.gather(self._send(place, through) for place in places)
-        if aim.hits < stopping_point(len(self._entries)) / 2:
-            tracer.searched.difference_update(keys)
-        else:
-            tracer.finish_searches(keys)
-
-    async def _send(self, place: Place, through: Interface) -> None:
-        tracer, tree, entries, (vantage, hop) = self._tracer, self._tree, self._entries, place
-        flow = tracer.flows.draw(vantage, self._prefix, tree.destination.rank)
-        footprint = [(self._last_hop.address, constants.PASSING)]
-        with suppress(Unsent):
-            last = await tracer.test(tree, flow, hop, footprint, "loop")
-            self._met.update([last] if last else ())
-            if last and last.node in self._last_hop.node.before:  # a longer or a shorter branch
-                last = await tracer.test(tree, flow, hop := hop + 1, footprint, "loop")
-            if last is None or (last not in entries and last.node is not self._last_hop.node):
+            routers = filter(None, (tree.goal, *self._beside))
+            has_room = all(tracer.allows(tree, "loop", each) for each in routers)
+            due = stopping_point(len(self._ways_back) + 1)
+            # A first look is owed, and so is the whole search once that has shown a new link.
+            due = CARE * due if has_room else due if self._has_found else constants.AIMED_TRIES
+            if not (wave := aim.wave(min(due - aim.sent, constants.TRIES * (1 + aim.hits)))):
                 return
-            likely = [link.near for link in last.before[:1]] or [through]
-            footprint = [(likely[0].address, constants.PASSING)]
-            if back := await tracer.test(tree, flow, hop + 1, footprint, "loop"):
-                self._met.add(back)
-                is_elsewhere = last.is_shared and back.node is not through.node and bool(back.after)
-                if not entries or (last in entries and not is_elsewhere):
-                    self._aim.hits += 1
-                    self._ways_back.add(back)
-                await tracer.proving.prove(flow, hop, hop + 1)
+            await tracer.tasks.gather(map(self._send, islice(turns, wave)))
+            aim.hits = self._ways_back.total()
+            if not aim.hits:
+                return
+
+    async def search_along(self, arc: Arc) -> None:
+        """A way in that few of those flows have taken."""
+        tracer, aim = self._tracer, Aim()
+        if not (key := tracer.claim(arc.far.key, arc.near.key, len(arc.interfaces))):
+            return
+        vantages, before = self._vantages_by(arc), sum(self._flows_along(arc))
+        for _ in range(constants.MOST_WAVES):
+            flows = self._flows_along(arc)
+            aim.hits = sum(flows) - before
+            lacking = stopping_point(max(len(flows), len(arc.interfaces))) - sum(flows)
+            # It is owed its search, but not flows that mostly go astray.
+            is_owed = aim.sent <= 2 * aim.hits + constants.AIMED_TRIES
+            if is_owed or all(tracer.allows(self._tree, "loop", each) for each in self._beside):
+                await tracer.tasks.gather(map(self._send, islice(vantages, aim.wave(lacking))))
+        if before + aim.hits < stopping_point(len(arc.interfaces)) / 2:
+            tracer.searched.discard(key)
+        else:
+            tracer.finish_searches([key])
+
+    def _vantages_by(self, arc: Arc) -> Iterator[int]:
+        near, asked = arc.links[0].near, 0
+        while True:
+            self._tree.refresh()
+            if not (place := self._tracer.draw_place(self._tree, near.node, asked)):
+                return
+            asked |= 1 << place[0]
+            yield place[0]
+
+    def _flows_along(self, arc: Arc) -> list[int]:
+        """For each of its ways back. An address that hides its ingress is beside others' too."""
+        near = arc.links[0].near.node
+        return [
+            flows
+            for back, flows in self._ways_back.items()
+            if any(
+                last in arc.interfaces and not (last.is_shared and back.node is not near)
+                for last in self._beside[back]
+            )
+        ]
+
+    async def _send(self, vantage: int) -> None:
+        tracer, tree, proving = self._tracer, self._tree, self._tracer.proving
+        flow = tracer.flows.draw(vantage, self._prefix, tree.destination.rank)
+        if not (hop := self._hops.get(vantage)):
+            spine = (tree.base or tree).spine(tracer.graph.vantages[vantage].node)
+            hop = min(sum(k.length for k in spine) + constants.LONG_LOOK, constants.LONGEST_PATH)
+        likely = self._ways_back if vantage in self._hops else self._beside
+        with suppress(Unsent):
+            if not (one := await self._ask(flow, hop, [*likely] or _around(tree.goal))):
+                return
+            if one in self._ways_back and self._is_proven(one):
+                self._ways_back[one] += 1
+                self._hops[vantage] = hop
+                return
+            after = [*self._beside.get(one, _around(one)[1:])]
+            if not (other := await self._ask(flow, hop + 1, after)):
+                return
+            is_last = other in self._ways_back or tree.ends_at(one.node)
+            self._ways_back[other if is_last else one] += 1
+            self._hops.setdefault(vantage, hop + is_last)
+            self._beside.setdefault(one, {})[other] = self._beside.setdefault(other, {})[one] = None
+            there, back = (one.address, other.address, 0), (other.address, one.address, 0)
+            self._has_found |= not {there, back} <= proving.proven
+            await proving.prove(flow, hop, hop + 1)
+            if back not in proving.proven:
+                await self._ask(flow, hop + 2, [one])
+                await proving.prove(flow, hop + 1, hop + 2)
+
+    def _is_proven(self, back: Interface) -> bool:
+        proven = self._tracer.proving.proven
+        return any((last.address, back.address, 0) in proven for last in self._beside[back])
+
+    async def _ask(self, flow: Flow, hop: int, likely: list[Interface]) -> Interface | None:
+        likely = likely[: constants.FOOTPRINT]
+        footprint = [(each.address, 0.9 / len(likely)) for each in likely]
+        return await self._tracer.test(self._tree, flow, hop, footprint, "loop")
+
+
+def _around(interface: Interface | None) -> list[Interface]:
+    """Itself, and then one of each router that leads to its own."""
+    if interface is None:
+        return []
+    return [interface, *(k.interfaces[0] for k in interface.node.ways_in if k.interfaces)]
