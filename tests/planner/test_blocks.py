@@ -1,12 +1,14 @@
 """Targets without an origin are told apart by their last hops."""
 
 from collections import defaultdict
+from dataclasses import fields, replace
 
+import numpy as np
 import pytest
 
 from hopfleet.core.addresses import parse
-from hopfleet.core.job import Settings
-from hopfleet.planner.blocks import by_last_hop
+from hopfleet.core.job import Settings, Targets
+from hopfleet.planner.blocks import blocks_of, by_last_hop
 from tests.support.lab import tiny
 from tests.support.scripted import Round
 
@@ -21,6 +23,28 @@ def test_neighbouring_last_hops_of_one_network_are_one_origins():
 
 def test_customers_that_one_provider_has_numbered_stay_apart():
     assert origins("f::1", "a::1", "f::2") == [[0], [1], [2]]
+
+
+def dealt(sizes, shards):
+    """Each shard's blocks, for origins of these sizes."""
+    job = tiny(4).job(settings=Settings(shards=shards))
+    asn = np.repeat(np.arange(1, len(sizes) + 1), sizes)
+    rows = {k.name: getattr(job.targets, k.name)[asn * 0] for k in fields(Targets)}
+    job = replace(job, targets=Targets(**rows | {"asn": asn}))
+    parts = [blocks_of(job, shard) for shard in range(shards)]
+    assert sorted(np.concatenate([k for part in parts for k in part])) == [*range(len(asn))]
+    return parts
+
+
+def test_one_huge_origin_keeps_all_shards_busy():
+    loads = [sum(map(len, part)) for part in dealt([200_000, *[100] * 500], 8)]
+    assert max(loads) < 1.1 * min(loads)
+
+
+def test_shards_get_a_like_mix_of_large_and_small_origins():
+    parts = dealt([5_000 // rank for rank in range(1, 2_001)], 4)
+    assert sum(map(len, parts)) == 2_000
+    assert max(map(len, parts)) < 1.1 * min(map(len, parts))
 
 
 @pytest.mark.parametrize("shards", [1, 3])

@@ -4,8 +4,9 @@ Targets without an origin are first put in blocks by address. Those serve only t
 last hops then tell the origins apart.
 """
 
+import math
 from collections.abc import Iterator, Mapping
-from itertools import pairwise
+from itertools import compress, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,16 +22,35 @@ MOST_WITHOUT_ORIGIN = 512  # prefixes, when addresses are all there is to go by
 SPARSE_BITS = 5
 
 # Rough costs in probes, to balance shards.
-PREFIX_COST, PAIR_COST = 7, 2.5
+PREFIX_COST, PAIR_COST = 25, 4
+SMALLEST_SLICE = 10_000  # prefixes; each slice of an origin needs trees of its own
 
 
 def blocks_of(job: Job, shard: int) -> list[Prefixes]:
-    """One shard's blocks, largest first: a large one may hold the round up."""
+    """One shard's blocks, largest first: a large one may hold the round up.
+
+    Origins are dealt out by size, so shards get a like mix, and a wrong cost matters little.
+    """
+    shards, asn = job.settings.shards, job.targets.asn
+
+    def cost(block: Prefixes) -> int:
+        return PREFIX_COST * len(block) + PAIR_COST * len(job.vantages)
+
     blocks = list(_blocks(job.targets))
-    costs = np.array([PREFIX_COST * len(block) for block in blocks]) + PAIR_COST * len(job.vantages)
-    middles = (np.cumsum(costs) - costs / 2) / max(costs.sum(), 1)
-    owners = (middles * job.settings.shards).astype(int)
-    own = [block for block, owner in zip(blocks, owners, strict=True) if owner == shard]
+    most = max(sum(map(cost, blocks)) / shards / PREFIX_COST, 2 * SMALLEST_SLICE)
+    origins = (block for block in blocks if asn[block[0]])
+    lots = [[each] for k in origins for each in np.array_split(k, math.ceil(len(k) / most))]
+    # Neighbours without an origin stay together, as they may turn out to have one.
+    others = [block for block in blocks if not asn[block[0]]]
+    costs = np.array([*map(cost, others)])
+    runs = ((np.cumsum(costs) - costs / 2) / max(costs.sum(), 1) * shards).astype(int)
+    lots += [list(compress(others, runs == run)) for run in np.unique(runs)]
+
+    loads, own = [0] * shards, []
+    for lot in sorted(lots, key=lambda lot: -sum(map(cost, lot))):
+        lightest = loads.index(min(loads))
+        loads[lightest] += sum(map(cost, lot))
+        own += lot * (lightest == shard)
     return sorted(own, key=len, reverse=True)
 
 
