@@ -5,7 +5,7 @@ from random import Random
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
 from hopfleet.planner.census import End
-from hopfleet.planner.leads import follow_leads, note_ends
+from hopfleet.planner.leads import Leads, note_ends
 from hopfleet.planner.tracer import Tracer
 from tests.support.instant import InstantProber, address
 from tests.support.lab import tiny
@@ -30,7 +30,7 @@ def proven(tracer):
 def test_a_stray_reply_is_tied_to_the_routers_around_it_and_to_its_bundle():
     prober, tracer = tracer_of(lambda flow: ["a", "b", f"c{flow.number % 2}", "d"])
     prober.run(tracer.ask(tracer.flows.draw(0, 0, 0), 3, (), "sort"))
-    prober.run(follow_leads(tracer, lambda: True))
+    prober.run(Leads(tracer).finish())
     assert proven(tracer) >= {(b"a", b"b"), (b"b", b"c0"), (b"b", b"c1"), (b"c0", b"d")}
 
 
@@ -38,7 +38,7 @@ def test_a_reply_that_has_got_its_link_meanwhile_costs_nothing():
     prober, tracer = tracer_of(lambda flow: ["a", "b", "c"])
     far = prober.run(tracer.ask(tracer.flows.draw(0, 0, 0), 3, (), "sort"))
     tracer.graph.link(tracer.graph.interface(address("b")), far, ())
-    prober.run(follow_leads(tracer, lambda: True))
+    prober.run(Leads(tracer).finish())
     assert len(prober.sent) == 1
 
 
@@ -47,5 +47,5 @@ def test_a_last_hop_that_only_the_censuss_flow_reaches_gets_its_link():
     number = tracer.flows.steady(0, 0, 0).number
     tracer.graph.interface(address("rare"))
     note_ends(tracer, {0: End(Ending.DARK, address("rare"), 3, 0)}, rank=0)
-    prober.run(follow_leads(tracer, lambda: True))
+    prober.run(Leads(tracer).finish())
     assert (b"b", b"rare") in proven(tracer)

@@ -7,7 +7,7 @@ import pytest
 from hopfleet.lab.emulator import Routers
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.checks import check_steps
-from hopfleet.planner.leads import follow_leads
+from hopfleet.planner.leads import Leads
 from hopfleet.planner.loops import turn_back
 from hopfleet.planner.proving import Proving
 from hopfleet.planner.search import Search
@@ -99,5 +99,5 @@ def test_a_known_router_that_sorting_meets_off_the_tree_is_followed_to_its_new_l
     tree.destination.networks.add(b"")  # so that the trial asks the last hop outside
     prober.run(Trial(tracer, tree, 1, 0).is_suspect())
     prober.run(tracer.pairings.finish())
-    prober.run(follow_leads(tracer, lambda: True))
+    prober.run(Leads(tracer).finish())
     assert len([pair for pair in tracer.proving.proven if pair[0] == address("r")]) == 8

@@ -1,10 +1,9 @@
 """Replies that no link explains, and that no walk has followed up."""
 
 from collections import defaultdict
-from collections.abc import Callable, Mapping
+from collections.abc import Container, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from itertools import takewhile
 
 from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
@@ -13,6 +12,8 @@ from hopfleet.planner.graph import Interface, Node, key_of
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.tracer import Lead, Tracer
 from hopfleet.planner.tree import Tree
+
+FIRST_LEADS = 8  # at once after one router, and more for each that brings no others
 
 
 @dataclass
@@ -51,25 +52,28 @@ async def _step_on(tracer: Tracer, tree: Tree, flow: Flow, hop: int, at: Interfa
             note_reply(tracer, tree, flow, hop + 1, reply)
 
 
-async def follow_leads(tracer: Tracer, is_mapped: Callable[[], bool]) -> None:
-    """A flow that has met an unknown interface crosses a new link, however few others do.
-    Searches come across most of these anyway, so they get some time first."""
-    leads, group = tracer.leads, Group(tracer.tasks)
-    forks = defaultdict[Node, _Fork](lambda: _Fork(Turnstile(tracer.tasks, constants.FIRST_LEADS)))
+class Leads:
+    """A flow that has met an unknown interface crosses a new link, however few others do. Its
+    block's searches come across most of these anyway, so they go first."""
 
-    def start(until_s: float) -> None:
-        for far in [*takewhile(lambda each: leads[each].at_s <= until_s, leads)]:
-            flow, hop, _ = leads.pop(far)
-            if not far.before and tracer.claim(key_of(far.address)):
-                own = replace(flow, results={**flow.results})
-                group.start(_follow(tracer, far, own, hop, forks))
+    def __init__(self, tracer: Tracer) -> None:
+        self._tracer, self._group = tracer, Group(tasks := tracer.tasks)
+        self._forks = defaultdict[Node, _Fork](lambda: _Fork(Turnstile(tasks, FIRST_LEADS)))
 
-    while not is_mapped():
-        await tracer.prober.sleep(constants.REPRICE_S)
-        start(tracer.prober.now - constants.LEAD_S)
-    for _ in range(constants.TRIES):  # one lead brings others, and the round waits for them
-        start(tracer.prober.now)
-        await group.finish()
+    def follow(self, prefixes: Container[int] | None = None) -> None:
+        """Those of flows toward these, or all."""
+        tracer = self._tracer
+        for far, (flow, hop, _) in [*tracer.leads.items()]:
+            if far.before or prefixes is None or flow.prefix in prefixes:
+                del tracer.leads[far]
+                if not far.before and tracer.claim(key_of(far.address)):
+                    own = replace(flow, results={**flow.results})
+                    self._group.start(_follow(tracer, far, own, hop, self._forks))
+
+    async def finish(self) -> None:
+        for _ in range(constants.TRIES):  # one lead brings others, and the round waits for them
+            self.follow()
+            await self._group.finish()
 
 
 async def _follow(

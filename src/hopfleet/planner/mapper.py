@@ -7,6 +7,7 @@ from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.absentees import Absentees
 from hopfleet.planner.census import Census
+from hopfleet.planner.leads import Leads
 from hopfleet.planner.origin import Crew, Origin
 from hopfleet.planner.probing import Row
 from hopfleet.planner.spanning import Spanning
@@ -29,7 +30,7 @@ class Mapper:
         *,
         replaces: bool,
     ) -> None:
-        self.tracer, self.census = tracer, census
+        self.tracer, self.census, self.leads = tracer, census, Leads(tracer)
         self._crew = crew = Crew(tracer, census, Spanning(tracer), Spines(tracer), placed)
         self.absentees = Absentees(tracer, crew.spanning, crew.spines, saved)
         self._targets, self._replaces = targets, replaces
@@ -67,6 +68,7 @@ class Mapper:
         self._sorting.leave()
         self._sorted += 1
         await origin.place()
+        self.leads.follow(set(prefixes))
         then(prefixes)
         self._done += 1
         for route in origin.routes:

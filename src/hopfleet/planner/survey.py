@@ -20,7 +20,6 @@ from hopfleet.planner import constants
 from hopfleet.planner.blocks import blocks_of
 from hopfleet.planner.census import Census
 from hopfleet.planner.encore import Encore
-from hopfleet.planner.leads import follow_leads
 from hopfleet.planner.ledger import Ledger
 from hopfleet.planner.mapper import Mapper
 from hopfleet.planner.probing import Prober, Progress, Row
@@ -117,9 +116,9 @@ class Survey:
         mapper, tasks = self._mapper, self._prober.tasks
         self._is_mapped = False
         sample = tasks.spawn(self._sample())
-        leads = tasks.spawn(follow_leads(mapper.tracer, lambda: self._is_mapped))
         await blocks
         self._is_mapped = True
+        leads = tasks.spawn(mapper.leads.finish())
         await self.census.redeem()
         await mapper.absentees.catch_up(set(self.census.trusted()), mapper.tracer.at_once)
         await mapper.absentees.prove_ways_out(self.census.vantages.bad)
