@@ -46,7 +46,15 @@ STEPS = {
     "ask_for_faces": "faces",
     "turn_back": "tree loops",
     "list_branches": "unsteady",
-    "follow_leads": "leads",
+    "Comparison._screen": "membership",
+    "Comparison.fits": "membership",
+    "Comparison._find_last_hops": "membership",
+    "Contrast.explains": "odd answers",
+    "Contrast.test_for": "suspects",
+    "Comparison._shows": "suspects",
+    "Comparison._divide": "dividing",
+    "Contrast._mend": "mending",
+    "Leads.follow": "leads",
     "look_past_targets": "past targets",
     "Sample.run": "sample",
     "Proving.prove": "proofs",
@@ -57,7 +65,7 @@ STEPS = {
     "Aliasing.ask": "alias probes",
     "Origin.place": "placing",
 }
-POLLS_FOR_BLOCKS = {"follow_leads", "Survey._sample"}
+POLLS_FOR_BLOCKS = {"Survey._sample"}
 BIN_S = 10
 
 
