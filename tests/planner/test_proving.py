@@ -54,7 +54,7 @@ def pairs(*texts):
 def test_many_flows_share_one_proof():
     bench = Bench(lambda _: "a b")
     assert all(bench.see_at_once(1, 2, flows=10))
-    assert len(bench.prober.sent) == 2 * 10 + 18
+    assert len(bench.prober.sent) == 2 * 10 + 19
     assert bench.prober.rows["links"] == [(address("a"), address("b"), 0, False)]
 
 
@@ -133,7 +133,7 @@ def test_a_link_is_proved_again_when_an_end_turns_out_to_waver():
     assert bench.see(1, 2)
     bench.proving.follow([(address("b"), address("x"), 0, True)])
     bench.prober.run(bench.proving.finish())
-    assert len(bench.prober.sent) == 2 + 18 + 28
+    assert len(bench.prober.sent) == 2 + 30
     assert bench.proving.proven == pairs("a b 0")
 
 
@@ -173,7 +173,7 @@ def test_an_address_that_names_no_router_ends_no_link(source):
 
 def test_a_silence_beside_a_router_that_loses_replies_is_asked_about_for_longer():
     asked = itertools.count()
-    paths = [lambda: "a * c" if next(asked) in (4, 5, 6) else "a b c"]
+    paths = [lambda: "a * c" if next(asked) in range(4, 17) else "a b c"]
     bench = Bench(lambda _: paths[0]())
     bench.see(1, 2)
     asked = itertools.count()

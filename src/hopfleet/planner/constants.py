@@ -11,11 +11,7 @@ LONGEST_PATH = trace.LONGEST_PATH
 
 LATE_REPLY_S = 2.0  # routers answer from a slow path, and tight buckets gain 1 token a second
 SPARED_HEAT = 0.05  # above this, the cooler end of a pair is asked instead
-SPARED_SHARE = 0.2  # of the repeats; with less, the other end's would grow out of proportion
-FIRST_REPEATS, MOST_REPEATS = 3, 18  # in a turn: an end's first, at which most impostors fall
 PROOF_TURNS = 24  # enough where a third of the replies are lost
-LEAST_OVERLAP = 0.1  # of packets that seem to meet both ends; no proof of fewer would end in time
-VAIN_TURNS = 3  # without any answer, after which another flow must try
 
 # The census
 

@@ -30,7 +30,7 @@ def note_ends(tracer: Tracer, ends: Mapping[int, End], rank: int) -> None:
         last_hop = tracer.graph.interfaces.get(end.last_hop or b"")
         if last_hop and not last_hop.before and last_hop not in tracer.leads and end.hop > 1:
             flow = tracer.flows.steady(end.vantage, prefix, rank)
-            tracer.leads[last_hop] = Lead(flow, end.hop, tracer.prober.now)
+            tracer.leads[last_hop] = Lead(flow, end.hop)
 
 
 def note_reply(tracer: Tracer, tree: Tree, flow: Flow, hop: int, at: Interface) -> None:
@@ -63,7 +63,7 @@ class Leads:
     def follow(self, prefixes: Container[int] | None = None) -> None:
         """Those of flows toward these, or all."""
         tracer = self._tracer
-        for far, (flow, hop, _) in [*tracer.leads.items()]:
+        for far, (flow, hop) in [*tracer.leads.items()]:
             if far.before or prefixes is None or flow.prefix in prefixes:
                 del tracer.leads[far]
                 if not far.before and tracer.claim(key_of(far.address)):

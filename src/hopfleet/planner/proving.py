@@ -1,8 +1,7 @@
 """The extra probes that let `topology` accept or doubt a pair of hops."""
 
-import math
-from collections import Counter
-from collections.abc import Sequence
+from collections import Counter, OrderedDict
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cache
 from itertools import pairwise, product
@@ -13,6 +12,7 @@ from hopfleet.core.findings import Purpose
 from hopfleet.core.probes import Result
 from hopfleet.core.tasks import Future, Group, Task
 from hopfleet.planner import constants
+from hopfleet.planner.graph import Interface
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flow, Footprint, Prober, Row
 from hopfleet.topology import rules
@@ -20,7 +20,15 @@ from hopfleet.topology.links import Links
 
 Pair: TypeAlias = tuple[Address, Address, int]  # near, far, and the silent hops between them
 
-_weight, _information = cache(rules.weight), cache(rules.information)
+# The hotter end's share of the repeats. Equal shares could fall in step with a balancer that takes
+# turns. With less than the second, the other end's repeats would grow out of proportion.
+SHARE, SPARED_SHARE = 0.35, 0.2
+FIRST_REPEATS = 3  # at each end of a suspect pair, at which most impostors fall
+WAVES, WIDEST_WAVE = 12, 48  # enough where a third of the replies are lost
+LEAST_OVERLAP = 0.1  # of packets that seem to meet both ends; no proof of fewer would end in time
+KEPT_ENDS = 10_000  # a flow finds its next link soon or never
+
+_weight = cache(rules.weight)
 
 
 def router_of(result: Result | None) -> Address | None:
@@ -50,15 +58,29 @@ class _End:
 
     address: Address
     hop: int
-    asked: int = 0
     answered: int = 0
     unanswered: int = 0
     wavers: bool = False
     others: list[Address] = field(default_factory=list)  # the routers among the other responders
+    pending: list[Future[Result | None]] = field(default_factory=list)
 
-    def take(self, result: Result) -> None:
+    @property
+    def asked(self) -> int:
+        return self.answered + self.unanswered
+
+    @property
+    def prospect(self) -> tuple[int, int]:
+        return self.answered + len(self.pending), self.unanswered
+
+    async def settle(self) -> None:
+        while self.pending:
+            await self.pending[0]
+            while self.pending and self.pending[0].done:
+                if result := self.pending.pop(0).value:
+                    self._take(result)
+
+    def _take(self, result: Result) -> None:
         responder, router = result.responder, router_of(result)
-        self.asked += 1
         self.answered += responder == self.address
         self.unanswered += responder is None
         self.wavers |= responder not in (None, self.address)
@@ -66,23 +88,48 @@ class _End:
             self.others.append(router)
 
 
+def _place(flow: Flow, hop: int, address: Address) -> tuple[object, ...]:
+    return flow.vantage, flow.method, flow.target, flow.number, hop, address
+
+
 def _is_hopeless(near: _End, far: _End) -> bool:
-    if min(near.asked, far.asked) <= constants.FIRST_REPEATS:
+    if min(near.asked, far.asked) <= FIRST_REPEATS:
         return False
-    return near.answered / near.asked + far.answered / far.asked - 1 < constants.LEAST_OVERLAP
+    return near.answered / near.asked + far.answered / far.asked - 1 < LEAST_OVERLAP
+
+
+@cache
+def _repeats(
+    spared: tuple[int, int], willing: tuple[int, int], share: float, needed: int
+) -> tuple[int, int]:
+    """How often to ask each end, given its answers and losses so far. After losses, waves grow."""
+    (own, own_lost), (other, other_lost) = spared, willing
+    least = (own + other) // 2 if own_lost + other_lost > 1 else 0
+    here = there = 1  # the two must answer in overlapping times
+    while here + there < WIDEST_WAVE and (
+        here + there < least or _weight(own + here, own_lost, other + there, other_lost) < needed
+    ):
+        if own + here < share * (own + here + other + there):
+            here += 1
+        else:
+            there += 1
+    return here, there
 
 
 class Proving:
-    """Proves each pair once in the fleet, and again if it later becomes suspect."""
+    """Proves each link once in the fleet, and again if it later becomes suspect. `interfaces`
+    tell which addresses are one router's."""
 
-    def __init__(self, prober: Prober) -> None:
+    def __init__(self, prober: Prober, interfaces: Mapping[Address, Interface] = {}) -> None:
         self.proven: set[Pair] = set()
         self.doubted: set[Pair] = set()  # seen by a flow that takes several paths, and not proven
         self.links: Links[Address] = Links()  # the proven pairs without a gap
         self.wavering: set[Address] = set()  # the ends of pairs that were ever doubted
         self.unsteady: set[int] = set()  # vantages that have seen an end waver
         self.loss = Loss()  # of the repeats that proved links
-        self._prober = prober
+        self._prober, self._interfaces = prober, interfaces
+        self._ends = OrderedDict[tuple[object, ...], _End]()  # by flow, hop and address
+        self._into: dict[Address, dict[Pair, None]] = {}  # proven or tried, by far end
         self._wavering_from: set[tuple[int, Address]] = set()  # with the vantage that saw it
         self._nearest: dict[Address, tuple[int, Address]] = {}  # the least gap before each, and who
         # A neighbour of each address that has lost replies to a flow that it also answered.
@@ -111,10 +158,16 @@ class Proving:
             return True
         if running := self._running.get(pair):
             return await running
+        for twin in self._twins(pair):
+            if twin in self.proven or ((running := self._running.get(twin)) and await running):
+                return True
+            if running:
+                return await self.prove(flow, near_hop, far_hop)
         if not self._is_worth_trying(pair, flow, near_hop):
             return False
         running = self._prober.tasks.spawn(self._try(pair, flow, near_hop))
         self._running[pair] = running
+        self._into.setdefault(far, {})[pair] = None
         return await running
 
     async def prove_all(self, flow: Flow) -> None:
@@ -162,6 +215,17 @@ class Proving:
         gaps, self._gaps = self._gaps, []
         await self._prober.tasks.each(gaps, self._ask_again, min(len(gaps), constants.MOST_WALKS))
         await self._reviews.finish()
+
+    def _twins(self, pair: Pair) -> list[Pair]:
+        """The same link, by other ways into its near router. Those that only seem parallel get a
+        few pairs of their own, which tie them together."""
+        address, far, gap = pair
+        if not (near := self._interfaces.get(address)) or self._is_suspect(pair):
+            return []
+        if near.node.is_tentative and len(self.links.fars.get(address, ())) < constants.PAIRINGS:
+            return []
+        others = ((k, self._interfaces.get(k[0])) for k in self._into.get(far, ()) if k[2] == gap)
+        return [twin for twin, other in others if other and other.node is near.node]
 
     def _is_worth_trying(self, pair: Pair, flow: Flow, near_hop: int) -> bool:
         """A true link may first be seen from behind a per-packet balancer, so other vantages get
@@ -309,66 +373,62 @@ class Proving:
     async def _ends_repeat(
         self, pair: Pair, sighting: _Sighting, results: dict[int, Result], tainted: bool
     ) -> bool:
-        """Asks one end at a time: a balancer that takes turns would answer alternating probes
-        consistently."""
-        flow, vain_turns, lost_at_first = sighting.flow, 0, False
-        near = _End(pair[0], sighting.near_hop)
-        far = _End(pair[1], sighting.near_hop + pair[2] + 1)
-        needed = rules.WEIGHT
-        for turn in range(constants.PROOF_TURNS):
-            end, times = self._next_turn(near, far, needed)
-            lost = end.unanswered
-            vain_turns += not await self._repeat(flow, end, times)
-            if end.wavers:
-                if not turn:  # the other end shows more of the balancer's links
-                    await self._repeat(flow, far if end is near else near, constants.FIRST_REPEATS)
+        """One wave, unless the pair is suspect or replies are lost."""
+        flow, heat = sighting.flow, self._prober.heat
+        near = self._end(flow, sighting.near_hop, pair[0])
+        far = self._end(flow, sighting.near_hop + pair[2] + 1, pair[1])
+        for wave in range(WAVES):
+            is_suspect = tainted or self._is_suspect(pair)
+            willing, spared = sorted((near, far), key=lambda k: (k.unanswered > 0, heat(k.address)))
+            is_hot = heat(spared.address) > max(constants.SPARED_HEAT, 2 * heat(willing.address))
+            is_spared = (is_hot or spared.unanswered) and not willing.unanswered
+            share, needed = SPARED_SHARE if is_spared else SHARE, rules.weight_needed(is_suspect)
+            repeats = _repeats(spared.prospect, willing.prospect, share, needed)
+            if is_suspect and not wave:
+                repeats = FIRST_REPEATS, FIRST_REPEATS
+            answered, lost = near.answered + far.answered, near.unanswered + far.unanswered
+            self._repeat(flow, willing, repeats[1])
+            self._repeat(flow, spared, repeats[0])
+            while near.pending or far.pending:  # the next link's proof may add more
+                await near.settle()
+                await far.settle()
+            if near.wavers or far.wavers:
                 self._doubt_all(flow, near, far)
                 break
-            lost_at_first |= turn < 2 and end.unanswered > 0
-            if rules.is_patchy(end.unanswered) and not pair[2]:
-                beside = self._lossy_before if end is near else self._lossy_after
-                beside[(far if end is near else near).address] = end.address
-            if vain_turns == constants.VAIN_TURNS or _is_hopeless(near, far):
+            if not wave:  # each counts once, or a tight router would make loss seem usual
+                first = near.asked + far.asked, near.unanswered + far.unanswered > 0
+            if rules.is_patchy(near.unanswered) and not pair[2]:
+                self._lossy_before[far.address] = near.address
+            if rules.is_patchy(far.unanswered) and not pair[2]:
+                self._lossy_after[near.address] = far.address
+            if wave and (near.answered + far.answered == answered or _is_hopeless(near, far)):
                 break
             tainted |= rules.is_patchy(near.unanswered + far.unanswered)
             # The fewer packets meet both ends, the fewer of the silent ones were on their branch.
-            is_thin = tainted and end.unanswered - lost > times // 3
+            is_thin = tainted and near.unanswered + far.unanswered - lost > min(repeats) // 3
             if is_thin and not await self._stays_silent(pair, sighting, results):
                 break
             needed = rules.weight_needed(tainted or self._is_suspect(pair))
             if _weight(near.answered, near.unanswered, far.answered, far.unanswered) >= needed:
-                # Each counts once, or a tight router would make loss seem usual.
-                self.loss.count(2 * constants.FIRST_REPEATS, lost=lost_at_first)
+                self.loss.count(first[0], lost=first[1])
                 return True
+        for end in near, far:  # a later try starts afresh
+            self._ends.pop(_place(flow, end.hop, end.address), None)
         return False
 
-    def _next_turn(self, near: _End, far: _End, needed: int) -> tuple[_End, int]:
-        """Which end to ask, and how often. One that is hot, or alone loses replies, is spared."""
-        heat = {end: self._prober.heat(end.address) for end in (near, far)}
-        willing, spared = sorted(heat, key=lambda end: (end.unanswered > 0, heat[end]))
-        if not (willing.asked and spared.asked):
-            return spared if willing.asked else willing, constants.FIRST_REPEATS
-        is_hot = heat[spared] > max(constants.SPARED_HEAT, 2 * heat[willing])
-        is_spared = (is_hot or spared.unanswered) and not willing.unanswered
-        share = constants.SPARED_SHARE if is_spared else 0.5
-        total = round(needed * 100 / _information(100 * share, 100 * (1 - share)))
-        if near.asked + far.asked >= total:  # losses have taken from its weight
-            total += near.asked + far.asked
-        due = {willing: (1 - share) * total - willing.asked, spared: share * total - spared.asked}
-        end = max(due, key=due.__getitem__)
-        return end, min(math.ceil(due[end]), constants.MOST_REPEATS)
+    def _end(self, flow: Flow, hop: int, address: Address) -> _End:
+        """A flow's repeats at a router count for its links in and out."""
+        if len(self._ends) > KEPT_ENDS:
+            self._ends.popitem(last=False)
+        return self._ends.setdefault(_place(flow, hop, address), _End(address, hop))
 
-    async def _repeat(self, flow: Flow, end: _End, times: int) -> bool:
-        """Whether anyone answered."""
+    def _repeat(self, flow: Flow, end: _End, times: int) -> None:
         wavers = (flow.vantage, end.address) in self._wavering_from
         footprint = [(end.address, 0.5 if wavers else 0.98)]
         like = "prove", "wavering" if wavers else "again"
         wait_s = constants.LATE_REPLY_S if end.unanswered else 0.0
-        asked = [self._prober.probe(flow, end.hop, footprint, like, wait_s) for _ in range(times)]
-        results = [result for future in asked if (result := await future)]
-        for result in results:
-            end.take(result)
-        return any(result.responder for result in results)
+        probe = self._prober.probe
+        end.pending += [probe(flow, end.hop, footprint, like, wait_s) for _ in range(times)]
 
     def _note(self, pair: Pair, flow: Flow, near_hop: int, *, per_packet: bool) -> None:
         self._prober.note("links", *pair, per_packet)
@@ -401,6 +461,7 @@ class Proving:
         self.proven.add(pair)
         self.doubted.discard(pair)
         near, far, gap = pair
+        self._into.setdefault(far, {})[pair] = None
         if far not in self._nearest or gap < self._nearest[far][0]:
             self._nearest[far] = gap, near
         if not gap:

@@ -122,7 +122,7 @@ class Search:
         until = tracer.prober.now + constants.SERVED_S * is_served
         while tracer.prober.now < until and self._expects_flows(tally):
             await tracer.prober.sleep(constants.REPRICE_S)
-        for wave in range(constants.MOST_WAVES):
+        for wave in range(2 * constants.MOST_WAVES):
             await self._resume(tally)
             # Each wave that finds a link across a silence waits for its proof, so cheap ones grow.
             arcs = self._tree.next.get(tally.at.node, ())

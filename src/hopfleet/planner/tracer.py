@@ -35,11 +35,10 @@ class Stage(IntEnum):
 
 
 class Lead(NamedTuple):
-    """Where and when an interface answered, to which no link led."""
+    """Where an interface answered, to which no link led."""
 
     flow: Flow
     hop: int
-    at_s: float
 
 
 def _pair(link: Link) -> Pair:
@@ -52,12 +51,12 @@ class Tracer:
         self.shard, self.shards = shard, job.settings.shards
         self.flows = Flows(job, random)
         self.vantages = Vantages(prober, len(job.vantages), random)
-        self.proving = Proving(prober)
+        self.graph = Graph(len(job.vantages), job.inventory)
+        self.proving = Proving(prober, self.graph.interfaces)
         self.pairings = Group(prober.tasks)  # proofs and samples that no walk waits for
         self.twofold = Twofold(prober, self.proving, self.pairings)
         self.tying: dict[Interface, Future[None]] = {}  # new ones, whose link some walk is finding
         self.leads: dict[Interface, Lead] = {}  # the oldest first
-        self.graph = Graph(len(job.vantages), job.inventory)
         self.effort = Effort(self.graph, self.shards)
         self.counts = Counts(prober, self.graph, shard)
         self.stretches = Stretches(self.graph.end.node)
@@ -157,7 +156,7 @@ class Tracer:
         interface = self.graph.interface(address)
         interface.seen_by |= 1 << flow.vantage
         if not interface.before and result.hop_limit > 1 and interface not in self.leads:
-            self.leads[interface] = Lead(flow, result.hop_limit, self.prober.now)
+            self.leads[interface] = Lead(flow, result.hop_limit)
         self._price(interface.node)
         waited_s = self.prober.now - self._priced_at
         if waited_s > constants.REPRICE_S and waited_s * constants.REPRICED_PER_S > len(self._dear):

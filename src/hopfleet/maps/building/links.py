@@ -61,6 +61,9 @@ def judge(
     # Two hops that no planner took for a pair may have been asked long apart, and so are suspect.
     open_ = adjacent & ~proven & ~expired & ~is_shaky & (noted | ~wavers)
     proven |= test(links.imply, open_, wavers | ~noted)
+    # So is a link that was proved by another way into the same router.
+    by_router = link_key(router[near], far, gap)
+    proven |= open_ & ~wavers & np.isin(by_router, by_router[proven])
 
     # Where a router is known to answer in a gap, it may be the one that went unheard.
     least_gap = np.full(len(book), gap.max(initial=0))
