@@ -11,7 +11,7 @@ from itertools import cycle, islice
 
 from hopfleet.planner import constants
 from hopfleet.planner.effort import stopping_point
-from hopfleet.planner.graph import Arc, Interface
+from hopfleet.planner.graph import Interface
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.planner.search import Aim
 from hopfleet.planner.tracer import Tracer
@@ -27,7 +27,11 @@ async def turn_back(tracer: Tracer, tree: Tree, prefix: int) -> None:
     tree.refresh()
     arcs = [arc for node, arcs in tree.next.items() if node.before for arc in arcs]
     ways_in = [arc for arc in arcs if tree.ends_at(arc.far) and not arc.between]
-    await tracer.tasks.gather(map(loop.search_along, ways_in))
+    await tracer.tasks.gather(
+        loop.search_along(arc.links[0].near, {*arc.interfaces}, key)  # an arc lasts until a wait
+        for arc in ways_in
+        if (key := tracer.claim(arc.far.key, arc.near.key, len(arc.interfaces)))
+    )
 
 
 class _Loop:
@@ -56,27 +60,25 @@ class _Loop:
             if not aim.hits:
                 return
 
-    async def search_along(self, arc: Arc) -> None:
+    async def search_along(self, near: Interface, entries: set[Interface], key: int) -> None:
         """A way in that few of those flows have taken."""
         tracer, aim = self._tracer, Aim()
-        if not (key := tracer.claim(arc.far.key, arc.near.key, len(arc.interfaces))):
-            return
-        vantages, before = self._vantages_by(arc), sum(self._flows_along(arc))
+        vantages, before = self._vantages_by(near), sum(self._flows_along(near, entries))
         for _ in range(constants.MOST_WAVES):
-            flows = self._flows_along(arc)
+            flows = self._flows_along(near, entries)
             aim.hits = sum(flows) - before
-            lacking = stopping_point(max(len(flows), len(arc.interfaces))) - sum(flows)
+            lacking = stopping_point(max(len(flows), len(entries))) - sum(flows)
             # It is owed its search, but not flows that mostly go astray.
             is_owed = aim.sent <= 2 * aim.hits + constants.AIMED_TRIES
             if is_owed or all(tracer.allows(self._tree, "loop", each) for each in self._beside):
                 await tracer.tasks.gather(map(self._send, islice(vantages, aim.wave(lacking))))
-        if before + aim.hits < stopping_point(len(arc.interfaces)) / 2:
+        if before + aim.hits < stopping_point(len(entries)) / 2:
             tracer.searched.discard(key)
         else:
             tracer.finish_searches([key])
 
-    def _vantages_by(self, arc: Arc) -> Iterator[int]:
-        near, asked = arc.links[0].near, 0
+    def _vantages_by(self, near: Interface) -> Iterator[int]:
+        asked = 0
         while True:
             self._tree.refresh()
             if not (place := self._tracer.draw_place(self._tree, near.node, asked)):
@@ -84,14 +86,13 @@ class _Loop:
             asked |= 1 << place[0]
             yield place[0]
 
-    def _flows_along(self, arc: Arc) -> list[int]:
+    def _flows_along(self, near: Interface, entries: set[Interface]) -> list[int]:
         """For each of its ways back. An address that hides its ingress is beside others' too."""
-        near = arc.links[0].near.node
         return [
             flows
             for back, flows in self._ways_back.items()
             if any(
-                last in arc.interfaces and not (last.is_shared and back.node is not near)
+                last in entries and not (last.is_shared and back.node is not near.node)
                 for last in self._beside[back]
             )
         ]
