@@ -91,7 +91,8 @@ async def serve_shard(home, address, job, rate, begin):
             count = int(rate * min(now - ticked_at, 2 * TICK_S) + random.random())
             for vantage in random.choices(desk.alive, k=count):
                 slot = now + desk.notice_s(vantage) + random.random() * TICK_S
-                desk.lease(vantage, Probe(id := next(ids), Method.UDP, TARGET, 0, 5, slot, 1.0))
+                target = TARGET[:12] + (id := next(ids)).to_bytes(4)
+                desk.lease(vantage, Probe(id, Method.UDP, target, 0, 5, slot, 1.0))
                 leased_at[id] = now
         desk.dispatch(monotonic())
         trunks.flush()

@@ -55,11 +55,11 @@ class Courier:
         """Send the Asks that are due. First bring the prober's results up to date."""
         if not self.is_ready(now):
             return
-        self._ask_at, self.listening = math.inf, True
+        is_beat, self._ask_at, self.listening = now >= self._ask_at, math.inf, True
         for session, send in self._lines.items():
-            if session.is_due(now):
+            if session.is_due(now, is_beat):
                 send(ask := session.ask(now))
-                if ask.results:
+                if ask.results and self._hold_s:
                     self._reported_at, self.listening = now, False
             if session.ask_at < self._ask_at:
                 self._ask_at = session.ask_at

@@ -18,7 +18,7 @@ from hopfleet.packets.probes import MAX_TAG, flow_port
 from hopfleet.packets.replies import Reply
 
 REMEMBER_S = 20.0  # after its wait ends, so that a late error is still charged to its router
-MAX_PROBES = 200_000  # waiting, in flight and remembered; further leases are NOT_SENT
+MAX_PROBES = 600_000  # waiting, in flight and remembered; further leases are NOT_SENT
 MOST_COPIES = 100  # of one reply that are reported
 GATHER_S = SLOT_WIDTH_S / 2  # waking up costs far more than sending
 

@@ -16,7 +16,6 @@ from hopfleet.core.addresses import Address
 from hopfleet.packets.probes import KEY_BYTES, build
 from hopfleet.packets.replies import Reply, parse
 
-GLANCE_S = 0.2  # at the pacer, for probes that nothing answers
 MOST_PACKETS = 2_000  # read at once, so that a flood fills neither memory nor the event loop
 TIMER_S = 0.001  # the event loop's resolution
 
@@ -50,6 +49,7 @@ class Sender:
         while (at := prober.send_at) < math.inf:
             while flight := prober.due(at):
                 self._paced[ticket := next(self._tickets)] = flight
+                flight.sent_at = at  # until the pacer says when
                 packet = build(self._source, self._key, flight.probe, flight.tag)
                 self._link.send(ticket, packet, at, flight.deadline)
         if self.courier.is_ready(clock()):
@@ -91,7 +91,8 @@ class Sender:
     def _arm(self) -> None:
         at, now = self.courier.due_at, clock()
         if self._paced and self.courier.listening:
-            at = min(at, now + GLANCE_S)
+            wait_ends = min([each.sent_at + each.probe.wait_s for each in self._paced.values()])
+            at = min(at, max(wait_ends, now))
         if at != self._timer_at:
             if self._timer:
                 self._timer.cancel()

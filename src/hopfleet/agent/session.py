@@ -12,7 +12,7 @@ NO_EPOCH = -1
 
 FIRST_BEAT_S = 1.0  # until the shard has named its own
 SILENT_AFTER_S = 1.5  # beyond a beat, the shard may have a successor
-SOONEST = 0.75  # of a beat: an agent that is awake anyway asks a little early
+SOONEST, JOINING = 0.75, 0.25  # of a beat: an agent that is awake anyway asks early
 
 # First exchanges wait amid every other agent's handshake. Until this long after them, only a
 # good reading of the shard's clock is owned up to.
@@ -43,10 +43,10 @@ class Session:
     def _has_news(self) -> bool:
         return self._sent < self._saved + len(self.unsaved) and self._epoch != NO_EPOCH
 
-    def is_due(self, now: float) -> bool:
-        return (
-            self._has_news or now >= self.ask_at or now >= self._asked_at + SOONEST * self._beat_s
-        )
+    def is_due(self, now: float, is_beat: bool = False) -> bool:
+        """On another session's beat it joins in, so that all come to share one."""
+        early_s = (JOINING if is_beat else SOONEST) * self._beat_s
+        return now >= self._asked_at + early_s or now >= self.ask_at or self._has_news
 
     def ask(self, now: float) -> Ask:
         first, results = self._sent, []

@@ -33,7 +33,8 @@ class Stream(Generic[Request, Reply]):
         self._method, self._ping, self._hear, self._changed = method, ping, hear, changed
         self._send: Callable[[Request], None] | None = None
         self._connected = False
-        self._unanswered = 0  # turns of PING_S since the last reply
+        self._unanswered = 0  # pings since the last reply
+        self._loop = asyncio.get_running_loop()
 
     def send(self, request: Request) -> None:
         """It is lost if there is no connection."""
@@ -45,33 +46,39 @@ class Stream(Generic[Request, Reply]):
         while True:
             self._send, ended = client.stream(self._method, self._listen)
             self._send(self._ping)
+            self._timer = self._loop.call_later(PING_S, self._turn)
             try:
-                await self._watch(ended)
+                await ended
             except RpcError as error:
                 log.debug("%s", error)
                 self.error = error
                 self._changed()
             finally:
-                ended.cancel()
+                self._timer.cancel()
                 self._send, self._connected = None, False
                 self._set(False)
             await asyncio.sleep(RETRY_S)
 
-    async def _watch(self, ended: asyncio.Future[None]) -> None:
+    def _turn(self) -> None:
         """Silence is counted in pings, so that our own pause is not taken for theirs."""
-        while not ended.done():
-            self._unanswered += 1
-            await asyncio.wait([ended], timeout=PING_S)
-            if self._unanswered and self._send:
-                self._send(self._ping)
-            if self._unanswered * PING_S >= SILENT_S:
-                self._set(False)
-        ended.result()
+        if self._send:
+            self._send(self._ping)
+        self._unanswered += 1
+        if self._unanswered * PING_S >= SILENT_S:
+            self._set(False)
+        self._turn_after(PING_S)
+
+    def _turn_after(self, seconds: float) -> None:
+        self._timer.cancel()
+        self._timer = self._loop.call_later(seconds, self._turn)
 
     def _listen(self, reply: Reply) -> None:
         self._connected, self._unanswered = True, 0
+        if self._timer.when() < self._loop.time() + PING_S:  # so a busy line never wakes for it
+            self._turn_after(2 * PING_S)
         self._hear(reply)
-        self._set(True)
+        if not self.answers:
+            self._set(True)
 
     def _set(self, answers: bool) -> None:
         if answers != self.answers:

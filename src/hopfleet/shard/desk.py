@@ -21,8 +21,7 @@ NO_VANTAGE = -1
 # within these rates. Relays hold the Grants, since only they see those of every shard.
 AGENT_MESSAGES_PER_S, FLEET_MESSAGES_PER_S = 40, 6_000
 MAX_HOLD_S = 0.2
-LEAST_REPORT_S = 0.01  # between an agent's Asks with results
-BEAT_SPARE_S = 0.25
+BEAT_SPARE = 0.5  # of a beat, for which a relay may hold a Grant that brings no probes
 
 MIN_BEAT_S, MAX_BEAT_S = 0.5, 2.0
 SHARD_BEATS_PER_S = 250
@@ -338,7 +337,7 @@ class Desk:
         # A message follows the last by the wait for a first lease, and then by the hold.
         gap_s = len(living) / max(self._leases_per_s * self._shards, 1.0)
         self._hold_s = min(max(period_s - gap_s, 0.0), MAX_HOLD_S)
-        self._report_s = min(period_s, LEAST_REPORT_S + 2 * self._hold_s)
+        self._report_s = min(period_s, 2 * self._hold_s)
         for seat in living:
             seat.transit_s = max(usual_s, _least_transit_s(seat)) + LEAD_MARGIN_S
         transit_s = max([seat.transit_s for seat in living], default=0.0)
@@ -350,7 +349,7 @@ class Desk:
         for seat in living:
             owed = idle and seat.session and seat.session.has_receipts
             if owed or now >= seat.sent_at + self.beat_s:
-                self._due.setdefault(seat, 0.0 if owed else BEAT_SPARE_S)
+                self._due.setdefault(seat, 0.0 if owed else BEAT_SPARE * self.beat_s)
 
 
 def _usual(delays: list[float]) -> float:
