@@ -1,7 +1,6 @@
 """The calendar asks routers that behave in set ways, and learns a limit only from a bucket."""
 
 from collections import defaultdict
-from itertools import cycle
 from random import Random
 
 import pytest
@@ -9,7 +8,7 @@ import pytest
 from hopfleet.budget.limits import PATIENCE_S
 from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.core.job import Job
-from hopfleet.lab.emulator.buckets import Tokens
+from hopfleet.lab.emulator.buckets import DrainedTokens, Tokens
 from tests.budget.test_calendar import Counter, address, claim
 
 ROUTER, PIECE = address(100), address(101)
@@ -21,9 +20,9 @@ def new_counter():
     return counter
 
 
-def ask(seconds, answers, counter=None, at_once=60, routers=(ROUTER,)):
+def ask(seconds, answers, counter=None, at_once=60, routers=(ROUTER,), fast=None):
     """The limits that ROUTER ends with. `answers` is told each probe's slot, its vantage, and
-    whether it is refused. A new probe follows each result."""
+    whether it is refused. The `fast` router always answers. A new probe follows each result."""
     counter, random = counter or new_counter(), Random(0)
 
     def wish(n):
@@ -38,7 +37,7 @@ def ask(seconds, answers, counter=None, at_once=60, routers=(ROUTER,)):
         for at, n in due:
             del counter.slots[n]
             router, vantage, refused = routers[n % len(routers)], wish(n)[1], random.random() < 0.3
-            if answers(at + random.uniform(0, 0.02), vantage, refused):
+            if router == fast or answers(at + random.uniform(0, 0.02), vantage, refused):
                 replies.append((n, router, vantage, refused))
             else:
                 misses.append((router, at, vantage, refused, True))
@@ -115,18 +114,42 @@ def test_pieces_that_drain_one_bucket_share_its_limit():
 
 
 def test_a_tight_router_that_was_taken_for_a_piece_of_a_fast_one_gets_its_limit():
-    counter, tight, turns = new_counter(), limited(Kind.TOTAL, 5, 5), cycle([False, True])
+    counter, tight = new_counter(), limited(Kind.TOTAL, 5, 5)
     counter.calendar.routers.identify({PIECE: ROUTER})
-    limits = ask(8, lambda *probe: next(turns) or tight(*probe), counter, routers=(ROUTER, PIECE))
+    limits = ask(8, tight, counter, routers=(ROUTER, PIECE), fast=PIECE)
     assert limits == {Kind.TOTAL: 5}
+    assert counter.calendar.routers[PIECE].router.rate == 100
 
 
-def test_a_pieces_limit_goes_if_the_whole_has_outrun_it():
+def among_tight_routers(kind, rate):
+    counter = new_counter()
+    counter.calendar.learner.restore([(address(200 + n), kind, rate, 0) for n in range(5)])
+    return counter
+
+
+@pytest.mark.parametrize(
+    ("kind", "rate", "burst", "by_s"),
+    [(Kind.TOTAL, 10, 5, 1), (Kind.SOURCE, 1, 6, 1.4), (Kind.UNREACHABLES, 1, 1, 3)],
+)
+def test_a_limit_that_other_routers_have_is_learned_sooner(kind, rate, burst, by_s):
+    assert not ask(by_s, limited(kind, rate, burst), at_once=10)
+    counter = among_tight_routers(kind, rate)
+    assert ask(by_s, limited(kind, rate, burst), counter, at_once=10) == {kind: rate}
+
+
+def test_a_bucket_that_other_people_drain_too():
+    counter = among_tight_routers(Kind.TOTAL, 10)
+    bucket = DrainedTokens(10, 5, 3, Random(0))
+    ask(20, lambda at, *_: bucket.take(at), counter, at_once=2)
+    assert ask(30, lambda at, *_: bucket.take(at), counter)[Kind.TOTAL] in (6, 7, 8, 10)
+
+
+def test_a_router_that_has_outrun_a_limit_is_not_tied_to_the_one_that_has_it():
     ask(5, lambda *_: True, counter := new_counter())
     counter.calendar.learner.restore([(PIECE, Kind.TOTAL, 1.0, 0)])
     counter.calendar.routers.identify({PIECE: ROUTER})
     assert not ask(8, lambda *_: True, counter)
-    assert not any({row[:2]: row[2] for row in counter.calendar.learner.changed}.values())
+    assert counter.calendar.routers[PIECE].router.rate == 1
 
 
 def test_a_limit_that_is_gone_is_lifted_only_if_probes_wait_for_it():
@@ -141,4 +164,4 @@ def test_a_trial_that_brings_drops_is_undone_and_not_soon_repeated():
     counter.calendar.learner.restore([(ROUTER, Kind.TOTAL, 10.0, 100)])
     assert ask(300, answers, counter) == {Kind.TOTAL: 10}
     assert 0 < answers.drops < 30
-    assert counter.calendar.learner.changed[-3] == (ROUTER, Kind.TOTAL, 10, 4 * 10 * PATIENCE_S)
+    assert counter.calendar.learner.changed[-1] == (ROUTER, Kind.TOTAL, 10, 4 * 10 * PATIENCE_S)

@@ -10,7 +10,7 @@ import sys
 import pyarrow.parquet as pq
 from msgspec.structs import replace
 
-from hopfleet.budget.limits import Limits
+from hopfleet.budget.misses import Misses
 from hopfleet.cli import main
 from hopfleet.coordinator.backend import FleetBackend
 from hopfleet.coordinator.config import JobFiles
@@ -39,7 +39,7 @@ def ignore_budgets():
         return dataclasses.replace(job, inventory=(), settings=settings)
 
     JobFiles.load = generously
-    Limits.miss = lambda *_: False  # nor does it learn them
+    Misses.add = lambda *_: False  # nor does it learn them
 
 
 def drop_a_target():

@@ -70,10 +70,7 @@ class Calendar:
 
     def revise(self, job: Job) -> None:
         self.routers.revise(job)
-        for router in self.routers.by_identity.values():
-            if router.name and router.limits:  # the inventory is believed
-                router.limits = None
-                self.learner.impose(router)
+        self.learner.revise()
         self._pools.revise(self.routers.usual.reserve)
         self._paced_for = -1.0
         self._pace_clerk(job)

@@ -21,7 +21,9 @@ LARGEST_BURST, LONGEST_BURST_S = 10, 5.0  # whichever is more
 LINUX_BURST = 6  # for each source, at 10 a second, or 1 in older kernels
 JITTERS_S = np.array([0, 0.04, 0.1])  # by which the times of two probes may be out of step
 NATS = 12.0  # by which a limit must be likelier than misses at random
+NATS_PER_MISS = 3.0  # between two limits, of which one is commoner and the other explains more
 REFILLS, SURE_MISSES = 3, 2  # that it must explain, and half of the sure ones
+CURE = 4  # times fewer misses
 BASELINE_S = 10.0  # before the first miss
 
 Probes = NDArray[np.void]
@@ -31,25 +33,34 @@ Reals = NDArray[np.float64]
 
 
 def explain(
-    replies: Probes, misses: list[tuple[float, int, bool, bool]], since: float
+    replies: Probes,
+    misses: list[tuple[float, int, bool, bool]],
+    since: float,
+    likely: dict[tuple[Kind, float], float],
 ) -> dict[Kind, float]:
     """The limits that dropped the misses, which are as in `core.bookings.Miss`. All are known
-    from `since` on."""
+    from `since` on. `likely` has the limits that need fewer nats than others."""
     unanswered = np.array([(at, 0, vantage, refused) for at, vantage, refused, _ in misses], PROBE)
     probes = np.concatenate([replies, unanswered])
     order = _by_arrival(probes, replies)
     probes, missed = probes[order], order >= len(replies)
     sure = np.array([False] * len(replies) + [miss[-1] for miss in misses], bool)[order]
     found: dict[Kind, float] = {}
+    needed = np.full((len(Kind), len(RATES)), NATS)
+    for (kind, rate), nats in likely.items():
+        needed[kind, np.isclose(RATES, rate)] = min(nats, NATS)
     while sure.sum() >= SURE_MISSES:
         scopes = _scopes(probes)
         fits = [
             (*fit, kind)
             for kind, rows in scopes.items()
             if kind not in found
-            and (fit := _fit(probes[rows], missed[rows], sure[rows], kind, since))
+            and (fit := _fit(probes[rows], missed[rows], sure[rows], kind, since, needed[kind]))
         ]
         if not fits:
+            common = RATES[needed[Kind.TOTAL] < NATS]
+            if not found and (drained := _crowded_out(probes, missed, since, common)):
+                found[Kind.TOTAL] = drained
             break
         _, rate, dropped, kind = max(fits, key=lambda fit: fit[0])
         found[kind], rows = rate, scopes[kind][dropped]
@@ -97,7 +108,7 @@ def _largest_burst(rates: Reals) -> Reals:
 
 
 def _fit(
-    probes: Probes, missed: Mask, sure: Mask, kind: Kind, since: float
+    probes: Probes, missed: Mask, sure: Mask, kind: Kind, since: float, needed: Reals
 ) -> tuple[float, float, Mask] | None:
     """The best bucket's score, its rate, and the misses that it drops."""
     if sure.sum() < SURE_MISSES or missed.all():
@@ -115,12 +126,13 @@ def _fit(
     answered = ~missed & is_near & np.isin(vantage, vantage[missed])
     drops, lucky = is_empty[..., missed].sum(axis=2), is_empty[..., answered].sum(axis=2)
     lost, usual = missed.sum() - drops, answered.sum() - lucky
-    nats = _entropy(drops + lost, lucky + usual) - _entropy(drops, lucky) - _entropy(lost, usual)
+    nats = _nats(drops, lucky, lost, usual)
     refills = np.where(is_empty[..., missed], replies_before[missed], -1)
     refills = (np.diff(np.maximum.accumulate(refills, axis=2), prepend=-1) > 0).sum(axis=2)
-    holds = (nats >= NATS) & (refills >= REFILLS) & (drops * usual > lost * lucky)
+    holds = (nats >= needed[:, None]) & (refills * NATS >= needed[:, None] * REFILLS)
+    holds &= (drops * usual > lost * lucky) & (drops > lucky)
     holds &= is_empty[..., sure].sum(axis=2) >= max(SURE_MISSES, sure.sum() / 2)
-    scores = (drops - lucky) * holds
+    scores = (drops - lucky + (NATS - needed[:, None]) / NATS_PER_MISS) * holds
     rate, jitter = np.unravel_index(scores.argmax(), scores.shape)
     if scores[rate, jitter] <= 0:
         return None
@@ -128,6 +140,26 @@ def _fit(
     is_unlikely = kind is Kind.SOURCE and not -0.5 < most[rate] + 1 - LINUX_BURST < 1.5
     score = scores[rate, jitter] - is_unlikely / 2
     return float(score), float(RATES[rate]), is_empty[rate, jitter] & missed
+
+
+def _crowded_out(probes: Probes, missed: Mask, since: float, rates: Reals) -> float | None:
+    """No replay fits a bucket that other people drain too. This is the highest of the rates that
+    the router has never outrun, and at half of which it hardly misses."""
+    at, is_known = probes["at"], probes["at"] >= since
+    in_last_second = np.arange(len(at)) - at.searchsorted(at - 1)
+    for rate in sorted(rates.tolist(), reverse=True):
+        is_crowded = in_last_second > rate / 2
+        usual, lost, lucky, drops = np.bincount((2 * is_crowded + missed)[is_known], minlength=4)
+        is_cured = CURE * lost * (drops + lucky) <= drops * (lost + usual)
+        if is_cured and _nats(drops, lucky, lost, usual) >= NATS:
+            in_use = _in_use(probes, np.cumsum(~missed) - ~missed, Kind.TOTAL, np.array([rate]))
+            return rate if in_use.max() < _largest_burst(rate) else None
+    return None
+
+
+def _nats(drops: Rows, lucky: Rows, lost: Rows, usual: Rows) -> Reals:
+    """By which two kinds of probe are likelier to differ in their misses than not."""
+    return _entropy(drops + lost, lucky + usual) - _entropy(drops, lucky) - _entropy(lost, usual)
 
 
 def _entropy(a: Rows, b: Rows) -> Reals:

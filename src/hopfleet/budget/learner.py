@@ -1,5 +1,6 @@
 """Finds the routers that are tighter than configured, and holds the calendar to their limits."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable
 
 import numpy as np
@@ -7,6 +8,7 @@ import numpy as np
 from hopfleet.budget import drops
 from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import Limit, Limits
+from hopfleet.budget.misses import Misses
 from hopfleet.budget.routers import LEARNED_CAUTION, Router, Routers
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.bookings import Miss
@@ -14,8 +16,9 @@ from hopfleet.core.findings import LimitKind as Kind
 from hopfleet.core.findings import LimitRow
 
 FITTED_REPLIES = 512  # of a router, by which its misses are judged
-REST_S = 1.0
+REST_S, FIRST_REST = 1.0, 8  # after so many misses; each further rest takes twice as many
 RESTORED_PATIENCE = 200  # at least
+ODDS_NATS = 4.0  # by which a limit that other routers have must be likelier than not
 
 
 class Learner:
@@ -23,21 +26,30 @@ class Learner:
 
     def __init__(self, routers: Routers, replies_of: Callable[[Interface, int], bytes]) -> None:
         self.changed: list[LimitRow] = []  # for the shards
-        self._routers, self._log = routers, replies_of
-        self._limited: set[Address] = set()  # under which limits have been told
+        self._routers, self._log, self._misses = routers, replies_of, Misses()
+        self._limits: dict[Address, Limits] = {}
+        self._told: dict[tuple[Address, Kind], Limit] = {}
+        self._common: Counter[tuple[Kind, float]] = Counter()  # how many routers have each
+        self._suspects: dict[Kind, set[Address]] = {kind: set() for kind in Kind}
+        self._again: list[Address] = []  # to be judged again, as limits prove common
+        self._again_at = 1  # limits
+        self._missed: Counter[Address] = Counter()  # by identity, since its last rest
+        self._rests: Counter[Address] = Counter()
+        routers.on_identified = self._follow
 
     def restore(self, rows: Iterable[LimitRow]) -> None:
         """Limits that were learned before. The last row of an address and kind stands. Each
         restoring brings its trial nearer, or one that holds up few probes would never get any."""
-        standing = {row[:2]: row[2:] for row in rows}
-        for (address, kind), (rate, patience) in standing.items():
-            if rate is None:
-                continue
-            if limits := self._limits_of(router := self._router(address)):
+        for (address, kind), (rate, patience) in {row[:2]: row[2:] for row in rows}.items():
+            if rate is not None:
+                self._tell(address, Kind(kind), Limit(rate, patience))
+                limits = self._limits.setdefault(address, Limits(address))
                 limits.hold(Kind(kind), Limit(rate, max(patience // 2, RESTORED_PATIENCE)))
-                self.impose(router)
-            else:  # it has been listed since
-                self.changed.append((address, kind, None, 0))
+        self.revise()
+
+    def revise(self) -> None:
+        """Call when budgets or the inventory have changed."""
+        self._follow(dict.fromkeys(map(self._router, self._limits)))
 
     def gates(self, router: Router, vantage: int, may_refuse: bool) -> list[Account]:
         """Where a probe that may reach the router is booked too."""
@@ -50,79 +62,156 @@ class Learner:
                 gates[-1].caution = LEARNED_CAUTION
         return gates
 
-    def _router(self, address: Address) -> Router:
-        return self._routers[address].router
-
-    def _limits_of(self, router: Router) -> Limits | None:
-        """The inventory is believed."""
-        if router.limits is None and router.name is None:
-            router.limits = Limits()
-        return router.limits
-
     def take_misses(self, misses: list[Miss]) -> None:
-        due: dict[Router, Limits] = {}
-        for address, at, vantage, refused, is_sure in misses:
-            limits = self._limits_of(router := self._router(address))
-            if limits and limits.miss(address, at, vantage, refused, is_sure):
-                due[router] = limits
-        for router, limits in due.items():
-            # An identity may be only a piece of a router, or hold another router too.
-            family = [a for each in (router.whole, *router.whole.hosted) for a in each.addresses]
-            groups = {len(it): it for it in (router.addresses, family, [limits.most_missed])}
-            if not any(map(self._fit, groups.values())) and limits.take_rest():
-                router.owe(REST_S, self._routers.now)
-
-    def _replies_of(self, addresses: list[Address]) -> drops.Probes:
-        interfaces = [self._routers[address] for address in addresses]
-        packed = b"".join([self._log(each, FITTED_REPLIES) for each in interfaces])
-        replies = np.frombuffer(packed, drops.PROBE)
-        return replies[np.argsort(replies["at"], kind="stable")[-FITTED_REPLIES:]]
-
-    def _fit(self, addresses: list[Address]) -> bool:
-        """Whether one bucket for them all explains their misses."""
-        replies, pieces = self._replies_of(addresses), map(self._router, addresses)
-        since = replies["at"].min(initial=np.inf)
-        suspects = {
-            it: it.limits for it in dict.fromkeys(pieces) if it.limits and it.limits.is_suspect
-        }
-        misses = [m for it in suspects.values() for m in it.misses_of(addresses) if m[0] > since]
-        if not is_identity(addresses[0]):  # other vantages may hear other routers under it
-            replies = replies[np.isin(replies["vantage"], [miss[1] for miss in misses if miss[3]])]
-        since = max([since, *(limits.forgotten_at for limits in suspects.values())])
-        found = drops.explain(replies, misses, since)
-        for router, limits in suspects.items():
-            if limits.learn(found, router.pace.budget.rate):
-                self.impose(router)
-        return bool(found)
+        due = {self._router(self._again.pop()): None} if self._again else {}
+        for miss in misses:
+            self._missed[(router := self._router(miss[0])).identity] += 1
+            if self._misses.add(miss):
+                due[router] = None
+        for router in due:
+            if self._misses.sure(router.addresses) >= drops.SURE_MISSES:
+                self._judge(router)
 
     def hear(self, router: Router, vantage: int, refused: bool) -> None:
         if (limits := router.limits) is None:
             return
-        if limits.is_inherited:
-            limits.refute(self._replies_of(router.addresses))
-            self.impose(router)
         keys = {Kind.SOURCE: (Kind.SOURCE, vantage), Kind.UNREACHABLES: Kind.UNREACHABLES}
         accounts = {
             kind: router.gates.get(keys[kind]) if kind else router  # type: ignore[call-overload]
             for kind in limits.rates
+            if refused or kind is not Kind.UNREACHABLES
         }
-        for kind in (Kind.SOURCE, Kind.UNREACHABLES)[: 1 + refused]:
-            if gate := accounts.get(kind):
+        for gate in accounts.values():
+            if gate and gate is not router:
                 gate.replies += 1
         binding = [kind for kind, account in accounts.items() if account and account.waiting]
-        if limits.hear(binding):
-            self.impose(router)
+        if limits.hear(binding, vantage):
+            self._misses.forget(router.addresses, self._routers.now)
+            self._impose(router, limits)
 
-    def impose(self, router: Router) -> None:
-        if router.limits:
-            router.limits.drop_above(router.pace.budget.rate)
-        self._routers.review(router)
-        standing = router.limits.standing if router.limits else {}
-        # A row under another of its addresses would outlive the change.
-        others = self._limited.intersection(router.addresses) - {router.face.address}
-        self._limited -= others
-        self._limited.add(router.face.address)
+    def _router(self, address: Address) -> Router:
+        return self._routers[address].router
+
+    def _judge(self, router: Router) -> None:
+        """An identity may be only a piece of a router, or hold another router too."""
+        own = [*router.addresses]
+        family = [a for each in (router.whole, *router.whole.hosted) for a in each.addresses]
+        worst = self._worst(own)
+        alone = self._fit(worst) if len(worst) < len(own) else {}
+        if not self._outrun(own, alone) and (found := self._fit(own)):
+            self._learn(own, found)
+        elif alone:
+            self._learn(worst, alone)
+        elif len(family) > len(own) and (found := self._fit(family)):
+            for piece in router.whole, *router.whole.hosted:
+                if self._misses.sure(piece.addresses) >= drops.SURE_MISSES:
+                    self._learn([*piece.addresses], found)
+        elif not router.limits:
+            self._rest(router)
+        elif router.limits.on_trial and self._misses.sure(own) >= FIRST_REST:
+            self._learn(own, router.limits.on_trial)  # it has failed, whatever the cause
+
+    def _rest(self, router: Router) -> None:
+        """Leave it alone for a moment: a bucket that is never full again looks like loss."""
+        identity = router.identity
+        if not router.name and self._missed[identity] >= FIRST_REST << self._rests[identity]:
+            self._rests[identity] += 1
+            del self._missed[identity]
+            router.owe(REST_S, self._routers.now)
+
+    def _worst(self, addresses: list[Address]) -> list[Address]:
+        """The interface with most misses, and those that miss at least a quarter as often."""
+        missed = Counter({each: self._misses.sure([each]) for each in addresses})
+        shares = {a: n / (n + self._routers[a].replies) for a, n in missed.most_common() if n}
+        return [a for a, share in shares.items() if 4 * share >= next(iter(shares.values()))]
+
+    def _replies_of(self, addresses: Iterable[Address]) -> drops.Probes:
+        packed = b"".join([self._log(self._routers[each], FITTED_REPLIES) for each in addresses])
+        replies = np.frombuffer(packed, drops.PROBE)
+        return replies[np.argsort(replies["at"], kind="stable")[-FITTED_REPLIES:]]
+
+    def _fit(self, addresses: list[Address]) -> dict[Kind, float]:
+        """The buckets that explain their misses, if they share them."""
+        replies, router = self._replies_of(addresses), self._router(addresses[0])
+        since = replies["at"].min(initial=np.inf)
+        misses = [miss[1:] for miss in self._misses.of(addresses) if miss[1] > since]
+        if not is_identity(addresses[0]):  # other vantages may hear other routers under it
+            replies = replies[np.isin(replies["vantage"], [miss[1] for miss in misses if miss[3]])]
+        refusals = sum(refused and is_sure for *_, refused, is_sure in misses)
         for kind in Kind:
-            rate, patience = standing.get(kind) or (None, 0)
-            self.changed += [(address, kind, None, 0) for address in sorted(others)]
-            self.changed.append((router.face.address, kind, rate, patience))
+            if kind is not Kind.UNREACHABLES or refusals >= drops.SURE_MISSES:
+                self._suspects[kind].add(router.identity)
+        since = max(since, self._misses.known_since(addresses))
+        return drops.explain(replies, misses, since, self._likely(router))
+
+    def _likely(self, router: Router) -> dict[tuple[Kind, float], float]:
+        """The nats that such limits need. A network has few makes of router, so the more of the
+        suspects have turned out to have one, the less evidence it takes."""
+        shares = {key: n / (n + len(self._suspects[key[0]])) for key, n in (+self._common).items()}
+        for kind, limit in router.limits.standing.items() if router.limits else ():
+            shares[kind, limit.rate] = 1
+        return {key: ODDS_NATS - np.log(share) for key, share in shares.items()}
+
+    def _learn(self, addresses: list[Address], found: dict[Kind, float]) -> None:
+        router = self._router(addresses[0])
+        tied = self._routers.tied_with(addresses[0])
+        if len(addresses) < len(tied) and self._outrun(tied, found):
+            self._routers.set_apart(addresses)
+            router = self._router(addresses[0])
+        limits = router.limits or Limits(self._worst(addresses)[0])
+        if limits.learn(found, self._routers.now):
+            self._impose(router, limits)
+        if len(self._told) >= self._again_at:
+            self._again, self._again_at = sorted(self._suspects[Kind.TOTAL]), 2 * len(self._told)
+
+    def _outrun(self, addresses: Iterable[Address], rates: dict[Kind, float]) -> list[Kind]:
+        replies = self._replies_of(addresses)
+        return [kind for kind, rate in rates.items() if drops.has_outrun(replies, kind, rate)]
+
+    def _follow(self, routers: Iterable[Router]) -> None:
+        """Give each the limits of the interfaces that it has now."""
+        for router in routers if self._limits else ():
+            own = [self._limits[each] for each in router.addresses if each in self._limits]
+            for other in own[1:]:
+                own[0].absorb(other)
+                other.lift(Kind)
+                self._publish(other)
+            if own:
+                self._extend(router, own[0])
+            elif router.limits:
+                router.limits = None
+                self._routers.review(router)
+
+    def _extend(self, router: Router, limits: Limits) -> None:
+        """Interfaces that have outrun all the limits are another router's, whatever ties them."""
+        held = [each for each in router.addresses if each in limits.held]
+        outrun = self._outrun(router.addresses, limits.rates)
+        if len(outrun) == len(limits.rates) and 0 < len(held) < len(router.addresses):
+            self._routers.set_apart(held)
+        else:
+            limits.lift(outrun)
+            self._impose(router, limits)
+
+    def _impose(self, router: Router, limits: Limits) -> None:
+        """The inventory is believed, and no limit raises a configured budget."""
+        most = 0 if router.name else router.pace.budget.rate
+        limits.lift(kind for kind, rate in limits.rates.items() if rate >= most)
+        router.limits, limits.held = limits if limits.rates else None, set(router.addresses)
+        self._publish(limits)
+        self._routers.review(router)
+
+    def _publish(self, limits: Limits) -> None:
+        self._limits[limits.address] = limits
+        if not limits.standing:
+            del self._limits[limits.address]
+        for kind in Kind:
+            if (limit := limits.standing.get(kind)) != self._told.get((limits.address, kind)):
+                self._tell(limits.address, kind, limit)
+
+    def _tell(self, address: Address, kind: Kind, limit: Limit | None) -> None:
+        if old := self._told.pop((address, kind), None):
+            self._common[kind, old.rate] -= 1
+        if limit:
+            self._told[address, kind] = limit
+            self._common[kind, limit.rate] += 1
+        self.changed.append((address, kind, *limit) if limit else (address, kind, None, 0))

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import Limits
@@ -117,6 +117,10 @@ class Routers(dict[Address, Interface]):
         self.heated: dict[Address, float] = {}  # and identities' new loads, in seconds
         self.signalling: set[Address] = set()  # whose routers' pieces alias probes soon tie
         self._listed: dict[Address, Address] = {}
+        self._apart: set[Address] = set()
+        self._tied_to: dict[Address, Address] = {}  # each one's identity by the evidence
+        self._other_side: dict[Address, Address] = {}  # of each such identity that is divided
+        self.on_identified: Callable[[Iterable[Router]], None] = lambda _: None
         self._shadows: dict[Address, Interface] = {}
         self.revise(job)
 
@@ -168,6 +172,9 @@ class Routers(dict[Address, Interface]):
         changed: dict[Router, None] = {}
         pieces: list[Router] = []
         for address, identity in identities.items():
+            self._tied_to[address] = identity
+            if (address in self._apart) != (identity in self._apart):
+                identity = self._other_side.setdefault(identity, address)
             identity = self._listed.get(address) or self._listed.get(identity, identity)
             interface = self[address]
             if (old := interface.router).identity == identity:
@@ -182,6 +189,20 @@ class Routers(dict[Address, Interface]):
             self._rehost(piece)
         for router in changed:
             self.review(router)
+        self.on_identified(changed)
+
+    def set_apart(self, addresses: list[Address]) -> None:
+        """For the rest of the round, they share an identity only with others that are set apart."""
+        self._apart.update(addresses)
+        tied = self.tied_with(addresses[0])
+        self._other_side.pop(identity := self._tied_to.get(addresses[0], addresses[0]), None)
+        self.identify({address: self._tied_to.get(address, identity) for address in tied})
+
+    def tied_with(self, address: Address) -> list[Address]:
+        """The addresses of its identity, had none been set apart."""
+        identity = self._tied_to.get(address, address)
+        sides = address, identity, self._other_side.get(identity, identity)
+        return [a for side in dict.fromkeys(self[s].router for s in sides) for a in side.addresses]
 
     def host(self, hosts: Mapping[Address, Address | None]) -> None:
         """Changes in the larger identity that each may be a piece of."""
@@ -352,9 +373,6 @@ class Routers(dict[Address, Interface]):
         if not old.addresses:
             new.remembered += old.remembered
             new.taken_s += old.taken_s
-            if (old.limits or new.limits) and new.name is None:
-                new.limits = new.limits or Limits()
-                new.limits.absorb(old.limits or Limits())
             for piece in old, *old.hosted:
                 self._unhost(piece)
             del self.by_identity[old.identity], old.face

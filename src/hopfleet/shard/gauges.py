@@ -1,7 +1,7 @@
 """What a shard knows of routers and vantages: heat, delays, and who has answered."""
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -31,7 +31,8 @@ class Gauges:
     def __init__(self, vantages: int) -> None:
         self.identities: dict[Address, Address] = {}
         self.loads_s: dict[Address, float] = {}  # by identity, of the whole fleet
-        self._learned: dict[Address, dict[int, float]] = {}  # unlisted limits, by kind
+        self._limits: dict[Address, dict[int, float | None]] = {}  # learned ones, by kind
+        self._learned: dict[Address, dict[int, float]] = {}  # those that stand, by identity
         self.hottest_s = SHORTEST_ROUND_S
         self.replies: defaultdict[Address, int] = defaultdict(int)
         self.seen_by: dict[Address, int] = {}  # a vantage for each interface, in order of sighting
@@ -59,22 +60,22 @@ class Gauges:
     def load_s(self, address: Address) -> float:
         return self.loads_s.get(self.identities.get(address, address), 0.0)
 
-    def take_limits(self, rows: Iterable[LimitRow]) -> None:
+    def take_limits(self, rows: Sequence[LimitRow], moved: Iterable[Address] = ()) -> None:
+        """A limit follows its address, which may have `moved` to another identity."""
         for address, kind, rate, _ in rows:
-            for name in address, self.identities.get(address, address):
-                rates = self._learned.setdefault(name, {})
-                rates.pop(kind, None)
-                if rate:
-                    rates[kind] = rate
+            self._limits.setdefault(address, {})[kind] = rate
+        if rows or not self._limits.keys().isdisjoint(moved):
+            self._learned = {}
+            for address, rates in self._limits.items():
+                if standing := {kind: rate for kind, rate in rates.items() if rate}:
+                    self._learned[self.identities.get(address, address)] = standing
 
     @property
     def has_learned(self) -> bool:
         return bool(self._learned)
 
     def learned_rate(self, address: Address, kind: int | None = None) -> float | None:
-        learned = self._learned
-        rates = learned.get(address) or learned.get(self.identities.get(address, address))
-        if not rates:
+        if not (rates := self._learned.get(self.identities.get(address, address))):
             return None
         return min(rates.values()) if kind is None else rates.get(kind)
 

@@ -69,7 +69,7 @@ class Liaison:
             self._plan.identify(moved)
         gauges.loads_s |= advice.heat
         gauges.hottest_s = max(advice.hottest_s, SHORTEST_ROUND_S)
-        gauges.take_limits(advice.limits)
+        gauges.take_limits(advice.limits, moved)
         if self._index == 0:
             for row in moved.items():
                 prober.note("identities", *row)
