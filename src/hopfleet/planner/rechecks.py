@@ -159,7 +159,11 @@ class Rechecks:
         if sent.responder is None and self._prober.learned_rate(result.responder):
             return None  # its limit explains the silence
         is_target = result.responder == result.target
-        return result if outages.got_through(result.outcome, result.code, is_target) else None
+        if outages.got_through(result.outcome, result.code, is_target):
+            return result
+        # The map would show this refusal, which may be an outage's too.
+        self._take(sent._replace(responder=result.responder, time=result.time), 0, False)
+        return None
 
 
 def _name(sent: Sent) -> tuple[Address, int, int]:

@@ -1,22 +1,27 @@
 """Sending one vantage's probes into one block, with footprints from those that went before."""
 
+import itertools
 import math
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field
 from random import Random
 
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.job import Job
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Future, Tasks, Turnstile
 from hopfleet.planner import constants
+from hopfleet.planner.census.pool import Pool
 from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.loss import Loss
 from hopfleet.planner.probing import Flows, Footprint, Prober, Unsent
 from hopfleet.topology.ends import End
 from hopfleet.topology.trace import WayBack, is_from_host
+
+NOBODY: Footprint = ((None, 0.9),)
+COOL = 0.25  # of the busiest last hop's prefixes, up to which a router has two replies for each
 
 
 class Unheard(Exception):
@@ -55,9 +60,15 @@ class Context:
 
     def __post_init__(self) -> None:
         self.bulk = Turnstile(self.prober.tasks, constants.BULK_WINDOW)
+        self._second_opinions, self.second_looks = Pool(self.random), Pool(self.random)
+        self.streams = itertools.count(1)
 
     def router(self, address: Address) -> Address:
         return self.identities.get(address, address)
+
+    def spares_second_opinion(self, last_hop: Address) -> bool:
+        cool = 0.0 if self.prober.learned_rate(last_hop) else COOL
+        return is_identity(last_hop) and self._second_opinions.spares(self.router(last_hop), cool)
 
     def await_others(self, ends: Mapping[int, End], present: set[int]) -> bool:
         """If too few vantages have tried these ends, the others do once they come."""
@@ -81,23 +92,23 @@ class Context:
         return max(self.own_loss.share, proofs.at_most)
 
 
-class _Odds:
+class Odds:
     """Who has answered one kind of probe."""
 
-    __slots__ = ("_footprint", "_guessed", "_others", "_stale_at", "_trials", "window")
+    __slots__ = ("_footprint", "_guessed", "_others", "_stale_at", "_trials", "stream", "window")
 
     def __init__(self, tasks: Tasks) -> None:
         self.window = Turnstile(tasks, constants.LARGE_BLOCK)
-        self._trials = self._guessed = self._stale_at = 0
+        self._trials = self._guessed = self._stale_at = self.stream = 0
         self._others: Counter[Address | None] = Counter()
         self._footprint: Footprint = ()
 
-    def count(self, responder: Address | None, guess: Address | None) -> None:
-        self._trials += 1
+    def count(self, responder: Address | None, guess: Address | None, times: int = 1) -> None:
+        self._trials += times
         if guess and responder == guess:
-            self._guessed += 1
+            self._guessed += times
         else:
-            self._others[responder] += 1
+            self._others[responder] += times
 
     def footprint(self, guess: Address | None, least: float, prior: float) -> Footprint:
         trials = self._trials + 1
@@ -114,18 +125,38 @@ class Asker:
     def __init__(self, context: Context, vantage: int, block: int, rank: int) -> None:
         self.context, self.vantage = context, vantage
         self._block, self._rank = block, rank
-        self._odds: defaultdict[Hashable, _Odds] = defaultdict(lambda: _Odds(context.prober.tasks))
-        self._least_wait_s = 0.0
+        self.odds: defaultdict[Hashable, Odds] = defaultdict(lambda: Odds(context.prober.tasks))
+        self.streams: dict[int, Odds] = {}
+        self.least_wait_s = 0.0
         self._traces = 0
 
-    def new_trace(self, prefix: int, *, roam: bool = False, is_begun: bool = False) -> Trace:
+    def next_rank(self, *, is_begun: bool) -> int:
         """The bulk of a block yields to its spanning, and goes before its grafts and searches.
         A prefix that another vantage has begun goes first: a crash would lose that work."""
         self._traces += 1
         is_bulk = self._traces > 2 * constants.FIRST_ENDS  # which no other probe waits for
-        rank = self._rank + (2 - is_begun) * is_bulk
-        flows = self.context.flows
-        return Trace((flows.draw if roam else flows.steady)(self.vantage, prefix, rank))
+        return self._rank + (2 - is_begun) * is_bulk
+
+    def new_trace(self, prefix: int, *, roam: bool = False, is_begun: bool = False) -> Trace:
+        flows, rank = self.context.flows, self.next_rank(is_begun=is_begun)
+        flow = (flows.draw if roam else flows.steady)(self.vantage, prefix, rank)
+        # Older results are a predecessor's, more of which could answer a second look at once.
+        return Trace(flow, self.context.prober.now)
+
+    def stream(self, odds: Odds) -> int:
+        """Their number in the shard, for use in columns."""
+        odds.stream = odds.stream or next(self.context.streams)
+        self.streams[odds.stream] = odds
+        return odds.stream
+
+    def footprint(
+        self, odds: Odds, guess: Address | None, twin: Address | None, least: float, prior: float
+    ) -> Footprint:
+        """The `twin` may be another address of the `guess`."""
+        footprint, router = odds.footprint(guess, least, prior), self.context.router
+        if guess and twin and router(twin) != router(guess):
+            return *footprint, (twin, footprint[0][1])
+        return footprint
 
     def is_bulk(self, trace: Trace) -> bool:
         return trace.flow.rank > self._rank
@@ -139,23 +170,18 @@ class Asker:
         wait_s: float = 0.0,
     ) -> None:
         """Probe several hops at once. `guess` is a likely last hop and its distance."""
-        (address, at), router = guess, self.context.router
+        address, at = guess
         late = 0.0 if wait_s or trace.awaited > at else constants.LATE_SHARE
         keys = [(kind, hop - at, address is None) for hop in hops]
         # A footprint is fixed while its probe queues, so few go before their odds are known.
-        window = self._odds[keys[0]].window
+        window = self.odds[keys[0]].window
         await window.enter(0)
         try:
             asks = []
             for hop, key in zip(hops, keys, strict=True):
                 # Until probes that wait have shown otherwise, each may draw a late refusal.
-                odds, prior = (
-                    self._odds[key],
-                    1 if hop == at or wait_s else 2 * constants.LATE_SHARE,
-                )
-                footprint = odds.footprint(address, late, prior)
-                if address and trace.twin and router(trace.twin) != router(address):
-                    footprint = *footprint, (trace.twin, footprint[0][1])
+                prior = 1 if hop == at or wait_s else 2 * constants.LATE_SHARE
+                footprint = self.footprint(odds := self.odds[key], address, trace.twin, late, prior)
                 asks.append((hop, footprint, key, odds))
             await self._send(trace, asks, wait_s, address)
         finally:
@@ -180,13 +206,13 @@ class Asker:
     async def _send(
         self,
         trace: Trace,
-        asks: Sequence[tuple[int, Footprint, Hashable, _Odds | None]],
+        asks: Sequence[tuple[int, Footprint, Hashable, Odds | None]],
         wait_s: float,
         guess: Address | None,
     ) -> list[Result]:
         prober, vantages, flow = self.context.prober, self.context.vantages, trace.flow
         router = self.context.router
-        since, has_missed, wait_s = prober.now, False, max(wait_s, self._least_wait_s)
+        since, has_missed, wait_s = prober.now, False, max(wait_s, self.least_wait_s)
         futures = [
             prober.probe(flow, hop, footprint, ("census", self._block, self.vantage, key), wait_s)
             for hop, footprint, key, _ in asks
@@ -199,11 +225,9 @@ class Asker:
                 if result.outcome is not Outcome.TIME_EXCEEDED:
                     spender = None if is_from_host(result) else spender
                 elif hop in trace.misses and result.rtt_ms > 1000 * constants.FRESH_S:
-                    self._least_wait_s = constants.DISCOVERY_S  # it answers too late for others
+                    self.least_wait_s = constants.DISCOVERY_S  # it answers too late for others
             else:
                 has_missed = True
-                if wait_s >= constants.DISCOVERY_S:
-                    trace.awaited = max(trace.awaited, hop)
             trace.take(result)
             if odds:
                 odds.count(spender and router(spender), guess and router(guess))

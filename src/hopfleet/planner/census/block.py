@@ -6,18 +6,21 @@ end is looked at again. Witnesses are asked meanwhile. What falls is traced agai
 
 import math
 from collections import Counter
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Sequence
 from contextlib import suppress
 
-from hopfleet.core.addresses import Address
+from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.findings import Ending
 from hopfleet.core.tasks import Group
 from hopfleet.planner import constants
 from hopfleet.planner.allowance import Allowance
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.block_ends import BlockEnds
+from hopfleet.planner.census.cohorts import Cohorts
+from hopfleet.planner.census.descents import Descents
+from hopfleet.planner.census.followers import Followers, Model
 from hopfleet.planner.census.inheritance import Inheritance
-from hopfleet.planner.census.inquiry import Inquiry, Precedents
+from hopfleet.planner.census.inquiry import Begun, Inquiry, Precedents
 from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.review import Review
 from hopfleet.planner.census.second_looks import SecondLooks
@@ -26,10 +29,10 @@ from hopfleet.planner.census.view import View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Unsent
 from hopfleet.topology import outages
-from hopfleet.topology.ends import End, Verdict
+from hopfleet.topology.ends import Basis, End, Verdict
 from hopfleet.topology.loops import is_plain
+from hopfleet.topology.trace import distance
 
-SIFTED_AT_ONCE = 300  # ends, some 5 ms of work; a shard that stalls misses its slots
 _TWINS_AT = {constants.RECHECK_GROWTH**power for power in (1, 2, 3)}  # prefixes behind an address
 _MAY_PASS = Ending.INCONCLUSIVE, Ending.NO_REPLY
 
@@ -38,6 +41,7 @@ class Block:
     def __init__(
         self,
         context: Context,
+        descents: Descents,
         prefixes: list[int],
         rank: int,
         hint: Callable[[int], End | None],
@@ -46,13 +50,16 @@ class Block:
     ) -> None:
         self._context, self._prober, self._prefixes = context, context.prober, prefixes
         self._rank, self._hint, self._on_traced = rank, hint, on_traced
-        self._views = Views(context, prefixes, rank)
+        self._descents, self._views = descents, Views(context, prefixes, rank)
         allowance = Allowance(self._prober, len(prefixes))
-        self._precedents = Precedents(self._context, self._views)
+        self.precedents = Precedents(self._context, self._views)
         self._saved = BlockEnds(context, on_end)
         self._work = Group(self._prober.tasks)  # all that follows a prefix's first end
-        self._review = Review(context, self._views, self.trace)
         self._second_looks = SecondLooks(context, self._views, self._work, self)
+        self._followers = Followers(
+            context, descents, prefixes, self._work, self._second_looks, self
+        )
+        self._review = Review(context, self.trace, self._followers.release_doubtful)
         self._stops = Stops(context, self._views, allowance, self._second_looks.take_dissent)
         self._failed: dict[int, float] = {}  # when no vantage found an end
         self._rejected: dict[int, list[Opinion]] = {}  # and what they had found instead
@@ -72,7 +79,10 @@ class Block:
         self._saved.begin(prefixes)
         self._untraced.update(prefixes)
         self._context.random.shuffle(prefixes)  # so that each last hop has work from the start
-        await self._trace_all(prefixes)
+        resumed = self._suspects.keys() | self._glimpses
+        rest = [prefix for prefix in prefixes if prefix not in resumed]
+        cohorts = Cohorts(self._context, self._descents, self._views, self, rest, self._hint)
+        await self._prober.tasks.gather([self._trace_all(sorted(resumed)), cohorts.run()])
         self._stops.top_up()
         self._call_witnesses()
         await self._sweep(self._saved.ends)
@@ -99,7 +109,7 @@ class Block:
             self._context.await_others(failed, self._present)
         self._prober.note("settled", self._prefixes, True)
         # These lead back here, and a shard collects no cycles.
-        del self._review, self._second_looks, self._stops
+        del self._review, self._second_looks, self._stops, self._followers
         self._views.forget()
 
     def _inherit(self, prefix: int, inherited: Inheritance) -> bool:
@@ -141,7 +151,7 @@ class Block:
     async def _pass_stop(self, case: Case) -> None:
         """Trace again from a vantage that gets further. Most may be stopped there once more."""
         if stopped := await self._stops.find(case):
-            self._precedents = Precedents(self._context, self._views)
+            self.precedents = Precedents(self._context, self._views)
             self._further |= stopped
             await self._trace_all(sorted(stopped))
         self._call_witnesses()
@@ -160,12 +170,21 @@ class Block:
         await self._prober.until(outages.due(max(failed.values())))
         self._present.intersection_update(self._context.vantages.hearing())
         self._views.forget()
-        self._precedents = Precedents(self._context, self._views)
+        self.precedents = Precedents(self._context, self._views)
         few = list(failed)[:: math.ceil(len(failed) / constants.FEW_TRIES)]
         await self._prober.tasks.gather(self.trace(p, is_canvass=p == few[0]) for p in few)
         ends = self._saved.ends
         if any(end.last_hop for end in ends.values()):
             await self._trace_all([prefix for prefix in failed if not ends[prefix].last_hop])
+
+    def retrace(self, prefix: int, begun: Sequence[Begun]) -> None:
+        async def work() -> None:
+            await self.trace(prefix, begun)
+
+        self._work.start(work())
+
+    def review(self, begun: Begun) -> None:
+        self._review.open[begun[1].flow.prefix] = begun
 
     async def look_past(self, prefix: int) -> None:
         self._call_witnesses()
@@ -195,26 +214,29 @@ class Block:
                 saved.save(prefix, view.verdict(trace))
 
     async def trace(
-        self, prefix: int, first: Opinion | None = None, *, is_canvass: bool = False
-    ) -> None:
+        self, prefix: int, begun: Sequence[Begun] = (), *, is_canvass: bool = False
+    ) -> Inquiry | None:
         if prefix in self._tracing:
-            return
+            return None
+        for view, trace in begun[:1]:
+            # It may have taken the token that another path's refusal needed.
+            if trace.refusal and trace.top and prefix not in self._untraced:
+                self._views.doubt_ends_near(view, distance(trace.refusal))
         self._tracing.add(prefix)
         self._review.open.pop(prefix, None)
         self._stops.drop(prefix)
-        self._second_looks.give_up(prefix)
-        began = self._prober.now
-        guesses = self._further.get(prefix) or self._hint(prefix), self._saved.between_neighbours
-        inquiry = Inquiry(self._context, self._views, self._precedents, prefix, *guesses)
+        self._second_looks.give_up(prefix, self._followers.drop(prefix))
+        guess = self._further.get(prefix) or self._hint(prefix)
+        inquiry = Inquiry(self._context, self._views, self.precedents, prefix, guess, begun)
         glimpse = self._glimpses.pop(prefix, None)
         if saved := self._suspects.pop(prefix, glimpse):
             verdict = await inquiry.resume(saved, is_confirmed=saved is not glimpse)
         else:
-            verdict = await (inquiry.canvass() if is_canvass else inquiry.run(first))
+            verdict = await (inquiry.canvass() if is_canvass else inquiry.run())
         self._tracing.remove(prefix)
         self._inquiries += 1
         if isinstance(verdict, Opinion):
-            self._conclude(verdict, began)
+            self._conclude(verdict)
             others = inquiry.opinions + self._rejected.pop(prefix, [])
             self._second_looks.take_dissent(others, verdict.end)
         else:
@@ -222,17 +244,31 @@ class Block:
             self._saved.save(prefix, Verdict(verdict))
             if verdict.ending in _MAY_PASS and prefix not in self._retried:
                 self._failed[prefix] = self._prober.now
+        self._count_traced(prefix)
+        return inquiry
+
+    def follow(self, prefix: int, model: Model, since: float, rival: View | None) -> None:
+        """Give a prefix the end of another, whose probes have drawn the same replies."""
+        view, trace, end, _ = model.opinion
+        view.learn(trace)
+        self._followers.add(prefix, model, since, rival)
+        self._stops.take(prefix, end, is_certain=model.verdict.basis is Basis.QUOTED)
+        self._save(view, prefix, model.verdict)
+        self._count_traced(prefix)
+
+    def _count_traced(self, prefix: int) -> None:
         if prefix in self._untraced:
             self._untraced.remove(prefix)
             if len(self._untraced) < constants.STRAGGLERS * len(self._prefixes):
                 self._stops.top_up()
+                self._call_witnesses()
             if self._untraced <= self._context.looping:
                 self._on_traced()
 
-    def _conclude(self, opinion: Opinion, began: float) -> None:
+    def _conclude(self, opinion: Opinion) -> None:
         view, trace, end, _ = opinion
         prefix, flow = trace.flow.prefix, trace.flow
-        if not self._second_looks.take(opinion, began):
+        if not self._second_looks.take(opinion):
             return self._saved.save(
                 prefix, Verdict(End(Ending.INCONCLUSIVE, None, 0, view.vantage))
             )
@@ -247,10 +283,14 @@ class Block:
         is_unsure |= bool(trace.turn and view.silent_hops(trace))
         if is_unsure or (opinion.record.is_strained and trace.is_open() and not trace.is_at_host()):
             return  # until the review, or a successor or a cancel would take it for settled
-        self._saved.save(prefix, view.verdict(trace))
-        if not trace.turn and trace.names_router(opinion.address):
-            self._behind[opinion.address] += 1
-            if self._behind[opinion.address] in _TWINS_AT:
+        self._save(view, prefix, view.verdict(trace))
+
+    def _save(self, view: View, prefix: int, verdict: Verdict) -> None:
+        self._saved.save(prefix, verdict)
+        ending, address, _, _ = end = verdict.end
+        if address and ending is not Ending.LOOP and is_identity(address):
+            self._behind[address] += 1
+            if self._behind[address] in _TWINS_AT:
                 for _ in range(constants.FEW_TRIES):
                     self._work.start(self._find_twin(view, prefix, end))
 

@@ -1,6 +1,5 @@
 """One block's ends as they stand: saved, and handed on."""
 
-from bisect import bisect, insort
 from collections.abc import Callable
 
 from hopfleet.planner.census.asker import Context
@@ -11,7 +10,6 @@ class BlockEnds:
     def __init__(self, context: Context, on_end: Callable[[int, End], None]) -> None:
         self._context, self._on_end = context, on_end
         self.ends: dict[int, End] = {}
-        self._in_order: list[int] = []  # of those
         self._unsettled: list[int] = []  # to be noted so with the first end
 
     def begin(self, prefixes: list[int]) -> None:
@@ -28,19 +26,7 @@ class BlockEnds:
 
     def take_over(self, prefix: int, end: End) -> None:
         """One that is saved already."""
-        if prefix not in self.ends:
-            insort(self._in_order, prefix)
         if self.ends.get(prefix) != end:
             self.ends[prefix] = end
             self._context.ends[prefix] = end
             self._on_end(prefix, end)
-
-    def between_neighbours(self, prefix: int, vantage: int) -> End | None:
-        """A prefix between two with one last hop often has it too."""
-        place, router = bisect(self._in_order, prefix), self._context.router
-        if not 0 < place < len(self._in_order):
-            return None
-        a, b = self.ends[self._in_order[place - 1]], self.ends[self._in_order[place]]
-        if not (a.last_hop and b.last_hop and a.vantage == b.vantage == vantage):
-            return None
-        return (a if a.hop > b.hop else b) if router(a.last_hop) == router(b.last_hop) else None

@@ -14,6 +14,7 @@ from hopfleet.planner.blocks import by_last_hop
 from hopfleet.planner.census.appeals import Appeals
 from hopfleet.planner.census.asker import Context
 from hopfleet.planner.census.block import Block
+from hopfleet.planner.census.descents import Descents
 from hopfleet.planner.census.inheritance import Inheritance, last_ends
 from hopfleet.planner.census.vantages import Vantages
 from hopfleet.planner.census.views import Views
@@ -38,6 +39,7 @@ class Census:
     ) -> None:
         self.vantages = vantages or Vantages(prober, len(job.vantages), random)
         self._context = Context(prober, job, flows, random, self.vantages, proofs_loss)
+        self._descents = Descents(self._context)
         self.lossy_after = self._context.lossy_after
         self._hint = last_ends(Map(previous), job) if previous else lambda _: None
         # By prefix, where a block has mixed origins: its rest, and who hears of revisions.
@@ -96,7 +98,7 @@ class Census:
     ) -> Block:
         if _key(prefixes) in self._context.reviewed:
             self._inherited.unsure.difference_update(prefixes)
-        block = Block(self._context, prefixes, rank, self._hint, on_end, on_traced)
+        block = Block(self._context, self._descents, prefixes, rank, self._hint, on_end, on_traced)
         await block.find(self._inherited)
         return block
 

@@ -1,6 +1,6 @@
 """Asking vantages about one prefix, until its end is more than one of them says."""
 
-from collections.abc import Callable
+from collections.abc import Sequence
 from contextlib import suppress
 from itertools import combinations
 from typing import TypeAlias
@@ -11,13 +11,14 @@ from hopfleet.core.tasks import Future
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Jury, Opinion
+from hopfleet.planner.census.trace import Trace
 from hopfleet.planner.census.view import Shunned, View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.census.ways_in import WaysIn
 from hopfleet.planner.probing import Unsent
 from hopfleet.topology.ends import End
 
-Guess: TypeAlias = Callable[[int, int], End | None]  # by prefix and vantage
+Begun: TypeAlias = tuple[View, Trace]
 
 
 class Precedents:
@@ -32,7 +33,8 @@ class Precedents:
 
 
 class Inquiry:
-    """`last` is the prefix's end in the last map or for a witness. It says only where to begin."""
+    """`last` is the prefix's end in the last map or for a witness. It says only where to begin.
+    The traces that are `begun` are heard first."""
 
     def __init__(
         self,
@@ -41,23 +43,23 @@ class Inquiry:
         precedents: Precedents,
         prefix: int,
         last: End | None,
-        guess: Guess,
+        begun: Sequence[Begun] = (),
     ) -> None:
         self._context, self._views, self._prefix = context, views, prefix
         self._precedents, self._jury = precedents, precedents.jury
-        self._last, self._guess = last, guess
+        self._last, self._begun = last, list(begun)
         self._tried: list[int] = []
         self._failure = Ending.NO_VANTAGE
         self.opinions: list[Opinion] = []
+        self.verdict: Opinion | None = None
 
-    async def run(self, first: Opinion | None = None) -> Opinion | End:
+    async def run(self) -> Opinion | End:
         """The opinion that holds, or an end that says why none does."""
-        if first:
-            self._tried.append(first.view.vantage)
-            self.opinions.append(first)
-        if first := first or await self._hear(None):
+        if first := await self._hear(None):
             self._failure = Ending.INCONCLUSIVE
-            if verdict := first if first.is_certain else await self._confirm(first):
+            self.verdict = verdict = first if first.is_certain else await self._confirm(first)
+            await self._judge(first, verdict)
+            if verdict:
                 self._views.vouch(verdict.view)
                 verdict.trace.is_refused_elsewhere = any(
                     each.trace.refusal for each in self.opinions
@@ -65,6 +67,17 @@ class Inquiry:
                 ways_in = WaysIn(self._context, self._views, lambda v, n: self._trace(v, None, n))
                 return await ways_in.clearest(verdict)
         return End(self._failure, None, 0, self._tried[0] if self._tried else 0)
+
+    async def _judge(self, first: Opinion, verdict: Opinion | None) -> None:
+        """Put on its router's record what other vantages have said of the first opinion."""
+        record, is_usual = first.record, self._jury.is_usual
+        if first.trace.turn:  # which says nothing of the prefixes that do not loop
+            return
+        record.counterparts |= {it.address for it in self.opinions[1:] if is_usual(first, it)}
+        if not verdict or verdict.address != first.address:
+            record.is_outvoted = True
+            if not (verdict and is_usual(first, verdict)) or await self._views.is_blind(first):
+                record.is_refuted = True
 
     async def canvass(self) -> Opinion | End:
         """Like `run`, but it goes on to further vantages while all are stopped on their way."""
@@ -86,7 +99,8 @@ class Inquiry:
             trace.looked_past = trace.awaited = saved.hop
             if not is_confirmed:
                 view.adopt(trace, saved)
-                return await self.run(Opinion.of(view, trace))
+                self._begun.append((view, trace))
+                return await self.run()
             with suppress(Unsent, Unheard):
                 await view.approach(trace, saved)
                 await view.finish(trace)
@@ -96,7 +110,10 @@ class Inquiry:
 
     async def _confirm(self, first: Opinion) -> Opinion | None:
         jury, disputes, end = self._jury, self._precedents.disputes, first.end
-        if end.ending is Ending.DARK:
+        if end.ending is Ending.LOOP and first.record.ends and first.record.is_undisputed:
+            if self._context.spares_second_opinion(first.address):
+                return first
+        elif end.ending is Ending.DARK:
             row = self._prefix, end.ending, end.vantage, end.hop, end.last_hop
             self._context.prober.note("glimpses", *row)
         if not (second := await self._hear(first)):
@@ -117,16 +134,40 @@ class Inquiry:
         if winner == first.address:
             if jury.agree(first, second) or not await self._views.is_blind(second):
                 return first
-        elif winner == second.address and not second.is_brief:
-            return second
+        elif winner == second.address:
+            finished = await self._finish(first, second)
+            if finished and finished.address == winner:
+                return finished
+            return await self._argue(first, finished)
         return await self._argue(first, second)
 
-    async def _argue(self, first: Opinion, second: Opinion) -> Opinion | None:
-        others = [second, *filter(None, [await self._hear(first)])]
-        if verdict := await self._decide([first, *others]):
+    async def _argue(self, first: Opinion, second: Opinion | None) -> Opinion | None:
+        async def third() -> Opinion | None:
+            return await self._finish(first, await self._hear(first))
+
+        both = await self._context.prober.tasks.gather([self._finish(first, second), third()])
+        others = list(filter(None, both))
+        if (verdict := await self._decide([first, *others])) and others:
             rival = verdict if verdict is not first else await self._best_witness(others)
             self._precedents.rivals[first.address] = rival.view.vantage
         return verdict
+
+    async def _finish(self, first: Opinion, other: Opinion | None) -> Opinion | None:
+        """Make a brief opinion a candidate, unless it adds nothing. Or else the next vantage's."""
+        while other and other.is_brief and not self._adds_nothing(first, other):
+            view, trace, _, _ = other
+            try:
+                await view.finish(trace)
+            except (Unsent, Unheard) as error:
+                self.opinions.remove(other)
+                if isinstance(error, Shunned) or view.vantage not in self._context.prober.alive:
+                    self._tried.remove(view.vantage)
+                other = await self._hear(first)
+            else:
+                finished = Opinion(view, trace, view.end_of(trace), False)
+                self.opinions[self.opinions.index(other)] = other = finished
+                self._precedents.counterparts[first.address, view.vantage] = other.end
+        return other
 
     async def _best_witness(self, opinions: list[Opinion]) -> Opinion:
         return self._jury.best(await self._sound(opinions) or opinions)
@@ -183,13 +224,16 @@ class Inquiry:
             await view.look_back(trace, end.hop, constants.SHORT_LOOK)
 
     async def _hear(self, first: Opinion | None) -> Opinion | None:
-        """That of the next vantage that meets a router."""
+        """That of the next vantage that meets a router. It is brief unless it is the first."""
         context, tried, last = self._context, self._tried, self._last
         wanted = self._precedents.rivals.get(first.address) if first else last and last.vantage
         most = constants.OPINIONS * (1 if first else 2)  # silence from a few is no verdict
-        while len(tried) < most and (view := self._views.next(tried, wanted)):
+        while len(tried) < most:
+            view, trace = self._begun.pop(0) if self._begun else (None, None)
+            if not (view := view or self._views.next(tried, wanted)):
+                break
             try:
-                opinion = await self._trace(view, first)
+                opinion = await self._trace(view, first, begun=trace)
             except Shunned:
                 self._views.give_back(view)
                 continue
@@ -209,38 +253,51 @@ class Inquiry:
         return None
 
     async def _trace(
-        self, view: View, first: Opinion | None, number: int | None = None
+        self,
+        view: View,
+        first: Opinion | None,
+        number: int | None = None,
+        begun: Trace | None = None,
     ) -> Opinion | None:
         """By the steady flow, or that of the `number`. None if no router answers, or the vantage
         stays cut off."""
-        counterparts, is_late = self._precedents.counterparts, bool(first and first.trace.is_late())
+        counterparts = self._precedents.counterparts
         for _ in range(constants.FEW_TRIES):
-            trace = view.asker.new_trace(self._prefix, is_begun=bool(first) or number is not None)
+            is_begun = bool(first) or number is not None
+            trace = begun or view.asker.new_trace(self._prefix, is_begun=is_begun)
             if number is not None:
                 trace.flow.number = number
             trace.twin = first.address if first and trace.names_router(first.address) else None
             try:
-                hands = self._views.hands
-                await view.window.enter(0)
-                try:
-                    if hands == 1 < self._views.hands and number is None:  # since it was chosen
-                        raise Shunned
-                    await view.approach(trace, self._likely_end(view, first), is_late=is_late)
-                finally:
-                    view.window.leave()
+                if begun:
+                    begun = None
+                    await view.approach(trace, None)
+                else:
+                    await self._approach(view, trace, first, may_move=number is None)
                 self._views.count_end(view.end_of(trace))
-                is_brief = bool(first and self._adds_nothing(first, Opinion.of(view, trace)))
-                if not is_brief:
+                if not first:
                     await view.finish(trace)
             except Unheard:
                 if not await self._context.vantages.recovers(trace.flow):
                     view.widen()  # nothing will be learned here by going slowly
                     break
             else:
-                if (opinion := Opinion.of(view, trace, is_brief=is_brief)) and first:
+                if (opinion := Opinion.of(view, trace, is_brief=bool(first))) and first:
                     counterparts[first.address, view.vantage] = opinion.end
                 return opinion
         return None
+
+    async def _approach(
+        self, view: View, trace: Trace, first: Opinion | None, *, may_move: bool
+    ) -> None:
+        hands, is_late = self._views.hands, bool(first and first.trace.is_late())
+        await view.window.enter(0)
+        try:
+            if hands == 1 < self._views.hands and may_move:  # since it was chosen
+                raise Shunned
+            await view.approach(trace, self._likely_end(view, first), is_late=is_late)
+        finally:
+            view.window.leave()
 
     def _adds_nothing(self, first: Opinion, other: Opinion | None) -> bool:
         """Whether it has come to a router past which a long look has been taken already."""
@@ -253,6 +310,4 @@ class Inquiry:
     def _likely_end(self, view: View, first: Opinion | None) -> End | None:
         if first:
             return self._precedents.counterparts.get((first.address, view.vantage))
-        if self._last and self._last.vantage == view.vantage:
-            return self._last
-        return self._guess(self._prefix, view.vantage)
+        return self._last if self._last and self._last.vantage == view.vantage else None

@@ -1,34 +1,28 @@
 """Evidence that the prefixes behind one router share."""
 
+from collections import Counter
 from random import Random
 
-ALL_ASKED = 32  # and after so many, the chance to be asked falls as more agree
+from hopfleet.core.addresses import Address
+
+ALL_ASKED = 32  # of a router's prefixes; after so many, the chance to be asked falls
+LEAST_SHARE = 1 / 64  # so that a dozen of a busy router's are asked while any outage lasts
 
 
 class Pool:
-    """One question, which each prefix could be asked at the price of a reply from that router.
+    """One question, which each prefix could be asked at the price of a reply from its last hop.
 
-    The longer all have answered alike the fewer are asked: some 1,100 of
-    20,000, at random. One that differs ends this, and those that were spared are asked after all.
+    The more prefixes a router has the fewer are asked: some 450 of 20,000, at random.
     """
 
     def __init__(self, random: Random) -> None:
         self._random = random
-        self._alike = 0
-        self._spared: list[int] | None = []
+        self._counts: Counter[Address] = Counter()
+        self._most = 0
 
-    def spares(self, prefix: int) -> bool:
-        if self._spared is None or self._random.random() * self._alike < ALL_ASKED:
-            return False
-        self._spared.append(prefix)
-        return True
-
-    def agree(self) -> None:
-        self._alike += 1
-
-    def dissolve(self) -> list[int]:
-        """Those that were spared. If there are none, the count only starts anew."""
-        spared, self._alike = self._spared or [], 0
-        if spared:
-            self._spared = None
-        return spared.copy()
+    def spares(self, router: Address, cool: float = 0.0) -> bool:
+        """Of its next prefix. Never while it has at most the `cool` share of the busiest one's."""
+        count = self._counts[router] = self._counts[router] + 1
+        self._most = max(self._most, count)
+        chance = max(ALL_ASKED / count, LEAST_SHARE)
+        return count > cool * self._most and self._random.random() >= chance

@@ -26,7 +26,7 @@ class Repeat:
     since: float | None  # when the end was found; None once it has lasted
 
     @staticmethod
-    def of(trace: Trace, end: End, began: float) -> "Repeat":
+    def of(trace: Trace, end: End) -> "Repeat":
         """The refusal, a hop of the loop's second turn, or the last router before the silence."""
         assert end.last_hop
         if (refusal := trace.refusal) and refusal.responder:
@@ -34,8 +34,8 @@ class Repeat:
         else:
             later = (hop for hop in trace.routers if trace.turn and hop >= trace.turn.stop)
             responder = trace.routers[hop := min(later, default=trace.top)]
-        # Older results are a predecessor's, more of which could answer a second look at once.
-        since = max([began, *(result.time for result in trace.flow.results.values())])
+        # One with its target right behind it rests on answers alone.
+        since = None if end.ending is Ending.REACHED and trace.is_at_host() else trace.since
         return Repeat(end.ending, end.last_hop, Answer(trace.flow.number, hop, responder), since)
 
     @property

@@ -2,35 +2,32 @@
 
 from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
-from typing import TypeAlias
 
 from hopfleet.core.tasks import Task, Work
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
-from hopfleet.planner.census.opinions import Opinion
-from hopfleet.planner.census.trace import Trace
-from hopfleet.planner.census.view import View
-from hopfleet.planner.census.views import Views
+from hopfleet.planner.census.inquiry import Begun
 from hopfleet.planner.probing import Unsent
-from hopfleet.topology.trace import distance
 
 SIFTED_AT_ONCE = 300  # ends, some 5 ms of work; a shard that stalls misses its slots
 
-Open: TypeAlias = tuple[View, Trace]
-
 
 class Review:
-    """One block's. It calls `retrace` for an end that falls, with the trace that went on."""
+    """One block's. It calls `retrace` for an end that falls, with the trace that went on, and
+    `collect` for more ends before each sweep."""
 
     def __init__(
-        self, context: Context, views: Views, retrace: Callable[[int, Opinion | None], Work[None]]
+        self,
+        context: Context,
+        retrace: Callable[[int, list[Begun]], Work[object]],
+        collect: Callable[[], None],
     ) -> None:
         self._context, self._tasks = context, context.prober.tasks
-        self._views, self._retrace = views, retrace
-        self.open: dict[int, Open] = {}  # ends that later replies may revise
+        self._retrace, self._collect = retrace, collect
+        self.open: dict[int, Begun] = {}  # ends that later replies may revise
         self._looks: dict[int, Task[None]] = {}  # past those, one at a time
 
-    def at_rest(self, prefixes: Iterable[int]) -> dict[int, Open]:
+    def at_rest(self, prefixes: Iterable[int]) -> dict[int, Begun]:
         """Their open ends, but for those that are being looked at."""
         return {p: self.open[p] for p in prefixes if p in self.open and p not in self._looks}
 
@@ -38,6 +35,7 @@ class Review:
         """Ask past the doubtful ends again, until a whole sweep finds nothing. A router with a
         tight limit would have answered at least one probe of it."""
         while True:
+            self._collect()
             prefixes = [prefix for prefix in self.open if prefix not in other_than]
             doubtful = await self._doubtful(prefixes, widely=False)
             if not (doubtful := doubtful or await self._doubtful(prefixes, widely=True)):
@@ -63,14 +61,11 @@ class Review:
             if self._looks.get(prefix) is look:
                 del self._looks[prefix]
 
-    async def _ask(self, prefix: int, opened: Open, is_late: bool) -> None:
-        (view, trace), first = opened, None
+    async def _ask(self, prefix: int, opened: Begun, is_late: bool) -> None:
+        (view, trace), begun = opened, []
         with suppress(Unsent, Unheard):
             if await view.ask_again(trace, is_late=is_late):
                 return
-            if trace.refusal:  # it may have taken the token that another path's refusal needed
-                self._views.doubt_ends_near(view, distance(trace.refusal))
-            await view.finish(trace)
-            first = Opinion.of(view, trace)
+            begun = [opened]
         if self.open.get(prefix) is opened:
-            await self._retrace(prefix, first)
+            await self._retrace(prefix, begun)

@@ -13,9 +13,7 @@ from hopfleet.core.tasks import Group, Turnstile
 from hopfleet.planner import constants
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Opinion
-from hopfleet.planner.census.pool import Pool
 from hopfleet.planner.census.repeat import Repeat
-from hopfleet.planner.census.view import View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Unsent
 from hopfleet.topology import outages
@@ -23,7 +21,7 @@ from hopfleet.topology.ends import End
 
 
 class Retracer(Protocol):
-    async def trace(self, prefix: int) -> None: ...
+    async def trace(self, prefix: int) -> object: ...
 
     def recall(self, prefixes: list[int]) -> None: ...
 
@@ -39,7 +37,8 @@ class SecondLooks:
         self.young: dict[int, Repeat] = {}  # ends that have not yet lasted
         self._former: defaultdict[int, list[Repeat]] = defaultdict(list)  # given up while young
         self._falls: Counter[int] = Counter()
-        self._pools: defaultdict[Address, Pool] = defaultdict(lambda: Pool(context.random))
+        self._spared: defaultdict[Address, list[int]] = defaultdict(list)  # by last hop
+        self._unsteady: set[Address] = set()  # last hops whose sample has failed
         self._window = Turnstile(self._prober.tasks, constants.WIDEST_WINDOW)
 
     def start(self, prefix: int, vantage: int, repeat: Repeat) -> None:
@@ -51,19 +50,19 @@ class SecondLooks:
         if repeat := repeat or self.young.pop(prefix, None):
             self._former[prefix].append(repeat)
 
-    def take(self, opinion: Opinion, began: float) -> bool:
+    def take(self, opinion: Opinion) -> bool:
         """The end that an inquiry has found. False if the prefix keeps ending anew."""
         trace, router = opinion.trace, self._context.router
-        prefix, repeat = trace.flow.prefix, Repeat.of(trace, opinion.end, began)
-        if repeat.ending is Ending.REACHED and trace.is_at_host():
-            repeat.since = None  # it rests on answers alone
+        prefix, repeat = trace.flow.prefix, Repeat.of(trace, opinion.end)
         for old in (former := self._former.get(prefix, [])):
             if router(old.last_hop) != router(repeat.last_hop):
-                self._block.recall(self._pools[old.last_hop].dissolve())
+                if old.is_silence and old.last_hop in self._spared:
+                    self._unsteady.add(old.last_hop)
+                    self._block.recall(self._spared.pop(old.last_hop))
                 continue
             trace.is_refused_elsewhere |= old.is_refusal
             if old.ending is repeat.ending and repeat.since is not None:
-                has_lasted = old.since is None or outages.has_lasted(old.since, began)
+                has_lasted = old.since is None or outages.has_lasted(old.since, trace.since)
                 repeat.since = None if has_lasted else old.since
         if repeat.since is not None:
             if self._falls[prefix] > constants.FEW_TRIES:
@@ -77,7 +76,7 @@ class SecondLooks:
         """The map shows a pair the hops of its own loop, wherever the prefix ends for others."""
         for view, trace, end, _ in opinions:
             if (trace.turn or trace.period()) and not self._are_alike(end, verdict):
-                repeat = Repeat.of(trace, end, self._prober.now)
+                repeat = Repeat.of(trace, end)
                 self._work.start(self._look(trace.flow.prefix, view.vantage, repeat))
 
     def _are_alike(self, one: End | Repeat, other: End | Repeat) -> bool:
@@ -92,7 +91,8 @@ class SecondLooks:
         view, holds, change = self._views.of(vantage), False, None
         with suppress(Unsent, Unheard):
             if view and (is_dissent or not repeat.is_silence or self.young.get(prefix) is repeat):
-                change = await self._find_change(prefix, view, repeat)
+                if not self.spares(prefix, repeat):
+                    change = await view.find_change(prefix, repeat)
                 holds = change is None
         if self.young.get(prefix) is repeat:
             self._falls.update([] if holds else [prefix])
@@ -105,15 +105,15 @@ class SecondLooks:
             repeat.since = None
             self._prober.note("repeats", prefix, *repeat.row())
 
-    async def _find_change(self, prefix: int, view: View, repeat: Repeat) -> Result | None:
+    def spares(self, prefix: int, repeat: Repeat) -> bool:
         """Each silent end is asked past its router in any case, which costs no reply. That the
         router is still on the way, a sample of its prefixes can show."""
-        pool = self._pools[repeat.last_hop]
-        if repeat.is_silence and pool.spares(prefix):
-            return None
-        if not (change := await view.find_change(prefix, repeat)):
-            pool.agree()
-        return change
+        context, address = self._context, repeat.last_hop
+        if not repeat.is_silence or address in self._unsteady:
+            return False
+        if is_spared := context.second_looks.spares(context.router(address)):
+            self._spared[address].append(prefix)
+        return is_spared
 
     def _outdate(self, prefix: int, repeat: Repeat, change: Result) -> None:
         """Void the prefix's results up to the change, unless a limit can explain that."""

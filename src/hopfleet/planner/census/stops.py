@@ -21,7 +21,7 @@ from hopfleet.planner.blocks import ALLOCATION_BITS
 from hopfleet.planner.census.asker import Context, Unheard
 from hopfleet.planner.census.opinions import Opinion
 from hopfleet.planner.census.trace import Trace
-from hopfleet.planner.census.view import View
+from hopfleet.planner.census.view import Lengths, View
 from hopfleet.planner.census.views import Views
 from hopfleet.planner.probing import Flow, Unsent
 from hopfleet.topology.ends import End
@@ -74,6 +74,8 @@ class Stops:
         self._silences: defaultdict[tuple[int, Address, int], float] = defaultdict(float)
         self._stopped: Counter[int] = Counter()  # by prefix
         self._witnesses: dict[int, View] = {}
+        # How much longer a witness's paths are than those of a vantage that has found ends.
+        self._longer: defaultdict[tuple[int, int], Lengths] = defaultdict(Lengths)
         self._share = max(allowance.each // constants.WITNESS_PROBES, 1)  # of a prefix
 
     def take(self, prefix: int, end: End, *, is_certain: bool = False) -> None:
@@ -277,7 +279,10 @@ class Stops:
             await view.window.enter(0)
             try:
                 hop = (view.start or max(round(self._context.usual_start), end.hop + 1)) - 1
+                if (longer := self._longer[view.vantage, end.vantage]).counts:
+                    hop = min(hop, max(end.hop + longer.longest, 1))
                 await view.approach(trace, end._replace(hop=hop))
+                longer.add(view.end_of(trace).hop - end.hop)
                 if self._share > 1:
                     await _meet_silences(view, trace)
                 return None if trace.is_rewritten() else Opinion.of(view, trace, is_brief=True)

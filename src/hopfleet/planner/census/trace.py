@@ -1,7 +1,12 @@
 """A flow's trace, with what the census has asked of it so far."""
 
+from collections.abc import Mapping, Sequence
+
+from msgspec import structs
+
 from hopfleet.core.addresses import Address
-from hopfleet.planner.constants import REFILL_S
+from hopfleet.core.probes import Result
+from hopfleet.planner.constants import DISCOVERY_S, LONG_LOOK, REFILL_S
 from hopfleet.planner.probing import Flow
 from hopfleet.topology import trace
 from hopfleet.topology.trace import distance
@@ -15,14 +20,16 @@ class Trace(trace.Trace):
         "is_refused_elsewhere",
         "long_looks",
         "looked_past",
+        "since",
         "sweeps",
         "twin",
     )
 
     flow: Flow
 
-    def __init__(self, flow: Flow) -> None:
+    def __init__(self, flow: Flow, since: float = 0.0) -> None:
         super().__init__(flow)
+        self.since = since  # when it began, or when the last probe left that told more of its end
         self.earlier_flow: int | None = None  # the number of one that is in its loop sooner
         self.awaited = 0  # the hop limit of a probe that drew nothing, not even a late error
         self.long_looks = 1  # past the top, once it is finished
@@ -31,6 +38,42 @@ class Trace(trace.Trace):
         self.asked_at = 0.0  # when a silence past the top was last put to the test again
         self.sweeps = 0  # that have done so since its router last spent a token
         self.is_refused_elsewhere = False  # the same prefix, for another vantage
+
+    @staticmethod
+    def so_far(flow: Flow, began: float) -> "Trace":
+        trace = Trace(flow, began)
+        trace.take_all(flow.results)
+        return trace
+
+    def take_all(self, results: Mapping[int, Result]) -> None:
+        self.flow.results |= results
+        for result in results.values():
+            self.take(result)
+
+    def take(self, result: Result) -> None:
+        hop, known = result.hop_limit, (self.top, not self.refusal)
+        is_new = hop > self.top and hop not in self.misses
+        super().take(result)
+        if is_new or known != (self.top, not self.refusal):
+            self.since = max(self.since, result.time)
+        if not result.responder and round(result.wait_s, 3) >= DISCOVERY_S:  # saved in 32 bits
+            self.awaited = max(self.awaited, hop)
+
+    def copy(self, flow: Flow) -> "Trace":
+        """For a flow that has drawn the same replies toward another target."""
+        other = Trace(flow, self.since)
+        for hop, result in self.flow.results.items():
+            if responder := flow.target if result.responder == result.target else result.responder:
+                own = {"target": flow.target, "flow": flow.number, "responder": responder}
+                other.take_all({hop: structs.replace(result, **own)})
+        other.misses, other.awaited = self.misses.copy(), self.awaited
+        return other
+
+    def count_silences(self, hops: Sequence[int], time: float) -> None:
+        """Of a second look, which a descent has taken."""
+        self.misses |= {hop: self.misses.get(hop, 0) + 1 for hop in hops}
+        self.asked_at, self.sweeps = time, int(bool(hops))
+        self.long_looks += len(hops) >= LONG_LOOK
 
     def has_lost_refusal(self) -> bool:
         """Whether a probe that went as far as the refusal, and waited for it, drew nothing."""

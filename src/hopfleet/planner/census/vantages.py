@@ -1,7 +1,7 @@
 """Which vantages can be believed, and when."""
 
 import math
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from random import Random
 
@@ -60,15 +60,26 @@ class Vantages:
         record.heard_at, record.flow = now, record.flow or flow
         self.on_reply(flow, reply)
 
+    def heard_from(self, vantages: Iterable[int]) -> None:
+        for vantage in vantages:
+            self._records[vantage].heard_at = self._prober.now
+
+    def is_hearing(self, vantage: int) -> bool:
+        return self._prober.now - self._records[vantage].heard_at <= constants.FRESH_S
+
+    def has_heard_since(self, vantage: int, since: float) -> bool:
+        """Whether no check has failed."""
+        return self._records[vantage].deaf_at < since
+
     async def was_hearing(self, flow: Flow, since: float) -> bool:
         """Whether a probe that has just met silence could have been answered. A vantage without
         other replies asks its nearest routers, once for all who want to know."""
         record = self._records[flow.vantage]
-        if self._prober.now - record.heard_at > constants.FRESH_S:
+        if not self.is_hearing(flow.vantage):
             if record.check is None or record.check.done:
                 record.check = self._prober.tasks.spawn(self._check(flow, record))
             await record.check
-        return record.deaf_at < since
+        return self.has_heard_since(flow.vantage, since)
 
     async def recovers(self, flow: Flow) -> bool:
         """Wait out an outage. A vantage that stays deaf, or always was, while others hear is not
@@ -77,7 +88,7 @@ class Vantages:
         while not await self.was_hearing(flow, prober.now):
             latest = max(self._started, *(other.heard_at for other in self._records))
             if latest > record.deaf_at - constants.FRESH_S or flow.vantage not in prober.alive:
-                return prober.now - record.heard_at <= constants.FRESH_S
+                return self.is_hearing(flow.vantage)
             if prober.now - latest > outages.OUTAGE_S:
                 return False
             await prober.sleep(constants.REFILL_S)

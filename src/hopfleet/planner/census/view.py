@@ -15,7 +15,7 @@ from hopfleet.core.addresses import Address
 from hopfleet.core.probes import Outcome, Result
 from hopfleet.core.tasks import Turnstile
 from hopfleet.planner import constants
-from hopfleet.planner.census.asker import Asker, Unheard
+from hopfleet.planner.census.asker import NOBODY, Asker, Unheard
 from hopfleet.planner.census.loops import Loops
 from hopfleet.planner.census.records import Record
 from hopfleet.planner.census.repeat import Repeat
@@ -25,16 +25,29 @@ from hopfleet.topology import ends
 from hopfleet.topology.ends import End
 from hopfleet.topology.trace import distance
 
-_NOBODY: Footprint = ((None, 0.9),)
-_REFUSAL_S = constants.DISCOVERY_S + constants.LATE_REPLY_S  # for a late one, from a slow router
+REFUSAL_S = constants.DISCOVERY_S + constants.LATE_REPLY_S  # for a late one, from a slow router
 
 
 class Shunned(Unsent):
     """Another vantage should do this work, as when this one's flows take several paths each."""
 
 
+class Lengths:
+    """Of paths, in hops."""
+
+    def __init__(self) -> None:
+        self.counts: Counter[int] = Counter()
+        self.longest = 0  # but for a few
+
+    def add(self, hop: int) -> None:
+        counts = self.counts
+        counts[hop] += 1
+        left = constants.START_QUANTILE * counts.total()
+        self.longest = next(n for n in sorted(counts) if (left := left - counts[n]) <= 0)
+
+
 class View:
-    def __init__(self, asker: Asker, size: int, may_yield: Callable[[], bool]) -> None:
+    def __init__(self, asker: Asker, may_yield: Callable[[], bool]) -> None:
         self.is_shunned, self._may_yield = False, may_yield
         self.asker, self.vantage = asker, asker.vantage
         self.start = 0  # the hop limit of a first probe; 0 until some path's length is known
@@ -42,14 +55,17 @@ class View:
         self.is_vouched = False  # it has seen some path's true end
         self.quiet_since = -math.inf
         self._context, self._prober = asker.context, asker.context.prober
-        self._is_large = size > constants.LARGE_BLOCK
         self._is_fickle = False  # one flow has taken two paths
         self._is_patchy = False  # some router is on a branch that few probes take
-        self._lengths: Counter[int] = Counter()
+        self._lengths = Lengths()
         self._records: dict[Address | int, Record] = {}
         self._loops = Loops(asker)
         self._rested_at: dict[int, float] = {}  # by hop
         self._lossy_hops: set[int] = set()  # after which a router's refusals have been lost
+
+    @property
+    def first_hop(self) -> int:
+        return self.start or round(self._context.usual_start)
 
     def record(self, trace: Trace, address: Address, hop: int) -> Record:
         key = address if trace.names_router(address) else hop
@@ -82,17 +98,17 @@ class View:
         `is_late` says that another vantage has had to wait for this prefix's refusal.
         """
         ask, at = self.asker.ask, (guess.last_hop, guess.hop) if guess else (None, 0)
-        hop = guess.hop + 1 if guess else self.start or round(self._context.usual_start)
-        # Coming down during neighbour discovery would draw more errors from the last hop.
-        is_patient = is_late or (self._is_large and self.window.width > constants.LARGE_BLOCK)
-        await ask(trace, [hop], ("first", is_late), at, constants.DISCOVERY_S * is_patient)
+        hop = guess.hop + 1 if guess else self.first_hop
+        if not (trace.misses or trace.top or trace.refusal):
+            # Coming down during neighbour discovery would draw more errors from the last hop.
+            await ask(trace, [hop], ("first", is_late), at, constants.DISCOVERY_S * is_late)
         await self._descend(trace, at)
         await self._climb(trace)
         if await self._is_host_after_all(trace):
             await self._climb(trace)
         await self._place_refusal(trace)
         if hop := self.end_of(trace).hop:
-            self._learn_length(hop)
+            self.learn_length(hop)
         else:
             self.widen()  # nothing will be learned here by going slowly
 
@@ -104,7 +120,7 @@ class View:
                 is_placed = hop == distance(trace.arrival) - 1
             if hop < 1:
                 return
-            is_near = is_placed or (self._lengths and hop >= min(self._lengths) - 1)
+            is_near = is_placed or hop >= min(self._lengths.counts, default=math.inf) - 1
             # Others wait for a view's first traces, and one short path is no guide for them.
             is_astray = len(trace.misses) > constants.HOPS_AT_ONCE and not is_placed
             is_astray &= not self.asker.is_bulk(trace)
@@ -154,23 +170,22 @@ class View:
         """Take a predecessor's finished trace, of which only the end is left."""
         assert end.last_hop
         trace.routers[end.hop], trace.top = end.last_hop, end.hop
-        trace.misses = dict.fromkeys(self._long_look(trace), 1)
-        self._learn_length(end.hop)
-        self._learn(trace)
+        trace.misses = dict.fromkeys(self.long_look(trace), 1)
+        self.learn_length(end.hop)
+        self.learn(trace)
 
     def widen(self) -> None:
         self.window.width += constants.WINDOW_GROWTH
 
-    def _learn_length(self, hop: int) -> None:
-        context, lengths = self._context, self._lengths
-        if not lengths:  # a running quantile
+    def learn_length(self, hop: int) -> None:
+        context = self._context
+        if not self.start:  # a running quantile
             context.usual_start += (constants.START_QUANTILE - (hop < context.usual_start)) / 2
-        lengths[hop] += 1
+        self._lengths.add(hop)
         # Later it only doubles, since a trace that has begun cannot be given to another vantage.
         is_narrow = self.window.width < constants.USUAL_ENDS
         self.window.width += constants.WINDOW_GROWTH if is_narrow else 1
-        left = constants.START_QUANTILE * lengths.total()
-        self.start = 1 + next(n for n in sorted(lengths) if (left := left - lengths[n]) <= 0)
+        self.start = self._lengths.longest + 1
 
     async def _climb(self, trace: Trace) -> None:
         while trace.is_open():
@@ -206,17 +221,15 @@ class View:
         await self._place_refusal(trace)
         if seemed and (hop := self.end_of(trace).hop) > seemed:
             # Or all traces would go on starting before a silent router.
-            self._lengths -= Counter([seemed])
-            self._learn_length(hop)
-        self._learn(trace)
+            self._lengths.counts -= Counter([seemed])
+            self.learn_length(hop)
+        self.learn(trace)
 
     async def _ask_host_again(self, trace: Trace, record: Record) -> None:
         """The route may have grown longer since it answered. Or a per-packet balancer has sent
         it a probe by a shorter branch than the router's."""
         top = trace.top
-        answers = await self.asker.ask_of(
-            trace, [(top + 1, _NOBODY)] * constants.HOST_TRIES, "host"
-        )
+        answers = await self.asker.ask_of(trace, [(top + 1, NOBODY)] * constants.HOST_TRIES, "host")
         self._is_fickle |= trace.has_two_lengths
         if trace.top == top and any(each.responder for each in answers):
             await self._take_usual(trace)
@@ -229,11 +242,10 @@ class View:
     async def _ask_for_refusal(self, trace: Trace, top: int) -> None:
         """The furthest probe of a long look goes first and alone. If the path ends in a refusal,
         however late, all the others would draw one too."""
-        if trace.ends_at(top) and not trace.arrival and top != trace.looked_past:
-            is_awaited = trace.awaited > top and not self._record_at_top(trace).has_refused
+        if trace.ends_at(top) and not trace.arrival and trace.awaited <= top != trace.looked_past:
             # The shard books it at the router, by how often that has refused others.
-            asks = [(hop, _NOBODY) for hop in self._long_look(trace)[-1:]]
-            await self.asker.ask_of(trace, asks, "far", constants.DISCOVERY_S * (not is_awaited))
+            asks = [(hop, NOBODY) for hop in self.long_look(trace)[-1:]]
+            await self.asker.ask_of(trace, asks, "far", constants.DISCOVERY_S)
 
     async def _look_first(self, trace: Trace, top: int, record: Record) -> bool:
         """No path is known to end at this router. One trace at a time finds out, so that a
@@ -262,11 +274,11 @@ class View:
             return
         # At a known last hop, a slow successor can be left to the second look.
         near = top + constants.SHORT_LOOK * (not self._record_at_top(trace).is_trusted)
-        hops = [hop for hop in self._long_look(trace) if hop <= near or hop not in trace.misses]
+        hops = [hop for hop in self.long_look(trace) if hop <= near or hop not in trace.misses]
         if hops:
             await self._ask_past(trace, hops, constants.DISCOVERY_S)
 
-    def _long_look(self, trace: Trace) -> range:
+    def long_look(self, trace: Trace) -> range:
         """All the way to a destination that has answered."""
         last = self._horizon(trace) if trace.arrival else trace.top + constants.LONG_LOOK
         return range(trace.top + 1, min(last, constants.LONGEST_PATH) + 1)
@@ -352,6 +364,14 @@ class View:
         most = self._horizon(trace) - top
         return [top + n for n in wanted if n <= most and trace.misses.get(top + n, 0) < wanted[n]]
 
+    def is_usual(self, trace: Trace, record: Record) -> bool:
+        """Whether one more end like this needs no more than a descent and a second look."""
+        if self.is_shunned or (trace.top in trace.zeroes and record.quotes):
+            return False
+        if self.is_random and (record.passes or record.ends < 2 * constants.USUAL_ENDS):
+            return not trace.is_open()
+        return not (trace.is_open() and record.is_strained)
+
     def is_in_doubt(self, trace: Trace, *, widely: bool) -> bool:
         """Whether what has been learned since calls for another probe past this end. A tight
         router may lie behind any other at its hop, so `widely` doubts them all."""
@@ -368,7 +388,7 @@ class View:
             return True
         # A router that serves no prefix itself may have a successor whose tokens others took.
         may_lead_on = not (record.has_host or record.has_refused)
-        if self._lacks_long_look(trace) or (may_lead_on and trace.asked_at < self.quiet_since):
+        if self.lacks_long_look(trace) or (may_lead_on and trace.asked_at < self.quiet_since):
             return True
         return trace.sweeps < self._quiet_sweeps(trace) or bool(self._wanted(trace, 1, 1))
 
@@ -382,7 +402,7 @@ class View:
         record = self._record_at_top(trace)
         return record.silences() if record.has_refused and trace.top - 1 in self._lossy_hops else 1
 
-    def _lacks_long_look(self, trace: Trace) -> bool:
+    def lacks_long_look(self, trace: Trace) -> bool:
         """One lost reply may have hidden the rest of the path."""
         loss = min(self._context.loss, 0.5)
         if loss <= constants.SLIGHT_LOSS or trace.top == trace.looked_past:
@@ -420,25 +440,34 @@ class View:
             self._loops.forget()
             self.doubt_ends_at(range(trace.turn[0] - 1, trace.turn.stop))
             raise Unheard
-        if self._lacks_long_look(trace) or (is_late and not record.has_late_look):
-            hops = list(self._long_look(trace))
+        if self.lacks_long_look(trace) or (is_late and not record.has_late_look):
+            hops = list(self.long_look(trace))
             trace.long_looks += 1
             record.has_late_look |= is_late
         elif trace.sweeps > 1 and record.has_refused and not record.passes:
             hops = hops[:1]  # a lost refusal is all that is left to find
-        wait_s = 0 if trace.arrival else _REFUSAL_S
+        wait_s = 0 if trace.arrival else REFUSAL_S
         await self._ask_past(trace, hops, wait_s)
         await self._insist(trace, top, 1, 1)
         if trace.ends_at(top):
             trace.asked_at = began  # only the first probes have waited for a late refusal
             return True
+        self.withdraw(trace, top, record)
+        return False
+
+    def withdraw(self, trace: Trace, top: int, record: Record) -> None:
+        """The trace has gone on from that hop, or was refused."""
         record.ends = max(record.ends - 1, 0)
         record.end_hops -= Counter([top])
         if trace.top > top:  # what hid this router may have hidden the next ones
             trace.misses = {hop: count for hop, count in trace.misses.items() if hop <= trace.top}
             trace.long_looks = 1
-        await self._climb(trace)
-        return False
+
+    def count_recovery(self, trace: Trace, top: int, record: Record) -> None:
+        """A probe past that hop was answered, where an earlier one was not."""
+        record.count_retry(self._prober.now, recovered=True)
+        self._rested_at[top] = record.rested_at
+        self._context.lossy_after.add(trace.routers[top])
 
     @property
     def is_random(self) -> bool:
@@ -453,7 +482,7 @@ class View:
             self._context.router,
         )
         trace.flow.number, hop, responder = repeat.answer
-        wait_s = _REFUSAL_S if repeat.is_refusal else constants.LATE_REPLY_S
+        wait_s = REFUSAL_S if repeat.is_refusal else constants.LATE_REPLY_S
         for tries in range(constants.MOST_TRIES if self.is_random else constants.FEW_TRIES):
             [result] = await self.asker.ask_of(trace, [(hop, [(responder, 1.0)])], "repeat", wait_s)
             results.append(result)
@@ -475,30 +504,34 @@ class View:
         if not (missed or record.onward or wait_s):
             kind = "past", bool(trace.misses), record.ends > 0
             return await self.asker.ask(trace, hops, kind, (address, top))
-        passing = record.passing(is_retry=bool(missed))
-        # Late errors come together or not at all, so each of several probes is charged for all.
-        may_be_late = not trace.arrival and top >= trace.awaited and top > constants.OWN_HOPS
-        refusing = len(hops) * constants.LATE_SHARE if may_be_late else 0.0
-        if record.has_refused and not (may_be_late or trace.arrival):  # but each may have been lost
-            refusing = min(record.losing ** (1 + trace.sweeps), constants.LATE_SHARE)
-        own = address, min(refusing, 1.0)
-        footprints: list[tuple[int, Footprint]] = [
-            (hop, [own, *record.successors(hop - top, passing), (None, 1 - passing)])
-            for hop in hops
-        ]
+        footprints = self.footprints_past(trace, hops)
         if not missed:
             await self.asker.ask_of(trace, footprints, "onward", wait_s)
             return
         trace.asked_at = self._prober.now
         await self.asker.ask_of(trace, footprints, "again", wait_s)
         refused = trace.refusal is not None and distance(trace.refusal) > top
-        recovered = refused or not missed.isdisjoint(trace.routers)
-        record.count_retry(self._prober.now, recovered=recovered)
-        if recovered:
-            self._rested_at[top] = record.rested_at
-            self._context.lossy_after.add(trace.routers[top])
+        if refused or not missed.isdisjoint(trace.routers):
+            self.count_recovery(trace, top, record)
+        else:
+            record.count_retry(self._prober.now, recovered=False)
 
-    def _learn(self, trace: Trace) -> None:
+    def footprints_past(self, trace: Trace, hops: Sequence[int]) -> list[tuple[int, Footprint]]:
+        top, record = trace.top, self._record_at_top(trace)
+        address = trace.routers[top] if trace.names_router(trace.routers[top]) else None
+        passing = record.passing(is_retry=not trace.misses.keys().isdisjoint(hops))
+        # Late errors come together or not at all, so each of several probes is charged for all.
+        may_be_late = not trace.arrival and top >= trace.awaited and top > constants.OWN_HOPS
+        refusing = len(hops) * constants.LATE_SHARE if may_be_late else 0.0
+        if record.has_refused and not (may_be_late or trace.arrival):  # but each may have been lost
+            refusing = min(record.losing ** (1 + trace.sweeps), constants.LATE_SHARE)
+        own = address, min(refusing, 1.0)
+        return [
+            (hop, [own, *record.successors(hop - top, passing), (None, 1 - passing)])
+            for hop in hops
+        ]
+
+    def learn(self, trace: Trace) -> None:
         self._is_fickle |= trace.has_two_lengths
         end = self.end_of(trace)
         if end.last_hop is None or trace.turn:
@@ -508,6 +541,7 @@ class View:
         record.end_hops[end.hop] += 1
         record.has_host |= trace.is_at_target() and trace.is_quoted()
         record.seems_at_host |= trace.is_at_target() and not trace.is_rewritten()
+        record.leads_to_hosts |= trace.arrival is not None
         record.quotes |= end.hop == trace.top and end.hop not in trace.zeroes
         if trace.refusal:
             record.count_refusal(self._prober.now, was_lost=trace.has_lost_refusal())

@@ -21,7 +21,7 @@ from hopfleet.topology.ends import End, likeliest_end
 class Views:
     def __init__(self, context: Context, prefixes: list[int], rank: int) -> None:
         self._context, self._prober, self._vantages = context, context.prober, context.vantages
-        self._prefixes, self._rank = prefixes, rank
+        self._prefixes, self.rank = prefixes, rank
         self._views: dict[int, View] = {}  # the best first
         self._has_yielded = False
         self._owners: dict[tuple[int, Address, Address], Task[bool]] = {}
@@ -31,6 +31,11 @@ class Views:
         self._count = 0  # of those
         self._struck: set[int] = set()
         self.stops: set[Address] = set()  # where some vantages end, and another gets further
+
+    @property
+    def are_lost(self) -> bool:
+        """Whether none has found any path's length."""
+        return not any(view.start for view in self._views.values())
 
     def fall_quiet(self) -> None:
         """None of the block's other probes takes a token now."""
@@ -101,8 +106,8 @@ class Views:
         return self._views[vantage]
 
     def _new_view(self, vantage: int, may_yield: Callable[[], bool]) -> View:
-        asker = Asker(self._context, vantage, self._prefixes[0], self._rank)
-        return View(asker, len(self._prefixes), may_yield)
+        asker = Asker(self._context, vantage, self._prefixes[0], self.rank)
+        return View(asker, may_yield)
 
     def _may_yield(self) -> bool:
         """Once for each block, since the balancer may lie on every vantage's way."""

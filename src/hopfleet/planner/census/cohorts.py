@@ -1,0 +1,237 @@
+"""Prefixes whose probes have drawn the same replies share one inquiry.
+
+Each prefix of a block gets a descent from one vantage, and unless its target settles the matter,
+from a second. The first prefix with some replies is their *pioneer*, and goes to an inquiry. If
+that finds just what the descents showed, its verdict serves the whole *cohort*.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+import numpy as np
+
+from hopfleet.core.tasks import Future, Turnstile
+from hopfleet.maps.arrays import NONE
+from hopfleet.planner import constants
+from hopfleet.planner.census.asker import Context
+from hopfleet.planner.census.descents import TICK_S, Descent, Descents, Sight
+from hopfleet.planner.census.followers import Model
+from hopfleet.planner.census.inquiry import Begun, Inquiry, Precedents
+from hopfleet.planner.census.opinions import Opinion
+from hopfleet.planner.census.view import Lengths, View
+from hopfleet.planner.census.views import Views
+from hopfleet.topology.ends import End
+
+SCOUTS = 4  # prefixes that find a block's path length, before the others begin
+FAR = 2  # hops past the likely start, for a first probe; most long looks would ask that one anyway
+GROWTH = 2  # more descents under way for each that has ended
+QUEUED_S = 20.0  # twice what a descent takes; more at once would only queue longer
+
+
+class Tracer(Protocol):
+    precedents: Precedents
+
+    async def trace(self, prefix: int, begun: Sequence[Begun] = ()) -> Inquiry | None: ...
+
+    def follow(self, prefix: int, model: Model, since: float, rival: View | None) -> None: ...
+
+
+@dataclass(eq=False, slots=True)
+class _Cohort:
+    number: int
+    models: list[Model]  # the first vantage's trace, and any second one's
+    waiting: list[int] | None = field(default_factory=list)  # rows, until the pioneer has ended
+    winner: Model | None = None  # unless a second opinion is wanted
+    is_outvoted: bool = False  # so that one must be fit to win
+    lengths: defaultdict[View, Lengths] = field(default_factory=lambda: defaultdict(Lengths))
+
+
+class Cohorts:
+    """Finds a first end for each of these prefixes. A row is a place among them.
+
+    `forecast` has a prefix's end in the last map. It says only where to begin.
+    """
+
+    def __init__(
+        self,
+        context: Context,
+        descents: Descents,
+        views: Views,
+        block: Tracer,
+        prefixes: list[int],
+        forecast: Callable[[int], End | None],
+    ) -> None:
+        self._context, self._prober, self._tasks = context, context.prober, context.prober.tasks
+        self._descents, self._views, self._block = descents, views, block
+        self._prefixes, self._forecast = prefixes, forecast
+        self._first = np.full(len(prefixes), NONE, np.int32)  # the cohort, by the first vantage
+        self._times = np.zeros((len(prefixes), 2))  # of each vantage's last probe
+        self._is_spared = np.zeros(len(prefixes), bool)  # its last hop answers no second vantage
+        self._cohorts: list[_Cohort] = []
+        self._by_sight: dict[Hashable, _Cohort] = {}
+        self._known: dict[Hashable, Descent] = {}
+        self._window = Turnstile(self._tasks, constants.FIRST_PREFIXES)
+        self._borrowed = 0  # places in the shard's window
+        self._left, self._ended = len(prefixes), Future[None]()
+
+    async def run(self) -> None:
+        latest = self._prober.now + QUEUED_S
+        for row in range(len(self._prefixes)):
+            while row == SCOUTS and self._views.are_lost and self._prober.now < latest:
+                await self._prober.sleep(TICK_S)
+            await self._window.enter(1)
+            if row >= constants.FIRST_PREFIXES:
+                await self._context.bulk.enter(self._views.rank)
+                self._borrowed += 1
+            self._begin(row)
+        if self._left:
+            await self._ended
+        self._known.clear()  # they lead back here, and a shard collects no cycles
+        # A sample speaks for the others only if nothing has spoken against their router.
+        fell = [it.number for it in self._cohorts if not it.models[0].record.is_undisputed]
+        rows = np.flatnonzero(self._is_spared & np.isin(self._first, fell)).tolist()
+        await self._tasks.each(rows, self._ask_after_all, min(len(rows), constants.WIDEST_WINDOW))
+
+    async def _ask_after_all(self, row: int) -> None:
+        begun = self._begun(row, self._cohorts[self._first[row]].models)
+        await self._block.trace(self._prefixes[row], begun)
+
+    def _begin(self, row: int) -> None:
+        last = self._forecast(prefix := self._prefixes[row])
+        view = self._views.next((), last and last.vantage) if row >= SCOUTS else None
+        if view is None:
+            self._make_room()
+            return self._hand_over(row, [])
+        guess = (last.last_hop, last.hop) if last and last.vantage == view.vantage else (None, 0)
+        far = min((guess[1] or view.first_hop) + FAR, constants.LONGEST_PATH)
+        if (key := (view, guess, far)) not in self._known:
+            self._known[key] = Descent(view, "far", self._take_first, {far: None}, guess)
+            self._known[key].wait_s = constants.DISCOVERY_S  # or a late refusal would come often
+            self._known[key].look = constants.LONG_LOOK
+        self._times[row, 0] = self._prober.now
+        self._descents.start(self._known[key], row, prefix, is_begun=False)
+
+    def _make_room(self) -> None:
+        self._window.leave()
+        if self._borrowed:
+            self._borrowed -= 1
+            self._context.bulk.leave()
+
+    def _take_first(self, descent: Descent, row: int, sight: Sight | None, sent: float) -> None:
+        if self._prober.now - self._times[row, 0] < QUEUED_S:
+            self._window.width = min(self._window.width + GROWTH, constants.WIDEST_WINDOW)
+        self._make_room()
+        self._times[row, 0] = sent
+        self._sort(descent, row, sight, None)
+
+    def _take_second(self, descent: Descent, row: int, sight: Sight | None, sent: float) -> None:
+        first = self._cohorts[self._first[row]]
+        [model], lengths = first.models, first.lengths[descent.view]
+        is_alike = sight and not sight.top and sight.sender in (NONE, model.sight.sender)
+        if is_alike and self._is_spared[row]:
+            lengths.add(descent.guess[1])
+            return self._end(row, model, 0)
+        if sight and sight.top:
+            lengths.add(sight.top)
+        self._times[row, 1], self._is_spared[row] = sent, False
+        self._sort(descent, row, sight, first)
+
+    def _sort(self, descent: Descent, row: int, sight: Sight | None, first: _Cohort | None) -> None:
+        """Into the cohort of those that have drawn the same replies."""
+        view, models = descent.view, first.models if first else []
+        if cohort := self._by_sight.get(key := (first, view, descent.look, sight)):
+            if not first:
+                self._views.count_end(end := cohort.models[0].opinion.end)
+                view.learn_length(end.hop)
+            return self._join(row, cohort)
+        begun, trace = self._begun(row, models), self._descents.trace()
+        begun += [(view, trace)] if trace else []
+        if not (sight and trace and (opinion := Opinion.of(view, trace.copy(trace.flow.again())))):
+            return self._hand_over(row, begun)
+        self._by_sight[key] = cohort = _Cohort(len(self._cohorts), [*models, Model(opinion, sight)])
+        self._cohorts.append(cohort)
+        self._tasks.spawn(self._lead(row, begun, key, is_brief=descent.look < constants.LONG_LOOK))
+
+    async def _lead(self, row: int, begun: list[Begun], key: Hashable, *, is_brief: bool) -> None:
+        inquiry, cohort = await self._block.trace(self._prefixes[row], begun), self._by_sight[key]
+        models, waiting, cohort.waiting = cohort.models, cohort.waiting or [], None
+        found = [opinion.end for opinion in inquiry.opinions] if inquiry else []
+        verdict = inquiry.verdict if inquiry else None
+        holds = found[: len(models)] == [model.opinion.end for model in models]
+        if verdict and holds:
+            cohort.is_outvoted = verdict.end != found[0]
+            if len(models) > 1 or len(found) == 1:
+                fit = models[: len(models) - is_brief]
+                cohort.winner = next((it for it in fit if it.opinion.end == verdict.end), None)
+            for each in waiting:
+                self._join(each, cohort)
+        else:
+            del self._by_sight[key]  # the pioneer may have lost a reply, so a later one may lead
+            for each in waiting:
+                self._hand_over(each, self._begun(each, models))
+        self._count_end()
+
+    def _join(self, row: int, cohort: _Cohort) -> None:
+        models, winner = cohort.models, cohort.winner
+        if cohort.waiting is not None:
+            return cohort.waiting.append(row)
+        view, trace, end, _ = (model := winner or models[0]).opinion
+        is_usual = view.is_usual(trace, model.record) and end.last_hop not in self._views.stops
+        if not is_usual or (len(models) > 1 and not winner):
+            return self._hand_over(row, self._begun(row, models))
+        if winner:
+            return self._end(row, winner, models.index(winner))
+        self._first[row] = cohort.number
+        self._ask_second(row, cohort)
+
+    def _ask_second(self, row: int, cohort: _Cohort) -> None:
+        """Whether a router stops the first vantage is a question about the router, so a busy one
+        answers for a sample. For its other prefixes the second vantage only looks past it."""
+        [model], precedents, context = cohort.models, self._block.precedents, self._context
+        own, trace, address = model.opinion.view, model.opinion.trace, model.opinion.address
+        is_dear = bool(trace.refusal and self._prober.learned_rate(address))
+        is_spared = model.record.is_undisputed and (
+            is_dear or context.spares_second_opinion(address)
+        )
+        choose = self._views.best if is_spared else self._views.next
+        if not (view := choose([own.vantage], precedents.rivals.get(address))):
+            return self._hand_over(row, self._begun(row, [model]))
+        if is_spared and trace.refusal:  # which no probe passes, so its second look must serve
+            return self._end(row, model, 0, view)
+        other = precedents.counterparts.get((address, view.vantage))
+        guess = (other.last_hop, cohort.lengths[view].longest or other.hop) if other else (None, 0)
+        is_spared = self._is_spared[row] = is_spared and other is not None
+        if (key := (cohort, view, guess, is_spared)) not in self._known:
+            hop = min(guess[1] + 1 if other else view.first_hop, constants.LONGEST_PATH)
+            likely = [(guess[0] or address, 1.0)] if trace.refusal else None
+            descent = Descent(view, "second", self._take_second, {hop: likely}, guess, address)
+            descent.wait_s = constants.DISCOVERY_S * trace.is_late()
+            descent.look = constants.LONG_LOOK if cohort.is_outvoted else 1
+            descent.comes_down, self._known[key] = not is_spared, descent
+        self._descents.start(self._known[key], row, self._prefixes[row])
+
+    def _begun(self, row: int, models: list[Model]) -> list[Begun]:
+        times = zip(models, self._times[row].tolist(), strict=False)
+        return [model.begun(self._prefixes[row], since) for model, since in times]
+
+    def _hand_over(self, row: int, begun: list[Begun]) -> None:
+        """To an inquiry of its own."""
+
+        async def inquire() -> None:
+            await self._window.enter(0)
+            await self._block.trace(self._prefixes[row], begun)
+            self._window.leave()
+            self._count_end()
+
+        self._tasks.spawn(inquire())
+
+    def _end(self, row: int, model: Model, side: int, rival: View | None = None) -> None:
+        self._block.follow(self._prefixes[row], model, self._times.item(row, side), rival)
+        self._count_end()
+
+    def _count_end(self) -> None:
+        self._left -= 1
+        if not self._left:
+            self._tasks.resolve(self._ended, None)
