@@ -8,7 +8,6 @@ from random import Random
 import numpy as np
 import pytest
 
-from hopfleet.budget import pools
 from hopfleet.budget._calendar import pack, pack_answers
 from hopfleet.budget.calendar import Calendar
 from hopfleet.core.bookings import ALIAS, ECHO, LIVE, Booking, Slots
@@ -209,12 +208,26 @@ def test_a_probe_that_needs_two_busy_routers_is_not_starved(heard, within_s):
     assert 600 in counter.slots
 
 
-def test_a_chance_of_a_tenth_pays_four_tenths_of_a_slot():
-    counter = Counter()
+def replies_per_s(stated, true):
+    counter, random, hits = Counter(ONLY_HUB), Random(1), set()
     counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
-    counter.book(claim(n, [(HUB[0], 0.1)], like=b"%d" % (n % 50)) for n in range(10_000))
-    counter.run(12)
-    assert 12 < 0.1 * sum(8 < at < 11 for at in counter.slots.values()) / 3 < 13
+    counter.book(claim(n, [(HUB[0], stated)]) for n in range(round(1_600 / true)))
+    counter.run(30, lambda n: hits.add(n) or HUB[0] if random.random() < true else None, 0.3)
+    return sum(20 < counter.slots[n] < 29 for n in hits) / 9
+
+
+@pytest.mark.parametrize(
+    ("stated", "true", "least", "most"),
+    [
+        (0.9, 1, 49, 51),
+        (0.5, 0.5, 30, 42),
+        (0.1, 0.1, 22, 33),
+        (0.4, 0.1, 22, 33),
+        (0.02, 0.1, 20, 33),
+    ],
+)
+def test_a_probe_pays_by_what_its_stream_was_measured_to_do(stated, true, least, most):
+    assert least < replies_per_s(stated, true) < most
 
 
 def test_probes_that_all_go_astray_alike_are_soon_booked_where_they_land():
@@ -239,7 +252,7 @@ def test_echoes_are_paced_and_take_no_slot_from_errors(heard, least):
     counter.run(5)
     for kind in 0, 1:
         times = [at for n, at in counter.slots.items() if n % 2 == kind]
-        assert len(times) > least and most_excess(times, 50) <= 1
+        assert len(times) > least and most_excess(times, 50) <= 1 + 1e-9
 
 
 def test_heat_counts_queued_probes_and_follows_a_merge():
@@ -324,7 +337,7 @@ def test_a_pool_that_is_in_use_keeps_what_it_has_learned():
     counter = Counter()
     for turn in range(4):
         counter.book(claim(100 * turn + n, []) for n in range(100))
-        counter.run(0.7 * pools.IDLE_S, answer=lambda _: SLOW)
+        counter.run(0.7 * 60, answer=lambda _: SLOW)
     assert len(counter.slots) == 400
     assert most_excess([at for number, at in counter.slots.items() if number >= 100], 10) <= 1
 
@@ -379,14 +392,14 @@ def test_blind_probes_of_many_seasoned_pools_from_one_place_do_not_go_at_once():
 
 
 @pytest.mark.parametrize("chance", [0.1, 0.3])
-def test_a_router_with_time_to_spare_outlasts_a_wave_of_chances_that_are_too_low(chance):
+def test_a_router_outlasts_a_second_in_which_all_its_streams_chances_double(chance):
     counter, random = Counter(ONLY_HUB), Random(1)
-    counter.calendar.credit({address(n): 1 for n in range(100, 20_000)} | {SLOW: 50_000})
+    counter.calendar.credit({address(n): 1 for n in range(100, 20_000)})
     counter.book(claim(n, [(HUB[0], chance)], like=b"%d" % (n % 50)) for n in range(4_000))
     counter.run(10, lambda _: HUB[0] if random.random() < chance else None)
     counter.slots.clear()
-    counter.run(3, lambda _: HUB[0] if random.random() < 4 * chance else None, lag_s=1.0)
-    assert most_excess(list(counter.slots.values()), 80 / min(4 * chance, 1)) < 10
+    counter.run(3, lambda _: HUB[0] if random.random() < 2 * chance else None, lag_s=1.0)
+    assert most_excess(list(counter.slots.values()), 60 / (2 * chance)) < 10
 
 
 def test_the_hottest_router_outlasts_a_wave_of_the_planners_chances_that_all_come_true():

@@ -53,7 +53,7 @@ def test_the_slot_rate_is_close_to_the_limit(budget):
 @pytest.mark.parametrize("budget", [b for b in BUDGETS if b.burst <= LEAST_ROOM], ids=str)
 def test_where_no_random_rate_is_safe_a_small_chance_costs_most_of_a_slot(budget):
     safe, rng = pace(budget, 0.5), random.Random(0)
-    cost_s = math.log1p(0.04 * math.expm1(safe.theta)) / safe.theta * safe.token_s
+    cost_s = math.log1p(0.04 * math.expm1(safe.theta)) / safe.theta * safe.slot_s
     assert not overruns(budget, [n * cost_s + rng.uniform(0, 0.02) for n in range(5000)])
 
 

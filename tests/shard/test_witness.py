@@ -23,6 +23,7 @@ def told(*traces):
         flow = Flow(vantage, Method.UDP, TARGET, 0)
         for hop, responder, quoted in trace:
             request = Request()
+            request.footprint, request.slot = (), 0.0
             request.flow, request.hop_limit, request.pools = flow, hop, (b"like",)
             request.flags = request.claim = 0
             result = Result(hop, Method.UDP, TARGET, 0, hop, Outcome.TIME_EXCEEDED, responder)

@@ -8,18 +8,15 @@
 #define WINDOW_S 0.1 /* how far beyond its earliest slot a claim may book */
 #define MOST_DEBT_S 3.0
 #define UNLIKELY 0.25 /* such claims cost a router less than a slot, and go first there */
-#define SCOUTS 16 /* probes toward an origin, after which it may have no router that answers */
-#define COUNTED 0.5 /* of a router's caution is for a pool's chances, which were counted */
-#define REMOTE 0.15
+#define STREAM_SLACK_S 0.05 /* a stream's may end so much later, to fit in with the routers' */
 #define SLIGHT_S 0.002 /* a booking that costs less passes an account's queue */
-#define CALIBRATING_REPLIES 30
+#define COPIED_REPLIES 30 /* whose copies the next probes pay for */
 #define ROUNDING_S 1e-7
 enum {
     MOST_NAMED = 16,
-    MOST_POOLS = 6,
-    WIDE_POOLS = 4, /* of an origin, a vantage and hop, a step and hop, and the fleet */
-    MOST_LIKELY = 6,
-    FEW = 2, /* spans, or likely routers, which lie in the account and so cost no further fetch */
+    MOST_STREAMS = 6,
+    MOST_COUNTED = 8,
+    FEW = 2, /* spans, which lie in the timeline and so cost no further fetch */
     MOST_ENTRIES = 384,
     MOST_WINDOWS = 5,
     FREE_PASSES = 2, /* from queue to queue, after which a claim defers to no other queue */
@@ -34,7 +31,6 @@ typedef struct {
     double start, end;
 } Span;
 typedef struct Claim Claim;
-typedef struct Counts Counts;
 typedef struct Interface Interface;
 typedef struct {
     Interface *interface;
@@ -44,35 +40,47 @@ typedef struct {
     int tier;
     float cost_s; /* here, when it was last priced */
     Claim *claim;
-    double rank; /* copies of the claim's, which is seldom in the cache */
-    long long serial;
+    double rank, order; /* copies of the claim's, which is seldom in the cache */
 } Waiter;
 
-/* Its fields are in the order in which _prefetch.h needs them. */
+/* Fields are in the order in which _prefetch.h needs them. */
 typedef struct {
-    PyObject_HEAD Counts *counts;                      /* of a pool */
-    Chance *likely;                                    /* of a pool, in counts */
-    double trials, passed, recent, tried_at, left_out; /* of a pool */
-    double unspent, alarm_until;                       /* of a pool */
-    Interface *alarm;                                  /* of a pool */
-    Chance few_likely[FEW];
-    Span *spans; /* taken time: disjoint and in order */
+    PyObject_HEAD Span *spans; /* taken time: disjoint and in order */
     Span few_spans[FEW];
-    Waiter *queue;                                     /* a heap */
+    Waiter *queue; /* a heap */
     int taken, waiting, span_room, queue_room;
-    char likely_count, limited, crawls, frail, is_placed, is_shadow, listed_to_serve;
     double turn_at, free_at; /* its queue's next turn, and the end of its last span */
-    double taken_s;          /* in all */
-    double slot_s, allowance_s, theta, opens_at;
-    double token_s, growth, booked, heard; /* of a router, like all that follows */
-    double caution, copies, block_part;
+    double taken_s, opens_at;
+    char listed_to_serve;
+} Timeline;
+
+typedef struct {
+    Timeline line;
+    double slot_s, allowance_s, theta, growth, copies, block_part;
+    char limited, frail, is_placed, is_shadow; /* of a router, like all that follows */
+    unsigned char nearest;                     /* the lowest hop limit that has expired there */
     PyObject *family, *block;
+    Interface *face;
     unsigned long long bits; /* see `bloom` */
     double replies, queued, review_replies, review_load, reserve;
-    double room, tightness, rush, rush_at;
-    Interface *face;
-    unsigned char nearest; /* the lowest hop limit that has expired there */
+    double room, tightness, rush, rush_at, surprises, surprised_at;
+    double doubts; /* of a hop limit: of the probes that its `surprises` come from */
 } Account;
+
+typedef struct {
+    Interface *face; /* names a router, and belongs to `Clerk.interfaces` */
+    float excess;    /* of its replies over the chances that planners and narrower streams gave */
+    float surprises; /* the router's, when it was first counted */
+} Count;
+typedef struct {
+    Timeline line;
+    double faded_at;
+    float heard, recent;       /* results, and their weights: both fade in MEMORY_S */
+    float trials;              /* the doubt of the probes that `counts` come from */
+    float foreseen, came_true; /* the planner's chances for those, and the replies that it named */
+    unsigned char results, is_answered, counted;
+    Count counts[MOST_COUNTED];
+} Stream;
 
 struct Interface {
     PyObject_HEAD PyObject *address;
@@ -103,36 +111,40 @@ typedef struct {
 } Index;
 
 typedef struct {
-    PyObject_HEAD PyObject *interfaces, *pools, *bunches, *hops, *gates, *to_serve,
-        *to_review, *watched;
-    double unseen, narrow_unseen, unseen_price, memory_s, least_doubt, most_unforeseen, scouting,
-        least_narrow_doubt, ramp, tightness, frail_slot_s, reserve, until, replies, answering;
-    long long serial, logged;
+    PyObject_HEAD PyObject *interfaces, *hops, *gates, *to_serve, *to_review, *watched;
+    double first_rate, hop_spacing_s;
+    double scouting, tightness, frail_slot_s, until, answering, order;
+    long long serial, logged, swept;
     Logged *log; /* a ring of the latest replies */
-    Index by_address, by_hash; /* of `interfaces` and `pools` */
+    Index by_address, streams; /* the first repeats `interfaces` */
 } Clerk;
 
 /* Who may answer a probe, as its planner sees it. */
 typedef struct {
-    Account *pools[MOST_POOLS];
-    int pooled, named;
+    Stream *streams[MOST_STREAMS];
+    int joined, named;
     double doubt;
     Chance footprint[MOST_NAMED];
 } Outlook;
 
 struct Claim {
     Client *client;
-    long long serial, id, bunch;
+    long long serial, id;
     unsigned long long booked_at; /* a Bloom filter of routers */
-    double rank, not_before, delay_s, arrival, since;
+    double rank, order, not_before, delay_s, arrival, since;
     int vantage, flags, moves, passes;
     unsigned char hop_limit;
     Outlook outlook;
 };
 
 typedef struct {
-    Account *account;
-    double chance, named, precaution, level_chance, cost_s;
+    union {
+        Timeline *line;
+        Account *account; /* unless it is a stream's */
+    };
+    Interface *face;
+    double stated, named, chance; /* by the planner; as measured, or a precaution; and by streams */
+    double cost_s;
     int tier;
 } Entry;
 typedef struct {
@@ -140,7 +152,7 @@ typedef struct {
     int count;
 } Entries;
 
-static PyTypeObject AccountType, InterfaceType, ClientType, ClerkType;
+static PyTypeObject AccountType, StreamType, InterfaceType, ClientType, ClerkType;
 
 /* The library's are calls. */
 static inline double larger(double a, double b) { return a > b ? a : b; }
@@ -156,7 +168,11 @@ static void *grown(void *items, int *room, size_t size) {
 
 static double grain(double at) { return (long long)(at / GRAIN_S) * GRAIN_S; }
 
-static int first_span_after(const Account *a, double at) {
+static double slack_s(const Timeline *a) {
+    return a->ob_base.ob_type == &StreamType ? STREAM_SLACK_S : GRAIN_S;
+}
+
+static int first_span_after(const Timeline *a, double at) {
     if (!a->taken || a->free_at < at) return a->taken;
     const Span *first = a->spans;
     for (int left = a->taken; left > 1; left -= left / 2) /* without a branch to guess */
@@ -165,7 +181,7 @@ static int first_span_after(const Account *a, double at) {
 }
 
 /* When `cost_s` of free time from `at` on would be used up. `first` is the first span after it. */
-static double finish(const Account *a, int first, double at, double cost_s) {
+static double finish(const Timeline *a, int first, double at, double cost_s) {
     for (int i = first; i < a->taken && a->spans[i].start < at + cost_s; i++) {
         cost_s -= larger(a->spans[i].start - at, 0);
         at = a->spans[i].end;
@@ -173,25 +189,25 @@ static double finish(const Account *a, int first, double at, double cost_s) {
     return at + cost_s;
 }
 
-static double earliest(const Account *a, double at, double cost_s) {
+static double earliest(const Timeline *a, double at, double cost_s) {
     at = larger(at, a->opens_at);
     double from = grain(at);
     if (!a->taken || a->free_at < from) return at;
     for (int first = first_span_after(a, from);;) {
-        double late_s = finish(a, first, from, cost_s) - (at + cost_s + GRAIN_S);
+        double late_s = finish(a, first, from, cost_s) - (at + cost_s + slack_s(a));
         if (!(late_s > ROUNDING_S)) return at;
         from = grain(at += late_s);
         while (first < a->taken && a->spans[first].end < from) first++;
     }
 }
 
-static void clear_spans(Account *a) {
+static void clear_spans(Timeline *a) {
     if (a->span_room > FEW) PyMem_Free(a->spans);
     a->spans = a->few_spans, a->span_room = FEW, a->taken = 0;
 }
 
 /* Take the first `cost_s` of free time from `at` on, and return where it ends. */
-static double take(Account *a, double at, double cost_s, double now) {
+static double take(Timeline *a, double at, double cost_s, double now) {
     double past = smaller(now - GRAIN_S, at);
     a->taken_s += cost_s;
     if (!a->taken || a->free_at < past) clear_spans(a);
@@ -217,14 +233,14 @@ static double take(Account *a, double at, double cost_s, double now) {
     return end;
 }
 
-static double owed_s(const Account *a, double now) {
+static double owed_s(const Timeline *a, double now) {
     double sum = 0;
     for (int i = first_span_after(a, now); i < a->taken; i++)
         sum += a->spans[i].end - larger(a->spans[i].start, now);
     return sum;
 }
 
-static void owe(Account *a, double cost_s, double now) {
+static void owe(Timeline *a, double cost_s, double now) {
     if (cost_s > 0 && owed_s(a, now) < MOST_DEBT_S) take(a, now, cost_s, now);
 }
 
@@ -232,14 +248,14 @@ static void owe(Account *a, double cost_s, double now) {
 
 static int precedes(Waiter a, Waiter b) {
     if (a.tier != b.tier) return a.tier < b.tier;
-    return a.rank != b.rank ? a.rank < b.rank : a.serial < b.serial;
+    return a.rank != b.rank ? a.rank < b.rank : a.order < b.order;
 }
 
 static Waiter waiter_of(Claim *claim, const Entry *entry) {
-    return (Waiter){entry->tier, entry->cost_s, claim, claim->rank, claim->serial};
+    return (Waiter){entry->tier, entry->cost_s, claim, claim->rank, claim->order};
 }
 
-static int enqueue(Clerk *clerk, Account *a, Waiter waiter) {
+static int enqueue(Clerk *clerk, Timeline *a, Waiter waiter) {
     if (a->waiting == a->queue_room) a->queue = grown(a->queue, &a->queue_room, sizeof(Waiter));
     int i = a->waiting++;
     for (; i && precedes(waiter, a->queue[(i - 1) / 2]); i = (i - 1) / 2)
@@ -251,7 +267,7 @@ static int enqueue(Clerk *clerk, Account *a, Waiter waiter) {
     return PyList_Append(clerk->to_serve, (PyObject *)a);
 }
 
-static Claim *dequeue(Account *a) {
+static Claim *dequeue(Timeline *a) {
     Claim *first = a->queue[0].claim;
     Waiter last = a->queue[--a->waiting];
     int i = 0;

@@ -1,15 +1,20 @@
 /* The booking loop: committing claims, serving queues, and learning. _calendar.pyi documents the
  * types, and the Python around it decides every rate. */
-#include "_pools.h"
+#include "_prices.h"
+
+/* Replies that were not paid for in full are a rush, if so many of a router's room come within
+ * the time that its bucket takes to fill. */
+#define RUSH_PART 0.7
+#define WIDE_RUSH 9 /* at least, or a few tight routers would keep stopping a whole fleet */
 
 static int commit(Claim *claim, const Entries *entries, double arrival, double now) {
     for (int i = 0; i < entries->count; i++) {
         const Entry *entry = &entries->at[i];
         if (!entry->cost_s) continue;
-        if (entry->account->theta) claim->booked_at |= bloom(entry->account, claim, i);
+        if (entry->face) claim->booked_at |= bloom(entry->account, claim, i);
         /* The invariant: every booking has time of its own, right where it arrives. */
-        double end = take(entry->account, grain(arrival), entry->cost_s, now);
-        if (end > arrival + entry->cost_s + GRAIN_S + 2 * ROUNDING_S) {
+        double end = take(entry->line, grain(arrival), entry->cost_s, now);
+        if (end > arrival + entry->cost_s + slack_s(entry->line) + 2 * ROUNDING_S) {
             PyErr_SetString(PyExc_AssertionError, "a calendar was overbooked");
             return -1;
         }
@@ -32,7 +37,7 @@ static double horizon_of(const Claim *claim, double now) {
 }
 
 /* Whether the first of an account's queue must wait on. If so, the queue's next turn is set. */
-static int is_full(Account *a, double horizon, double cost_s, double now) {
+static int is_full(Timeline *a, double horizon, double cost_s, double now) {
     double wait_s = earliest(a, horizon, cost_s) - horizon - WINDOW_S;
     if (wait_s > 0) a->turn_at = now + smaller(wait_s, WINDOW_S);
     return wait_s > 0;
@@ -40,12 +45,12 @@ static int is_full(Account *a, double horizon, double cost_s, double now) {
 
 /* Claims that leave a busy account's queue for another are likely to come back, at some cost. Those
  * that leave an idle one will not, and they keep all behind them waiting. */
-static int has_bounced_enough(const Account *a, int bounces, double horizon, double now) {
+static int has_bounced_enough(const Timeline *a, int bounces, double horizon, double now) {
     if (bounces % BOUNCES_PER_TURN) return 0;
     return bounces == MOST_BOUNCES || owed_s(a, now) > (horizon + WINDOW_S - now) / 2;
 }
 
-static int note_wait(const Claim *claim, Account *cause, double seconds) {
+static int note_wait(const Claim *claim, Timeline *cause, double seconds) {
     if (!claim->client->waits || !cause) return 0;
     PyObject *row = Py_BuildValue("LOd", claim->id, cause, seconds);
     int failed = !row || PyList_Append(claim->client->waits, row);
@@ -55,11 +60,11 @@ static int note_wait(const Claim *claim, Account *cause, double seconds) {
 
 /* Book a claim, or queue it at the account that holds it up. `turn` is the one that it waited at.
  */
-static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
+static Fate attempt(Clerk *clerk, Claim *claim, Timeline *turn, double now) {
     Entries entries;
     if (note_wait(claim, turn, now - claim->since)) return FAILED;
     claim->since = now;
-    claim->outlook.doubt = doubt_of(clerk, &claim->outlook);
+    claim->outlook.doubt = doubt_of(&claim->outlook);
     if (price(clerk, claim, now, &entries)) return FAILED;
     double horizon = horizon_of(claim, now), from = turn ? horizon : soonest(claim, now);
     /* One that two busy routers pass back and forth looks ever further ahead. */
@@ -69,19 +74,19 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
     Entry *blocking = NULL;
     for (int i = 0; i < entries.count; i++) {
         Entry *entry = &entries.at[i];
-        Account *a = entry->account;
+        Timeline *a = entry->line;
         if (!entry->cost_s) continue;
         if (a == turn && (arrival = earliest(a, from, entry->cost_s)) > from + WINDOW_S)
             return enqueue(clerk, a, waiter_of(claim, entry)) ? FAILED : STAYS;
         if (a != turn && claim->passes < FREE_PASSES && a->waiting && entry->cost_s > SLIGHT_S &&
             precedes(a->queue[0], waiter_of(claim, entry)))
-            if (!blocking || a->waiting > blocking->account->waiting) blocking = entry;
+            if (!blocking || a->waiting > blocking->line->waiting) blocking = entry;
     }
     /* Of the accounts that put it off, the one where it needs most time is likeliest to again. */
     Entry *dearest = NULL;
     for (int i = 0, agreed = 0; !blocking && agreed < entries.count; i = (i + 1) % entries.count) {
         Entry *entry = &entries.at[i];
-        double at = entry->cost_s ? earliest(entry->account, arrival, entry->cost_s) : arrival;
+        double at = entry->cost_s ? earliest(entry->line, arrival, entry->cost_s) : arrival;
         agreed = at > arrival ? 1 : agreed + 1;
         if (at > arrival && (!dearest || at > limit + WINDOW_S || entry->cost_s > dearest->cost_s))
             dearest = entry;
@@ -89,12 +94,12 @@ static Fate attempt(Clerk *clerk, Claim *claim, Account *turn, double now) {
             blocking = dearest ? dearest : entry, claim->moves += turn != NULL;
     }
     if (!blocking) {
-        Account *cause = turn || !dearest ? turn : dearest->account;
+        Timeline *cause = turn || !dearest ? turn : dearest->line;
         if (note_wait(claim, cause, arrival - soonest(claim, now))) return FAILED;
         return commit(claim, &entries, arrival, now) ? FAILED : BOOKED;
     }
-    if (enqueue(clerk, blocking->account, waiter_of(claim, blocking))) return FAILED;
-    if (blocking->account == turn) return STAYS;
+    if (enqueue(clerk, blocking->line, waiter_of(claim, blocking))) return FAILED;
+    if (blocking->line == turn) return STAYS;
     return turn && ++claim->passes > FREE_PASSES ? BOUNCED : MOVED;
 }
 
@@ -107,17 +112,19 @@ static PyObject *clerk_submit(Clerk *clerk, PyObject *args) {
     if (!PyArg_ParseTuple(args, "O!Sd", &ClientType, &client, &packed, &now)) return NULL;
     const char *at = PyBytes_AS_STRING(packed), *end = at + PyBytes_GET_SIZE(packed);
     if (!is_well_packed(at, end)) return PyErr_Format(PyExc_ValueError, "malformed claims");
-    make_room(&clerk->by_address), make_room(&clerk->by_hash);
+    make_room(&clerk->by_address), make_room(&clerk->streams);
     for (const Wish *wish; at < end; at += size_of(wish)) {
         const char *ahead = (const char *)(wish = (const Wish *)at);
         for (int depth = DEPTHS; depth >= 0 && (ahead += size_of((Wish *)ahead)) < end; depth--)
             fetch_wish(clerk, (Wish *)ahead, depth - 1);
-        Claim claim = {client, clerk->serial++, wish->id, wish->bunch, .rank = wish->rank,
+        Claim claim = {client, clerk->serial++, wish->id, .rank = wish->rank,
                        .not_before = now + client->lead_s + wish->hold_s, .delay_s = wish->delay_s,
                        .vantage = wish->vantage, .flags = wish->flags,
                        .hop_limit = wish->hop_limit};
         if (read_outlook(clerk, wish, &claim.outlook) || count_queued(clerk, &claim.outlook, 1))
             return NULL;
+        claim.outlook.doubt = doubt_of(&claim.outlook);
+        claim.order = order_of(&claim, clerk->order = larger(now, clerk->order + 1e-6));
         size_t size = (char *)&claim.outlook.footprint[claim.outlook.named] - (char *)&claim;
         Claim *kept = PyMem_Malloc(size);
         if (!kept) return PyErr_NoMemory();
@@ -131,8 +138,9 @@ static PyObject *clerk_serve(Clerk *clerk, PyObject *arg) {
     double now = PyFloat_AsDouble(arg);
     PyObject *accounts = clerk->to_serve;
     if (PyErr_Occurred()) return NULL;
+    sweep_streams(clerk, now);
     for (Py_ssize_t i = PyList_GET_SIZE(accounts) - 1; i >= 0; i--) {
-        Account *a = (Account *)PyList_GET_ITEM(accounts, i);
+        Timeline *a = (Timeline *)PyList_GET_ITEM(accounts, i);
         fetch_queues(accounts, i, now);
         for (int bounces = 0; a->waiting && a->turn_at <= now;) {
             Claim *claim = a->queue[0].claim;
@@ -160,39 +168,6 @@ static PyObject *clerk_serve(Clerk *clerk, PyObject *arg) {
     Py_RETURN_NONE;
 }
 
-static void tally(Account *router, double booked, double heard) {
-    double kept = 1 - booked / CALIBRATING_REPLIES;
-    router->booked = router->booked * kept + booked;
-    router->heard = router->heard * kept + heard;
-}
-
-/* Count a probe in its pools, and its reply in those that had to foresee it. */
-static void learn(Clerk *clerk, const Outlook *o, Interface *responder, Entries *entries,
-                 double now) {
-    foresee_by_planner(entries, o);
-    Entry *answered = responder ? entry_of(entries, responder->router) : NULL;
-    double doubt = o->doubt;
-    for (int i = 0; i < o->pooled; i++) {
-        Account *pool = o->pools[i];
-        double weight = weight_in(o, i, doubt);
-        /* A narrow one also corrects a chance that may be far too low. */
-        int is_stray = answered && answered->chance <= (is_narrow(o, i) ? UNLIKELY : 0);
-        int is_kept = answered && answered->account->frail && is_origin(o, i) && is_blind(o);
-        if (is_stray || is_kept || (answered && counts_all(o, i)))
-            note_stray((Stray){pool, responder, is_stray ? 1 : weight, !i});
-        double rest = foresee_by_pool(entries, o, i, doubt);
-        pool->unspent += answered ? 0 : weight;
-        pool->heard++;
-        pool->replies += answered && !answered->account->is_shadow;
-        pool->trials += weight;
-        pool->passed += answered && !answered->chance;
-        pool->recent = recent_trials(clerk, pool, now);
-        pool->recent += is_narrow(o, i) ? narrow_doubt(clerk, o) : doubt;
-        pool->tried_at = now;
-        doubt = rest;
-    }
-}
-
 static void log_reply(Clerk *clerk, Interface *responder, const Claim *claim, const Answer *answer) {
     if (!clerk->log && !(clerk->log = PyMem_Calloc(MOST_LOGGED, sizeof(Logged))))
         Py_FatalError("out of memory");
@@ -203,38 +178,49 @@ static void log_reply(Clerk *clerk, Interface *responder, const Claim *claim, co
 }
 
 static double weight_of_reply(const Account *router) {
-    return 1 / larger(smaller(router->replies, CALIBRATING_REPLIES), 1);
+    return 1 / larger(smaller(router->replies, COPIED_REPLIES), 1);
 }
 
 /* Probes pay for the copies that recent replies had. Any more are paid for afterwards. */
 static void hear_copy(Account *router, double now) {
-    owe(router, router->slot_s / (1 + router->copies), now);
+    owe(&router->line, router->slot_s / (1 + router->copies), now);
     router->copies += weight_of_reply(router);
+}
+
+/* Results come out of order, so a reply counts toward those on both sides of it. */
+static double add_to_rush(Account *router, double arrival, double unpaid) {
+    double since_s = arrival - router->rush_at;
+    double kept = expf(-fabs(since_s) / (0.6 * router->room * router->slot_s));
+    router->rush = since_s < 0 ? router->rush + unpaid * kept : router->rush * kept + unpaid;
+    router->rush_at = larger(router->rush_at, arrival);
+    return router->rush;
+}
+
+static void make_way(PyObject *shared, double slots, double now) {
+    Account *a = (Account *)shared;
+    if (a) owe(&a->line, slots * cost_s(a, 1), now);
+}
+
+/* A surprise is paid for afterwards, and so is the rest of a slot in a rush. */
+static void pay_for(Account *router, const Claim *claim, double chance, double now) {
+    /* A stream may have learned of the router only after this booking. */
+    double unpaid = claim && is_booked_at(claim, router) ? 1 - chance : 1;
+    double rush = claim && unpaid ? add_to_rush(router, claim->arrival, unpaid) : 0;
+    int is_rush = rush > RUSH_PART * router->room && !router->is_shadow;
+    if (is_rush) refute(&claim->outlook, router, rush > larger(router->room, WIDE_RUSH));
+    if (unpaid < 1 && !is_rush) return;
+    make_way((PyObject *)router, unpaid, now), make_way(router->family, unpaid, now);
+    router->surprises *= expf(smaller(router->surprised_at - now, 0) / MEMORY_S);
+    router->surprises++, router->surprised_at = now;
+    if (claim && unpaid == 1 && router->is_placed) router->is_placed = router->review_replies = 0;
 }
 
 /* `claim` is NULL if it has been forgotten. */
 static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries *entries,
                 const Answer *answer, double now) {
     Account *router = responder->router;
-    const Entry *entry = entry_of(entries, router);
-    /* A pool may have learned of the router only after this booking. */
-    int was_booked = claim && is_booked_at(claim, router) && (entry->chance || entry->precaution);
-    if (was_booked) {
-        double chance = larger(entry->chance, entry->precaution);
-        double paid = router->frail ? larger(chance, part_paid(router, 0, entry->named))
-                                    : part_paid(router, chance, entry->named);
-        owe(router, router->slot_s * (1 - paid), now);
-        tally(router, 0, entry->chance > entry->precaution);
-    } else { /* a surprise, for which the router's booked probes make way */
-        owe(router, cost_s(router, 1, 1), now);
-        if (router->family) owe((Account *)router->family, cost_s((Account *)router->family, 1, 1), now);
-        router->recent = recent_trials(clerk, router, now) + 1, router->tried_at = now;
-    }
+    pay_for(router, claim, entry_of(entries, router)->chance, now);
     if (router->is_shadow) return 0;
-    if (claim && !was_booked) {
-        sound_alarm(claim, router, now);
-        if (router->is_placed) router->is_placed = router->review_replies = 0;
-    }
     clerk->tightness = larger(clerk->tightness, router->tightness);
     if (router->frail) clerk->frail_slot_s = larger(clerk->frail_slot_s, router->slot_s);
     clerk->answering += !responder->replies++;
@@ -243,7 +229,6 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries 
     if (claim && !answer->is_refused && (!router->nearest || claim->hop_limit < router->nearest))
         router->nearest = claim->hop_limit;
     if (claim) log_reply(clerk, responder, claim, answer);
-    clerk->replies++;
     if (router->limited) {
         PyObject *row = Py_BuildValue("OiN", responder->address, answer->vantage,
                                       PyBool_FromLong(answer->is_refused));
@@ -252,6 +237,14 @@ static int hear(Clerk *clerk, Interface *responder, const Claim *claim, Entries 
         if (failed) return -1;
     }
     return review_if_due(clerk, router);
+}
+
+static void count_at_hop(Clerk *clerk, const Claim *claim, const Account *router) {
+    Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
+    hop->replies++, hop->frail |= router && router->frail;
+    hop->surprises += router && !router->is_shadow && !is_booked_at(claim, router);
+    if ((hop->doubts += claim->outlook.doubt) > 2 * LEAST_TRIALS)
+        hop->doubts /= 2, hop->surprises /= 2;
 }
 
 static void settle(Clerk *clerk, Client *client, const Answer *answer, const Answer *end,
@@ -272,15 +265,10 @@ static void settle(Clerk *clerk, Client *client, const Answer *answer, const Ans
         }
         Claim *claim = take_kept(client->sent, MOST_SENT, answer->id);
         if (!claim) claim = take_kept(client->silent, MOST_SILENT, answer->id);
-        learn(clerk, claim ? &claim->outlook : &forgotten, interface, &entries, now);
-        for (Entry *entry = entries.at; claim && entry < entries.at + entries.count; entry++)
-            if (is_booked_at(claim, entry->account) && entry->chance > entry->precaution)
-                tally(entry->account, entry->chance, 0);
+        Account *router = interface ? interface->router : NULL;
+        learn(claim ? &claim->outlook : &forgotten, router, &entries, now);
         int failed = interface && hear(clerk, interface, claim, &entries, answer, now);
-        if (claim) {
-            Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
-            hop->heard++, hop->frail |= interface && interface->router->frail;
-        }
+        if (claim) count_at_hop(clerk, claim, router);
         if (claim && interface && interface->router->is_shadow)
             keep(&client->silent, MOST_SILENT, claim);
         else
@@ -299,7 +287,6 @@ static PyObject *clerk_settle(Clerk *clerk, PyObject *args) {
         return PyErr_Format(PyExc_ValueError, "malformed answers");
     const Answer *answers = (const Answer *)PyBytes_AS_STRING(packed);
     settle(clerk, client, answers, answers + PyBytes_GET_SIZE(packed) / sizeof(Answer), now);
-    count_strays(clerk, now);
     return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
 }
 
@@ -318,35 +305,32 @@ static PyObject *clerk_replies_of(Clerk *clerk, PyObject *args) {
     return packed;
 }
 
-static PyObject *clerk_forget_pools(Clerk *clerk, PyObject *unused) {
-    PyMem_Free(clerk->by_hash.lines);
-    clerk->by_hash = (Index){0};
-    Py_RETURN_NONE;
-}
-
-static PyObject *account_owe(Account *a, PyObject *args) {
+static PyObject *account_owe(Timeline *a, PyObject *args) {
     double cost, now;
     if (!PyArg_ParseTuple(args, "dd", &cost, &now)) return NULL;
     owe(a, cost, now);
     Py_RETURN_NONE;
 }
 
-static PyObject *account_owed_s(Account *a, PyObject *args) {
+static PyObject *account_owed_s(Timeline *a, PyObject *args) {
     double now;
     return PyArg_ParseTuple(args, "d", &now) ? PyFloat_FromDouble(owed_s(a, now)) : NULL;
 }
 
 /* Types */
 
-static void account_free(Account *a) {
+static void timeline_free(Timeline *a) {
     while (a->waiting) discard(dequeue(a));
     clear_spans(a);
     PyMem_Free(a->queue);
+    Py_TYPE(a)->tp_free(a);
+}
+
+static void account_free(Account *a) {
     Py_XDECREF(a->family);
     Py_XDECREF(a->block);
     Py_XDECREF(a->face);
-    free_counts(a);
-    Py_TYPE(a)->tp_free(a);
+    timeline_free(&a->line);
 }
 
 static void interface_free(Interface *interface) {
@@ -359,7 +343,10 @@ static void clerk_free(Clerk *clerk) {
     for (PyMemberDef *member = ClerkType.tp_members; member->name; member++)
         if (member->type == T_OBJECT_EX) Py_XDECREF(*(PyObject **)((char *)clerk + member->offset));
     PyMem_Free(clerk->by_address.lines);
-    PyMem_Free(clerk->by_hash.lines);
+    for (size_t i = 0; clerk->streams.lines && i <= clerk->streams.mask; i++)
+        Py_XDECREF(clerk->streams.lines[i].value);
+    PyMem_Free(clerk->streams.lines);
+    PyMem_Free(clerk->log);
     Py_TYPE(clerk)->tp_free(clerk);
 }
 
@@ -387,7 +374,6 @@ static void client_free(Client *client) {
                                       .tp_members = (PyMemberDef[]){__VA_ARGS__, {NULL}}}
 
 static PyMethodDef account_methods[] = {
-    {"names_frail", (PyCFunction)account_names_frail, METH_NOARGS},
     {"owe", (PyCFunction)account_owe, METH_VARARGS},
     {"owed_s", (PyCFunction)account_owed_s, METH_VARARGS},
     {NULL},
@@ -397,34 +383,27 @@ static PyMethodDef clerk_methods[] = {
     {"serve", (PyCFunction)clerk_serve, METH_O},
     {"settle", (PyCFunction)clerk_settle, METH_VARARGS},
     {"replies_of", (PyCFunction)clerk_replies_of, METH_VARARGS},
-    {"forget_pools", (PyCFunction)clerk_forget_pools, METH_NOARGS},
     {NULL},
 };
 
-TYPE(Account, account_free, account_methods, NUMBER(Account, slot_s), NUMBER(Account, allowance_s),
-     NUMBER(Account, caution), NUMBER(Account, room), NUMBER(Account, tightness), FLAG(Account, is_shadow),
-     NUMBER(Account, token_s), NUMBER(Account, theta), NUMBER(Account, growth),
-     NUMBER(Account, opens_at), NUMBER(Account, reserve), OBJECT(Account, face),
-     NUMBER(Account, replies), NUMBER(Account, queued), NUMBER(Account, review_replies),
-     NUMBER(Account, review_load), NUMBER(Account, booked), NUMBER(Account, heard),
-     NUMBER(Account, trials), NUMBER(Account, passed), NUMBER(Account, recent),
-     NUMBER(Account, tried_at), NUMBER(Account, left_out), OBJECT(Account, family),
-     OBJECT(Account, block), NUMBER(Account, block_part),
-     FLAG(Account, limited), FLAG(Account, frail), FLAG(Account, is_placed),
-     NUMBER(Account, taken_s),
-     FLAG(Account, crawls), {"waiting", T_INT, offsetof(Account, waiting), READONLY});
+TYPE(Account, account_free, account_methods, NUMBER(Timeline, opens_at), NUMBER(Timeline, taken_s),
+     {"waiting", T_INT, offsetof(Timeline, waiting), READONLY}, NUMBER(Account, slot_s),
+     NUMBER(Account, allowance_s), NUMBER(Account, block_part),
+     NUMBER(Account, theta), NUMBER(Account, growth), NUMBER(Account, room),
+     NUMBER(Account, tightness), NUMBER(Account, reserve), NUMBER(Account, replies),
+     NUMBER(Account, queued), NUMBER(Account, review_replies), NUMBER(Account, review_load),
+     OBJECT(Account, face), OBJECT(Account, family), OBJECT(Account, block), FLAG(Account, limited),
+     FLAG(Account, frail), FLAG(Account, is_placed), FLAG(Account, is_shadow));
+TYPE(Stream, timeline_free, NULL, {"waiting", T_INT, offsetof(Timeline, waiting), READONLY});
 TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));
 TYPE(Client, client_free, NULL, OBJECT(Client, slots), OBJECT(Client, waits), NUMBER(Client, lead_s),
      NUMBER(Client, queue_lead_s), FLAG(Client, gone));
-TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, pools),
-     OBJECT(Clerk, bunches), OBJECT(Clerk, gates), OBJECT(Clerk, to_serve),
-     OBJECT(Clerk, to_review), OBJECT(Clerk, watched), OBJECT(Clerk, hops),
-     NUMBER(Clerk, replies), NUMBER(Clerk, answering), NUMBER(Clerk, unseen),
-     NUMBER(Clerk, narrow_unseen), NUMBER(Clerk, unseen_price), NUMBER(Clerk, memory_s),
-     NUMBER(Clerk, least_doubt), NUMBER(Clerk, most_unforeseen), NUMBER(Clerk, scouting),
-     NUMBER(Clerk, least_narrow_doubt), NUMBER(Clerk, ramp), NUMBER(Clerk, tightness), NUMBER(Clerk, frail_slot_s),
-     NUMBER(Clerk, reserve), NUMBER(Clerk, until));
+TYPE(Clerk, clerk_free, clerk_methods, OBJECT(Clerk, interfaces), OBJECT(Clerk, gates),
+     OBJECT(Clerk, to_serve), OBJECT(Clerk, to_review), OBJECT(Clerk, watched), OBJECT(Clerk, hops),
+     NUMBER(Clerk, answering), NUMBER(Clerk, first_rate),
+     NUMBER(Clerk, scouting), NUMBER(Clerk, tightness), NUMBER(Clerk, frail_slot_s),
+     NUMBER(Clerk, hop_spacing_s), NUMBER(Clerk, until));
 
 static PyMethodDef functions[] = {
     {"pack", pack, METH_VARARGS}, {"pack_answers", pack_answers, METH_VARARGS}, {NULL}};
@@ -432,8 +411,8 @@ static struct PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_calendar", NULL
 
 PyMODINIT_FUNC PyInit__calendar(void) {
     PyObject *module = PyModule_Create(&definition);
-    PyTypeObject *types[] = {&AccountType, &InterfaceType, &ClientType, &ClerkType};
-    for (int i = 0; module && i < 4; i++)
+    PyTypeObject *types[] = {&AccountType, &StreamType, &InterfaceType, &ClientType, &ClerkType};
+    for (int i = 0; module && i < 5; i++)
         if (PyModule_AddType(module, types[i])) Py_CLEAR(module);
     return module;
 }

@@ -12,10 +12,7 @@ static inline void fetch(const void *start, size_t size) {
     __asm__ volatile(""); /* or GCC drops calls to functions that only prefetch */
 }
 
-#define FETCH_FIELDS(a, first, beyond)                                                             \
-    fetch(&(a)->first, offsetof(Account, beyond) - offsetof(Account, first))
-
-static inline void fetch_timeline(const Account *a, double now) {
+static inline void fetch_timeline(const Timeline *a, double now) {
     if (a->span_room > FEW && a->free_at >= now)
         fetch(a->spans, (a->taken < 16 ? a->taken : 16) * sizeof(Span));
     if (a->waiting) fetch(a->queue, 1);
@@ -25,25 +22,19 @@ static inline void fetch_claim(const Claim *claim) {
     fetch(claim, offsetof(Claim, outlook.footprint[3]));
 }
 
-static inline void fetch_pool(const Account *pool, int depth) {
-    if (depth == 0)
-        FETCH_FIELDS(pool, counts, token_s);
-    else if (depth == 1 && pool->likely_count > FEW)
-        fetch(pool->likely, pool->likely_count * sizeof(Chance));
-    else if (depth == 2)
-        for (int i = 0; i < pool->likely_count; i++)
-            fetch(&pool->likely[i].interface->router, 1);
+static inline void fetch_stream(const Stream *s, int depth) {
+    if (depth == 0) fetch(s, sizeof *s);
 }
 
 static inline void fetch_interface(const Interface *interface, int depth) {
     if (depth == 0)
         fetch(interface, sizeof *interface);
     else if (depth == 1)
-        FETCH_FIELDS(interface->router, spans, replies);
+        fetch(interface->router, sizeof(Account));
 }
 
 static void fetch_outlook(const Outlook *o, int depth) {
-    for (int i = 0; i < o->pooled; i++) fetch_pool(o->pools[i], depth);
+    for (int i = 0; i < o->joined; i++) fetch_stream(o->streams[i], depth);
     for (int i = 0; i < o->named; i++) fetch_interface(o->footprint[i].interface, depth);
 }
 
@@ -57,13 +48,13 @@ static void fetch_address(const Clerk *clerk, Key address, int depth) {
 }
 
 static void fetch_wish(const Clerk *clerk, const Wish *wish, int depth) {
-    for (int i = 0; i < wish->pooled; i++) {
-        Key key = {pools_of(wish)[i]};
-        PyObject *pool;
+    for (int i = 0; i < wish->joined; i++) {
+        Key key = {streams_of(wish)[i]};
+        PyObject *stream;
         if (depth < 0)
-            fetch(home(&clerk->by_hash, key), sizeof(Line));
-        else if ((pool = line_of(&clerk->by_hash, key)->value))
-            fetch_pool((Account *)pool, depth);
+            fetch(home(&clerk->streams, key), sizeof(Line));
+        else if ((stream = line_of(&clerk->streams, key)->value))
+            fetch_stream((Stream *)stream, depth);
     }
     for (int i = 0; i < wish->named; i++) fetch_address(clerk, guesses_of(wish)[i].address, depth);
 }
@@ -82,8 +73,8 @@ static void fetch_answer(const Clerk *clerk, const Client *client, const Answer 
 
 /* For a loop that goes down the list, and is at `place`. */
 static void fetch_queues(PyObject *accounts, Py_ssize_t place, double now) {
-    Account **a = (Account **)PySequence_Fast_ITEMS(accounts) + place;
-    if (place >= 12) FETCH_FIELDS(a[-12], spans, free_at);
+    Timeline **a = (Timeline **)PySequence_Fast_ITEMS(accounts) + place;
+    if (place >= 12) fetch(a[-12], sizeof(Timeline));
     if (place >= 6 && a[-6]->turn_at <= now) fetch_timeline(a[-6], now);
     if (place >= 3 && a[-3]->turn_at <= now && a[-3]->waiting) fetch_claim(a[-3]->queue[0].claim);
 }

@@ -2,12 +2,12 @@
  * dictionaries, these took a third of the keeper's time. */
 #include "_accounts.h"
 
-/* In the byte order of the machine. `pooled` hashes follow it, and then `named` guesses. */
+/* In the byte order of the machine. `joined` hashes follow it, and then `named` guesses. */
 typedef struct {
     long long id, bunch;
     double rank, hold_s, delay_s;
     int vantage;
-    unsigned char hop_limit, flags, pooled, named;
+    unsigned char hop_limit, flags, joined, named;
 } Wish;
 typedef struct {
     uint64_t high, low;
@@ -29,12 +29,12 @@ typedef struct {
 } Answer;
 
 static size_t size_of(const Wish *wish) {
-    return sizeof *wish + wish->pooled * sizeof(uint64_t) + wish->named * sizeof(Guess);
+    return sizeof *wish + wish->joined * sizeof(uint64_t) + wish->named * sizeof(Guess);
 }
 
-static const uint64_t *pools_of(const Wish *wish) { return (const uint64_t *)(wish + 1); }
+static const uint64_t *streams_of(const Wish *wish) { return (const uint64_t *)(wish + 1); }
 static const Guess *guesses_of(const Wish *wish) {
-    return (const Guess *)(pools_of(wish) + wish->pooled);
+    return (const Guess *)(streams_of(wish) + wish->joined);
 }
 
 static int read_address(PyObject *address, Key *key) {
@@ -45,11 +45,11 @@ static int read_address(PyObject *address, Key *key) {
 }
 
 /* FNV-1a, which unlike Python's hash is the same in every process. */
-static uint64_t hash_of(PyObject *pool) {
-    if (!PyBytes_Check(pool)) return PyLong_AsUnsignedLongLongMask(pool);
+static uint64_t hash_of(PyObject *name) {
+    if (!PyBytes_Check(name)) return PyLong_AsUnsignedLongLongMask(name);
     uint64_t hash = 0xCBF29CE484222325u;
-    for (Py_ssize_t i = 0; i < PyBytes_GET_SIZE(pool); i++)
-        hash = (hash ^ (unsigned char)PyBytes_AS_STRING(pool)[i]) * 0x100000001B3u;
+    for (Py_ssize_t i = 0; i < PyBytes_GET_SIZE(name); i++)
+        hash = (hash ^ (unsigned char)PyBytes_AS_STRING(name)[i]) * 0x100000001B3u;
     return hash;
 }
 
@@ -60,8 +60,8 @@ static int write_wish(PyObject *claim, Wish *wish) {
                           &wish->flags, &wish->bunch, &wish->rank, &wish->hold_s, &wish->delay_s,
                           &PyTuple_Type, &keys, &PyTuple_Type, &footprint))
         return -1;
-    for (; wish->pooled < PyTuple_GET_SIZE(keys) && wish->pooled < MOST_POOLS; wish->pooled++)
-        ((uint64_t *)pools_of(wish))[wish->pooled] = hash_of(PyTuple_GET_ITEM(keys, wish->pooled));
+    for (; wish->joined < PyTuple_GET_SIZE(keys) && wish->joined < MOST_STREAMS; wish->joined++)
+        ((uint64_t *)streams_of(wish))[wish->joined] = hash_of(PyTuple_GET_ITEM(keys, wish->joined));
     for (Py_ssize_t i = 0; i < PyTuple_GET_SIZE(footprint) && wish->named < MOST_NAMED; i++) {
         PyObject *pair = PyTuple_GET_ITEM(footprint, i);
         Guess *guess = (Guess *)guesses_of(wish) + wish->named;
@@ -75,7 +75,7 @@ static int write_wish(PyObject *claim, Wish *wish) {
 }
 
 static PyObject *pack(PyObject *module, PyObject *args) {
-    const Wish largest = {.pooled = MOST_POOLS, .named = MOST_NAMED};
+    const Wish largest = {.joined = MOST_STREAMS, .named = MOST_NAMED};
     PyObject *claims, *packed = NULL;
     if (!PyArg_ParseTuple(args, "O!", &PyList_Type, &claims)) return NULL;
     char *start = PyMem_Malloc(PyList_GET_SIZE(claims) * size_of(&largest)), *end = start;
@@ -112,15 +112,15 @@ static int add_slot(Client *client, Slot slot) {
 
 static int is_well_packed(const char *at, const char *end) {
     for (const Wish *wish; end - at >= (Py_ssize_t)sizeof *wish; at += size_of(wish))
-        if ((wish = (const Wish *)at)->pooled > MOST_POOLS || wish->named > MOST_NAMED) return 0;
+        if ((wish = (const Wish *)at)->joined > MOST_STREAMS || wish->named > MOST_NAMED) return 0;
     return at == end;
 }
 
-/* An index repeats what a dictionary holds, where one fetch from memory finds it. */
+/* A hash table, where one fetch from memory finds what a dictionary needs several for. */
 
 struct Line {
     Key key;
-    PyObject *value; /* the dictionary's reference */
+    PyObject *value;
 };
 
 static Line *home(const Index *index, Key key) {
@@ -146,21 +146,33 @@ static void make_room(Index *index) {
     PyMem_Free(old.lines);
 }
 
-/* A new reference. The dictionary makes what it is missing. */
-static PyObject *look_up(Index *index, PyObject *table, Key key, size_t key_size) {
-    make_room(index);
-    Line *line = line_of(index, key);
-    if (line->value) return Py_NewRef(line->value);
-    PyObject *name = PyBytes_FromStringAndSize((char *)&key, key_size);
-    if (name && (line->value = PyObject_GetItem(table, name))) line->key = key, index->count++;
-    Py_XDECREF(name);
-    return line->value;
+static void remove_line(Index *index, Line *line) {
+    line->value = NULL, index->count--;
+    for (size_t i = line - index->lines; (line = &index->lines[++i & index->mask])->value;) {
+        Line moved = *line;
+        line->value = NULL;
+        *line_of(index, moved.key) = moved;
+    }
 }
 
+/* A new reference, like the next. The dictionary makes what it is missing. */
 static Interface *interface_at(Clerk *clerk, Key address) {
-    return (Interface *)look_up(&clerk->by_address, clerk->interfaces, address, sizeof address);
+    make_room(&clerk->by_address);
+    Line *line = line_of(&clerk->by_address, address);
+    if (line->value) return (Interface *)Py_NewRef(line->value);
+    PyObject *name = PyBytes_FromStringAndSize((char *)&address, sizeof address);
+    if (name && (line->value = PyObject_GetItem(clerk->interfaces, name)))
+        line->key = address, clerk->by_address.count++;
+    Py_XDECREF(name);
+    return (Interface *)line->value;
 }
 
-static Account *pool_at(Clerk *clerk, uint64_t hash) {
-    return (Account *)look_up(&clerk->by_hash, clerk->pools, (Key){hash}, sizeof hash);
+static Stream *stream_at(Clerk *clerk, uint64_t hash) {
+    make_room(&clerk->streams);
+    Line *line = line_of(&clerk->streams, (Key){hash});
+    if (!line->value && (line->value = PyType_GenericAlloc(&StreamType, 0))) {
+        line->key = (Key){hash}, clerk->streams.count++;
+        ((Stream *)line->value)->faded_at = ((Timeline *)line->value)->opens_at = -INFINITY;
+    }
+    return (Stream *)Py_XNewRef(line->value);
 }

@@ -2,8 +2,7 @@
 
 from collections.abc import Mapping
 
-from hopfleet.budget import pools
-from hopfleet.budget._calendar import Account, Clerk, Client
+from hopfleet.budget._calendar import Account, Clerk, Client, Stream
 from hopfleet.budget.learner import Learner
 from hopfleet.budget.pace import BESIDE_PART, pace
 from hopfleet.budget.routers import LEAST_ROOM, Router, Routers
@@ -32,9 +31,12 @@ ALIAS_RATES = 1.6  # they are few at any one router, and cost it no token but fo
 ECHO_PART, MOST_ECHO_PART = 0.06, 0.5
 REMEMBERED_PART = 0.5  # of the last round's replies
 
-# Probes of one bunch, or of a new narrow pool, may all reach one router, whatever their footprints
-# say. They get what fits beside that router's own slots.
-BUNCHES = 1 << 15
+# Where paths are few, all probes of a hop limit may meet one router that is never heard, or do so
+# after a change of route. So they start with this part of its slots for every so many interfaces.
+HOP_PART, HOP_INTERFACES = 0.8, 100
+
+# A new stream may meet the inventory's tightest router. But one on no path must not set the pace.
+MOST_UNHEARD_TIGHTNESS = 2.5
 
 
 class _Shard(Client):
@@ -53,25 +55,20 @@ class Calendar:
         self._turns = Turns(self.routers)
         self._epoch, self._is_open = epoch, False
         self._shards: dict[int, _Shard] = {}
-        self._pools = pools.Pools(self.routers.usual.reserve, now)
         self._aliasing, self._paced_for = Account(), -1.0
         self._served_at = 0.0
         self._remembered = 0
         self._clerk = clerk = Clerk()
         self.learner = Learner(self.routers, clerk.replies_of)
-        clerk.interfaces, clerk.pools = self.routers, self._pools
+        clerk.interfaces = self.routers
         clerk.hops = [Account() for _ in range(256)]
-        clerk.bunches = [Account() for _ in range(BUNCHES)]
         clerk.gates = self._gates
-        clerk.unseen, clerk.ramp = pools.UNSEEN, pools.RAMP
-        clerk.narrow_unseen, clerk.least_doubt = pools.NARROW_UNSEEN, pools.LEAST_DOUBT
         clerk.to_serve, clerk.to_review, clerk.watched = [], [], []
         self._pace_clerk(job)
 
     def revise(self, job: Job) -> None:
         self.routers.revise(job)
         self.learner.revise()
-        self._pools.revise(self.routers.usual.reserve)
         self._paced_for = -1.0
         self._pace_clerk(job)
 
@@ -127,15 +124,13 @@ class Calendar:
         return shard.last
 
     @property
-    def queues(self) -> list[Account]:
+    def queues(self) -> list[Account | Stream]:
         return self._clerk.to_serve
 
     def _serve(self, now: float) -> None:
         self._served_at = now
         for shard in self._shards.values():
             shard.gone |= now > shard.heard_at + SILENT_S
-        if self._pools.age(now, may_be_frail=self._clerk.scouting > 0):
-            self._clerk.forget_pools()
         self.routers.age()
         self._turns.renew(self.queues, now)
         self._clerk.serve(now)
@@ -149,6 +144,8 @@ class Calendar:
             self.learner.hear(self._router(address), vantage, refused)
         clerk.watched.clear()
         self.learner.take_misses(booking.misses)
+        size = max(clerk.answering / HOP_INTERFACES, 1)
+        clerk.hop_spacing_s = self.routers.usual.slot_s / HOP_PART / size
         known = max(clerk.answering, self._remembered, ALIAS_INTERFACES)
         if known > 1.02 * self._paced_for:
             self._paced_for, slot_s = known, self.routers.usual.slot_s
@@ -160,19 +157,12 @@ class Calendar:
         usual = self.routers.usual
         anywhere = [each for each in job.inventory if not each.toward]
         tightest = min([usual.budget.rate, *(each.budget.rate for each in anywhere)])
-        price = min(usual.budget.rate / tightest, pools.MOST_UNSEEN_PRICE)
-        self._clerk.unseen_price, self._clerk.reserve = price, usual.reserve
-        self._clerk.memory_s = max(pools.MEMORY_S, pools.MEMORY_TRIALS / usual.reserve)
-        self._clerk.tightness, self._clerk.frail_slot_s = 1, 0
+        self._clerk.tightness = min(usual.budget.rate / tightest, MOST_UNHEARD_TIGHTNESS)
+        self._clerk.first_rate, self._clerk.frail_slot_s = BESIDE_PART / usual.slot_s, 0
         # A frail router may lie anywhere, so the first probe of each hop limit goes alone.
         paces = {pace(each.budget, job.settings.share) for each in anywhere}
         frail = [each.slot_s / usual.slot_s for each in paces if each.room < LEAST_ROOM]
         self._clerk.scouting = max(frail, default=0)
-        self._clerk.most_unforeseen = price * usual.reserve * usual.slot_s / pools.EVEN_PART
-        slot_s = usual.slot_s / BESIDE_PART
-        self._clerk.least_narrow_doubt = usual.reserve * slot_s
-        for bunch in self._clerk.bunches:
-            bunch.slot_s = slot_s
 
     def _router(self, address: Address) -> Router:
         return self.routers[address].router

@@ -9,7 +9,7 @@ from hopfleet.budget import drops
 from hopfleet.budget._calendar import Account, Interface
 from hopfleet.budget.limits import Limit, Limits
 from hopfleet.budget.misses import Misses
-from hopfleet.budget.routers import LEARNED_CAUTION, Router, Routers
+from hopfleet.budget.routers import Router, Routers
 from hopfleet.core.addresses import Address, is_identity
 from hopfleet.core.bookings import Miss
 from hopfleet.core.findings import LimitKind as Kind
@@ -59,7 +59,6 @@ class Learner:
                 key = (kind, vantage) if kind is Kind.SOURCE else kind
                 gates.append(router.gates.get(key) or router.gates.setdefault(key, Account()))
                 self._routers.set_pace(gates[-1], self._routers.learned(rate))
-                gates[-1].caution = LEARNED_CAUTION
         return gates
 
     def take_misses(self, misses: list[Miss]) -> None:

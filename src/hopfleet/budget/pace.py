@@ -21,14 +21,13 @@ RESERVE_PART = 0.8  # of the safe rate of random arrivals
 
 
 class Pace(NamedTuple):
-    """A probe with chance p takes p * slot_s of the router's time, or its effective bandwidth
-    log(1 + p * (e^theta - 1)) / theta * token_s if that is more."""
+    """A probe with chance p takes log(1 + p * (e^theta - 1)) / theta of a slot. That is one slot
+    if it is certain, and for a slight chance as much more than p as random arrivals need."""
 
     budget: Budget
     slot_s: float
-    token_s: float
     theta: float
-    reserve: float  # replies a second that one pool may leave unforeseen
+    reserve: float  # replies a second that one stream may leave unforeseen
     room: float  # for surprises that come at once
 
 
@@ -56,7 +55,18 @@ def pace(budget: Budget, share: float, nats: float = NATS) -> Pace:
     theta = nats / room
     token_s = 1 / budget.rate if theta <= MOST_THETA else slot_s
     random_s = math.expm1(bounded := min(theta, MOST_THETA)) / bounded * token_s
-    return Pace(budget, slot_s, token_s, theta, RESERVE_PART / max(random_s, 2 * slot_s), room)
+    reserve = RESERVE_PART / max(random_s, 2 * slot_s)
+    if theta <= MOST_THETA:
+        theta = _theta_for(random_s / slot_s)
+    return Pace(budget, slot_s, theta, reserve, room)
+
+
+def _theta_for(mark_up: float) -> float:
+    """Solves (e^theta - 1) / theta = mark_up, from above."""
+    theta = 2 * MOST_THETA
+    for _ in range(50):
+        theta = math.log1p(max(mark_up, 1) * theta)
+    return theta
 
 
 def usual_pace(budget: Budget, share: float, targets: int) -> Pace:

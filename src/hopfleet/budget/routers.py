@@ -38,10 +38,6 @@ FEW_INTERFACES = 100  # so small a network gives too little evidence, and cautio
 # numbered from that block, and in a small one the hop limits guard instead.
 NEW_REPLIES, YOUNG_REPLIES, BLOCK_BYTES, BLOCK_ADDRESSES = 10, 100, 6, 400
 
-# A wave of probes may all come true, however unlikely each was. So a chance of a quarter pays a
-# whole slot, and at a router with time to spare, one of a sixteenth does.
-LEAST_CAUTION, MOST_CAUTION = 4.0, 16.0
-
 # Probes start at what fits beside the tightest router that has answered. But a round must end.
 MOST_TIGHTNESS = 5.0
 LEAST_ROOM = 3  # for surprises; a listed router with less is frail
@@ -49,8 +45,7 @@ LEAST_ROOM = 3  # for surprises; a listed router with less is frail
 REVIEW_GROWTH, LEAST_REVIEW_STEP = 0.05, 3  # of its load, after which its rate and heat are renewed
 
 # A learned limit has no known burst, and an overrun there costs only a repeat.
-LEARNED_BURST, LEARNED_BURST_S, LEARNED_NATS, LEARNED_CAUTION = 2, 0.09, 4.0, 1.0
-CRAWLING_RATE = 4.0
+LEARNED_BURST, LEARNED_BURST_S, LEARNED_NATS = 2, 0.09, 4.0
 
 
 class Router(Account):
@@ -71,7 +66,6 @@ class Router(Account):
         self.hosted_by: Router | None = None
         self.limits: Limits | None = None
         self.gates: dict[Kind | tuple[Kind, int] | None, Account] = {}  # None is for Echoes
-        self.booked = self.heard = LEAST_REVIEW_STEP
         self.needs_turn = self.has_turn = False  # to go as fast as it has earned; see `turns`
 
     @property
@@ -266,7 +260,8 @@ class Routers(dict[Address, Interface]):
         router.review_replies = router.replies * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
         router.review_load = load * (1 + REVIEW_GROWTH) + LEAST_REVIEW_STEP
         full = router.pace if router.rate == router.pace.budget.rate else self.learned(router.rate)
-        load_s = self._heat(router, full.slot_s) if load or router.hosted else 0.0
+        if load or router.hosted:
+            self._heat(router, full.slot_s)
         replies = router.replies + router.remembered
         if replies > self._most_replies or router is self._busiest:
             self._most_replies, self._busiest = replies, router
@@ -286,16 +281,11 @@ class Routers(dict[Address, Interface]):
         router.allowance_s = 0.0 if router.name else self.usual.slot_s / part
         learned = router.limits.rates.values() if router.limits else ()
         router.limited = bool(learned)
-        router.crawls = any(rate <= CRAWLING_RATE for rate in learned)
         router.frail = bool(router.name) and full.room < LEAST_ROOM and not router.is_placed
         router.reserve, router.room = router.pace.reserve, router.pace.room
         most = 1 if router.is_placed else MOST_TIGHTNESS
         router.tightness = min(router.pace.slot_s / self.usual.slot_s, most)
         self.set_pace(router, full)
-        spare = self.hottest_s / 2 / load_s if load_s > 0 else math.inf
-        router.caution = min(LEAST_CAUTION * max(spare, 1), MOST_CAUTION)
-        if full is not router.pace:
-            router.caution = LEARNED_CAUTION
         if router.name is None and replies < (NEW_REPLIES if is_tied else PLACING_REPLIES):
             self._join_block(router, replies)
         elif hasattr(router, "block"):
@@ -323,8 +313,7 @@ class Routers(dict[Address, Interface]):
         return pace(Budget(rate, burst), self._share, LEARNED_NATS)
 
     def set_pace(self, account: Account, full: Pace) -> None:
-        account.slot_s, account.caution = full.slot_s, LEAST_CAUTION
-        account.token_s, account.theta = full.token_s, full.theta
+        account.slot_s, account.theta = full.slot_s, full.theta
         account.growth = math.expm1(full.theta)
         account.opens_at = self._opened_at + full.slot_s  # an earlier calendar may have taken that
 

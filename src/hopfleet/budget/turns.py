@@ -8,7 +8,6 @@ block in common. So there, one unlisted identity at a time goes beyond `routers.
 import math
 from collections.abc import Iterable
 
-from hopfleet.budget._calendar import Account
 from hopfleet.budget.routers import Router, Routers
 
 TURN_S = 0.5
@@ -21,7 +20,7 @@ class Turns:
         self._holders: list[Router] = []
         self._end = -math.inf
 
-    def renew(self, queues: Iterable[Account], now: float) -> None:
+    def renew(self, queues: Iterable[object], now: float) -> None:
         """Those for which most probes wait go first. The pieces of one host share a turn."""
         if now < self._end:
             return

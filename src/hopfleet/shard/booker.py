@@ -27,7 +27,7 @@ class Booker:
         self.lead_s = 0.0  # the recent peak of the time that Slots took to come
         self.offset_s: float | None = None  # by which our clock is ahead of the calendar's
         self._shard, self._epoch = shard, epoch
-        self._calendar = self._serial = 0
+        self._calendar = self._serial = self._accepted = self._resumes_with = 0
         self._clock = ShardClock()
         self._open: Booking | None = None  # not yet answered
         self._asked_at = -math.inf
@@ -37,6 +37,14 @@ class Booker:
     @property
     def is_ready(self) -> bool:
         return self._open is None and self._serial >= READINGS
+
+    @property
+    def is_halted(self) -> bool:
+        """Whether the latest slots were made before the calendar had heard of an overrun."""
+        return self._accepted < self._resumes_with
+
+    def halt(self) -> None:
+        self._resumes_with = self._accepted + (self._open is not None) + 2
 
     def on_calendar(self, slot: float) -> float | None:
         return None if self.offset_s is None else slot - self.offset_s
@@ -60,7 +68,7 @@ class Booker:
 
     def accept(self, slots: Slots, now: float) -> list[tuple[int, float]] | None:
         """Claims' ids and their slots on our clock, or None if all that had no slot are void."""
-        self._open = None
+        self._open, self._accepted = None, self._accepted + 1
         if not slots.known:
             self._calendar, self._serial = slots.calendar, 0
             self._clock, self.offset_s = ShardClock(), None

@@ -155,11 +155,11 @@ class Dispatcher:
             self._unclaimed += self._claimed.values()
             self._claimed.clear()
             return
-        wait_s = self.gauges.wait_s
+        wait_s, is_halted = self.gauges.wait_s, self.booker.is_halted
         for claim, slot in booked:
             request = self._claimed.pop(claim)
             flow, request.slot = request.flow, slot
-            if slot > authority_until - LATEST_SEND_S or self._is_barred(flow):
+            if is_halted or slot > authority_until - LATEST_SEND_S or self._is_barred(flow):
                 self._unclaimed.append(request)
                 continue
             if self._is_too_deep(request):

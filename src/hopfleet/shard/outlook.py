@@ -31,7 +31,7 @@ from hopfleet.topology.trace import distance, is_from_host
 FAIR = 0.1
 LIKELY = 0.25
 SURE = 0.85
-PROVING_PROBES = 12  # past a router, until which it is taken to refuse them all
+SLIGHT = 0.04
 
 _ECHOES = frozenset({Method.ICMP, Method.TOO_BIG, Method.BIG_ECHO})
 _encode = msgspec.msgpack.Encoder(enc_hook=hash).encode
@@ -41,9 +41,10 @@ class Outlook:
     def __init__(self, job: Job, gauges: Gauges, tight: TightLastHops | None = None) -> None:
         self._tight = tight
         self._gauges, self._origins = gauges, job.targets.asn.data
-        # By router: the probes that went past it, and those of them that it answered.
+        # By router: the probes that went past it, those that it answered, and those that none did.
         self._passed: defaultdict[Address, int] = defaultdict(int)
         self._refused: defaultdict[Address, int] = defaultdict(int)
+        self._silent: defaultdict[Address, int] = defaultdict(int)
         # By prefix: a router that has refused it, and from which hop limit on.
         self._refusers: dict[int, tuple[Address, int]] = {}
         self._expiries: set[tuple[Address, int, int]] = set()  # at tight routers: vantage and hop
@@ -54,7 +55,7 @@ class Outlook:
 
     def revise(self, job: Job) -> None:
         self._listed = {a: router.budget for router in job.inventory for a in router.addresses}
-        self._usual_burst = job.settings.budget.burst
+        self.usual = job.settings.budget
         self._placed = [
             (Blocklist(it.toward), it.budget.burst) for it in job.inventory if it.toward
         ]
@@ -62,7 +63,7 @@ class Outlook:
     def burst_toward(self, flow: Flow) -> int:
         """The smallest of any router that is placed there, or has refused its origin."""
         bursts = [burst for space, burst in self._placed if flow.target in space]
-        return min([*bursts, self._bursts.get(self.origin(flow), self._usual_burst)])
+        return min([*bursts, self._bursts.get(self.origin(flow), self.usual.burst)])
 
     def is_router(self, address: Address) -> bool:
         return address in self._listed or address in self._gauges.seen_by
@@ -95,7 +96,12 @@ class Outlook:
         place, step = flow.vantage << 8 | hop, _encode((like[0], hop, kind))
         wide = origin + bytes([is_blind]), place, step, -1 - kind
         own = _encode((like, is_blind))
-        return (own, guess, *wide) if guess and surest < SURE else (own, *wide), flags
+        if guess:
+            basis = self._gauges.identities.get(guess, guess), (surest > LIKELY) + (surest > SURE)
+            return (own, _encode((like[0], basis)), *wide), flags
+        if last := flow.results and self._last_before(flow, hop):
+            return (own, _encode(last), *wide), flags
+        return (own, *wide), flags
 
     def chances(self, request: Request) -> tuple[Chances, int]:
         """The footprint with its precautions, and the flags."""
@@ -104,16 +110,12 @@ class Outlook:
         if flags & ALIAS or self.is_router(flow.target):
             precautions = ((flow.target, -1.0),)
             flags |= ECHO if flow.method in _ECHOES else 0
-        if flow.results and (last := self._last_before(request)):
+        if flow.results and (last := self._last_before(request.flow, request.hop_limit)):
             doubt = 1 - sum([chance for address, chance in footprint if address])
             if any(a and self._gauges.are_one(a, last[0]) for a, _ in footprint):
                 flags |= BEYOND
             if doubt > LIKELY:
-                passed, refused = self._passed.get(last[0], 0), self._refused.get(last[0], 0)
-                # Users choose live traces' targets, so earlier ones say nothing of the next.
-                is_proved = passed >= PROVING_PROBES and not flags & LIVE
-                refusing = refused / passed if is_proved else 1
-                precautions += (shadow(*last), -doubt), (last[0], -doubt * refusing)
+                precautions += self._past(last, doubt, bool(flags & LIVE))
         refuser, hops = self._refusers.get(flow.prefix, (None, 0))
         if refuser and request.hop_limit >= hops:
             flags |= BEYOND
@@ -121,7 +123,7 @@ class Outlook:
             if surest < SURE and (refuser in self._listed or self._gauges.learned_rate(refuser)):
                 precautions += ((refuser, -1.0),)
         tight, hop, is_seeking = self._tight, request.hop_limit, bool(flags & SEEKING)
-        if tight and (end := tight.may_answer(flow, hop, _before(request), is_seeking)):
+        if tight and (end := tight.may_answer(flow, hop, _before(flow, hop), is_seeking)):
             flags |= BEYOND * tight.was_refused(flow.prefix)
             others = sum([c for a, c in footprint if a and not self._gauges.are_one(a, end)])
             precautions += ((end, others - 1),) if others < SURE else ()
@@ -133,6 +135,14 @@ class Outlook:
             flags |= DEAR
         return precautions + footprint, flags
 
+    def _past(self, last: tuple[Address, int], doubt: float, is_live: bool) -> Chances:
+        """The router may refuse it, or one that is never heard may answer. Each is presumed of one
+        probe more than it was seen of. A live trace may always be refused."""
+        router, part = last[0], doubt / (self._passed.get(last[0], 0) + 1)
+        refused, silent = self._refused.get(router, 0) + 1, self._silent.get(router, 0) + 1
+        chances = (router, doubt if is_live else refused * part), (shadow(*last), silent * part)
+        return tuple([(address, -chance) for address, chance in chances if chance > SLIGHT])
+
     def dear_refuser(self, request: Request, least: float = FAIR) -> Address | None:
         """A router that has few Unreachables to give, and may spend one on this probe."""
         flow, hop, gauges = request.flow, request.hop_limit, self._gauges
@@ -143,10 +153,10 @@ class Outlook:
             return None
         named = [address for address, chance in request.footprint if chance >= least]
         if sum([chance for address, chance in request.footprint if address]) < SURE:
-            last, tight = self._last_before(request), self._tight
+            last, tight = self._last_before(request.flow, request.hop_limit), self._tight
             named += last and last[0], refuser if hop >= hops else None
             if tight and tight.was_refused(flow.prefix):
-                named.append(tight.may_answer(flow, hop, _before(request), is_seeking=True))
+                named.append(tight.may_answer(flow, hop, _before(flow, hop), is_seeking=True))
         for address in filter(None, [*named, flow.target]):
             may_pass = self._sight(address, flow, hop) not in self._expiries
             is_limited = gauges.learned_rate(address, LimitKind.UNREACHABLES)
@@ -177,20 +187,24 @@ class Outlook:
         """Take who answered, once no late error is likely any more."""
         if router and not router.startswith(SHADOW) and request.hop_limit > NEAR_HOPS:
             self._met.add(self.origin(request.flow))
-        if last := self._last_before(request):
+        if last := self._last_before(request.flow, request.hop_limit):
             self._passed[last[0]] += 1
             if router and self._gauges.are_one(router, last[0]):
                 self._refused[last[0]] += 1
+            elif router and router.startswith(SHADOW):
+                self._silent[last[0]] += 1
 
     def may_have_dropped(self, request: Request, address: Address) -> bool:
         """Whether a silence there could show a limit that nobody has listed."""
-        last = self._last_before(request)
+        last = self._last_before(request.flow, request.hop_limit)
         is_past = last and self._gauges.are_one(address, last[0]) and not self._refused.get(last[0])
         return not is_past and address not in self._listed
 
     def shadow_after_router(self, request: Request) -> Address | None:
         """Who a silent probe may have cost a token, if its flow shows."""
-        return shadow(*last) if (last := self._last_before(request)) else None
+        return (
+            shadow(*last) if (last := self._last_before(request.flow, request.hop_limit)) else None
+        )
 
     def shadow_on_way(self, request: Request) -> Address:
         flow = request.flow
@@ -203,18 +217,17 @@ class Outlook:
     def _sight(self, router: Address, flow: Flow, hop: int) -> tuple[Address, int, int]:
         return self._gauges.identities.get(router, router), flow.vantage, hop
 
-    def _last_before(self, request: Request) -> tuple[Address, int] | None:
+    def _last_before(self, flow: Flow, hop: int) -> tuple[Address, int] | None:
         """The identity of the flow's last router before the probe's hop, and the hops between."""
-        if not ((result := _before(request)) and result.responder):
+        if not ((result := _before(flow, hop)) and result.responder):
             return None
-        router = self.spender(request.flow, result) or result.responder
-        return self._gauges.identities.get(router, router), request.hop_limit - result.hop_limit
+        router = self.spender(flow, result) or result.responder
+        return self._gauges.identities.get(router, router), hop - result.hop_limit
 
 
-def _before(request: Request) -> Result | None:
-    results = request.flow.results
-    for hop in range(request.hop_limit - 1, 0, -1):
-        result = results.get(hop)
+def _before(flow: Flow, hop_limit: int) -> Result | None:
+    for hop in range(hop_limit - 1, 0, -1):
+        result = flow.results.get(hop)
         if result and result.responder and result.outcome is Outcome.TIME_EXCEEDED:
             return result
     return None

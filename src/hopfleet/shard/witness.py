@@ -1,6 +1,7 @@
 """What results tell the calendar: who answered, and who may be one router."""
 
 import heapq
+from collections import Counter
 
 from msgspec import structs
 
@@ -31,6 +32,7 @@ class Witness:
         self._forget_at = now
         self._silent: list[tuple[float, int, Request]] = []  # a heap, by when each is judged
         self._unanswered: tuple[dict[int, Request], dict[int, Request]] = ({}, {})
+        self._unnamed: Counter[tuple[Address, int]] = Counter()  # replies, by router and time
         self._answered_late: set[int] = set()
         self._first_met: dict[int, Address] = {}  # by bunch, hop and way back
         self._before: dict[Address, Address] = {}  # the first interface that led to each
@@ -50,6 +52,7 @@ class Witness:
             self._unanswered = ({}, self._unanswered[0])
             self._answered_late.intersection_update(each for _, each, _ in self._silent)
             self._first_met.clear()
+            self._unnamed.clear()
             self._misses.fade()
             self._gauges.fade()
 
@@ -72,6 +75,8 @@ class Witness:
         if not router:
             self._outlook.take_passage(request, is_answered=True)
             self._discovery.take_passage(request)
+        if router and not (request.footprint and request.footprint[0][0] == router):
+            self._watch_for_overrun(router, request.slot)
         if router and not request.flags & ALIAS:
             self._relate(request, result, router)
             if result.outcome is Outcome.TIME_EXCEEDED:
@@ -98,6 +103,14 @@ class Witness:
     def take_copy(self, vantage: int, result: Result) -> None:
         if router := spender(result, self._outlook.is_router(result.target)):
             self._booker.answers.append((COPY, router, vantage, False, 0.0))
+
+    def _watch_for_overrun(self, router: Address, slot: float) -> None:
+        """The calendar will hear of it only a round trip later."""
+        budget = self._outlook.usual
+        moment = self._gauges.identities.get(router, router), int(slot * budget.rate / budget.burst)
+        self._unnamed[moment] += 1
+        if self._unnamed[moment] > budget.burst:
+            self._booker.halt()
 
     def _take_failure(self, flow: Flow, result: Result) -> None:
         for _ in range(self._discovery.take_failure(flow, result, self._gauges.wait_s)):

@@ -1,0 +1,102 @@
+/* What a claim costs at each account. */
+#include "_streams.h"
+
+#define HOP_RESULTS 1500 /* after so many, a hop limit's rate grows with them */
+#define SHADOW_PART 0.85 /* of a router's slots, since no reply tells when probes get there */
+
+/* A certain probe takes one slot, and any other its effective bandwidth. See `pace.Pace`. */
+static double cost_s(const Account *a, double chance) {
+    double part = a->theta && chance < 1 ? logf(1 + chance * a->growth) / a->theta : chance;
+    if (a->is_shadow) part /= SHADOW_PART;
+    return larger(part * a->slot_s, chance * a->allowance_s) * (1 + a->copies);
+}
+
+static int add_gates(Clerk *clerk, const Claim *claim, const Entry *entry, int flags,
+                     Entries *entries) {
+    PyObject *gates =
+        PyObject_CallFunction(clerk->gates, "Oii", entry->account, claim->vantage, flags);
+    if (!gates) return -1;
+    for (Py_ssize_t i = 0; i < PyList_GET_SIZE(gates); i++)
+        entry_of(entries, (Account *)PyList_GET_ITEM(gates, i))->chance = entry->chance;
+    Py_DECREF(gates);
+    return 0;
+}
+
+static void add_shared(Entries *entries, PyObject *account, double chance) {
+    if (!account || !chance) return;
+    Entry *entry = entry_of(entries, (Account *)account);
+    entry->chance = smaller(entry->chance + chance, 1);
+}
+
+/* Whether a stream's chance of a frail router is only that of other hops or vantages. */
+static int is_elsewhere(const Claim *claim, const Entry *entry) {
+    const Outlook *o = &claim->outlook;
+    if (!entry->account->frail || o->joined <= ORIGIN) return 0;
+    const Stream *origin = o->streams[o->joined - ORIGIN], *place = o->streams[o->joined - PLACE];
+    if (origin->results < SCOUTS || place->results < SCOUTS || has_met_frail(place)) return 0;
+    return entry->chance < REMOTE || claim->hop_limit < entry->account->nearest;
+}
+
+/* The time between a stream's probes at which no router that it has yet to meet is overrun. */
+static double spacing_s(const Clerk *clerk, const Outlook *o, int level) {
+    const Stream *s = o->streams[level];
+    int is_scout = level == o->joined - ORIGIN && !s->is_answered && s->results < SCOUTS;
+    /* All probes toward a new origin may end at one frail router, so they go one by one. */
+    if (is_scout && clerk->frail_slot_s && o->doubt > 1 - UNLIKELY) return clerk->frail_slot_s;
+    double earned = s->recent * (is_wide(o, level) ? WIDE_GROWTH : GROWTH);
+    return weight_in(s, o) / (clerk->first_rate / clerk->tightness + earned);
+}
+
+/* New addresses at one hop may all be one router's, so surprises there are paid for as if so. */
+static double slots_at_hop(const Clerk *clerk, const Outlook *o, const Account *hop,
+                           double unplaced, double unproven) {
+    double surprising = smaller(unplaced, o->doubt * (hop->surprises + 1) / (hop->doubts + 1));
+    double spacing_s = clerk->hop_spacing_s / larger(hop->replies / HOP_RESULTS, 1);
+    double least = larger(o->doubt, 0.5) * spacing_s / hop->slot_s;
+    /* The first probes of a hop go alone, and where a frail router lies, each vantage's. */
+    int by_place = hop->frail && o->joined > PLACE;
+    double tried = 1 + (by_place ? o->streams[o->joined - PLACE]->results : hop->replies);
+    return larger(smaller(surprising + unproven, 1), least) +
+           clerk->scouting * o->doubt / (tried * tried * tried);
+}
+
+/* Every timeline that a claim needs now, and what it costs there. */
+static int price(Clerk *clerk, const Claim *claim, double now, Entries *entries) {
+    const Outlook *o = &claim->outlook;
+    double spacings_s[MOST_STREAMS], unplaced = o->doubt, unproven = 0;
+    foresee_by_planner(entries, o);
+    for (int i = 0; i < o->joined; i++) {
+        bring_up_to_date(o->streams[i], now);
+        double reserved_s = foresee_by_stream(entries, o->streams[i], &unplaced);
+        spacings_s[i] = larger(reserved_s, spacing_s(clerk, o, i));
+    }
+    for (int i = 0, routers = entries->count; i < routers; i++) {
+        Entry *entry = &entries->at[i];
+        Account *router = entry->account;
+        if (router->allowance_s > router->slot_s) unproven += entry->chance;
+        if (is_elsewhere(claim, entry) && !(entry->chance = entry->named)) continue;
+        int flags = i ? claim->flags & ~(ALIAS | ECHO) : claim->flags; /* the target's is first */
+        if ((router->limited || flags & (ALIAS | ECHO)) &&
+            add_gates(clerk, claim, entry, flags, entries))
+            return -1;
+        if (flags & ALIAS && flags & ECHO) entry->chance = 0; /* it draws no error there */
+        add_shared(entries, router->family, entry->chance);
+        add_shared(entries, router->block, entry->chance * router->block_part);
+    }
+    if (o->joined) {
+        Account *hop = (Account *)PyList_GET_ITEM(clerk->hops, claim->hop_limit);
+        entry_of(entries, hop)->chance = slots_at_hop(clerk, o, hop, unplaced, unproven);
+    }
+    for (Entry *entry = entries->at; entry < entries->at + entries->count; entry++) {
+        entry->cost_s = cost_s(entry->account, entry->chance);
+        /* At a frail router slight chances cost much too, and would keep it idle for minutes. */
+        if (entry->face) entry->tier = (entry->chance < UNLIKELY) != entry->account->frail ? 1 : 2;
+    }
+    for (int i = 0; i < o->joined; i++)
+        add_entry(entries, &o->streams[i]->line)->cost_s = spacings_s[i];
+    for (Entry *entry = entries->at; entry < entries->at + entries->count; entry++) {
+        fetch_timeline(entry->line, now);
+        if (claim->flags & LIVE) entry->tier = 0;
+    }
+    return 0;
+}
