@@ -36,14 +36,14 @@ class Mapper:
         self._targets, self._replaces = targets, replaces
         self._count = self._sorted = self._done = 0  # blocks
         self._blocks = Group(tracer.tasks)
-        self._sorting = Turnstile(tracer.tasks, tracer.at_once)
+        self._open = Turnstile(tracer.tasks, tracer.at_once)  # their trees fill the memory
 
     def start(self, blocks: list[list[int]], then: Callable[[list[int]], None]) -> None:
         """`then` hears of each block when its trees are written."""
 
         async def start_each() -> None:
             for rank, prefixes in enumerate(blocks):
-                await self._sorting.enter(rank)
+                await self._open.enter(rank)
                 self._blocks.start(self._map(prefixes, rank, then))
 
         self._count += len(blocks)
@@ -65,7 +65,6 @@ class Mapper:
         destination = Destination(rank + Stage.SPAN * self.tracer.at_once, doubt, self._replaces)
         origin = Origin(self._crew, prefixes, destination)
         await origin.sort()
-        self._sorting.leave()
         self._sorted += 1
         await origin.place()
         self.leads.follow(set(prefixes))
@@ -74,6 +73,7 @@ class Mapper:
         for route in origin.routes:
             self.absentees.note(route)
         origin.routes.clear()  # they refer back to it, and a shard collects no cycles
+        self._open.leave()
 
     def follow(self, table: str, rows: Sequence[Row]) -> None:
         tracer, graph = self.tracer, self.tracer.graph
