@@ -20,6 +20,7 @@ NO_VANTAGE = -1
 # are otherwise held back just long enough for each agent's messages, and all agents', to stay
 # within these rates. Relays hold the Grants, since only they see those of every shard.
 AGENT_MESSAGES_PER_S, FLEET_MESSAGES_PER_S = 40, 6_000
+RELIEF = 3  # how many times fewer a fleet that is short of CPU may send
 MAX_HOLD_S = 0.2
 BEAT_SPARE = 0.5  # of a beat, for which a relay may hold a Grant that brings no probes
 
@@ -83,6 +84,7 @@ class Desk:
         self.round, self.epoch = round, epoch
         self.alive: list[int] = []  # in order; replaced on change, never altered
         self.lead_s = 0.0  # the longest `notice_s`
+        self.lag_s = 0.0  # for which its planner has been behind; the shard says
         self.counters: Counter[str] = Counter()
         self._seats = [_Seat(vantage) for vantage in range(len(job.vantages))]
         self._by_name = {v.name: seat for v, seat in zip(job.vantages, self._seats, strict=True)}
@@ -331,9 +333,11 @@ class Desk:
         self._leases = 0
         # One agent's hiccup should not slow every trace, but a distant one must get its turn.
         usual_s = _usual([seat.delay_s for seat in living])
-        # Messages that queue show a relay or a machine short of CPU, which fewer would relieve.
+        # Messages or tasks that queue show a machine short of CPU, which fewer messages relieve.
         queued_s = _usual([seat.delay_s - seat.doubt_s / 2 for seat in living])
-        period_s = max(1 / AGENT_MESSAGES_PER_S, len(living) / FLEET_MESSAGES_PER_S, queued_s)
+        fleet_s = len(living) / FLEET_MESSAGES_PER_S
+        relief_s = min(self.lag_s, RELIEF * fleet_s)
+        period_s = max(1 / AGENT_MESSAGES_PER_S, fleet_s, queued_s, relief_s)
         # A message follows the last by the wait for a first lease, and then by the hold.
         gap_s = len(living) / max(self._leases_per_s * self._shards, 1.0)
         self._hold_s = min(max(period_s - gap_s, 0.0), MAX_HOLD_S)

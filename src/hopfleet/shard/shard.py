@@ -85,7 +85,7 @@ class Shard:
         self._saving: dict[str, list[Row]] | None = None
         self._taken_at = self._noted_at = now  # the last batch, and the one before it
         self._counted: deque[tuple[float, int]] = deque()  # times, and the probes until then
-        self._heard_all_at = math.inf
+        self._heard_all_at, self._rested_at = math.inf, now - self._ahead_s
         self._may_probe = False
         self._live = LiveTurns(prober, has_round=len(job.targets) > 0)
 
@@ -133,6 +133,9 @@ class Shard:
             tasks.run(STEPS_AT_ONCE)
             if not (tasks.ready and has_time()):
                 break
+        if not tasks.ready:
+            self._rested_at = now
+        self._desk.lag_s = now - self._rested_at
         if self._aliasing and now > self._heard_all_at + ALIAS_GRACE_S:
             self._aliasing.stopped = True
 
