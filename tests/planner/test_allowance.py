@@ -1,22 +1,12 @@
 """Optional steps stop where they would hold the round up, by one rule in a job of any size."""
 
-from random import Random
-
 import pytest
 
-from hopfleet.core.findings import Ending
-from hopfleet.core.probes import Outcome
 from hopfleet.planner.allowance import Allowance, has_room
-from hopfleet.planner.arrivals import Arrivals
-from hopfleet.planner.census import End
 from hopfleet.planner.loops import turn_back
 from hopfleet.planner.search import Search
-from hopfleet.planner.spanning import Spanning
-from hopfleet.planner.tracer import Tracer
-from hopfleet.planner.tree import Destination, Tree
 from tests.planner.test_rare_ways import draw, planted
 from tests.support.instant import InstantProber, address
-from tests.support.maps import Sketch
 
 ROUTER = address("z")
 
@@ -55,8 +45,8 @@ def test_each_step_gets_a_share_of_what_the_hottest_gives_however_late():
 
 def test_the_hottest_router_spares_only_a_reply_for_each_prefix_behind_it():
     allowance = Allowance(loaded(1000, 1000), prefixes=10, rate=50)
-    assert spend(allowance, "spot") == 0
-    assert spend(allowance, "spot", is_last_hop=True) == 10
+    assert spend(allowance, "member") == 0
+    assert spend(allowance, "member", is_last_hop=True) == 10
 
 
 def test_a_step_that_has_spent_its_probes_leaves_the_others_theirs():
@@ -64,30 +54,6 @@ def test_a_step_that_has_spent_its_probes_leaves_the_others_theirs():
     assert allowance.take("first", probes=allowance.probes)
     assert not allowance.take("first")
     assert allowance.take("second")
-
-
-def compared(block, job):
-    """The prober, once a block's prefixes have been compared with their tree."""
-
-    def answer(_, hop, now):
-        reply = {"outcome": Outcome.TIME_EXCEEDED, "quoted_hop_limit": 1}
-        return reply | {"responder": address("abcz"[hop - 1])} if hop <= 4 else None
-
-    tracer = Tracer(prober := InstantProber(answer), Sketch(job).job, Random(1))
-    goal = tracer.graph.interface(ROUTER)
-    tree = Tree(tracer.graph, Destination(0, 0.01, prefixes=block), 0, goal)
-    prober.run(Spanning(tracer).span(tree, [0, 1, 2]))
-    ends = dict.fromkeys(range(block), End(Ending.DARK, ROUTER, 4, 0))
-    assert prober.run(Arrivals(tracer, tree).strangers(ends)) == {}
-    return prober
-
-
-def test_a_block_is_checked_alike_in_a_job_of_any_size():
-    assert len(compared(20, job=20).sent) == len(compared(20, job=30_000).sent)
-
-
-def test_a_large_block_draws_less_than_a_reply_a_prefix_from_its_last_hop():
-    assert 1_000 < replies_of(compared(4_000, job=4_000), "z") < 2_000
 
 
 def test_a_search_loses_its_patience_where_flows_stray_to_a_router_without_room():

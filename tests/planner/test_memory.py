@@ -6,7 +6,6 @@ import pytest
 
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.census.block import Block
-from hopfleet.planner.origin import Origin
 from hopfleet.planner.tree import Tree
 from tests.planner.test_path_ends import play
 from tests.support.lab import tiny
@@ -33,15 +32,9 @@ def test_a_finished_block_leaves_no_tree_behind(tmp_path):
 
 
 @pytest.mark.usefixtures("uncollected")
-def test_nor_does_one_with_strangers(tmp_path, monkeypatch):
-    """Sorting is left out, so that the spots find the second class."""
-    monkeypatch.setattr(Origin, "_split_all", _nothing)
+def test_nor_does_one_with_strangers(tmp_path):
     drawing = Drawing(2).sites("core a pe border edge wall0", targets=12)
     drawing.sites("core b pe border edge wall1", targets=2).set("wall#", silent=True)
     result = play(drawing, tmp_path, one_origin=True)
     assert [result.path(0, prefix).split()[3] for prefix in range(14)] == [*"a" * 12, *"bb"]
     assert not [each for each in gc.get_objects() if isinstance(each, Tree | Block)]
-
-
-async def _nothing(_):
-    pass

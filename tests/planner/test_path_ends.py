@@ -10,7 +10,7 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.emulator.tables import Fate, Filter
 from hopfleet.maps.questions import watched
 from hopfleet.maps.reader import Map
-from hopfleet.planner import constants
+from hopfleet.planner.membership import places
 from tests.support.scripted import Round
 
 
@@ -66,7 +66,7 @@ def test_paths_cross_as_long_a_silence_as_the_census(tmp_path, count, fate):
 
 @pytest.mark.parametrize("seed", range(2))
 def test_a_watched_pair_has_the_path_that_was_measured(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(constants, "MOST_ROUTES", 1)  # as if sorting had missed it
+    monkeypatch.setitem(places.EFFORT, places.Part.OUTER, (0, 0, 0))  # so that it is missed
     drawing = Drawing(4, seed=seed).sites("core usual1 usual2 usual3 border edge", targets=60)
     drawing.sites("core a b hidden c d border2", targets=1, fates=[Fate.DARK])
     result = play(

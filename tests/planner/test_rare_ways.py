@@ -9,9 +9,9 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.planner.checks import check_steps
 from hopfleet.planner.leads import Leads
 from hopfleet.planner.loops import turn_back
+from hopfleet.planner.membership import Comparison, Part, Table
 from hopfleet.planner.proving import Proving
 from hopfleet.planner.search import Search
-from hopfleet.planner.sorting import Trial
 from hopfleet.planner.tree import Evidence
 from tests.planner.test_chains import VANTAGES, bench
 from tests.planner.test_checks import links
@@ -88,16 +88,14 @@ def test_a_router_that_was_overdrawn_all_through_a_proof_makes_no_gap(tmp_path, 
     assert result.score.false_silent_hops == 0
 
 
-def test_a_known_router_that_sorting_meets_off_the_tree_is_followed_to_its_new_links():
+def test_a_known_router_that_a_prefix_meets_off_the_tree_is_followed_to_its_new_links():
     def way(flow):
         return f"a r s{draw(flow, 8)} z" if flow.prefix else "a b c z"
 
     prober, tracer, tree = planted(way, "a b c z")
     links(tracer.graph, "a r elsewhere")
-    tree.outside = {tracer.graph.vantages[0].node}
-    tree.outside |= {tracer.graph.interface(address(name)).node for name in ("v0", "a")}
-    tree.destination.networks.add(b"")  # so that the trial asks the last hop outside
-    prober.run(Trial(tracer, tree, 1, 0).is_suspect())
+    tree.inside = {tracer.graph.interface(address(name)).node for name in "bcz"}
+    assert not prober.run(Comparison(tracer, Table(tracer), tree, Part.OUTER, 1).fits(1))
     prober.run(tracer.pairings.finish())
     prober.run(Leads(tracer).finish())
     assert len([pair for pair in tracer.proving.proven if pair[0] == address("r")]) == 8

@@ -41,7 +41,7 @@ def middle(result, step):
     return sent[len(sent) // 2]
 
 
-@pytest.mark.parametrize("step", ["span", "prove", "sort", "search", "spot", "sample"])
+@pytest.mark.parametrize("step", ["span", "prove", "search", "member", "sample"])
 @pytest.mark.parametrize("kind", KINDS)
 def test_an_outage_costs_only_its_own_origin_a_second_trace(disturb, calm, tmp_path, kind, step):  # noqa: F811
     result = play(tmp_path, outage=lambda n: disturb(n, kind, ORIGIN, 4, middle(calm, step), 25))
@@ -66,5 +66,5 @@ def test_a_successor_asks_about_its_predecessors_silences(disturb, calm, tmp_pat
 def test_lasting_silences_outdate_nothing_and_are_waited_for_once(tmp_path, traits, hashed):
     result = play(tmp_path, drawing=drawn().set("a#", **traits).set("core", hashed=hashed))
     assert not retraced(result)
-    traced_s = max(times(result, step)[-1] for step in ("census", "search", "spot", "sample"))
+    traced_s = max(times(result, step)[-1] for step in ("census", "search", "member", "sample"))
     assert result.run.round_s < traced_s + 1.5 * OUTAGE_S

@@ -13,6 +13,7 @@ from hopfleet.maps.arrays import texts
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 from hopfleet.planner import constants
+from hopfleet.planner.membership import places
 from hopfleet.shard.keeper import Keeper
 from hopfleet.shard.shard import SPARE_SHARD_FROM
 from tests.support.lab import tiny
@@ -151,7 +152,7 @@ def test_targets_need_no_origin(tmp_path):
 
 
 def test_a_tail_has_its_steps_from_before_the_doors(tmp_path, monkeypatch):
-    monkeypatch.setattr(constants, "MOST_ROUTES", 1)
+    monkeypatch.setitem(places.EFFORT, places.Part.OUTER, (0, 0, 0))  # so that they are one class
     # Toward y, paths leave x's at b, further out than any guess puts the door.
     chains = "v a b", "b c d e f g x", "b h i j k l y"
     script = Script(*chains, vantages="v v v", prefixes={"x": 30, "y": 10})

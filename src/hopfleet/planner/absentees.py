@@ -16,13 +16,17 @@ from hopfleet.core.findings import Ending, Findings
 from hopfleet.maps.arrays import last_rows, to_numpy
 from hopfleet.maps.index import pair_key
 from hopfleet.planner import constants
+from hopfleet.planner.census import End
+from hopfleet.planner.membership import Table
 from hopfleet.planner.probing import Unsent
 from hopfleet.planner.route import Route
 from hopfleet.planner.spanning import Spanning
 from hopfleet.planner.spines import Spines
-from hopfleet.planner.spots import Spots, covering_spots
 from hopfleet.planner.tracer import Tracer
 from hopfleet.planner.tree import Destination, Tree
+
+# Vantages. In a larger fleet a prefix is seldom compared with its tree from any given one.
+COMPARING_FLEET = 25
 
 
 class _Lead(NamedTuple):
@@ -52,8 +56,8 @@ class Absentees:
         self._tracer, self._spanning, self._spines = tracer, spanning, spines
         self._lacks: list[_Lack] = []
         self._classes: dict[int, _Lack] = {}  # by prefix
-        # In a larger fleet, few vantages get to compare any prefix with its tree.
-        self._compares = len(tracer.graph.vantages) <= constants.MOST_SPOTS
+        self._table = Table(tracer)
+        self._compares = len(tracer.graph.vantages) <= COMPARING_FLEET
         for lack in _inherited(saved, len(tracer.graph.vantages), with_members=self._compares):
             self._add(lack)
         rows = saved["forgone"].to_pylist()
@@ -65,9 +69,12 @@ class Absentees:
         absent = {n for n, start in enumerate(starts) if start not in route.tree.doors}
         absent = {n for n in absent if (route.tree.prefix, n) not in self._spanning.blind}
         leads = [_Lead(t.prefix, t.goal.address if t.goal else None, t.ending) for t in route.trees]
-        is_covered = covering_spots(self._tracer, route.tree.destination, len(starts))
-        joined = route.joined.items() if is_covered else ()
-        members = {_Lead(p, end.last_hop, end.ending): t for p, (t, end) in joined if p != t}
+        trees = {lead.prefix for lead in leads} if self._compares else ()
+        members = {
+            _Lead(prefix, end.last_hop, end.ending): tree
+            for prefix, (tree, end) in (route.joined.items() if trees else ())
+            if prefix != tree and tree in trees
+        }
         self._add(_Lack(absent, leads, members))
 
     def adopt(self, other: "Absentees", without: set[int]) -> None:
@@ -145,19 +152,19 @@ class Absentees:
         if not tree.doors:
             return []
         destination.learn_networks()
-        route = Route(tracer, self._spines, tree, size := len(lack.members))
-        for site in [route.own, *(route.add_site(tail, size) for tail in tails)]:
+        route = Route(tracer, self._spines, self._table, tree, size := len(lack.members))
+        sites = [route.own, *(route.add_site(tail, size) for tail in tails)]
+        for site in sites:
             await site.written
-
-        async def compare(each: Tree) -> list[int]:
-            found: list[int] = []
-            if each.base:
-                found += await Spots.borrowed_by(tracer, each, tree).strangers([each.prefix])
-            if members := [k.prefix for k, leader in lack.members.items() if leader == each.prefix]:
-                found += await (await Spots.of(tracer, each)).strangers(members)
-            return found
-
-        found = await tracer.tasks.gather(map(compare, [tree, *tails] if self._compares else ()))
+        if not self._compares:
+            return []
+        ends = {k.prefix: End(k.ending, k.last_hop, 0, 0) for k in (*lack.leads, *lack.members)}
+        led: defaultdict[int, dict[int, End]] = defaultdict(dict)
+        for lead, leader in lack.members.items():
+            led[leader][lead.prefix] = ends[lead.prefix]
+        outer = [each.strangers(ends) for each in (route.comparison, route.forks)]
+        inner = [route.strangers(site, led[site.tree.prefix]) for site in sites]
+        found = await tracer.tasks.gather(outer + inner)
         strangers = set(chain(*found))
         return [lead for lead in (*lack.leads, *lack.members) if lead.prefix in strangers]
 
@@ -165,7 +172,7 @@ class Absentees:
         """Give a prefix a whole tree, which replaces any tail that it has led."""
         tree = self._tree(Destination(0, constants.DOUBT, is_afresh=True), lead)
         await self._spanning.span(tree, sorted(vantages))
-        route = Route(self._tracer, self._spines, tree, 1)
+        route = Route(self._tracer, self._spines, self._table, tree, 1)
         await route.own.written
         self.note(route)
 

@@ -25,10 +25,20 @@ PREFIX_PROBES, BLOCK_PROBES = 4, 512
 # fall with the square of the rate, down to so many for each prefix.
 USUAL_RATE, FEWEST_PROBES = 50.0, 2
 
+# What a step that asks every prefix plans for one router: so many seconds of its replies, and a
+# reply for one prefix in so many. The census takes longer than that at the largest last hop.
+PLANNED_S, PLANNED_PREFIXES = 2.0, 16
+NEARLY_HOTTEST = 0.9
+
 
 def has_room(prober: Prober, router: Address, least_s: float = LEAST_LOAD_S) -> bool:
     """Whether a router may be asked an optional probe. Any of its addresses names it."""
     return prober.heat(router) <= SHARE or prober.load_s(router) <= least_s
+
+
+def can_give(prober: Prober, router: Address) -> bool:
+    """Whether a router may be asked a probe that is known to put paths right."""
+    return prober.heat(router) <= NEARLY_HOTTEST or prober.load_s(router) <= LEAST_LOAD_S
 
 
 class Allowance:
@@ -43,6 +53,7 @@ class Allowance:
         self._drawn: Counter[tuple[str, Address]] = Counter()
         probes = (BLOCK_PROBES + PREFIX_PROBES * prefixes) * min(rate / USUAL_RATE, 1) ** 2
         self.probes = max(int(probes), FEWEST_PROBES * prefixes)
+        self.thrift = self.probes / (BLOCK_PROBES + PREFIX_PROBES * prefixes)  # 1 at the usual rate
         self.each = self.probes // max(prefixes, 1)  # for a step that treats all prefixes alike
 
     def allows(self, step: str, router: Address, *, is_last_hop: bool = False) -> bool:
@@ -57,6 +68,11 @@ class Allowance:
         hottest_s = prober.load_s(router) / heat if (heat := prober.heat(router)) else 0.0
         rate = min(prober.learned_rate(router) or math.inf, self._rate)
         return drawn < max(STEP_SHARE * hottest_s, LEAST_STEP_LOAD_S) * rate
+
+    def replies_each(self, router: Address) -> float:
+        """What a step may plan to draw from a router, for each prefix."""
+        rate = min(self._prober.learned_rate(router) or math.inf, self._rate, USUAL_RATE)
+        return rate * (PLANNED_S / self._prefixes + 1 / PLANNED_PREFIXES / USUAL_RATE)
 
     def charge(self, step: str, router: Address) -> None:
         """Count a reply. A test that has begun is finished, so it may draw many."""

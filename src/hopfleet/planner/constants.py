@@ -106,7 +106,8 @@ CHECKED_FROM = 1.5
 COMMON_SILENCE = 0.05  # of a tree's vantages, from which on a silence is always measured
 SILENCE_TRIES = 8  # flows, of which one meets a silence that lies on one branch of three
 UNSTEADY_FLOWS = 10  # at a hop behind a per-packet balancer; they miss one in 60 of three branches
-STRAGGLERS = 0.1  # of a tree's walks, which sorting and grafting do not wait for
+SPOTS_AT_ONCE = 32  # of those probes, so that heat is known before a router has too many
+STRAGGLERS = 0.1  # of a tree's walks, which membership and grafting do not wait for
 
 # Searches
 
@@ -140,32 +141,6 @@ FIRST_ENDS = 12  # of a block, among which one will be fit to trace a tree towar
 NETWORK_BYTES = 6  # an operator numbers its routers from a /48
 USUAL_TAIL = 4  # hops in the last network, where addresses do not tell
 OWN_TREES = 2  # pass a router that serves only its own network
-SORTING_TESTS = 48  # find a class that has a quarter of the prefixes and differs for half the fleet
-FIRST_TRIALS = 16  # nearly always find a class that has a quarter of the prefixes
-FIRST_SUSPECTS = 2  # tried to the end before the others, since most prove strangers
-# A trial's flows toward the prefix and toward the tree. A rare branch takes 8 and 21 to rule out.
-TRIAL_TURNS = (1, 0), (3, 0), (0, 3), (4, 9), (0, 9)
-SUSPECT_AFTER = 3  # turns, which most branches of a balancer do not survive
-# Flows toward each tree, in two turns. One in 16 balancers passes the first for a test.
-CALIBRATION = 2, 4
-TEST_DRAWS = 4  # of which the cheapest is taken; always the very cheapest would soon be hot
-VOTES = 3  # on a prefix at most, each from other vantages
-# Prefixes, which the tests spread over enough routers; or more, for a turn takes a second or two.
-DIVIDED_AT_ONCE, DIVIDING_TURNS = 512, 32
-WITNESSES = 16  # tests of the prefixes behind a last hop, whether they arrive as their tree does
-MISSED_ARRIVAL = 0.001  # the chance that one which does seems not to
-# At which a prefix is compared with its tree: if they cannot cover all its steps, and if they can.
-TELLING_SPOTS, MOST_SPOTS = 8, 50
-CERTAINTY = 5  # a spot on every step leaves no doubt, which is worth so many times the allowance
-TAIL_SPOTS = 3  # times as many for a tail's own prefix, on which all behind its last hop rely
-LAST_HOP_FLOWS = 8  # of those; they miss one in 256 of the prefixes that have a second last hop
-WIDEST_FORK = 4  # whose branches are each looked for; that takes the square of this in flows
-WIDEST_FAN, FAN_FLOWS = 16, 12  # branches that one set of flows looks for; flows to weigh each
-# Of one tree, so that heat is known before a router has too many; or more, for these turns.
-SPOTS_AT_ONCE, SPOT_TURNS = 32, 32
-SPOTS_IN_A_TURN = 100  # at one router of a corridor: a second's replies at the usual rate
-TREE_PROBES = 8  # for each vantage, with the searches
-MOST_ROUTES = 8  # in a block; few origins have more providers
 
 # Route changes
 

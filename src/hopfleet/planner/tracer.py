@@ -31,7 +31,7 @@ class Stage(IntEnum):
 
     SEARCH = 0
     GRAFT = 1
-    SPAN = 2  # and sorting
+    SPAN = 2  # and membership
 
 
 class Lead(NamedTuple):
@@ -69,7 +69,6 @@ class Tracer:
         # Whether flows that end at the first stay silent where the second, a last hop, could be.
         self.silences: dict[tuple[Interface, Interface], Task[bool]] = {}
         self.at_once = max(constants.PAIRS_AT_ONCE // len(job.vantages), 1)  # blocks being spanned
-        self.spotted = Counter[Interface]()  # prefixes that were compared at each
         self._rate = job.settings.share * job.settings.budget.rate
         self._dear: set[Node] = set()
         self._priced_at = prober.now

@@ -1,4 +1,4 @@
-"""Where prefixes are compared with their tree, and with how many flows."""
+"""Prefixes of one origin that differ in a detour or in a branch, on drawn networks."""
 
 import pytest
 
@@ -6,15 +6,10 @@ from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.maps.answers import Share
 from hopfleet.maps.reader import Map
 from hopfleet.maps.traffic import through_router
-from hopfleet.planner import allowance, constants
-from hopfleet.planner.spots import flows_to_meet
+from hopfleet.planner import allowance
+from hopfleet.planner.membership import places
 from tests.planner.test_path_ends import play
 from tests.support.maps import Sketch, path_of
-
-
-@pytest.mark.parametrize("hits", range(2, constants.AIMED_TRIES))
-def test_a_lucky_count_makes_no_stranger_of_a_prefix_with_two_branches(hits):
-    assert 0.5 ** flows_to_meet(hits) <= constants.MISSED_ARRIVAL
 
 
 def test_a_tree_keeps_its_branches_when_its_own_prefix_joins_another(tmp_path):
@@ -34,11 +29,10 @@ def test_a_tree_keeps_its_branches_when_its_own_prefix_joins_another(tmp_path):
 def test_a_class_that_shows_at_one_place_of_a_corridor_is_told_apart(
     tmp_path, monkeypatch, seed, bypassed
 ):
-    """The detour is as long as the usual way, and sorting does not happen on it."""
-    monkeypatch.setattr(constants, "MOST_SPOTS", 0)  # as in a large fleet
+    """The detour is as long as the usual way."""
+    monkeypatch.setattr(places, "MOST_STEPS", 0)  # as in a large fleet
     monkeypatch.setattr(allowance, "BLOCK_PROBES", 0)  # and a large origin
-    monkeypatch.setattr(constants, "SORTING_TESTS", 1)
-    monkeypatch.setattr(constants, "SPOTS_IN_A_TURN", 5)
+    monkeypatch.setattr(allowance, "PLANNED_S", 0.5)
     usual = "core r1 r2 r3 r4 r5 r6 r7 pe border agg edge"
     odd = usual.replace(bypassed, "x y")
     drawing = Drawing(2, seed=seed).sites(f"{usual} wall0", targets=150)
@@ -60,10 +54,10 @@ def test_a_prefix_lists_only_its_own_branches_of_a_wide_fork(tmp_path, seed, wid
         assert {*result.path(0, prefix).split()[3].split("|")} <= {*some}
 
 
-@pytest.mark.parametrize("most", [constants.MOST_SPOTS, 0])
+@pytest.mark.parametrize("most", [allowance.BLOCK_PROBES, 0])
 def test_a_prefix_with_one_side_of_a_balancer_has_no_way_round_it(tmp_path, monkeypatch, most):
-    monkeypatch.setattr(constants, "MOST_SPOTS", most)  # 0 as in a large fleet
-    monkeypatch.setattr(constants, "TELLING_SPOTS", allowance.PREFIX_PROBES)  # as in a large origin
+    monkeypatch.setattr(allowance, "BLOCK_PROBES", most)  # 0 as in a large origin
+    monkeypatch.setattr(allowance, "PLANNED_S", allowance.PLANNED_S * bool(most))
     drawing = Drawing().sites("core a|b join pe border agg edge wall0", targets=30)
     drawing.sites("core a join pe border agg edge wall1", targets=1).set("wall#", silent=True)
     result = play(drawing, tmp_path, one_origin=True)

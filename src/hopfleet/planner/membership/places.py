@@ -1,0 +1,278 @@
+"""Where prefixes are compared with a tree: at *places*, each a vantage and a hop on its paths."""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import dataclass, replace
+from enum import Enum, auto
+from typing import TypeAlias
+
+import numpy as np
+
+from hopfleet.maps.arrays import Array
+from hopfleet.planner import constants
+from hopfleet.planner.graph import Arc, Interface, Node
+from hopfleet.planner.probing import Footprint
+from hopfleet.planner.tracer import Tracer
+from hopfleet.planner.tree import Tree, network_of
+
+STEP = "member"
+
+
+class Part(Enum):
+    """Of a tree."""
+
+    OUTER = auto()  # its steps before the last network, which a whole routing class shares
+    FORKS = auto()  # its branches there, once they have been searched
+    INNER = auto()  # the rest, which depends on the last hop
+
+
+# Probes: for each prefix, for each block, and at most for one prefix.
+EFFORT = {Part.OUTER: (2.5, 64, 8), Part.FORKS: (0, 0, 0), Part.INNER: (0.5, 32, 3)}
+# A probe on every step and branch leaves no doubt. That is worth twice a block's allowance, for a
+# tree that has no more than so many.
+MOST_STEPS, MOST_BRANCHES = 30, 16
+PROBES_A_VANTAGE = 8  # at least, which pays for working out its paths
+FEWEST_VANTAGES = 12  # and all that the other parts get, whose routers most vantages share
+FORK_FLOWS = 0.2  # for each prefix of a large block, which shows a class that lacks a branch
+MOST_FILLINGS = 20  # turns in which full routers hand their excess to the others
+
+Answer: TypeAlias = Interface | None
+_Fork: TypeAlias = frozenset[Node]  # its branches
+
+
+@dataclass(eq=False, slots=True)
+class Place:
+    vantage: int
+    hop: int
+    likely: Sequence[Interface]  # to answer, the likeliest first; or else to follow the silence
+    usual: set[Answer]  # by the tree, or by its leader's flows
+    branches: Sequence[set[Answer]] = ()  # a member meets each; without any, one usual answer
+    beyond: int = 0  # of a silent hop: the next that answers
+    is_vain: bool = False  # its answers have told nothing
+    is_mended: bool = False
+
+    @property
+    def footprint(self) -> Footprint:
+        return [(None, 0.9)] if self.beyond else self.routers
+
+    @property
+    def routers(self) -> Footprint:
+        return [(each.address, 0.9 / len(self.likely)) for each in self.likely]
+
+    def lacking(self, met: Collection[Answer]) -> list[set[Answer]]:
+        return [each for each in self.branches or [self.usual] if each.isdisjoint(met)]
+
+
+class _Paths:
+    """Of one vantage's flows: along a tree's base until they meet the tree."""
+
+    def __init__(self, tracer: Tracer, tree: Tree, vantage: int) -> None:
+        self._vantage, self._tree, self._end = vantage, tree, tracer.graph.end.node
+        self.spine: dict[Arc, int] = {}  # with the hop that each leads to
+        self.forks: dict[_Fork, tuple[list[Arc], int]] = {}
+        self._layers: defaultdict[int, list[Arc]] = defaultdict(list)
+        start = node = tracer.graph.vantages[vantage].node
+        hop = 0
+        while (arcs := self._onward(node)) and arcs[0] not in self.spine:
+            self.spine[arcs[0]] = hop = hop + arcs[0].length
+            node = arcs[0].far
+        seen, queue = {(start, 0)}, [(start, 0)]
+        for node, hop in queue:
+            arcs = self._onward(node)
+            if len(arcs) > 1 and len(direct := [k for k in arcs if not k.between]) > 1:
+                self.forks.setdefault(frozenset(k.far for k in direct), (direct, hop + 1))
+            for arc in arcs:
+                self._layers[at := hop + arc.length].append(arc)
+                if (arc.far, at) not in seen and at < constants.LONGEST_PATH:
+                    seen.add((arc.far, at))
+                    queue.append((arc.far, at))
+
+    def place(self, hop: int, first: Interface, fork: Sequence[Arc] = ()) -> Place:
+        layer = self._layers[hop]
+        likely = {first.node: first} | {arc.far: arc.links[0].far for arc in layer}
+        usual = set[Answer]().union(*map(self._answers, layer))
+        branches = [*filter(None, map(self._answers, fork))]
+        return Place(self._vantage, hop, [*likely.values()][: constants.FOOTPRINT], usual, branches)
+
+    def along(self, arc: Arc) -> Iterator[Place]:
+        """A router may answer for another prefix at a silent hop, and the next hop not show it.
+        Where some of the tree's own flows meet one, the map claims no silence anyway."""
+        hop, far = self.spine[arc], arc.links[0].far
+        for at in range(max(hop - arc.length, constants.OWN_HOPS) + 1, hop):
+            if not self._layers[at]:
+                yield Place(self._vantage, at, [far], {None}, beyond=hop)
+        if hop > constants.OWN_HOPS:
+            yield self.place(hop, far)
+
+    def _onward(self, node: Node) -> list[Arc]:
+        arcs, base = self._tree.next.get(node), self._tree.base
+        if arcs is None and base and node not in base.inside:
+            arcs = base.next.get(node)
+        return [arc for arc in arcs or () if arc.far is not self._end and arc.links]
+
+    def _answers(self, arc: Arc) -> set[Answer]:
+        """Interfaces that only have not differed so far may each serve prefixes of their own."""
+        tree = self._tree
+        owner = tree if arc.near in tree.next else tree.base or tree
+        if tree.ends_at(arc.far) or (arc.far.is_tentative and len(arc.interfaces) <= 4):
+            return {*arc.interfaces & owner.answered}
+        return {*arc.interfaces}
+
+
+class Panel:
+    """The places on one part of a tree, for about so many `prefixes`.
+
+    Each prefix gets a Latin hypercube sample: every probe from another vantage, and to another
+    part of the way. So all prefixes together cover the tree, and each round draws them anew.
+    """
+
+    def __init__(self, tracer: Tracer, tree: Tree, part: Part, prefixes: int) -> None:
+        self._tracer, self._tree, self._part = tracer, tree, part
+        self._is_inner = part is Part.INNER
+        self._allowance = tracer.allowance(tree.destination)
+        each, more, most = EFFORT[part]
+        self._each = min(each + more / tree.destination.prefixes, most) * self._allowance.thrift
+        wanted = int(self._each * prefixes / PROBES_A_VANTAGE) * (part is Part.OUTER)
+        self._wanted = max(wanted, FEWEST_VANTAGES)
+        self._vantages: set[int] = set()
+        self._networks = tree.destination.networks | _last_network(tree)
+        self._places: list[Place] = []  # by vantage, and then by hop
+        self._owners: list[int] = []  # of each place: the number of its vantage
+        self._numbers: list[int] = []  # and of its router
+        self._routers: dict[tuple[Node, bool], tuple[int, Interface]] = {}
+        self._steps: dict[tuple[Interface, int], list[Place]] = {}
+        self._forks: dict[_Fork, Place] = {}
+        self._passers = Counter[_Fork]()  # vantages, by fork
+        self._width = 0  # the branches of all forks on the way, inner or not
+        self._given: dict[tuple[int, int], Place] = {}
+
+    def is_past(self, at: Interface) -> bool:
+        """Whether it lies beyond an outer panel, where answers depend on the last hop."""
+        return not self._is_inner and network_of(at) in self._networks
+
+    def extend(self) -> None:
+        """Take in vantages that have joined the tree."""
+        tracer, tree = self._tracer, self._tree
+        doors = (tree.base or tree).doors
+        if (count := min(self._wanted, len(doors)) - len(self._vantages)) <= 0:
+            return
+        tree.refresh()
+        others = [vantage for [(vantage, _)] in doors.values() if vantage not in self._vantages]
+        for vantage in tracer.random.sample(others, count):
+            self._vantages.add(vantage)
+            paths = _Paths(tracer, tree, vantage)
+            owner = self._owners[-1] + 1 if self._owners else 0
+            for arc in filter(self._has, paths.spine):
+                for n, place in enumerate(paths.along(arc)):
+                    key = (at := place.likely[0]).node, bool(place.beyond)
+                    self._numbers.append(self._routers.setdefault(key, (len(self._routers), at))[0])
+                    self._places.append(place)
+                    self._owners.append(owner)
+                    self._steps.setdefault((at, bool(place.beyond) * (n + 1)), []).append(place)
+            for fork, (arcs, hop) in paths.forks.items():
+                self._width += len(arcs) * (fork not in self._passers)
+                self._passers[fork] += 1
+                if fork not in self._forks and all(map(self._has, arcs)):
+                    self._forks[fork] = paths.place(hop, arcs[0].links[0].far, arcs)
+
+    def at(self, vantage: int, hop: int, likely: Interface) -> Place:
+        if (vantage, hop) not in self._given:
+            self._tree.refresh()
+            self._given[vantage, hop] = _Paths(self._tracer, self._tree, vantage).place(hop, likely)
+        return self._given[vantage, hop]
+
+    def admit(self, place: Place, answer: Interface) -> None:
+        """The leader has got it, so it may be a branch for all vantages that take that step."""
+        for each in place, *self._steps.get((place.likely[0], 0), ()):
+            if each.beyond == place.beyond:
+                each.usual.add(answer)
+
+    def update(self, place: Place) -> None:
+        """A search may have found more branches."""
+        self._tree.refresh()
+        paths = _Paths(self._tracer, self._tree, place.vantage)
+        place.usual |= paths.place(place.hop, place.likely[0]).usual
+
+    @property
+    def last(self) -> Place | None:
+        """At the last hop, if every prefix is asked at every fork."""
+        lasts = (k for k in self._places if self._tree.ends_at(k.likely[0].node) and not k.beyond)
+        return next(lasts, None) if self._covers_forks else None
+
+    def fork_at(self, last: Place, ends: Sequence[Interface]) -> None:
+        self._passers[fork := frozenset(each.node for each in ends)] = len(self._vantages)
+        self._forks[fork] = replace(last, branches=[{each} for each in ends])
+
+    def draw(self, prefixes: Array) -> tuple[Array, list[Place]]:
+        """Rows of prefix and place."""
+        random = np.random.default_rng(self._tracer.random.getrandbits(64))
+        if not (each := self._each):
+            return prefixes[:0], []
+        most = each if self._is_inner else min(2 * self._allowance.each, MOST_STEPS)
+        if len(self._steps) <= most:
+            steps, choice = list(self._steps.values()), self._tracer.random.choice
+            rooms = [self._room(at) for at, _ in self._steps]
+            rows, columns = np.nonzero(random.random((len(prefixes), len(steps))) < rooms)
+            return prefixes[rows], [choice(steps[n]) for n in columns.tolist()]
+        owners, shares = np.array(self._owners), self._shares(each)
+        before = np.cumsum(shares) - shares
+        starts = owners + before - before[owners.searchsorted(owners)]
+        turns, vantages = np.arange(np.ceil(each)), owners[-1] + 1
+        parts = (random.random((len(prefixes), 1)) + turns) / each
+        points = (random.integers(vantages, size=(len(prefixes), 1)) + turns) % vantages + parts
+        drawn = starts.searchsorted(points, "right") - 1
+        hits = random.permutation(np.flatnonzero((parts < 1) & (points < (starts + shares)[drawn])))
+        return prefixes[hits // len(turns)], [self._places[n] for n in drawn.flat[hits].tolist()]
+
+    def draw_forks(self, prefixes: list[int]) -> Iterator[tuple[int, Place]]:
+        """A prefix may lack a branch. That takes many flows to tell, so as a rule few are asked."""
+        random, passers = self._tracer.random, sum(self._passers[fork] for fork in self._forks)
+        for fork, place in self._forks.items() if self._part is not Part.OUTER else ():
+            if self._covers_forks:
+                share = (self._passers[fork] / len(self._vantages)) ** 2
+            else:
+                share = FORK_FLOWS * self._passers[fork] / passers / len(fork) ** 2
+            share = min(share, self._room(place.likely[0]))
+            count = int(share * len(prefixes) + random.random()) * (not place.is_vain)
+            yield from ((prefix, place) for prefix in random.sample(prefixes, count))
+
+    def sample(self, count: int) -> list[Place]:
+        shares = self._shares(self._each).tolist() if self._places else []
+        drawn = self._tracer.random.choices(self._places, shares, k=count) if any(shares) else []
+        return list(dict.fromkeys(drawn))
+
+    @property
+    def _covers_forks(self) -> bool:
+        return self._width <= min(self._allowance.each / 2, MOST_BRANCHES)
+
+    def _has(self, arc: Arc) -> bool:
+        tree = self._tree
+        is_inner = arc.near in (tree.next if tree.base else tree.inside)
+        return self._is_inner == (is_inner or network_of(arc.links[0].far) in self._networks)
+
+    def _room(self, at: Interface) -> float:
+        """The replies that it may give, for each prefix."""
+        return self._tracer.allows(self._tree, STEP, at) * self._allowance.replies_each(at.address)
+
+    def _shares(self, each: float) -> Array:
+        """Of its vantage's probes, for each place. A later hop vouches for more of the way. What a
+        router cannot take goes to the others, or is not sent."""
+        owners, routers = np.array(self._owners), np.array(self._numbers)
+        ats = [at for _, at in self._routers.values()]
+        room = np.array([*map(self._room, ats)]) * (owners[-1] + 1) / each
+        hops = np.array([(k.hop - constants.OWN_HOPS) * (not k.is_vain) for k in self._places])
+        shares: Array = hops / np.array([at.node.price for at in ats])[routers]
+        for _ in range(MOST_FILLINGS):
+            shares /= np.bincount(owners, shares)[owners] + 1e-12
+            cuts = np.minimum((room + 1e-18) / (np.bincount(routers, shares) + 1e-18), 1)
+            shares *= cuts[routers]
+            if cuts.min() > 0.999:
+                break
+        return shares
+
+
+def _last_network(tree: Tree) -> set[bytes]:
+    """That of its last hop, unless the vantages' own routers are numbered from it too."""
+    base = tree.base or tree
+    firsts = (arcs[0].links[0].far for door in base.doors if (arcs := base.next.get(door.node)))
+    return {network_of(tree.goal)} - {network_of(next(firsts, tree.goal))} if tree.goal else set()
