@@ -25,9 +25,9 @@ PREFIX_PROBES, BLOCK_PROBES = 4, 512
 # fall with the square of the rate, down to so many for each prefix.
 USUAL_RATE, FEWEST_PROBES = 50.0, 2
 
-# What a step that asks every prefix plans for one router: so many seconds of its replies, and a
-# reply for one prefix in so many. The census takes longer than that at the largest last hop.
-PLANNED_S, PLANNED_PREFIXES = 2.0, 16
+# What a step that asks every prefix plans for one router: so many seconds of its replies, or a
+# reply for one prefix in so many. The census takes far longer than that at the largest last hop.
+PLANNED_S, PLANNED_PREFIXES = 2.0, 32
 NEARLY_HOTTEST = 0.9
 
 
@@ -72,7 +72,7 @@ class Allowance:
     def replies_each(self, router: Address) -> float:
         """What a step may plan to draw from a router, for each prefix."""
         rate = min(self._prober.learned_rate(router) or math.inf, self._rate, USUAL_RATE)
-        return rate * (PLANNED_S / self._prefixes + 1 / PLANNED_PREFIXES / USUAL_RATE)
+        return rate * max(PLANNED_S / self._prefixes, 1 / PLANNED_PREFIXES / USUAL_RATE)
 
     def charge(self, step: str, router: Address) -> None:
         """Count a reply. A test that has begun is finished, so it may draw many."""
