@@ -135,7 +135,9 @@ def test_one_stranger_does_not_cost_every_prefix_a_probe():
 
 def test_each_round_draws_other_places():
     def places(seed):
-        block = Block(lambda flow: f"a b p{flow.vantage} in z", vantages=60, seed=seed)
+        block = Block(
+            lambda flow: "a# b# p# in z".replace("#", str(flow.vantage)), vantages=60, seed=seed
+        )
         block.strangers()
         return {flow.vantage for flow, _ in block.prober.sent if flow.prefix == ODD}
 
@@ -160,7 +162,9 @@ def test_another_distance_gives_a_prefix_away(odd):
 def test_a_prefix_that_other_vantages_reach_elsewhere_is_told_apart():
     def way(flow):
         is_elsewhere = flow.prefix == ODD and flow.vantage
-        return f"a b d{flow.vantage} y" if is_elsewhere else f"a b c{flow.vantage} z"
+        return ("a# b# d# f# y" if is_elsewhere else "a# b# c# e# z").replace(
+            "#", str(flow.vantage)
+        )
 
     assert Block(way).strangers() == [ODD]
 

@@ -121,6 +121,8 @@ class Walk:
                 await self._tie(last)
             elif (advice := self._advise(head, free, last)).hop:
                 await self._ask(advice, hop, free, last)
+            elif self._passes_twofold(advice.path):
+                await self._ask(Advice([], free), hop, free, last)
             elif not last:
                 return legs + _inferred_legs(advice.path, Evidence.GUESSED)
             else:
@@ -142,6 +144,13 @@ class Walk:
         if tree.goal and tree.goal.address in twofold.addresses:
             tree.goal = None
         return any(each.address in twofold.addresses for each in (at, *[k.near for k in legs]))
+
+    def _passes_twofold(self, path: list[Step]) -> bool:
+        """The graph keeps the links that such an address had before it was found out."""
+        twofold = self._tracer.twofold.addresses
+        return bool(twofold) and any(
+            k.address in twofold for at in path for k in at.node.interfaces
+        )
 
     def _mends(self, at: Interface) -> bool:
         """Whether to go on along the tree, since its way on was seen from behind a per-packet
