@@ -1,6 +1,5 @@
 """What all of a shard's traces share: the graph, the price on heat, and the work already done."""
 
-from collections import Counter
 from collections.abc import Hashable, Iterable
 from enum import IntEnum
 from random import Random
