@@ -17,7 +17,7 @@ from hopfleet.lab.emulator.tables import Fate
 from hopfleet.lab.emulator.truth import Flows
 from hopfleet.maps.answers import Route
 from hopfleet.maps.arrays import hashed
-from hopfleet.maps.inference.deputies import Deputies
+from hopfleet.maps.inference.classes import Classes
 from hopfleet.maps.paths import routes
 from hopfleet.maps.reader import Map
 
@@ -28,8 +28,12 @@ def verdicts(network: Network, map_: Map) -> Iterator[tuple[Route, Verdict, int]
     prefixes = np.arange(len(truth))
     kinds = hashed(truth["route"], truth["router"], (prefixes + 1) * (truth["fate"] == Fate.LOOP))
     ids = map_.prefix_ids(list(map(network.prefix_text, prefixes.tolist())))
-    for vantage, _, deputies in Deputies(map_.index, np.arange(len(map_.vantages)), ids):
-        _, some, pairs = np.unique(hashed(deputies, kinds), return_index=True, return_counts=True)
+    classes = Classes(map_.index, np.arange(len(map_.vantages)), ids)
+    probed = np.hstack(list(classes.map(lambda batch: batch.probed[:2])))
+    for vantage in range(len(map_.vantages)):
+        own = (ids + 1) * np.isin(ids, probed[1, probed[0] == vantage])
+        alike = hashed(classes.numbers, own, kinds)
+        _, some, pairs = np.unique(alike, return_index=True, return_counts=True)
         found = routes(map_, np.full_like(some, vantage), ids[some])
         for prefix, route, count in zip(some.tolist(), found, pairs.tolist(), strict=True):
             yield route, judge(flows, vantage, prefix, route.hops), count

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from hopfleet.core.addresses import parse
-from hopfleet.inputs import parse_prefix
+from hopfleet.inputs import parse_pairs
 from hopfleet.lab.emulator import SIZES
 from hopfleet.lab.emulator.profiles import Profile
 from hopfleet.lab.emulator.truth import Flows
@@ -63,7 +63,7 @@ def place_of(link, network, answer):
 def judge(network, link, old, new):
     has_changed = true_paths(network) != true_paths(network.without_link(link))
     names = [(network.vantage_name(v), network.prefix_text(p)) for v, p in pairs_of(network)]
-    found = [p.changes for p in pair_changes(old, new, [(v, parse_prefix(p)) for v, p in names])]
+    found = [p.changes for p in pair_changes(old, new, parse_pairs(names))]
     verdicts = np.array([0 if not each else 1 if each == ["unconfirmed"] else 2 for each in found])
     answer = diff(old, new)
     print(f"seed {network.seed}, link {link}: {place_of(link, network, answer)}", end="")

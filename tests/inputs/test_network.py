@@ -3,6 +3,7 @@ import pytest
 from hopfleet.core.addresses import parse
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Budget, Prefix, Router, Settings, Vantage
+from hopfleet.core.prefix_table import keys_of
 from hopfleet.inputs import load_job, read_inventory, read_pairs, read_vantages
 
 A, B, C = (parse(f"2001:db8::{n}") for n in "abc")
@@ -107,10 +108,19 @@ def test_bad_places(saved, cells, message):
         read_inventory(saved(f"router,address,toward,after\nr,2001:db8::a,{cells}\ns,2001:db8::c"))
 
 
-def test_pairs_keep_order_and_repeats(saved):
-    content = "prefix,vantage\n2001:db8::b,y\n2001:db8::a/127,x\n2001:db8::b,y\n"
-    pairs = [("y", Prefix(B, 128)), ("x", Prefix(A, 127)), ("y", Prefix(B, 128))]
-    assert read_pairs(saved(content)) == pairs
+@pytest.mark.parametrize("times", [1, 3000], ids=["line by line", "in blocks"])
+def test_pairs_keep_order_and_repeats(saved, times):
+    content = "prefix,vantage\n" + "2001:db8::b,y\n2001:db8::b/127,x\n2001:db8::b,y\n" * times
+    vantages, keys = read_pairs(saved(content))
+    assert vantages == ["y", "x", "y"] * times
+    assert (keys == keys_of([Prefix(B, 128), Prefix(A, 127), Prefix(B, 128)] * times)).all()
+
+
+@pytest.mark.parametrize("cell", ["2001:db8::/129", "2001:db8::g", ""])
+def test_a_mistake_among_many_pairs_has_its_line(saved, cell):
+    content = "vantage,prefix\n" + "y,2001:db8::b\n" * 9000 + f"y,{cell}\n"
+    with pytest.raises(InputError, match="line 9002"):
+        read_pairs(saved(content))
 
 
 def test_a_job_joins_the_files(saved):

@@ -16,7 +16,7 @@ from hopfleet.lab.simulator import simulate
 from hopfleet.maps import traffic
 from hopfleet.maps.changes.history import path_history
 from hopfleet.maps.diff import diff
-from hopfleet.maps.drains import passing, usage
+from hopfleet.maps.drains import subjects, usage
 from hopfleet.maps.paths import routes
 from hopfleet.maps.questions import watched
 from hopfleet.maps.reader import Map
@@ -93,17 +93,19 @@ def test_a_drain_of_a_router_is_close_to_the_truth(changing):
             truth[router][:, prefix] += [1, {router} in layers]
     true, found, right = np.zeros((3, 2))
     for router in [router for router in truth if not network.mute[router]][::3]:
-        own = passing.mask(np.isin(map_.index.addresses.address, network.addresses_of(router)))
-        counts = usage.count(map_.index, 3, passing.Subject(own), exact=True)
-        pairs = counts.by_prefix[[passing.ANY, passing.SOLE]]
+        own = np.flatnonzero(np.isin(map_.index.addresses.address, network.addresses_of(router)))
+        counts = usage.count(
+            map_.index, 3, subjects.Subject(map_.index, [subjects.Part(own)]), exact=True
+        )
+        pairs = counts.by_prefix[[subjects.ANY, subjects.SOLE]]
         true += truth[router].sum(axis=1)
         found += pairs.sum(axis=1)
         right += np.minimum(truth[router], pairs).sum(axis=1)
     assert true.min() > 100
     assert (right / true).min() > 0.95
-    assert right[passing.ANY] / found[passing.ANY] > 0.97
+    assert right[subjects.ANY] / found[subjects.ANY] > 0.97
     assert (
-        right[passing.SOLE] / found[passing.SOLE] > 0.85
+        right[subjects.SOLE] / found[subjects.SOLE] > 0.85
     )  # the others have a branch that is not known
 
 

@@ -11,7 +11,7 @@ from hopfleet.cli import app
 from hopfleet.core.errors import InputError
 from hopfleet.core.findings import Ending
 from hopfleet.core.probes import Outcome
-from hopfleet.inputs import parse_prefix
+from hopfleet.inputs import parse_pairs, parse_prefix
 from hopfleet.lab.emulator.drawing import Drawing
 from hopfleet.lab.simulator import simulate
 from hopfleet.maps.changes import render
@@ -33,7 +33,7 @@ def traced(*paths, **probe):
 
 
 def changes(maps, *pairs):
-    asked = [(f"v{vantage}", parse_prefix(prefix(number))) for vantage, number in pairs]
+    asked = parse_pairs((f"v{vantage}", prefix(number)) for vantage, number in pairs)
     return [each.changes for each in pair_changes(*maps, asked)]
 
 
@@ -163,9 +163,7 @@ def test_a_failed_link_is_told_from_those_that_only_lost_their_traffic(tmp_path)
     assert [each.kind for each in diff(new, old).causes] == ["link_up"]
     targets = [before.prefix_text(number) for number in range(9)]
     pairs = list(product(["v000", "v001"], targets))
-    found = [
-        each.changes for each in pair_changes(old, new, [(v, parse_prefix(p)) for v, p in pairs])
-    ]
+    found = [each.changes for each in pair_changes(old, new, parse_pairs(pairs))]
     assert found == ([["branch"]] * 6 + [[]] * 3) * 2
     assert found == [path_history([old, new], *pair).versions[0].changes for pair in pairs]
 

@@ -1,5 +1,6 @@
 """Commands that read a published map."""
 
+import sys
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -15,6 +16,8 @@ from hopfleet.cli.options import (
     show,
 )
 from hopfleet.core.errors import InputError
+
+MANY_PAIRS = 20_000  # would read most blocks of an index, so it is checked whole
 
 app = typer.Typer()
 
@@ -45,19 +48,23 @@ def path(
     """Show the path from a vantage to an address. With --pairs, show one for each pair."""
     from hopfleet.inputs import read_pairs
     from hopfleet.maps import render
+    from hopfleet.maps.bulk import json_lines
     from hopfleet.maps.explain import detailed_route
     from hopfleet.maps.paths import routes
     from hopfleet.maps.reader import Map
 
     if pairs and not (vantage or target or explain):
-        map_, wanted = Map(map_dir, lazy=True), read_pairs(pairs)
+        wanted = read_pairs(pairs)
+        map_ = Map(map_dir, lazy=len(wanted.keys) < MANY_PAIRS)
         try:
-            vantages = [map_.vantage_id(name) for name, _ in wanted]
-            prefixes = map_.covering([prefix for _, prefix in wanted])
+            ids = map_.pair_ids(wanted)
         except InputError as error:
             raise InputError(f"{pairs}: {error}") from None
-        del wanted  # or the garbage collector would walk it again and again
-        show(routes(map_, vantages, prefixes), as_json, render.route)
+        if as_json:
+            for lines in json_lines(map_, *ids):
+                sys.stdout.buffer.write(lines)
+        else:
+            show(routes(map_, *ids), as_json, render.route)
     elif vantage and target and not pairs:
         map_ = Map(map_dir, lazy=True)
         answers = [detailed_route(map_, name, target, explain) for name in vantage]
@@ -209,12 +216,14 @@ def unseen(map_dir: MapDir, as_json: AsJson = False) -> None:
 @app.command()
 def export(
     map_dir: MapDir,
-    format: Annotated[Literal["atlas", "scamper", "itdk", "graphml", "csv"], typer.Option()],
+    format: Annotated[
+        Literal["atlas", "scamper", "itdk", "graphml", "csv", "paths"], typer.Option()
+    ],
     out: Annotated[
         Path,
         typer.Option(
             metavar="PATH",
-            help="A file, compressed by its suffix; - for stdout; for itdk, a directory.",
+            help="A file, compressed by its suffix; - for stdout; or a directory of several.",
         ),
     ],
     table: Annotated[

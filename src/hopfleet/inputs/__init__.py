@@ -7,13 +7,16 @@ from pathlib import Path
 
 from hopfleet.core.job import Job, Origins, Settings
 from hopfleet.inputs.fields import parse_prefix
-from hopfleet.inputs.network import read_inventory, read_pairs, read_vantages
+from hopfleet.inputs.network import read_inventory, read_vantages
+from hopfleet.inputs.pairs import PairList, parse_pairs, read_pairs
 from hopfleet.inputs.targets import read_blocklist, read_origins, read_targets
 from hopfleet.inputs.watch import WatchList, read_watched
 
 __all__ = [
     "RULES",
+    "PairList",
     "load_job",
+    "parse_pairs",
     "parse_prefix",
     "read_blocklist",
     "read_inventory",

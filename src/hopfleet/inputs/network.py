@@ -2,7 +2,6 @@
 
 import re
 from contextlib import suppress
-from functools import cache
 from pathlib import Path
 
 from hopfleet.core import addresses
@@ -23,7 +22,6 @@ from hopfleet.inputs.table import Table
 
 MAX_VANTAGES = 10_000
 MAX_INTERFACES = 2_000_000
-MAX_PAIRS = 20_000_000
 MAX_BUDGET = 1e9
 
 _ADDRESS = ("ip", "ipv6", "addr", "ip address", "ipv6 address")
@@ -36,7 +34,6 @@ _INVENTORY = {
     "toward": ("towards",),
     "after": (),
 }
-PAIRS = {"vantage": ("name", "agent"), "prefix": ("address", "target", "destination")}
 _LISTED = re.compile(r"[^\s,;|]+")  # one of several values in a cell
 _LIMIT_WORD = re.compile(r"rate|pps|limit|burst")
 _GATEWAY = re.compile(r"(\[[0-9a-f:.]+\]|[\w.-]+):(\d{1,5})", re.ASCII | re.IGNORECASE)
@@ -170,15 +167,3 @@ def _burst(text: str) -> float | None:
     if burst and not burst.is_integer():
         raise ValueError(f"burst {burst:g} is not a whole number")
     return burst
-
-
-def read_pairs(path: Path) -> list[tuple[str, Prefix]]:
-    """(vantage, prefix) in the file's order. A bare address is a /128."""
-    pairs = []
-    name_of = cache(parse_name)
-    with opened(path) as source:
-        for vantage, prefix in Table(source, PAIRS, ("vantage", "prefix")).rows():
-            pairs.append((name_of(vantage, "vantage"), parse_prefix(prefix)))
-            if len(pairs) > MAX_PAIRS:
-                raise ValueError(f"more than {MAX_PAIRS:,} pairs")
-    return pairs

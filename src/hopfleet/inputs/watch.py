@@ -8,7 +8,7 @@ from typing import NamedTuple
 from hopfleet.core.job import Prefix, Targets, Vantage
 from hopfleet.core.prefix_table import NO_ROW, PrefixTable, keys_of, prefix_keys
 from hopfleet.inputs.fields import parse_name, parse_prefix
-from hopfleet.inputs.network import PAIRS
+from hopfleet.inputs.pairs import PAIRS
 from hopfleet.inputs.source import opened
 from hopfleet.inputs.table import Table
 

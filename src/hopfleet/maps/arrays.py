@@ -1,7 +1,8 @@
 """Sorted-array idioms that the builder and the readers share."""
 
-from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import Executor, ThreadPoolExecutor
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import Any, TypeAlias, TypeVar
 
 import numpy as np
@@ -21,9 +22,16 @@ _DRAWN = 64  # keys for each such piece, to cut them into even ranges
 T = TypeVar("T")
 
 
-def _in_threads(work: Callable[..., T], *arguments: Iterable[Any]) -> list[T]:
+def in_threads(work: Callable[..., T], *arguments: Iterable[Any]) -> Iterator[T]:
+    """`map`, on all cores. It runs only a little ahead of its reader, so results do not pile up."""
     with ThreadPoolExecutor(pa.cpu_count()) as pool:
-        return list(pool.map(work, *arguments))
+        begun = deque[Future[T]]()
+        for each in zip(*arguments, strict=True):
+            begun.append(pool.submit(work, *each))
+            if len(begun) > 2 * pa.cpu_count():
+                yield begun.popleft().result()
+        while begun:
+            yield begun.popleft().result()
 
 
 def in_order(keys: Array) -> Array:
@@ -41,7 +49,8 @@ def in_order(keys: Array) -> Array:
         rows: Array = np.concatenate(dealt)
         return rows.take(keys[rows].argsort())
 
-    return np.concatenate(_in_threads(sort, *_in_threads(deal, range(0, len(keys), _PIECE))))
+    dealt = in_threads(deal, range(0, len(keys), _PIECE))
+    return np.concatenate(list(in_threads(sort, *dealt)))
 
 
 def search(keys: Array, wanted: Array, sorter: Array | None = None) -> Array:
@@ -54,7 +63,7 @@ def search(keys: Array, wanted: Array, sorter: Array | None = None) -> Array:
         def fill(start: int) -> None:
             places[start : start + _PIECE] = search(keys, wanted[start : start + _PIECE], sorter)
 
-        _in_threads(fill, range(0, len(wanted), _PIECE))
+        list(in_threads(fill, range(0, len(wanted), _PIECE)))
         return places
     order = wanted.argsort()
     places[order] = keys.searchsorted(wanted[order], sorter=sorter)

@@ -108,7 +108,7 @@ class MappedFile:
                 raise Damaged(path, f"it has {size:,} bytes")
             self.content = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
         self._expected = np.frombuffer(sums.blocks if sums else b"", "<u4")
-        self._unchecked = np.full(-(-size // BLOCK), bool(sums))
+        self.unchecked = np.full(-(-size // BLOCK), bool(sums))
 
     def check(self, start: int = 0, stop: int | None = None) -> None:
         """These bytes, or all."""
@@ -119,12 +119,12 @@ class MappedFile:
 
     def check_blocks(self, blocks: Array) -> bool:
         """Whether any was new."""
-        fresh = set(blocks[self._unchecked[blocks]].tolist())
+        fresh = set(blocks[self.unchecked[blocks]].tolist())
         for block in sorted(fresh):
             start = block * BLOCK
             if zlib.crc32(memoryview(self.content)[start : start + BLOCK]) != self._expected[block]:
                 raise Damaged(self.path, f"wrong checksum after byte {start:,}")
-            self._unchecked[block] = False
+            self.unchecked[block] = False
         return bool(fresh)
 
 
@@ -167,6 +167,12 @@ class CheckedColumn(NDArrayOperatorsMixin):
 
     def take(self, rows: Any) -> Any:
         return self[np.asarray(rows)]
+
+    def guard(self) -> tuple[object, ...]:
+        """For a reader in C: the values, which blocks are unchecked, the values' place among those,
+        and what to call with a row before it reads one."""
+        unchecked = self._file.unchecked
+        return self._values, unchecked, self._offset, BLOCK, lambda row: self._check(np.array(row))
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._whole(), name)

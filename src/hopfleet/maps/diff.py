@@ -4,14 +4,13 @@ Two rounds rarely probe the same flows, so a difference counts only where a bala
 gap in the probing cannot explain it.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from itertools import chain
 
 import numpy as np
 
 from hopfleet.core.findings import Ending
-from hopfleet.core.job import Prefix
-from hopfleet.core.prefix_table import keys_of
+from hopfleet.inputs import PairList
 from hopfleet.maps import answers
 from hopfleet.maps.arrays import NONE, Array
 from hopfleet.maps.changes.alignment import Side
@@ -105,18 +104,16 @@ def diff(
     )
 
 
-def pair_changes(
-    old: Map, new: Map, pairs: Sequence[tuple[str, Prefix]]
-) -> Iterator[answers.PairChanges]:
+def pair_changes(old: Map, new: Map, pairs: PairList) -> Iterator[answers.PairChanges]:
     """One answer for each pair, in order. Of one that only one map has, nothing can be told."""
-    names, keys = [name for name, _ in pairs], keys_of([prefix for _, prefix in pairs])
+    names, keys = pairs.vantages, pairs.keys.copy()
     for name in set(names) - old.vantage_ids.keys():
         new.vantage_id(name)
     vantages = np.array([new.vantage_ids.get(name, NONE) for name in names], np.int64)
     prefixes = new.longest(keys)
     removed = np.flatnonzero(prefixes == NONE)
     keys[prefixes != NONE] = new.index.prefixes.key[prefixes[prefixes != NONE]]
-    keys[removed] = old.index.prefixes.key[old.covering([pairs[n][1] for n in removed.tolist()])]
+    keys[removed] = old.index.prefixes.key[old.covering(keys[removed])]
     is_shared = (vantages != NONE) & (prefixes != NONE) & (old.exact(keys) != NONE)
     is_shared &= np.array([name in old.vantage_ids for name in names], bool)
     verdicts = Comparison(old, new).judge(vantages[is_shared], prefixes[is_shared])

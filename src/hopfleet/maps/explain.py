@@ -12,7 +12,7 @@ from hopfleet.maps.bases import basis_words, candidates_of
 from hopfleet.maps.endings import ending_of, is_own_unkept
 from hopfleet.maps.inference.walk import SILENT, UNKNOWN
 from hopfleet.maps.labels import ending_word, is_traced
-from hopfleet.maps.paths import Paths, hop_lists, published, replies_of
+from hopfleet.maps.paths import Paths, hop_lists, infer, replies_of
 from hopfleet.maps.reader import Map
 from hopfleet.maps.sightings import link_key
 
@@ -24,7 +24,7 @@ def detailed_route(map_: Map, vantage: str, target: str, explain: bool = False) 
     """The path from a vantage to the longest target that covers an address or prefix."""
     index = map_.index
     source, prefix = map_.vantage_id(vantage), map_.prefix_id(target)
-    paths = published(index, np.array([source]), np.array([prefix]))
+    paths = infer(index, np.array([source]), np.array([prefix]), published=True)
     (hops,) = hop_lists(map_, paths)
     cells = paths.cells[0, : len(hops)]
     ids = np.concatenate([cells[cells >= 0], paths.branches])

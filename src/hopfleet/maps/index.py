@@ -451,12 +451,6 @@ class WatchedEnds:
     is_shown: Array = field(default_factory=_no_rows)  # it is such a one, and in `Index.watched`
     basis: Array = field(default_factory=_no_rows)  # NONE without a last hop; a map may not say
 
-    def are_shown(self, vantages: Array, prefixes: Array) -> Array:
-        rows = find(self.key, pair_key(prefixes, vantages))
-        shown: Array = rows != NONE
-        shown[shown] = self.is_shown[rows[shown]]
-        return shown
-
 
 @dataclass(frozen=True)
 class Identities:
@@ -466,7 +460,7 @@ class Identities:
     host: Array = field(default_factory=_no_rows)  # of an identity; itself if it had none
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Index:
     addresses: Addresses
     prefixes: Prefixes

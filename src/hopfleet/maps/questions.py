@@ -21,7 +21,7 @@ from hopfleet.maps.answers import (
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows
 from hopfleet.maps.bases import basis_words, candidates_of
 from hopfleet.maps.endings import ending_of, is_own_unkept, may_share_ending
-from hopfleet.maps.inference.walk import END, WIDTH, follow_traces
+from hopfleet.maps.inference.walk import END, spines
 from hopfleet.maps.labels import ending_word, is_traced, tracing_vantage
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.paths import replies_of, routes
@@ -198,8 +198,8 @@ def _last_replies(
     is_late = replies.outcome(rows) != Outcome.TIME_EXCEEDED  # it may have been sent past its end
     rows = rows[np.lexsort((replies.hop(rows), -breadth, is_late))]
     senders, last_hop = replies.address[rows], index.prefixes.last_hop[prefix]
-    trace = np.full((1, WIDTH), END)  # may end at an unconfirmed alias of the last hop
-    follow_traces(index.traces, trace, np.array([vantage]), np.array([prefix]))
+    cells, is_traced = spines(index, np.array([vantage]), np.array([prefix]))
+    trace = cells[is_traced]  # may end at an unconfirmed alias of the last hop
     is_last = np.isin(senders, trace[trace != END][-1:])
     for group in index.addresses.router, index.nodes.node:
         if last_hop != NONE and len(group):

@@ -14,7 +14,7 @@ from hopfleet.core import addresses
 from hopfleet.core.errors import InputError
 from hopfleet.core.job import Job, Prefix
 from hopfleet.core.prefix_table import KEY, PrefixTable, keys_of, prefix_keys
-from hopfleet.inputs import parse_prefix
+from hopfleet.inputs import PairList, parse_prefix
 from hopfleet.maps.answers import Interface, Link
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, octets, strings, texts
 from hopfleet.maps.checksums import Damaged, MapFiles
@@ -24,6 +24,7 @@ from hopfleet.maps.labels import prefix_texts
 from hopfleet.maps.manifest import holds, read_manifest
 from hopfleet.maps.restore import restore
 from hopfleet.maps.sightings import link_key
+from hopfleet.maps.spelling import address_column
 
 
 def _parsed(text: str) -> Prefix:
@@ -93,7 +94,12 @@ class Map:
         return int(self.prefix_ids([text])[0])
 
     def prefix_ids(self, wanted: Sequence[str]) -> Array:
-        return self.covering(list(map(_parsed, wanted)))
+        return self.covering(keys_of(map(_parsed, wanted)))
+
+    def pair_ids(self, pairs: PairList) -> tuple[Array, Array]:
+        """Their vantages, and the longest targets that cover their prefixes."""
+        ids = {name: self.vantage_id(name) for name in dict.fromkeys(pairs.vantages)}
+        return np.fromiter(map(ids.get, pairs.vantages), np.int64), self.covering(pairs.keys)
 
     def targets_in(self, text: str) -> Array:
         """All targets within a prefix, or else the longest that covers it, if one does."""
@@ -102,8 +108,7 @@ class Map:
         ids = ids if len(ids) else self._targets.longest(keys_of([prefix]))
         return np.compress(ids != NONE, ids)
 
-    def covering(self, wanted: Sequence[Prefix]) -> Array:
-        keys = keys_of(wanted)
+    def covering(self, keys: Array) -> Array:
         ids = self._targets.longest(keys)
         if (ids == NONE).any():
             text = prefix_texts(keys[ids == NONE][:1])[0].removesuffix("/128")
@@ -129,6 +134,11 @@ class Map:
 
     def texts(self, ids: Array) -> list[str]:
         return texts(self.index.addresses.address[ids])
+
+    @cached_property
+    def address_texts(self) -> pa.Array:
+        """All of them."""
+        return address_column(np.asarray(self.index.addresses.address))
 
     def singles(self, ids: Array) -> Array:
         """Each address's text in a tuple. They are kept, since paths share most of their hops."""

@@ -7,7 +7,7 @@ from hopfleet.core.errors import InputError
 from hopfleet.maps import index as ix
 from hopfleet.maps.answers import Share, Traffic, Users, WayRound
 from hopfleet.maps.arrays import Array
-from hopfleet.maps.drains.passing import ANY, SEEN_ROUND, SOLE, Subject, mask
+from hopfleet.maps.drains.subjects import ANY, REVERSE, SEEN_ROUND, SOLE, Part, Subject
 from hopfleet.maps.drains.usage import Counts, count
 from hopfleet.maps.listing import matching_names, matching_prefixes
 from hopfleet.maps.reader import Map
@@ -27,7 +27,12 @@ def through_link(map_: Map, near: str, far: str, limit: int = 100, exact: bool =
 
 
 def count_router(map_: Map, name_or_address: str, exact: bool = False) -> Counts:
-    return count(map_.index, len(map_.vantages), Subject(_router(map_, name_or_address)), exact)
+    return count(
+        map_.index,
+        len(map_.vantages),
+        Subject(map_.index, [Part(_router(map_, name_or_address))]),
+        exact,
+    )
 
 
 def count_link(map_: Map, near: str, far: str, exact: bool = False) -> Counts:
@@ -35,24 +40,25 @@ def count_link(map_: Map, near: str, far: str, exact: bool = False) -> Counts:
     if any(router.name == far for router in map_.inventory):
         after = _router(map_, far)
     else:
-        after = mask(np.arange(len(map_.index.addresses.router)) == map_.address_id(far))
+        after = np.array([map_.address_id(far)])
     index = map_.index
     wires = Wires(index, np.arange(len(links.far)), index.addresses.router)
-    back = wires.back(np.flatnonzero(before), np.flatnonzero(after))
-    if not ((before[links.near] & after[links.far]).any() or len(back)):
+    back = wires.back(before, after)
+    if not ((np.isin(links.near, before) & np.isin(links.far, after)).any() or len(back)):
         raise InputError(f"map {map_.manifest.version} has no link between {near} and {far}")
-    ids = np.arange(len(index.addresses.router))
-    reverse = Subject(
-        mask(np.isin(ids, links.far[back])),
-        mask(np.isin(wires.router, wires.router[links.near[back]])),
-    )
-    subject = Subject(after, before)
-    return count(index, len(map_.vantages), subject, exact, reverse if len(back) else None)
+    senders = np.flatnonzero(np.isin(wires.router, wires.router[links.near[back]]))
+    parts = Part(after, before), Part(links.far[back], senders, is_back=True)
+    return count(index, len(map_.vantages), Subject(index, parts), exact)
 
 
 def users(map_: Map, addresses: Array) -> tuple[Array, Array]:
     """The vantages and the prefixes of the pairs that cross any of the chosen addresses."""
-    counts = count(map_.index, len(map_.vantages), Subject(mask(addresses)), exact=False)
+    counts = count(
+        map_.index,
+        len(map_.vantages),
+        Subject(map_.index, [Part(np.flatnonzero(addresses))]),
+        exact=False,
+    )
     return np.flatnonzero(counts.by_vantage[ANY]), np.flatnonzero(counts.by_prefix[ANY])
 
 
@@ -68,7 +74,7 @@ def listed(
         return users_of(map_, by_vantage, by_prefix, total, page, matching)
 
     tables = counts.by_vantage, counts.by_prefix
-    some, sole, unsearched, seen = map(part, *tables)
+    some, sole, unsearched, seen = map(part, *(each[:REVERSE] for each in tables))
     inferred = part(
         *(each[ANY] - np.minimum(each[SOLE] + each[SEEN_ROUND], each[ANY]) for each in tables)
     )
@@ -79,7 +85,7 @@ def listed(
         exact=counts.exact,
         sole=sole,
         way_round=way_round,
-        reverse=counts.reverse,
+        reverse=int(counts.by_vantage[REVERSE].sum()),
     )
 
 
@@ -110,7 +116,7 @@ def _router(map_: Map, name_or_address: str) -> Array:
     held, shown = ix.low(map_.index.faces.key), map_.index.faces.face
     own[held[own[shown]]] = True
     own[shown[own[held]]] = True
-    return mask(own)
+    return np.flatnonzero(own)
 
 
 def _busiest(pairs: Array, matching: Array | bool) -> Array:

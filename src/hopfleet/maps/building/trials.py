@@ -11,7 +11,7 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import NONE, Array, distinct, find, run_starts, spans
-from hopfleet.maps.inference.walk import SILENT, WIDTH, lengths, unmask, walk_masked
+from hopfleet.maps.inference.walk import SILENT, WIDTH, lengths, unmask
 from hopfleet.maps.inference.widening import Graphs, widen
 from hopfleet.maps.paths import Paths
 from hopfleet.topology import rules
@@ -45,7 +45,7 @@ def claims_of(
     key = distinct(np.concatenate([*listed, _key(ends, SILENT)]))
     place = ix.high(key)
 
-    graphs = widen(index, walk_masked(index, vantages, prefixes), vantages, prefixes)
+    graphs = widen(index, vantages, prefixes)
     known, shares = _flow_shares(index, graphs, prefixes)
     rows = find(known, key)
     share = np.where(rows == NONE, 1 / np.bincount(place)[place], np.append(shares, 0)[rows])

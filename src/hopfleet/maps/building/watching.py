@@ -15,7 +15,6 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import rows_at, rows_under
 from hopfleet.maps.arrays import NONE, Array, find, search
 from hopfleet.maps.endings import ending_toward
-from hopfleet.maps.inference.doubts import was_missed
 from hopfleet.maps.inference.walk import END, SILENT, UNKNOWN, WIDTH, chunks
 from hopfleet.maps.paths import Paths, infer, replies_of
 from hopfleet.topology import ends, rules
@@ -256,8 +255,10 @@ class _Trace:
         cells: list[int] = []
         for before, hop in pairwise([0, *hops]):
             address, between = self._routers[hop], np.arange(before + 1, hop)
-            pair = np.array([self._vantage]), np.array([self._prefix])
-            is_met = was_missed(self._index, *pair, between).all()
+            missed = ix.reply_key(
+                np.array([self._prefix]), self._vantage, between, Outcome.UNANSWERED
+            )
+            is_met = (find(self._index.misses.key, missed) != NONE).all()
             # No link proves a silence at the start, where an outage would leave the same.
             is_usual = not before and self._listed[: hop - 1] == [[SILENT]] * (hop - 1)
             is_silent = is_met and (is_usual or (address, len(between)) in self._links.gaps)

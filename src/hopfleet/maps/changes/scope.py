@@ -12,7 +12,7 @@ from hopfleet.maps.arrays import NONE, Array, distinct
 from hopfleet.maps.changes.alignment import Alignment, Side
 from hopfleet.maps.changes.pairs import Comparison, Verdicts
 from hopfleet.maps.changes.ways import ways_of
-from hopfleet.maps.inference.deputies import Deputies
+from hopfleet.maps.inference.classes import Batch, Classes
 from hopfleet.maps.inference.listed import steps
 from hopfleet.maps.inference.walk import chunks
 from hopfleet.maps.labels import is_traced
@@ -120,9 +120,13 @@ def _on_paths(side: Side, rows: Array, vantages: Array, prefixes: Array) -> Arra
     links, found = side.index.links, np.zeros(len(rows), bool)
     chosen = np.zeros(len(side.router), bool)
     chosen[links.far[rows]] = True
-    for vantage, deputies, _ in Deputies(side.index, vantages, prefixes) if len(rows) else ():
-        for chunk in chunks(len(deputies)):
-            paths = infer(side.index, np.full_like(deputies[chunk], vantage), deputies[chunk])
-            _, near, far = steps(paths, distinct(links.gap[rows]), chosen)
-            found |= np.isin(side.links[rows], ix.pair_key(side.router[near], side.shared[far]))
+
+    def mark(batch: Batch) -> None:
+        for pairs, weights in batch.weighted():
+            paths, near, far = steps(infer(side.index, *pairs), distinct(links.gap[rows]), chosen)
+            crossed = ix.pair_key(side.router[near], side.shared[far])[weights[paths] > 0]
+            found[np.isin(side.links[rows], crossed)] = True
+
+    if len(rows):
+        list(Classes(side.index, vantages, prefixes).map(mark))
     return found

@@ -12,11 +12,10 @@ from hopfleet.maps.arrays import NONE, Array, distinct, find
 from hopfleet.maps.changes.alignment import Side
 from hopfleet.maps.inference.walk import (
     answering,
-    follow_traces,
     is_complete,
     lengths,
+    spines,
     unmask,
-    walk_masked,
 )
 from hopfleet.maps.inference.widening import widen
 from hopfleet.maps.paths import replies_of
@@ -96,10 +95,9 @@ def _spread(tails: Array, heads: Array, chosen: Array, first: Array) -> Array:
 def ways_of(side: Side, vantages: Array, prefixes: Array) -> Ways:
     """A pair that has a trace of its own, off its tree, has only that."""
     index = side.index
-    cells = walk_masked(index, vantages, prefixes)
-    is_traced = follow_traces(index.traces, cells, vantages, prefixes)
+    cells, is_traced = spines(index, vantages, prefixes, with_stand_ins=True)
     widened = np.flatnonzero(~is_traced & bool(len(index.arcs.key)))
-    steps = [_branches(index, cells, vantages, prefixes, widened)] if len(widened) else []
+    steps = [_branches(index, vantages, prefixes, widened)] if len(widened) else []
     plain = np.setdiff1d(np.arange(len(cells)), steps[0][0] if steps else [])
     steps.append(_spines(side, cells, plain))
     columns = [np.concatenate(parts) for parts in zip(*steps, strict=True)]
@@ -115,15 +113,13 @@ def ways_of(side: Side, vantages: Array, prefixes: Array) -> Ways:
     return Ways(side, *by_pair, replies, pair, near, node, address, gap, is_last)
 
 
-def _branches(
-    index: ix.Index, cells: Array, vantages: Array, prefixes: Array, pairs: Array
-) -> tuple[Array, ...]:
+def _branches(index: ix.Index, vantages: Array, prefixes: Array, pairs: Array) -> tuple[Array, ...]:
     """A tree's members share their branches, so these are worked out once."""
     trees, loops = index.prefixes.tree[prefixes[pairs]], index.prefixes.loops(prefixes[pairs])
     kinds = ix.pair_key(trees, vantages[pairs] << 1 | loops)
     _, first, kind = np.unique(kinds, return_index=True, return_inverse=True)
     deputies = pairs[first]
-    graphs = widen(index, cells[deputies], vantages[deputies], prefixes[deputies])
+    graphs = widen(index, vantages[deputies], prefixes[deputies])
     owners, rows = rows_at(graphs.path[graphs.near[graphs.edge]], kind)
     edge = graphs.edge[rows]
     near, far = graphs.node[graphs.near[edge]], graphs.node[graphs.far[edge]]

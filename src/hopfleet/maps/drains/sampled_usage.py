@@ -12,22 +12,23 @@ from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import far_of, near_of
 from hopfleet.maps.arrays import NONE, Array, distinct, find, spans
 from hopfleet.maps.drains.candidates import Candidates, Touches
-from hopfleet.maps.drains.passing import (
+from hopfleet.maps.drains.subjects import (
     ANY,
+    REVERSE,
     ROWS,
     SEEN_ROUND,
     SOLE,
     UNSEARCHED,
-    Judge,
     Subject,
     mask,
 )
+from hopfleet.maps.inference.engine import Pairs
 from hopfleet.maps.inference.walk import END, answering_before, chunks, walk
 
 # Each is a second or two of work.
-MAX_WALKS = 200_000
-MAX_WIDENED = 15_000
-MAX_PROBED = 5_000
+MAX_WALKS = 500_000
+MAX_WIDENED = 200_000
+MAX_PROBED = 50_000
 
 
 def estimate(index: ix.Index, vantages: int, subject: Subject) -> tuple[Array, Array]:
@@ -66,14 +67,13 @@ class _Tally:
         self._hit = [np.zeros(0, np.int64)]  # (tree, vantage) keys that have a branch across
         self.by_vantage = np.zeros((ROWS, vantages))
         self.by_tree, self.by_prefix = np.zeros((2, ROWS, len(trees)))
-        self._judge = Judge(index, subject)
-        self.seen = self._judge.seen
+        self.seen = subject.seen
 
     def add_trees(self) -> None:
         near = self._surroundings()
 
         def comes_near(a: Array, b: Array) -> Array:
-            return np.asarray(self._subject(a, b) | near[a] | near[b])
+            return np.asarray(self._subject.touches(a, b) | near[a] | near[b])
 
         self._add_lent(comes_near)
         nearby = self._candidates(comes_near, True)
@@ -87,7 +87,7 @@ class _Tally:
         self._estimate_sole(*spines)
         for vantages, trees, weights in nearby.draw(MAX_WIDENED // 2):
             aside = self._uses(vantages, trees)[ANY] & ~self._on_spine(
-                vantages, trees, self._subject
+                vantages, trees, self._subject.touches
             )
             self._add(ANY, vantages, trees, weights * aside)
 
@@ -112,9 +112,9 @@ class _Tally:
         stride = -(-len(pairs) // MAX_PROBED) or 1
         for chunk in chunks(len(pairs := pairs[::stride])):
             prefixes, vantages = ix.high(pairs[chunk]), ix.low(pairs[chunk])
-            own = self._judge.uses(vantages, prefixes).astype(int)
+            own = self._subject.judge(Pairs(vantages, prefixes)).astype(int)
             trees = self.trees[prefixes]
-            own -= self._judge.uses(vantages, self._deputy[trees], own=False) & (trees >= 0)
+            own -= self._shared(vantages, trees) & (trees >= 0)
             for row, changes in enumerate(own):
                 np.add.at(self.by_vantage[row], vantages, changes * stride)
                 np.add.at(self.by_prefix[row], prefixes, changes)
@@ -123,8 +123,8 @@ class _Tally:
         """The addresses by which a spine that misses the subject may yet lead to it."""
         index, links = self._index, self._index.links
         near = _forks(index, self._subject)
-        ends = self._subject(np.full(len(near), END), np.arange(len(near)))
-        touched = self._subject(links.near, links.far)
+        ends = self._subject.touches(np.full(len(near), END), np.arange(len(near)))
+        touched = self._subject.touches(links.near, links.far)
         ends[links.near[touched]] = ends[links.far[touched]] = True
         # The steps hold one address for a router that shows each vantage, or target, another.
         known = mask(ends | near)
@@ -134,10 +134,10 @@ class _Tally:
 
     def _spines(self) -> list[Array]:
         """The vantages, trees and weights of the spines that cross the subject."""
-        grafts = self._candidates(self._subject, False)
+        grafts = self._candidates(self._subject.touches, False)
         found = [(ix.low(grafts.crossed), ix.high(grafts.crossed), np.ones(len(grafts.crossed)))]
         for vantages, trees, weights in grafts.draw(MAX_WALKS):
-            hit = self._on_spine(vantages, trees, self._subject)
+            hit = self._on_spine(vantages, trees, self._subject.touches)
             found.append((vantages[hit], trees[hit], weights[hit]))
         return list(map(np.concatenate, zip(*found, strict=True)))
 
@@ -149,11 +149,14 @@ class _Tally:
         pairs, uses = weights * self._members[trees], self._uses(vantages, trees)
         for counts, ids in (self.by_vantage, vantages), (self.by_tree, trees):
             drawn = np.maximum(np.bincount(ids, pairs, counts.shape[1]), 1)
-            for row in SOLE, UNSEARCHED:
+            for row in SOLE, UNSEARCHED, REVERSE:
                 counts[row] = counts[ANY] * np.bincount(ids, pairs * uses[row], len(drawn)) / drawn
 
+    def _shared(self, vantages: Array, trees: Array) -> Array:
+        return self._subject.judge(Pairs(vantages, self._deputy[trees], with_own_results=False))
+
     def _uses(self, vantages: Array, trees: Array) -> Array:
-        uses = self._judge.uses(vantages, self._deputy[trees], own=False)
+        uses = self._shared(vantages, trees)
         self._hit.append(ix.pair_key(trees, vantages)[uses[ANY]])
         return uses
 
@@ -173,7 +176,7 @@ def _forks(index: ix.Index, subject: Subject) -> Array:
     """The addresses at which a branch may leave a spine for the subject."""
     links, steps, leads = index.links, index.steps, index.leads
     near = np.zeros(len(index.addresses.router), bool)
-    near[links.near[subject(links.near, links.far)]] = True
+    near[links.near[subject.touches(links.near, links.far)]] = True
     if not len(index.arcs.key):
         return near
     node, tails, heads = index.nodes.node, near_of(index.arcs.key), far_of(index.arcs.key)

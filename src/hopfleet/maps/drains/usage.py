@@ -1,4 +1,4 @@
-"""How many pairs have a known branch across a router or a link, or replies that show it."""
+"""How many pairs have a known branch across some routers or links, or replies that show them."""
 
 from dataclasses import dataclass
 
@@ -6,48 +6,41 @@ import numpy as np
 
 from hopfleet.maps import index as ix
 from hopfleet.maps.arrays import Array
-from hopfleet.maps.drains.passing import ANY, ROWS, SEEN_ROUND, SOLE, Judge, Subject
 from hopfleet.maps.drains.sampled_usage import estimate
-from hopfleet.maps.inference.deputies import Deputies
+from hopfleet.maps.drains.subjects import ROWS, Subject
+from hopfleet.maps.inference.classes import Batch, Classes
 
-MAX_PATHS = 50_000  # to work out unasked, which takes some seconds
+MAX_PATHS = 2_000_000  # to work out unasked, which takes a core some seconds
 
 
 @dataclass(frozen=True)
 class Counts:
-    """Pairs, in the rows of `passing.ROWS`."""
+    """Pairs, in the rows of `subjects.ROWS`."""
 
     by_vantage: Array
     by_prefix: Array
     exact: bool
-    reverse: int = 0  # the pairs that cross a link only in its other direction
 
 
-def count(
-    index: ix.Index, vantages: int, subject: Subject, exact: bool, back: Subject | None = None
-) -> Counts:
-    """A count over all paths, unless the map is large and `exact` is not asked for. `back` is a
-    link's other direction."""
-    prefixes, subjects = np.arange(len(index.prefixes.key)), [subject, back] if back else [subject]
-    if exact or len(prefixes) <= MAX_PATHS:  # each prefix was probed, so it has a deputy of its own
-        deputies = Deputies(index, np.arange(vantages), prefixes)
-        exact |= len(deputies) <= MAX_PATHS
-    if not exact:  # only a loop takes both directions, so their estimates add up
-        estimates = zip(*(estimate(index, vantages, each) for each in subjects), strict=True)
-        senders, targets = (np.array(each, np.int64) for each in estimates)
-        by_prefix = targets.sum(axis=0).clip(max=vantages).astype(np.uint16)
-        by_vantage = senders.sum(axis=0).clip(max=len(prefixes))
-        return Counts(by_vantage, by_prefix, False, int(senders[1:, ANY].sum()))
-    by_vantage, by_prefix = (
-        np.zeros((ROWS, vantages), np.int64),
-        np.zeros((ROWS, len(prefixes)), np.uint16),
-    )
-    judges, reverse = [Judge(index, each) for each in subjects], 0
-    for vantage, chosen, places in deputies:
-        uses = np.array([each.uses(np.full_like(chosen, vantage), chosen) for each in judges])
-        found = uses.max(axis=0)[:, places]
-        found[SEEN_ROUND] &= ~found[SOLE]
-        by_vantage[:, vantage] = found.sum(axis=1)
-        by_prefix += found
-        reverse += int((found[ANY] & ~uses[0, ANY, places]).sum())
-    return Counts(by_vantage, by_prefix, True, reverse)
+def count(index: ix.Index, vantages: int, subject: Subject, exact: bool) -> Counts:
+    """A count over all paths, unless the map is large and `exact` is not asked for."""
+    classes = Classes(index, np.arange(vantages))
+    if not exact and classes.most_paths > MAX_PATHS:
+        by_vantage, by_prefix = estimate(index, vantages, subject)
+        return Counts(by_vantage.astype(np.int64), by_prefix.astype(np.uint16), False)
+    by_class = np.zeros((ROWS, len(classes.sizes)), np.int32)
+    by_prefix = np.zeros((ROWS, len(classes.numbers)), np.int32)
+
+    def add(batch: Batch) -> Array:
+        shared = subject.judge(batch.shared)
+        changes = subject.judge(batch.probed).astype(np.int32) - shared[:, batch.replaced]
+        shared = shared.reshape(ROWS, -1, vantages)
+        by_class[:, batch.classes] = shared.sum(axis=2)
+        senders = classes.sizes[batch.classes] @ shared
+        rows, pairs = changes.nonzero()
+        np.add.at(senders, (rows, batch.probed.vantages[pairs]), changes[rows, pairs])
+        np.add.at(by_prefix, (rows, batch.probed.prefixes[pairs]), changes[rows, pairs])
+        return np.asarray(senders)
+
+    by_vantage = sum(classes.map(add), np.zeros((ROWS, vantages), np.int64))
+    return Counts(by_vantage, (by_prefix + by_class[:, classes.numbers]).astype(np.uint16), True)

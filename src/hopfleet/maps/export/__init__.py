@@ -9,17 +9,18 @@ import pyarrow as pa
 from xopen import xopen
 
 from hopfleet.core.errors import InputError
+from hopfleet.core.staging import new_directory
 from hopfleet.maps.checksums import Damaged
-from hopfleet.maps.export import graphs, tables, traces
+from hopfleet.maps.export import graphs, paths, tables, traces
 from hopfleet.maps.reader import Map
 
 STDOUT = Path("-")
 
 
 def export(map_: Map, format: str, out: Path, table: str = "links") -> None:
-    """For `itdk`, which is several files, `out` is a directory. `table` is for `csv`."""
-    if out == STDOUT and format == "itdk":
-        raise InputError("itdk is several files, so it needs a directory")
+    """For `itdk` and `paths`, `out` is a directory. `table` is for `csv`."""
+    if out == STDOUT and format in ("itdk", "paths"):
+        raise InputError(f"{format} is several files, so it needs a directory")
     if out != STDOUT and out.resolve().is_relative_to(map_.directory.resolve()):
         raise InputError(f"{out} is inside the map, which must not change")
     try:
@@ -42,6 +43,9 @@ def _export(map_: Map, format: str, out: Path, table: str) -> None:
             out.mkdir(exist_ok=True)
             files = graphs.itdk(map_).items()
             _write({out / f"hopfleet.{name}": map(str.encode, lines) for name, lines in files})
+        case "paths":
+            with new_directory(out) as staged:
+                paths.write_paths(map_, staged)
         case _:
             raise InputError(f"{format!r} is not a format")
 

@@ -7,7 +7,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet as pq
 
-from hopfleet.maps.export.pieces import spaced
+from hopfleet.maps.pieces import spaced
 from hopfleet.maps.reader import Map
 
 _USERS_TEXT = ("vantage", "router")

@@ -19,7 +19,8 @@ import pyarrow.parquet as pq
 from hopfleet.core import addresses
 from hopfleet.core.probes import PORT_UNREACHABLE, Method
 from hopfleet.maps.arrays import Array, run_starts, to_numpy
-from hopfleet.maps.export.pieces import (
+from hopfleet.maps.hops import HOPS
+from hopfleet.maps.pieces import (
     contents,
     each,
     join,
@@ -30,7 +31,6 @@ from hopfleet.maps.export.pieces import (
     spaced,
     where,
 )
-from hopfleet.maps.hops import HOPS
 from hopfleet.maps.reader import Map
 from hopfleet.packets import probes
 

@@ -5,10 +5,8 @@ import numpy as np
 from hopfleet.maps import index as ix
 from hopfleet.maps.arcs import far_of, near_of, rows_at, rows_under
 from hopfleet.maps.arrays import NONE, Array, distinct, find, first_rows, hashed, run_starts
+from hopfleet.maps.inference._engine import SURE_WIDTH
 
-# Routers limit their equal-cost next hops, commonly to this many or more. Past it, one may leave
-# out some links of a bundle, and others for another destination.
-SURE_WIDTH = 16
 LEAST_CHANCE = 0.02  # of a link in use having been missed
 
 _WITHOUT, _WITH = 0, 1
@@ -59,26 +57,6 @@ def find_cuts(index: ix.Index, taken: ix.Taken) -> ix.Cuts:
     return ix.Cuts(
         distinct(ix.pair_key(links[then != NONE], far_of(index.arcs.key[then[then != NONE]])))
     )
-
-
-def in_use(company: ix.Company, balancer: Array, arc: Array, owners: Array, links: Array) -> Array:
-    """Whether each link is in use. `links` are rows of `Bundles`, after their position in `arc`.
-
-    Arcs with an equal `balancer` leave one node on one path.
-    """
-    arcs = np.zeros(balancer.max(initial=0) + 1, np.uint64)
-    np.bitwise_or.at(arcs, balancer[arc != NONE], _bits(arc[arc != NONE]))
-    own = balancer[owners]
-    others = arcs[own] & ~_bits(arc[owners])
-    used: Array = (np.bincount(own)[own] <= SURE_WIDTH) | (others == 0)
-
-    crowded = np.flatnonzero(~used)
-    which, rows = rows_at(company.key, links[crowded] << 1 | _WITH)
-    used[crowded[which[others[crowded[which]] & ~company.arcs[rows] == 0]]] = True
-    forked = np.flatnonzero(others)
-    which, rows = rows_at(company.key, links[forked] << 1 | _WITHOUT)
-    used[forked[which[others[forked[which]] & company.arcs[rows] != 0]]] = False
-    return used
 
 
 def _bits(arcs: Array) -> Array:

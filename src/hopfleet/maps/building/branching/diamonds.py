@@ -25,8 +25,8 @@ from hopfleet.maps.arrays import (
 )
 from hopfleet.maps.building.branching.steps import tree_ranges
 from hopfleet.maps.building.branching.vetoes import surprise
+from hopfleet.maps.inference._engine import REACH
 
-REACH = 6  # nodes ahead that an arc is known to lead to
 # In nats: what a tree that took both sides counts for a diamond, and the most that one which took
 # only one counts against it. Its flows may all have hashed alike, but a false diamond spoils every
 # path through it.

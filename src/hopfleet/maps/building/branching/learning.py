@@ -18,7 +18,7 @@ from hopfleet.maps.building.branching.steps import find_steps, find_taken, last_
 from hopfleet.maps.building.branching.turning import turn_off
 from hopfleet.maps.building.branching.vetoes import find_unused
 from hopfleet.maps.building.merges import find_wavering
-from hopfleet.maps.support import find_responders
+from hopfleet.maps.building.responders import find_responders
 
 
 def _current(index: ix.Index) -> ix.Links:

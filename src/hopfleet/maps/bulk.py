@@ -1,0 +1,66 @@
+"""Many pairs' paths at once, with no object for each hop: as an Arrow table, or as JSON lines."""
+
+from collections.abc import Iterator
+
+import numpy as np
+import pyarrow as pa
+
+from hopfleet.maps import pieces
+from hopfleet.maps.arrays import Array, in_threads
+from hopfleet.maps.bases import basis_words
+from hopfleet.maps.inference.engine import Pairs, engine_of
+from hopfleet.maps.inference.walk import chunks
+from hopfleet.maps.paths import EVIDENCE
+from hopfleet.maps.reader import Map
+from hopfleet.maps.spelling import prefix_column
+
+
+def path_table(map_: Map, pairs: Pairs) -> pa.Table:
+    """A row for each pair. One without its own results stands for its class, and has no prefix."""
+    path_ends, hops, evidence, hop_ends, ids = engine_of(map_.index).hops(pairs)
+    count = len(pairs.prefixes)
+    addresses = map_.address_texts.take(np.frombuffer(ids, np.int32))
+    fields = {
+        "hop": pa.array(np.frombuffer(hops, np.uint8), pa.int32()),
+        "addresses": pa.ListArray.from_arrays(_offsets(hop_ends), addresses),
+        "evidence": pa.array(EVIDENCE).take(np.frombuffer(evidence, np.uint8)),
+    }
+    rows = pa.StructArray.from_arrays(list(fields.values()), list(fields))
+    keys = map_.index.prefixes.key[pairs.prefixes]
+    return pa.table(
+        {
+            "map": pa.repeat(map_.manifest.version, count),
+            "vantage": pa.array(list(map_.vantage_ids)).take(pairs.vantages),
+            "prefix": prefix_column(keys) if pairs.with_own_results else pa.nulls(count, "string"),
+            "hops": pa.ListArray.from_arrays(_offsets(path_ends), rows),
+        }
+    )
+
+
+def _offsets(ends: bytearray) -> Array:
+    return np.insert(np.frombuffer(ends, np.int32), 0, 0)
+
+
+def json_lines(map_: Map, vantages: Array, prefixes: Array) -> Iterator[memoryview]:
+    """The JSON of `paths.routes`, made by threads."""
+    _, offsets, letters = map_.address_texts.buffers()
+    texts = np.frombuffer(offsets, np.int32), np.frombuffer(letters, np.uint8)
+    openings = pa.array([pieces.opening({"vantage": name}) for name in map_.vantage_ids])
+
+    def lines(chunk: slice) -> memoryview:
+        index, pairs = map_.index, Pairs(vantages[chunk], prefixes[chunk])
+        ends, hops = engine_of(index).json(pairs, *texts)
+        buffers = map(pa.py_buffer, (_offsets(ends), hops))
+        bases = pa.array(basis_words(index.bases.basis, pairs.prefixes), pa.string())
+        return pieces.contents(
+            openings.take(pairs.vantages),
+            ',"prefix":',
+            pieces.quoted(prefix_column(index.prefixes.key[pairs.prefixes])),
+            ',"hops":[',
+            pa.StringArray.from_buffers(len(bases), *buffers),
+            '],"basis":',
+            pieces.quoted(bases).fill_null("null"),
+            "}\n",
+        )
+
+    return in_threads(lines, chunks(len(prefixes)))

@@ -1,0 +1,154 @@
+/* Which parts of a subject a pair crosses. A part is some routers, or the links between two sets. */
+#include "_path.h"
+
+/* What an address is to a part. */
+enum {
+    ROUTER = 1,  /* one of its routers' */
+    NEAR = 2,    /* its links lead from here */
+    FAR = 4,     /* and to here */
+    BARRED = 8,  /* no way round a router, as it may be another of its interfaces */
+    BEFORE = 16, /* it, or per-packet links that may skip routers, lead into the part */
+    AFTER = 32,  /* or out of it */
+};
+
+/* As in `drains.subjects`. */
+#define SUBJECT_COLUMNS(X)                                                                         \
+    X(subject, key, 32) X(subject, roles, 0) X(subject, gaps, 0) X(subject, is_entrance, 0)        \
+    X(subject, inlets, 32) X(subject, is_terminal, 0)
+
+typedef struct {
+    SUBJECT_COLUMNS(FIELD)
+} Subject;
+
+static int roles_in(const Subject *s, Id part, Id address) {
+    Id row = find(&s->subject_key, KEY(address, part));
+    return row == NONE ? 0 : at(&s->subject_roles, row);
+}
+
+/* Whether it is ROUTER or FAR to any part. */
+static inline bool is_entrance(const Subject *s, Id address) {
+    return address >= 0 && at(&s->subject_is_entrance, address);
+}
+
+/* Adds the parts that a step to this address crosses, from any of those `before` it. */
+static void add_step(const Subject *s, List before, Id address, List *parts) {
+    ROWS(row, under(&s->subject_key, address)) {
+        Id part = LOW(at(&s->subject_key, row)), roles = at(&s->subject_roles, row);
+        if (roles & ROUTER) enter(parts, part);
+        if (roles & FAR)
+            EACH(near, before)
+                if (roles_in(s, part, near) & NEAR) enter(parts, part);
+    }
+}
+
+/* The first release's maps name no flows. */
+static Id flow_of(const Index *ix, Id reply) {
+    return ix->replies_flow.length ? at(&ix->replies_flow, reply) : 0;
+}
+
+/* The parts that the pair's own replies show, but for those from before a route change. A link's
+   two ends must have answered one flow, as far apart as they are. */
+static List seen_crossing(const Pair *p, const Subject *s) {
+    const Index *ix = p->ix;
+    Rows rows = results_of(&ix->replies_key, p->vantage, p->own);
+    List parts = {0};
+    ROWS(row, rows) {
+        Id key = at(&ix->replies_key, row), address = at(&ix->replies_address, row);
+        if (outcome_of(key) == LATE || !is_entrance(s, address)) continue;
+        List before = {0}, crossed = {0};
+        int nearest = 0;
+        for (Id other = row - 1; other >= rows.start; other--) {
+            int hop = hop_of(at(&ix->replies_key, other));
+            if (hop < nearest) break;
+            if (hop == hop_of(key) || flow_of(ix, other) != flow_of(ix, row)) continue;
+            push(&before, at(&ix->replies_address, other));
+            nearest = hop;
+        }
+        add_step(s, before, address, &crossed);
+        EACH(part, crossed)
+            if (at(&s->subject_gaps, part) >> (hop_of(key) - nearest - 1) & 1) enter(&parts, part);
+    }
+    return parts;
+}
+
+/* A listed address may follow any of the last hop before it that lists one. */
+static void add_listed(const Subject *s, const Path *path, List listed, List *parts) {
+    EACH(met, listed) {
+        if (!is_entrance(s, LOW(met))) continue;
+        List before = {0};
+        int column = HIGH(met) - 1;
+        while (column >= 0 && path->cells.at[column] < 0) column--;
+        EACH(other, listed)
+            if (HIGH(other) == column) push(&before, LOW(other));
+        add_step(s, before, LOW(met), parts);
+    }
+}
+
+/* A link crosses if it does so from any address of its near place: one router's. */
+static void add_link(const Subject *s, const Graph *graph, const Edge *edge, Id address, List *parts) {
+    List before = {0};
+    for (int n = 0; n < graph->count; n++)
+        if (graph->edges[n].far == edge->near)
+            ROWS(k, graph->edges[n].addresses) push(&before, graph->addresses.at[k]);
+    add_step(s, before, address, parts);
+}
+
+/* Whether the pair has a trace of its own that is none of its tree's ways, of any length. */
+static bool is_off_its_tree(const Pair *p, const Graph *graph) {
+    Cells trace = {.length = 0};
+    Id near = NONE;
+    int next = 0;
+    if (!follow_trace(p, &trace, false)) return false;
+    ANSWERING(column, &trace) {
+        Id node = node_of(p->ix, trace.at[column]), arc = arc_between(p->ix, near, node, column - next);
+        bool is_known = near == NONE;
+        for (int n = 0; n < graph->count; n++) is_known |= arc != NONE && graph->edges[n].arc == arc;
+        if (!is_known) return true;
+        near = node, next = column + 1;
+    }
+    return !is_complete(&trace) || (near != NONE && !holds(graph->ends, near));
+}
+
+/* False if the path cannot list an entrance. That spares most pairs the rest of the work. */
+static bool may_cross(const Pair *p, const Subject *s, const Cells *spine, const Graph *graph) {
+    const Index *ix = p->ix;
+    Id toward[] = {p->own, p->tree, count_of(under(&ix->wavering_key, p->base)) ? p->base : NONE};
+    Cells cells = *spine;
+    List met = {0};
+    follow_trace(p, &cells, false);
+    ANSWERING(column, &cells) push(&met, cells.at[column]);
+    extend(&met, graph->addresses);
+    for (int n = OWN; n <= BASE; n++)
+        ROWS(row, results_of(&ix->replies_key, p->vantage, toward[n]))
+            push(&met, at(&ix->replies_address, row));
+    EACH(masked, met) {
+        Id address = unmask(p, masked);
+        if (is_entrance(s, address) || count_of(under(&ix->merges_key, address))) return true;
+    }
+    return false;
+}
+
+typedef struct {
+    List parts;  /* that any known branch crosses, or that the pair's own replies show */
+    List listed; /* sightings */
+    Graph graph; /* without stand-ins. A list hides one branch behind another's silence; this does not */
+} Crossing;
+
+static Crossing cross(const Pair *p, const Subject *s) {
+    Cells spine;
+    walk(p, &spine);
+    Crossing c = {.graph = widen(p, &spine)};
+    if (!may_cross(p, s, &spine, &c.graph)) return c;
+    Path path = infer(p, &spine, &c.graph, false);
+    c.listed = sightings_in(&path.cells, path.branches);
+    c.parts = seen_crossing(p, s);
+    add_listed(s, &path, c.listed, &c.parts);
+    if (is_off_its_tree(p, &c.graph)) c.graph = (Graph){0};
+    Id *addresses = c.graph.addresses.at;
+    for (int k = 0; k < c.graph.addresses.count; k++) addresses[k] = unmask(p, addresses[k]);
+    for (const Edge *edge = c.graph.edges; edge != c.graph.edges + c.graph.count; edge++)
+        ROWS(k, edge->addresses)
+            if (is_entrance(s, addresses[k])) add_link(s, &c.graph, edge, addresses[k], &c.parts);
+    sort(&c.parts);
+    return c;
+}

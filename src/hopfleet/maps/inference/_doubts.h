@@ -1,0 +1,158 @@
+/* Which of a path's silent hops the round bears out. journal/silent-hops.md has the reasons. */
+#include "_layers.h"
+
+/* A path before its silences are judged. */
+typedef struct {
+    const Pair *p;
+    const Cells *cells;
+    List expected; /* the sightings of the spine and its branches */
+    List listed;   /* those, and the vantage's other replies that the path shows */
+    List disputed; /* as in `Graph` */
+} Listing;
+
+static inline Columns from_on(int column) { return ~span(0, column); }
+
+/* The run of silent cells that one is in. */
+static Rows run_at(const Cells *cells, int column) {
+    Rows run = {column, column};
+    while (run.start && cells->at[run.start - 1] == SILENT) run.start--;
+    while (run.stop < cells->length && cells->at[run.stop] == SILENT) run.stop++;
+    return run;
+}
+
+#define SILENCES(column, cells)                                                                    \
+    for (int column = 0; column < (cells)->length; column++)                                       \
+        if ((cells)->at[column] == SILENT)
+
+/* The columns after the first at which these sightings have the last router. Probes to those may
+   have been past the end. */
+static Columns past_the_end(const Listing *path, List sightings) {
+    const Index *ix = path->p->ix;
+    Id last = path->cells->at[path->cells->length - 1], node = last < 0 ? NONE : node_of(ix, last);
+    Id last_hop = at(&ix->prefixes_last_hop, path->p->prefix);
+    Columns past = 0;
+    EACH(met, sightings)
+        if (LOW(met) == last_hop || node_of(ix, LOW(met)) == node) past |= from_on(HIGH(met) + 1);
+    return past;
+}
+
+/* The silences right before one of these sightings that can be reached without them. The builder
+   has judged those with which a path starts. */
+static Columns rivalled(const Listing *path, List sightings) {
+    const Column *least_gap = &path->p->ix->entrances_least_gap;
+    Columns found = 0;
+    if (!least_gap->length) return 0; /* the first release's maps do not tell */
+    EACH(met, sightings) {
+        if (!HIGH(met) || path->cells->at[HIGH(met) - 1] != SILENT) continue;
+        Rows run = run_at(path->cells, HIGH(met) - 1);
+        if (run.start && run.stop == HIGH(met) && at(least_gap, LOW(met)) < count_of(run))
+            found |= span(run.start, run.stop);
+    }
+    return found;
+}
+
+/* The columns at which the path expects this address's router. */
+static Columns expecting(const Listing *path, Id address) {
+    Id router = router_of(path->p->ix, address);
+    Columns found = 0;
+    EACH(met, path->expected)
+        if (router_of(path->p->ix, LOW(met)) == router) found |= just(HIGH(met));
+    return found;
+}
+
+/* Whether one of the path's routers answered from a distance at which no branch has it. */
+static bool is_shifted(const Listing *path, List heard) {
+    EACH(met, heard) {
+        Columns columns = holds(path->expected, met) ? 0 : expecting(path, LOW(met));
+        if (columns && !(columns & just(HIGH(met)))) return true;
+    }
+    return false;
+}
+
+/* The columns on which replies bear that the path does not expect. Among them are those at or next
+   to a hop where the vantage found only unexpected routers. If a link leads on from one, that way
+   may be longer or shorter, and all later columns count too. */
+static Columns astray(const Listing *path, List heard) {
+    List strays = {0};
+    Columns fitting = 0, found = 0;
+    EACH(met, heard) {
+        bool is_expected = holds(path->expected, met);
+        if (!is_expected) push(&strays, met);
+        fitting |= just(HIGH(met)) & (is_expected ? from_on(0) : expecting(path, LOW(met)));
+    }
+    if (!strays.count) return 0;
+    EACH(met, strays) {
+        int column = HIGH(met), cell = path->cells->at[column];
+        if (fitting & just(column) || cell == END || cell == UNKNOWN) continue;
+        found |= span(Py_MAX(column - 1, 0), column + 2);
+        if (seek(&path->p->ix->links_near, LOW(met)) != NONE) found |= from_on(column);
+    }
+    return found | past_the_end(path, strays) | rivalled(path, strays);
+}
+
+/* Finds the silences that some router right before their run was not seen to lead into. They are
+   `grafted` if it is the listed flow's, and in the prefix's own tree rather than its base. */
+static void find_bypassed(const Listing *path, Columns *bypassed, Columns *grafted) {
+    const Index *ix = path->p->ix;
+    SILENCES(column, path->cells) {
+        int start = run_at(path->cells, column).start;
+        EACH(met, path->listed) {
+            if (HIGH(met) != start - 1) continue;
+            Id node = node_of(ix, LOW(met));
+            bool leads_in = false;
+            ROWS(step, steps_from(path->p, node, true))
+                leads_in |= at(&ix->steps_measured, step) &&
+                            gap_of(ix, at(&ix->steps_arc, step)) > column - start;
+            if (leads_in) continue;
+            *bypassed |= just(column);
+            if (LOW(met) == path->cells->at[start - 1] && has(&ix->steps_key, path->p->tree, node))
+                *grafted |= just(column);
+        }
+    }
+}
+
+/* The columns after the first router whose way on the tree's flows dispute. */
+static Columns disputed(const Listing *path) {
+    Columns found = 0;
+    EACH(node, path->disputed) {
+        Columns after = 0;
+        EACH(met, path->expected)
+            if (node_of(path->p->ix, LOW(met)) == node) after |= from_on(HIGH(met) + 1);
+        found |= after ? after : from_on(0);
+    }
+    return found;
+}
+
+/* A silence stands where the vantage's results place one. Elsewhere it must be as right as the hop
+   before it or the hop after, and none of those results may speak against the path. */
+static void judge_silences(const Listing *path, const Results results[3], Columns *placed,
+                           Columns *doubted) {
+    const Results *own = &results[OWN], *tree = &results[TREE], *base = &results[BASE];
+    Columns silent = 0, dead = 0, answered = 0, bypassed = 0, grafted = 0;
+    Columns inner = ~(past_the_end(path, path->listed) >> 1); /* elsewhere a flow may have ended */
+    List fitting = {0};
+    SILENCES(column, path->cells) {
+        silent |= just(column);
+        if (is_dead_end(path->p, column)) dead |= just(column);
+    }
+    if (has_branches(path->p->ix)) find_bypassed(path, &bypassed, &grafted);
+    EACH(met, tree->heard) answered |= just(HIGH(met));
+    EACH(met, own->heard) {
+        answered |= just(HIGH(met));
+        /* Any reply fits a path with an unknown part. */
+        if (is_complete(path->cells) && holds(path->expected, met)) push(&fitting, met);
+    }
+
+    /* A prefix may be in the wrong tree, and a tail on the wrong base. So results count only as far
+       as nearer ones fit the path. */
+    Columns sure = own->placed | (likely_silences(own, fitting) & inner);
+    Columns against = astray(path, own->heard);
+    sure |= (tree->placed | (tree->missed & inner)) & ~against;
+    against |= astray(path, tree->heard) | answered;
+    sure |= (base->placed | (base->missed & inner)) & ~(against | grafted);
+
+    *placed = silent & sure;
+    *doubted = silent & ~sure;
+    if (!*doubted || is_shifted(path, tree->heard) || is_shifted(path, base->heard)) return;
+    *doubted &= against | disputed(path) | dead | (bypassed & rivalled(path, path->listed));
+}

@@ -1,0 +1,80 @@
+/* From a graph of branches to a list of hops, through which one whole flow runs. */
+#include "_results.h"
+
+/* A flow's price is the sum over its edges. A silent hop hides other flows' answers, so the list
+   follows a flow with the least silence. Of those it takes one whose silences raise the least
+   misgivings, and of those the longest. */
+enum {
+    OFF_SPINE = 1,
+    MISGIVING = WIDTH,
+    SILENCE = WIDTH * WIDTH * WIDTH,
+    NO_ADDRESS = SILENCE * WIDTH,
+};
+
+/* The cheapest flow that is at a place after so many hops. */
+typedef struct Flow {
+    int hop, place, price;
+    const Edge *edge;
+    struct Flow *before, *next; /* on its way, and at its hop */
+} Flow;
+
+/* A rank that is lowest where the nearest results met a silence, or else place it. After those come
+   the earliest hops: a false branch is mostly a detour. */
+static int misgiving(const Results results[3], int column) {
+    for (int n = OWN; n <= BASE; n++)
+        if (likely_silences(&results[n], results[n].heard) & just(column))
+            return 2 * n + !(results[n].missed & just(column));
+    return 6 + column;
+}
+
+static void offer(Flow **flows, Flow *before, const Edge *edge, const Results results[3]) {
+    int hop = Py_MIN(before->hop + 1 + edge->gap, WIDTH), price = Py_MIN(before->price, NO_ADDRESS);
+    price += OFF_SPINE * (edge->own == NONE) + NO_ADDRESS * !count_of(edge->addresses);
+    if (edge->gap) price += SILENCE * edge->gap + MISGIVING * misgiving(results, before->hop);
+    Flow *rival = flows[hop];
+    while (rival && rival->place != edge->far) rival = rival->next;
+    if (!rival) {
+        *(rival = allot(sizeof(Flow))) = (Flow){hop, edge->far, price, edge, before, flows[hop]};
+        flows[hop] = rival;
+    }
+    bool wins_tie = rival->before->hop == before->hop && edge < rival->edge;
+    if (price < rival->price + wins_tie) rival->price = price, rival->edge = edge, rival->before = before;
+}
+
+/* The whole flow to list. It has at `least` so many hops, if any has. */
+static const Flow *choose(const Graph *graph, Flow **flows, int least) {
+    const Flow *chosen = NULL;
+    for (int hop = 1; hop < WIDTH; hop++) {
+        const Flow *best = NULL;
+        for (const Flow *flow = flows[hop]; flow; flow = flow->next) {
+            if (flow->price >= NO_ADDRESS || !is_end(graph, flow->place)) continue;
+            if (!best || KEY(flow->price, flow->place) < KEY(best->price, best->place)) best = flow;
+        }
+        if (!best) continue;
+        if (!chosen || chosen->hop < least || best->price / MISGIVING <= chosen->price / MISGIVING)
+            chosen = best;
+    }
+    return chosen;
+}
+
+/* Replaces the spine by the listed flow, and returns the sightings of all flows up to its end. A
+   graph with a cycle, or without a whole flow, leaves the spine alone. */
+static List lay_out(const Graph *graph, const Results results[3], int least, Cells *cells) {
+    Flow start = {0}, *flows[WIDTH + 1] = {&start};
+    List met = {0};
+    for (int hop = 0; hop < WIDTH && graph->count; hop++)
+        for (Flow *flow = flows[hop]; flow; flow = flow->next)
+            ROWS(n, edges_from(graph, flow->place)) {
+                const Edge *edge = &graph->edges[n];
+                offer(flows, flow, edge, results);
+                ROWS(k, edge->addresses) push(&met, KEY(hop + edge->gap, graph->addresses.at[k]));
+            }
+    const Flow *flow = flows[WIDTH] ? NULL : choose(graph, flows, least);
+    if (!flow) return (List){0};
+    cut(cells, 0);
+    pad(cells, flow->hop, SILENT);
+    for (; flow->hop; flow = flow->before)
+        cells->at[flow->hop - 1] = graph->addresses.at[flow->edge->addresses.start];
+    KEEP(sighting, met, HIGH(sighting) < cells->length);
+    return met;
+}

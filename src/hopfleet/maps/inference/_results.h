@@ -1,0 +1,113 @@
+/* What a vantage got toward a prefix, and the hops at which that places a silent router.
+
+   A tree tells that such a router is on the way, but not how far away: one wrongly inferred step or
+   branch before it shifts it to a hop that answers. journal/silent-hops.md has the figures.
+
+   A *sighting* is the key of a column and an address. */
+#include "_graph.h"
+
+typedef unsigned __int128 Columns; /* a bit for each */
+
+static inline Columns just(int column) { return (Columns)1 << column; }
+static inline Columns span(int start, int stop) { return just(stop) - just(start); }
+
+typedef struct {
+    List heard;     /* the sightings that fix a responder's distance, each once, the furthest first */
+    List vague;     /* the other sightings */
+    Columns placed; /* some flow surely meets a silent router there */
+    Columns missed; /* a probe drew nothing there, though its flow may have ended before */
+} Results;
+
+enum { OWN, TREE, BASE }; /* the prefix itself, the one that its tree was traced to, and the base's */
+
+/* An Unreachable fixes no distance: it comes back for every hop limit from the responder's on. Nor
+   does a reply from the probe's own target, which names no branch. */
+static Results listen_toward(const Pair *p, Id prefix) {
+    const Index *ix = p->ix;
+    Results results = {0};
+    Rows rows = results_of(&ix->replies_key, p->vantage, prefix);
+    List senders = {0}; /* of the replies with one key */
+    for (Id row = rows.stop - 1, last = NONE; row >= rows.start; row--) {
+        Id key = at(&ix->replies_key, row), address = at(&ix->replies_address, row);
+        if (key != last) last = key, senders.count = 0;
+        if (holds(senders, address)) continue;
+        push(&senders, address);
+        bool fixes = outcome_of(key) == TIME_EXCEEDED;
+        if (fixes && ix->stand_ins_address.length) /* flows vary the last two bytes of their target */
+            fixes = memcmp(bytes_at(&ix->addresses_address, address),
+                           bytes_at(&ix->prefixes_address, prefix), 14);
+        push(fixes ? &results.heard : &results.vague, KEY(hop_of(key) - 1, address));
+    }
+    return results;
+}
+
+static int furthest_hop(List sightings) {
+    int hop = 0;
+    EACH(sighting, sightings) hop = Py_MAX(hop, HIGH(sighting) + 1);
+    return hop;
+}
+
+/* Those that are placed, or were missed before one of these replies. */
+static Columns likely_silences(const Results *results, List heard) {
+    return results->placed | (results->missed & span(0, Py_MAX(furthest_hop(heard) - 1, 0)));
+}
+
+/* The tree's steps from a node. Before a graft those are the base's, if they count. */
+static Rows steps_from(const Pair *p, Id node, bool or_base) {
+    Rows own = rows_at(&p->ix->steps_key, KEY(p->tree, node));
+    return count_of(own) || !or_base ? own : rows_at(&p->ix->steps_key, KEY(p->base, node));
+}
+
+/* The silent hops that every link into these addresses crosses, and those that measured steps lead
+   into from them. */
+static Columns silences_around(const Pair *p, List heard, bool or_base) {
+    const Index *ix = p->ix;
+    Columns silent = 0;
+    List met = {0};
+    EACH(sighting, heard) {
+        int column = HIGH(sighting), gap = at(&ix->entrances_least_gap, LOW(sighting));
+        silent |= span(Py_MAX(column - gap, 0), column);
+        enter(&met, KEY(column, node_of(ix, LOW(sighting))));
+    }
+    EACH(router, met)
+        ROWS(step, steps_from(p, LOW(router), or_base)) {
+            if (!at(&ix->steps_measured, step)) continue;
+            Id arc = at(&ix->steps_arc, step), column = HIGH(router) + 1 + gap_of(ix, arc);
+            if (column >= WIDTH) continue;
+            silent |= span(HIGH(router) + 1, column);
+            enter(&met, KEY(column, far_of(ix, arc)));
+        }
+    return silent;
+}
+
+/* Completes the results, of which the first two have their sightings. The base's replies count only
+   from routers that the pair passes. Whatever rests on one of its steps is among its results. */
+static void place_silences(const Pair *p, const Graph *graph, Results results[3]) {
+    const Index *ix = p->ix;
+    Id toward[] = {p->own, p->tree, p->base};
+    List shared = {0};
+    results[BASE] = listen_toward(p, p->base);
+    for (int n = OWN; n <= BASE; n++) {
+        ROWS(row, results_of(&ix->misses_key, p->vantage, toward[n])) {
+            Id key = at(&ix->misses_key, row);
+            results[n].missed |= just(hop_of(key) - 1);
+            if (find(&ix->dead_ends_key, key) == NONE) results[n].placed |= just(hop_of(key) - 1);
+        }
+        if (!ix->entrances_least_gap.length || toward[n] == NONE) continue;
+        EACH(sighting, results[n].heard)
+            if (n != BASE || holds(graph->nodes, node_of(ix, LOW(sighting)))) push(&shared, sighting);
+        results[n].placed |= silences_around(p, n == BASE ? shared : results[n].heard, n == BASE);
+    }
+}
+
+/* Whether the pair's probes that went unanswered there may have been past the end of their flows. */
+static bool is_dead_end(const Pair *p, int column) {
+    return find(&p->ix->dead_ends_key, reply_key(p->own, p->vantage, column + 1, UNANSWERED)) != NONE;
+}
+
+/* Whether the pair itself met a silent router there, and no other answered in its place. */
+static bool met_silence(const Pair *p, int column) {
+    Id key = reply_key(p->own, p->vantage, column + 1, UNANSWERED);
+    return find(&p->ix->misses_key, key) != NONE &&
+           find(&p->ix->misses_key, key | TIME_EXCEEDED) == NONE && !is_dead_end(p, column);
+}
