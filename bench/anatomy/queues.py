@@ -5,8 +5,10 @@ import sys
 from collections import Counter, defaultdict
 
 from hopfleet.budget import calendar
-from hopfleet.budget._calendar import Account
+from hopfleet.budget._calendar import Account, Stream
 from hopfleet.budget.routers import Router
+
+STREAMS = "like", "guess", "origin", "place", "step", "fleet"
 
 
 class Named(Account):
@@ -18,6 +20,8 @@ class Named(Account):
 
 
 def kind_of(account):
+    if isinstance(account, Stream):
+        return STREAMS[account.level] + " stream"
     if not isinstance(account, Router):
         return getattr(account, "kind", type(account).__name__)
     if account.is_shadow:

@@ -78,7 +78,7 @@ typedef struct {
     float heard, recent;       /* results, and their weights: both fade in MEMORY_S */
     float trials;              /* the doubt of the probes that `counts` come from */
     float foreseen, came_true; /* the planner's chances for those, and the replies that it named */
-    unsigned char results, is_answered, counted;
+    unsigned char results, is_answered, counted, level;
     Count counts[MOST_COUNTED];
 } Stream;
 

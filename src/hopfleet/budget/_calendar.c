@@ -394,7 +394,8 @@ TYPE(Account, account_free, account_methods, NUMBER(Timeline, opens_at), NUMBER(
      NUMBER(Account, queued), NUMBER(Account, review_replies), NUMBER(Account, review_load),
      OBJECT(Account, face), OBJECT(Account, family), OBJECT(Account, block), FLAG(Account, limited),
      FLAG(Account, frail), FLAG(Account, is_placed), FLAG(Account, is_shadow));
-TYPE(Stream, timeline_free, NULL, {"waiting", T_INT, offsetof(Timeline, waiting), READONLY});
+TYPE(Stream, timeline_free, NULL, {"waiting", T_INT, offsetof(Timeline, waiting), READONLY},
+     {"level", T_UBYTE, offsetof(Stream, level), READONLY});
 TYPE(Interface, interface_free, NULL, OBJECT(Interface, address), OBJECT(Interface, router),
      NUMBER(Interface, replies), NUMBER(Interface, queued));
 TYPE(Client, client_free, NULL, OBJECT(Client, slots), OBJECT(Client, waits), NUMBER(Client, lead_s),

@@ -44,6 +44,7 @@ class Account:
 class Stream:
     """The timeline of probes that may go astray together; see _streams.h."""
 
+    level: int  # its kind, from the narrowest
     @property
     def waiting(self) -> int: ...
 

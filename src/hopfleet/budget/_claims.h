@@ -16,8 +16,10 @@ static void release(Outlook *o) {
 }
 
 static int read_outlook(Clerk *clerk, const Wish *wish, Outlook *o) {
-    for (o->joined = 0; o->joined < wish->joined; o->joined++)
+    for (o->joined = 0; o->joined < wish->joined; o->joined++) {
         if (!(o->streams[o->joined] = stream_at(clerk, streams_of(wish)[o->joined]))) return -1;
+        o->streams[o->joined]->level = o->joined ? o->joined + MOST_STREAMS - wish->joined : 0;
+    }
     for (o->named = 0; o->named < wish->named; o->named++) {
         const Guess *guess = guesses_of(wish) + o->named;
         if (!(o->footprint[o->named].interface = interface_at(clerk, guess->address))) return -1;
